@@ -176,6 +176,7 @@ paths:
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
                 rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
                 by_homes: {type: boolean, default: false, description: "This sender chooses its share by `homes`. It is refused with conflict if an earlier such sender was told other homes."}
+                tentative: {type: boolean, default: false, description: "This sender has yet to check its input. Unless it stays, an open upload of another n or dtype is left as it is."}
                 stays: {type: boolean, default: false, description: "This sender will report to `senders` until the acknowledgement. Once one has said so, a commit without digests takes only rows that are reported."}
                 dense: {type: boolean, default: false, description: "The commit will rule out the low-rank method, so a job that fits only compressed is refused now."}
                 label: {$ref: "#/components/schemas/Label"}
@@ -784,6 +785,7 @@ components:
       required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]
       properties:
         resumed: {type: boolean, description: Some parts may be stored already.}
+        only_admitted: {type: boolean, description: "The upload was left as it is, and this is no plan. Ask again without `tentative`."}
         rereadable: {type: boolean, description: Every sender so far has said so.}
         takes_parts: {type: boolean, description: "The job is uploading, or is committed and has lost some of its input."}
         job: {$ref: "#/components/schemas/Job"}

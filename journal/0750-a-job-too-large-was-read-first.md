@@ -12,4 +12,4 @@
 
 **Cost.** One more request after a long pass, and an upload holds its room during the pass.
 
-**Attacked** by a tester: no wrong answer. Seen once: a file that is refused for a NaN has by then reshaped an open upload under its id, whose commit is then refused.
+**Attacked** by a tester: no wrong answer. But [a refused file could spoil an upload](0781-a-refused-file-spoiled-an-upload.md) under its id.

@@ -1,5 +1,6 @@
 // solve, submit, and for a matrix that several machines put together: rows, upload and commit.
 
+#include <mutex>
 #include <optional>
 #include <ranges>
 #include <thread>
@@ -81,10 +82,16 @@ bool looks_dense(const RowSource& a) {
   });
 }
 
-// Before anything is sent, so that no rows of two versions of a file can ever be in one upload.
-void read_through(const RowSource& file, client::RowRange rows, ProgressBar& bar) {
+// Before anything is sent, so that no rows of two versions of a file can ever be in one upload, nor any of
+// a file that is refused. The file begins at the row `offset` of A.
+void read_through(const RowSource& file, client::RowRange rows, Index offset, ProgressBar& bar) {
   const bool is_long = (rows.end - rows.first) * file.numbers_per_row() * kNumberBytes >= kLongFirstPass;
-  client::read_through(file, rows, [&](Index done) {
+  std::mutex mutex;
+  Index done = 0;
+  client::read_through(file, rows, [&](Index first_row, std::span<const double> numbers) {
+    check_finite("A", file.cols(), (offset + first_row) * file.cols(), numbers, file.dtype()).value();
+    const std::lock_guard lock(mutex);
+    done += std::ssize(numbers) / file.numbers_per_row();
     if (is_long) bar.show("reading", double(done) / double(rows.end - rows.first), 0, "");
   });
 }
@@ -96,7 +103,7 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
   const auto first_pass = [&] {
-    if (a) read_through(*a, {0, a->rows()}, bar);
+    if (a) read_through(*a, {0, a->rows()}, 0, bar);
   };
   const client::Submission submission{.id = id,
                                       .matrix = a,
@@ -259,7 +266,7 @@ void upload(Invocation& invocation, const Options& options) {
     Invocation later = invocation;
     if (options.share == "home") later.via.clear();
     const auto cluster = connect(later);
-    if (file) upload.first_pass = [&] { read_through(*file, file_rows, bar); };
+    if (file) upload.first_pass = [&] { read_through(*file, file_rows, upload.first_row, bar); };
     if (options.stay) {
       upload.stay = [&]() -> client::Failover& {
         write_rhs();

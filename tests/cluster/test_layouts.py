@@ -402,13 +402,15 @@ def test_nor_after_it_has_cancelled_or_its_own_commit_was_refused() -> None:
     assert_solves(again.solve(b), a, b)
 
 
-def test_a_share_whose_last_block_did_not_fit_fills_no_gap() -> None:
+@pytest.mark.parametrize("then_an_empty_one", [False, True])
+def test_a_share_whose_last_block_did_not_fit_fills_no_gap(then_an_empty_one: bool) -> None:
     (a, b), job_id = random_system(), new_id()
     job = c.Job(job_id, N, c.REAL)
     job.put(0, 0, 2 * a[:100])
     with refused(c.INVALID, "does not fit"):
         job.put(101, 0, 2 * a[100:])
-    job.put(0, 0, a[:0])
+    if then_an_empty_one:
+        job.put(0, 0, a[:0])
     job.close()
     farsolve.Client().upload(a[100:], id=job_id, n=N, rows=range(100, N))
     with pytest.raises(farsolve.InvalidInput, match="an unfinished upload"):

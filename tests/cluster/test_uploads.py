@@ -54,6 +54,23 @@ def test_bad_input_is_explained_and_leaves_the_id_free(cluster: Cluster, scratch
     cluster.solve(System.of(scratch / "good", A.T.copy(), B), id=job_id)
 
 
+@pytest.mark.parametrize("n", [80, 90])
+def test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id(cluster: Cluster, scratch: Path,
+                                                                        n: int) -> None:
+    job_id, system, client = new_id(), System.of(scratch, A, B), Client(cluster.config)
+    bad = System.of(scratch / "bad", spoiled(np.eye(n), (n - 1, 5), np.nan), np.ones(n))
+    cluster.ask("upload", system.a, id=job_id, n=80)
+    for reply in (cluster.run("submit", bad.a, bad.b, id=job_id),
+                  cluster.run("upload", bad.a, id=job_id, n=n, share="1/2")):
+        assert reply.code == 2 and f"NaN at row {n - 1}, column 5" in reply.stderr
+    with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
+        client.submit(bad.a, bad.b, id=job_id)
+    with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
+        client.upload(np.load(bad.a)[30:], id=job_id, n=n, rows=range(30, n))
+    cluster.ask("commit", job_id, system.b)
+    cluster.finish(job_id, system)
+
+
 @pytest.mark.parametrize("keep, complaint", [(0, "not a .npy"), (40, "truncated"), (-1, "truncated")])
 def test_a_truncated_file_is_refused(cluster: Cluster, scratch: Path, keep: int, complaint: str) -> None:
     system = System.of(scratch, A, B)

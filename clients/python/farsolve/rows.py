@@ -62,8 +62,8 @@ class Rows(ABC):
         Blocks have any layout and dtype, and stay as they are.
         """
 
-    def read_through(self) -> Iterator[int]:
-        """Makes a first pass, if later ones are compared with it. Yields how many rows are done."""
+    def read_through(self) -> Iterator[Array]:
+        """Makes a first pass, if later ones are compared with it, and yields its blocks."""
         return iter(())
 
     def check_unchanged(self) -> None:

@@ -67,12 +67,11 @@ class SteadyRows(Rows):
             done += len(block)
             yield block
 
-    def read_through(self) -> Iterator[int]:
+    def read_through(self) -> Iterator[Array]:
         if isinstance(self._rows, YieldedRows):  # computing them may take hours, and they lie nowhere
             return
         height = max(1, FIRST_PASS_BYTES // (self.dtype.itemsize * math.prod(self.shape[1:])))
-        for _ in self.blocks(height):
-            yield len(self._checksums)
+        yield from self.blocks(height)
 
     def check_unchanged(self) -> None:
         if self._file:

@@ -16,7 +16,7 @@ from .connection import Request
 from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, JobCancelled, NoSpace, NoSuchJob, PartsLost, Unavailable
 from .failover import Failover, Json
-from .inputs import System
+from .inputs import System, check_finite
 from .parts import PIECE_HEADER_BYTES, Part, matrix_parts, rhs_parts, rows_of_piece
 from .progress import ProgressBar
 from .rows import Rows
@@ -90,7 +90,7 @@ class Uploader:
         committed: Json = {}  # later rounds mean the same rows, whoever else has sent some by then
         own_input = None
         for number in range(MAX_ROUNDS):
-            self._open(shape | {"dense": is_dense}, rereadable and not is_dense)
+            self._open(shape | {"dense": is_dense}, rereadable and not is_dense, bool(a) and number == 0)
             if a and number == 0:
                 self._read_through(a, rereadable and not is_dense)
             if a or b.size > SMALL_RHS:
@@ -153,20 +153,23 @@ class Uploader:
                     self._send_share(share, rows, stay)
                     requested_at_s = job["parts_requested_at_s"]
 
-    def _read_through(self, rows: Rows, rereadable: bool) -> None:
+    def _read_through(self, rows: Rows, rereadable: bool, first_row: int = 0) -> None:
         """Once the job is admitted, and before anything is sent: no upload then has two versions of A."""
-        began = time.monotonic()
-        for done in rows.read_through():
+        began, done = time.monotonic(), 0
+        for block in rows.read_through():
+            check_finite("A", block, first_row + done)
+            done += len(block)
             self._bar.show("reading", done / rows.shape[0], "")
             self._deadline.check()
-        if time.monotonic() - began > LONG_FIRST_PASS_S:  # the upload may have expired, or lost its room
+        # Meanwhile the upload may have expired, or lost its room.
+        if time.monotonic() - began > LONG_FIRST_PASS_S or self._plan.get("only_admitted"):
             self._open(self._shape, rereadable)
 
     def _send_share(self, share: Rows, rows: range, stay: bool, first_time: bool = False) -> None:
         n = share.shape[1]
-        self._open({"n": n, "dtype": share.dtype.name, "stays": stay}, rereadable=stay)
+        self._open({"n": n, "dtype": share.dtype.name, "stays": stay}, stay, tentative=first_time)
         if first_time:
-            self._read_through(share, rereadable=stay)
+            self._read_through(share, stay, rows.start)
         height = self._plan["rows_per_part"]
         first_whole = -(-rows.start // height)
         self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else first_whole)
@@ -245,8 +248,9 @@ class Uploader:
         if job["state"] == "cancelled" and not job["acknowledged"]:
             raise JobCancelled(f"job {self._plan['job']['id']} was cancelled before it was acknowledged")
 
-    def _open(self, shape: Json, rereadable: bool) -> None:
-        self._plan = self._ask_with_room("PUT", self._path, {**shape, "rereadable": rereadable})
+    def _open(self, shape: Json, rereadable: bool, tentative: bool = False) -> None:
+        document = {**shape, "rereadable": rereadable, "tentative": tentative}
+        self._plan = self._ask_with_room("PUT", self._path, document)
         self._shape = shape
         self._closed = not self._plan.get("takes_parts", self._plan["job"]["state"] == "uploading")
 

@@ -24,14 +24,10 @@ void SteadyRows::check_unchanged() const {
   if (file_->has_changed()) refuse_as_changed(file_->name());
 }
 
-void read_through(const RowSource& file, RowRange range, const std::function<void(Index rows)>& on_read) {
-  std::mutex mutex;
-  Index done = 0;
-  scan_rows(file, range, [&](Index, std::span<const double> rows) {
-    const std::lock_guard lock(mutex);
-    done += std::ssize(rows) / file.numbers_per_row();
-    if (on_read) on_read(done);
-  });
+void read_through(const RowSource& file, RowRange range,
+                  const std::function<void(Index first_row, std::span<const double> rows)>& on_read) {
+  scan_rows(
+      file, range, on_read ? on_read : [](Index, std::span<const double>) {});
   file.drop_cache();
 }
 

@@ -33,6 +33,8 @@ class SteadyRows final : public RowSource {
 
 // A file's times miss some writes, such as those through a memory map. After this first pass, any rows of the
 // range that can be read at all were in the file together.
-void read_through(const RowSource& file, RowRange range, const std::function<void(Index rows)>& on_read = {});
+// `on_read` is called from several threads.
+void read_through(const RowSource& file, RowRange range,
+                  const std::function<void(Index first_row, std::span<const double> rows)>& on_read = {});
 
 }  // namespace farsolve::client

@@ -66,6 +66,7 @@ Uploader::Uploader(Failover& cluster, const std::string& id, const UploadObserve
 
 void Uploader::open(const Json& shape) {
   plan_ = call_with_room({"PUT", path_, encode(shape)}).value();
+  if (shape.contains("tentative") && plan_.value("only_admitted", false)) return;
   if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
   observer_.on_created(plan_.at("job"));
   rhs_count_ = shape.value("rhs_count", Index(1));
@@ -74,12 +75,15 @@ void Uploader::open(const Json& shape) {
 }
 
 void Uploader::open(const Json& shape, const std::function<void()>& first_pass) {
-  open(shape);
-  if (!first_pass) return;
+  if (!first_pass) return open(shape);
+  Json tentative = shape;
+  tentative["tentative"] = true;
+  open(tentative);
   const Instant began = std::chrono::steady_clock::now();
   first_pass();
   // Meanwhile the upload may have expired, or lost its room.
-  if (std::chrono::steady_clock::now() - began > Seconds(1)) open(shape);
+  if (std::chrono::steady_clock::now() - began > Seconds(1) || plan_.value("only_admitted", false))
+    open(shape);
 }
 
 void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {

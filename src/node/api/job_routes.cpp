@@ -88,7 +88,7 @@ HttpReply Api::create(const HttpRequest& request) {
   const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
                     label = json.value("label", "");
   const Sender sender{json.value("rereadable", false), json.value("stays", false), json.value("dense", false),
-                      json.value("by_homes", false)};
+                      json.value("by_homes", false), json.value("tentative", false)};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {

@@ -113,6 +113,13 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   claim.set_shared_size(fresh.claim().shared_size());
 }
 
+// A sender that stays may run beside its commit, which must not take the earlier upload meanwhile.
+bool is_left_alone(const pb::Job& job, const Shape& shape, const std::string& matrix_of, Sender sender) {
+  if (!sender.tentative || sender.stays || job.state() != pb::UPLOADING) return false;
+  return job.matrix_of().empty() && matrix_of.empty() &&
+         (job.n() != shape.n || job.matrix().dtype() != shape.matrix_dtype);
+}
+
 void enqueue(pb::Job& job, const Submission& submission, const StoredInput& input) {
   job.set_state(pb::QUEUED);
   job.clear_reason();
@@ -193,6 +200,8 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender), .resumed = earlier.ok()};
+    plan.only_admitted = is_left_alone(plan.job, shape, matrix_of, sender);
+    if (plan.only_admitted) return plan;
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
@@ -280,6 +289,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
                        shape_of(holder) == shape && holder.matrix_of() == matrix_of &&
                        holder.rereadable() == sender.rereadable && holder.senders_stay() == sender.stays;
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
+  if (is_left_alone(holder, shape, matrix_of, sender)) return holder;
   touch_now_and_then(id);
   pb::Claim wanted = fresh.claim();
   wanted.set_parity_deferred(holder.rereadable() && sender.rereadable);

@@ -23,7 +23,8 @@ struct UploadPlan {
   pb::Job job;           // past uploading if the id has been committed
   bool resumed = false;  // some parts may be stored already
   std::vector<Member> endpoints;
-  std::vector<Index> homes;  // see deal_homes()
+  std::vector<Index> homes;    // see deal_homes()
+  bool only_admitted = false;  // see Sender::tentative
 };
 
 // What a client says of itself when it opens an upload.
@@ -32,6 +33,9 @@ struct Sender {
   bool stays = false;       // until the acknowledgement, while somebody else commits
   bool dense = false;       // its commit will rule out the low-rank method
   bool by_homes = false;    // it chooses its share, and its entries of b, by the plan's homes
+  // It has yet to check its input. So an upload whose commit it would spoil stays as it is, and it asks
+  // again.
+  bool tentative = false;
 };
 
 struct Part {

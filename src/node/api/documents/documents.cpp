@@ -205,6 +205,7 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
   }
   return {{"job", job},
           {"resumed", plan.resumed},
+          {"only_admitted", plan.only_admitted},
           {"takes_parts", takes_parts(plan.job)},
           {"rereadable", plan.job.rereadable()},
           {"n", plan.job.n()},
