@@ -772,6 +772,24 @@ def test_any_runs_of_rows_come_from_files_pipes_and_python(cluster: Cluster, scr
     cluster.finish(job_id, system)
 
 
+def test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload(new_cluster: NewCluster,
+                                                                   scratch: Path) -> None:
+    cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
+    a, b = random_system()
+    system = System.of(scratch, a, b)
+    cluster.ask("upload", system.a, id="job", n=N)
+    os.mkfifo(pipe := scratch / "pipe")
+    sender = cluster.start("upload", pipe, id="job", n=N)
+    with pipe.open("wb") as rows:
+        rows.write(npy(a[:3]))
+        rows.flush()
+        wait_until(lambda: cluster.run("status", "job").code == 5, "the upload to expire")
+        rows.write(npy(a[3:]))
+    sender.wait().checked()
+    cluster.ask("commit", "job", system.b)
+    cluster.finish("job", system)
+
+
 @pytest.mark.parametrize("name, data, complaint", [
     ("-", b"", "is empty"), ("-", bytes(999), "dtype=float64"),
     ("-", npy(np.ones((4, N)))[:-9], "inside row 303"),

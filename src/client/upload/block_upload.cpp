@@ -74,6 +74,14 @@ void BlockUpload::open_again() {
   Uploader(cluster_, id_, observer_).open(shape);
 }
 
+// An upload expires if its sender is long at work on the first block, or on the next.
+void BlockUpload::despite_expiry(const std::function<void()>& request) {
+  const Status outcome = capture(request);
+  if (outcome || outcome.error().code != Code::not_found) return outcome.value();
+  open_again();
+  request();
+}
+
 void BlockUpload::declare_not_rereadable() {
   const std::lock_guard lock(taking_);
   if (rereadable_.exchange(false)) queue_.add(1, [this] { open_again(); });
@@ -154,7 +162,7 @@ void BlockUpload::send_if_whole(Home& home, Index part) {
 }
 
 void BlockUpload::send_part(Index index, Buffer bytes) {
-  if (!knows_what_is_stored_) uploader_.learn_what_is_stored(index);
+  if (!knows_what_is_stored_) despite_expiry([&] { uploader_.learn_what_is_stored(index); });
   knows_what_is_stored_ = true;
   ++offered_;
   enqueue(bytes.size(), bytes.size(), [this, index, bytes] {
@@ -204,14 +212,7 @@ void BlockUpload::send_some_drafts(Home& home) {
 
 void BlockUpload::enqueue(Bytes size, Bytes of_matrix, std::function<void()> send) {
   queue_.add(size, [this, of_matrix, send] {
-    const Status sent = capture(send);
-    // An upload expires if its sender is long at work on the first block, or on the next.
-    if (!sent && sent.error().code == Code::not_found) {
-      open_again();
-      send();
-    } else {
-      sent.value();
-    }
+    despite_expiry(send);
     const std::lock_guard lock(sending_);
     observer_.on_progress(done_ += of_matrix, cut_.n * cut_.row_size());
   });
@@ -265,7 +266,7 @@ void BlockUpload::confirm() {
 std::vector<bool> BlockUpload::stored_parts() {
   const std::lock_guard lock(taking_);
   send_everything();
-  uploader_.learn_what_is_declared();
+  despite_expiry([&] { uploader_.learn_what_is_declared(); });
   knows_what_is_stored_ = true;
   std::vector<bool> stored;
   const std::lock_guard sending(sending_);
@@ -285,13 +286,7 @@ std::vector<bool> BlockUpload::stored_parts() {
 void BlockUpload::declare() {
   do {
     const PartDigests some(undeclared_.begin(), undeclared_.end());
-    const Status declared = capture([&] { uploader_.declare(some); });
-    if (!declared && declared.error().code == Code::not_found) {
-      open_again();
-      uploader_.declare(some);
-    } else {
-      declared.value();
-    }
+    despite_expiry([&] { uploader_.declare(some); });
     std::erase_if(undeclared_, [&](const auto& part) { return some.at(part.first) == part.second; });
   } while (!undeclared_.empty());
 }

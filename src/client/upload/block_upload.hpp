@@ -73,6 +73,7 @@ class BlockUpload {
   void send_everything();
   void declare();
   void open_again();
+  void despite_expiry(const std::function<void()>& request);
 
   Failover& cluster_;
   const std::string id_;
