@@ -176,6 +176,7 @@ paths:
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
                 rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
                 by_homes: {type: boolean, default: false, description: "This sender chooses its share by `homes`. It is refused with conflict if an earlier such sender was told other homes."}
+                tentative: {type: boolean, default: false, description: "This sender has yet to check its input. Unless it stays, an open upload of another n or dtype is left as it is."}
                 stays: {type: boolean, default: false, description: "This sender will report to `senders` until the acknowledgement. Once one has said so, a commit without digests takes only rows that are reported."}
                 dense: {type: boolean, default: false, description: "The commit will rule out the low-rank method, so a job that fits only compressed is refused now."}
                 label: {$ref: "#/components/schemas/Label"}
@@ -299,7 +300,7 @@ paths:
                 parts: {type: array, description: Whole parts of A., items: {type: integer}}
                 sha256: {type: array, description: Their digests., items: {$ref: "#/components/schemas/Digest"}}
                 piece_headers: {type: array, description: "The 88-byte header of each of its pieces' records, in hexadecimal.", items: {type: string}}
-                created_at_s: {type: number, description: "Of the upload that has taken this declaration before, if the sender only asks whether the committed job has its numbers."}
+                created_at_s: {type: number, description: "Of the upload that has taken this declaration before, if the sender only asks whether the committed job has its numbers. A sender whose declaration was refused must leave it out."}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -310,6 +311,18 @@ paths:
       description: |
         A gap is invalid, and so is a part that no sender has declared. An overlap with different numbers is a conflict. A commit without matrix_parts does
         the same, for as long as it takes.
+
+        A sender that has the whole matrix may give the headers of all its pieces of some parts. Those parts are then made of these pieces alone,
+        whatever else was sent, and it names their digests in its commit, without `assembly`.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                n: {type: integer, minimum: 1}
+                dtype: {$ref: "#/components/schemas/Dtype"}
+                piece_headers: {type: array, items: {type: string}, description: As in `declare`.}
       responses:
         "200":
           description: Repeat it until no part is left.
@@ -317,9 +330,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [parts_left]
                 properties:
-                  parts_left: {type: integer}
+                  parts_left: {type: integer, description: Unless piece_headers were given.}
+                  parts: {type: array, items: {type: integer}, description: "With piece_headers: the parts that were made. Ask again for the others."}
+                  sha256: {type: array, items: {type: string}, description: Of those parts.}
                   matrix_parts: {type: array, items: {type: string}, description: "For the commit, unless the job has had one."}
                   assembly: {type: integer, description: "For the commit, with matrix_parts."}
         default: {$ref: "#/components/responses/Error"}
@@ -771,6 +785,7 @@ components:
       required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]
       properties:
         resumed: {type: boolean, description: Some parts may be stored already.}
+        only_admitted: {type: boolean, description: "The upload was left as it is, and this is no plan. Ask again without `tentative`."}
         rereadable: {type: boolean, description: Every sender so far has said so.}
         takes_parts: {type: boolean, description: "The job is uploading, or is committed and has lost some of its input."}
         job: {$ref: "#/components/schemas/Job"}

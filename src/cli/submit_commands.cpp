@@ -1,9 +1,12 @@
 // solve, submit, and for a matrix that several machines put together: rows, upload and commit.
 
+#include <mutex>
 #include <optional>
+#include <ranges>
 #include <thread>
 
 #include "cli/report.hpp"
+#include "cli/rhs_shares.hpp"
 #include "cli/session.hpp"
 #include "cli/share.hpp"
 #include "client/jobs.hpp"
@@ -79,10 +82,16 @@ bool looks_dense(const RowSource& a) {
   });
 }
 
-// Before anything is sent, so that no rows of two versions of a file can ever be in one upload.
-void read_through(const RowSource& file, client::RowRange rows, ProgressBar& bar) {
+// Before anything is sent, so that no rows of two versions of a file can ever be in one upload, nor any of
+// a file that is refused. The file begins at the row `offset` of A.
+void read_through(const RowSource& file, client::RowRange rows, Index offset, ProgressBar& bar) {
   const bool is_long = (rows.end - rows.first) * file.numbers_per_row() * kNumberBytes >= kLongFirstPass;
-  client::read_through(file, rows, [&](Index done) {
+  std::mutex mutex;
+  Index done = 0;
+  client::read_through(file, rows, [&](Index first_row, std::span<const double> numbers) {
+    check_finite("A", file.cols(), (offset + first_row) * file.cols(), numbers, file.dtype()).value();
+    const std::lock_guard lock(mutex);
+    done += std::ssize(numbers) / file.numbers_per_row();
     if (is_long) bar.show("reading", double(done) / double(rows.end - rows.first), 0, "");
   });
 }
@@ -94,7 +103,7 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
   const auto first_pass = [&] {
-    if (a) read_through(*a, {0, a->rows()}, bar);
+    if (a) read_through(*a, {0, a->rows()}, 0, bar);
   };
   const client::Submission submission{.id = id,
                                       .matrix = a,
@@ -204,6 +213,8 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
     if (invocation.via.empty()) misuse("--share home needs --via, to name this machine's worker");
     upload.wanted = [via = invocation.via](Index, const client::Endpoint& home) { return home.name == via; };
     upload.by_homes = !options.output.empty();
+    if (upload.by_homes && !can_name_its_rows(options.output))
+      misuse("with --share home, --rhs-out must be a .npy file, since no other can say which rows it has");
   } else {
     upload.wanted = [share = Share::parse(options.share).value()](Index part, const client::Endpoint&) {
       return part % share.count == share.index;
@@ -247,7 +258,7 @@ void upload(Invocation& invocation, const Options& options) {
     choose_generated_rows(invocation, options, upload);
   }
   const auto write_rhs = [&] {
-    if (!options.output.empty()) client::write_array(generated->rhs(), {0, options.n}, options.output);
+    if (!options.output.empty()) write_rhs_share(*generated, options.example, options.seed, options.output);
   };
   const auto counts = [&] {
     ProgressBar bar;
@@ -255,7 +266,7 @@ void upload(Invocation& invocation, const Options& options) {
     Invocation later = invocation;
     if (options.share == "home") later.via.clear();
     const auto cluster = connect(later);
-    if (file) upload.first_pass = [&] { read_through(*file, file_rows, bar); };
+    if (file) upload.first_pass = [&] { read_through(*file, file_rows, upload.first_row, bar); };
     if (options.stay) {
       upload.stay = [&]() -> client::Failover& {
         write_rhs();
@@ -284,16 +295,19 @@ bool repeats_some_rows(const RowSource& sum, const RowSource& share) {
 }
 
 std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
-  const auto open = [](const std::string& name) {
+  RhsCover cover;
+  const auto open = [&](const std::string& name) {
     auto file = client::open_array(name, Wanted::rhs).value();
+    cover.add(name);
     client::read_through(*file, {0, file->rows()});
     return file;
   };
   auto first = open(files.front());
-  if (files.size() == 1) return first;
+  if (files.size() == 1) return cover.check(first->rows()), std::move(first);
   auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector(),
                                                     first->dtype());
-  for (const std::string& file : files) {
+  sum->add(*first);
+  for (const std::string& file : files | std::views::drop(1)) {
     const auto share = open(file);
     if (repeats_some_rows(*sum, *share)) {
       misuse(
@@ -303,6 +317,7 @@ std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
     }
     sum->add(*share);
   }
+  cover.check(sum->rows());
   return sum;
 }
 

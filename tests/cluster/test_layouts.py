@@ -295,6 +295,30 @@ def test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_th
     assert_solves(client.commit("job", b).result(), a, b)
 
 
+def test_rows_that_come_after_the_cache_is_gone_cost_only_their_own_sender_its_x(
+        new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    (a, b), honest, late = random_system(), c.Job("job", N, c.REAL), c.Job("job", N, c.REAL)
+    for columns in (slice(0, 100), slice(100, N)):
+        honest.put(0, columns.start, a[:, columns])
+        honest.flush()
+    farsolve.Client().commit("job", b).result()
+
+    def is_dropped() -> bool:
+        return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
+
+    wait_until(is_dropped, "the cache to drop the matrix", 180, 1)
+    with refused(c.CONFLICT, "takes no more"):
+        late.put(0, 0, 2 * a[:, :100])
+        late.flush()
+    x = np.zeros_like(b)
+    with refused(c.CONFLICT, "other rows"):
+        late.result(x)
+    honest.result(x)
+    assert_solves(x, a, b)
+
+
 def test_a_caller_can_begin_again_after_its_upload_has_expired(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
@@ -378,13 +402,15 @@ def test_nor_after_it_has_cancelled_or_its_own_commit_was_refused() -> None:
     assert_solves(again.solve(b), a, b)
 
 
-def test_a_share_whose_last_block_did_not_fit_fills_no_gap() -> None:
+@pytest.mark.parametrize("then_an_empty_one", [False, True])
+def test_a_share_whose_last_block_did_not_fit_fills_no_gap(then_an_empty_one: bool) -> None:
     (a, b), job_id = random_system(), new_id()
     job = c.Job(job_id, N, c.REAL)
     job.put(0, 0, 2 * a[:100])
     with refused(c.INVALID, "does not fit"):
         job.put(101, 0, 2 * a[100:])
-    job.put(0, 0, a[:0])
+    if then_an_empty_one:
+        job.put(0, 0, a[:0])
     job.close()
     farsolve.Client().upload(a[100:], id=job_id, n=N, rows=range(100, N))
     with pytest.raises(farsolve.InvalidInput, match="an unfinished upload"):
@@ -416,16 +442,41 @@ def test_what_was_broken_off_fills_no_gap_and_can_be_repeated(cluster: Cluster, 
     assert_solves(farsolve.attach(job_id).result(), a, b)
 
 
-@pytest.mark.parametrize("caller", [
-    "C by rows",
-    pytest.param("C by columns", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="bug 55: a sender of pieces cannot name digests"))])
+@pytest.mark.parametrize("caller", ["C by rows", "C by columns"])
 def test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id(cluster: Cluster, scratch: Path,
                                                                    caller: str) -> None:
     (a, b), job_id = random_system(), new_id()
     abandon(cluster, job_id, 2 * a, b)
     assert hand_over(cluster, scratch, caller, job_id, a, b)()
     assert_solves(farsolve.attach(job_id).result(), a, b)
+
+
+@pytest.mark.parametrize("left", [slice(0, 100), slice(50, 200), slice(100, N), slice(0, N)], ids=str)
+def test_so_does_one_whose_pieces_have_met_those_of_the_abandoned_upload(cluster: Cluster, scratch: Path,
+                                                                         left: slice) -> None:
+    (a, b), job_id = random_system(), new_id()
+    earlier = c.Job(job_id, N, c.REAL)
+    earlier.put(0, left.start, 2 * a[:, left])
+    earlier.flush()
+    commit = hand_over(cluster, scratch, "C by columns", job_id, a, b)
+    assert commit() and commit()
+    assert_solves(farsolve.attach(job_id).result(), a, b)
+    assert cluster.submit(System.of(scratch, a, b), id=job_id)["state"] == "solved"
+    with refused(c.CONFLICT, "other rows"):
+        earlier.result(np.zeros_like(b))
+    assert cluster.run("commit", job_id, System.of(scratch, a, b).b).code == TAKEN
+
+
+@pytest.mark.parametrize("last", [slice(100, N - 1), slice(99, N)], ids=["a gap", "disagrees with itself"])
+def test_but_not_one_that_lacks_a_column_or_has_it_twice(cluster: Cluster, last: slice) -> None:
+    (a, b), job_id = random_system(), new_id()
+    farsolve.Client().upload(3 * a, id=job_id, n=N, rows=range(N))
+    job = c.Job(job_id, N, c.REAL)
+    for columns, numbers in ((slice(0, 100), a), (last, 2 * a)):
+        job.put(0, columns.start, numbers[:, columns])
+        job.flush()
+    with refused(c.CONFLICT, "different numbers"):
+        job.commit(b)
 
 
 def test_only_missing_does_not_trust_what_was_broken_off(cluster: Cluster, scratch: Path) -> None:
@@ -719,6 +770,24 @@ def test_any_runs_of_rows_come_from_files_pipes_and_python(cluster: Cluster, scr
     from_pipe("/dev/stdin:dtype=float64,order=C", a[222:].tobytes(), job_id, 222).check_returncode()
     cluster.ask("commit", job_id, system.b)
     cluster.finish(job_id, system)
+
+
+def test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload(new_cluster: NewCluster,
+                                                                   scratch: Path) -> None:
+    cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
+    a, b = random_system()
+    system = System.of(scratch, a, b)
+    cluster.ask("upload", system.a, id="job", n=N)
+    os.mkfifo(pipe := scratch / "pipe")
+    sender = cluster.start("upload", pipe, id="job", n=N)
+    with pipe.open("wb") as rows:
+        rows.write(npy(a[:3]))
+        rows.flush()
+        wait_until(lambda: cluster.run("status", "job").code == 5, "the upload to expire")
+        rows.write(npy(a[3:]))
+    sender.wait().checked()
+    cluster.ask("commit", "job", system.b)
+    cluster.finish("job", system)
 
 
 @pytest.mark.parametrize("name, data, complaint", [

@@ -54,6 +54,23 @@ def test_bad_input_is_explained_and_leaves_the_id_free(cluster: Cluster, scratch
     cluster.solve(System.of(scratch / "good", A.T.copy(), B), id=job_id)
 
 
+@pytest.mark.parametrize("n", [80, 90])
+def test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id(cluster: Cluster, scratch: Path,
+                                                                        n: int) -> None:
+    job_id, system, client = new_id(), System.of(scratch, A, B), Client(cluster.config)
+    bad = System.of(scratch / "bad", spoiled(np.eye(n), (n - 1, 5), np.nan), np.ones(n))
+    cluster.ask("upload", system.a, id=job_id, n=80)
+    for reply in (cluster.run("submit", bad.a, bad.b, id=job_id),
+                  cluster.run("upload", bad.a, id=job_id, n=n, share="1/2")):
+        assert reply.code == 2 and f"NaN at row {n - 1}, column 5" in reply.stderr
+    with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
+        client.submit(bad.a, bad.b, id=job_id)
+    with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
+        client.upload(np.load(bad.a)[30:], id=job_id, n=n, rows=range(30, n))
+    cluster.ask("commit", job_id, system.b)
+    cluster.finish(job_id, system)
+
+
 @pytest.mark.parametrize("keep, complaint", [(0, "not a .npy"), (40, "truncated"), (-1, "truncated")])
 def test_a_truncated_file_is_refused(cluster: Cluster, scratch: Path, keep: int, complaint: str) -> None:
     system = System.of(scratch, A, B)
@@ -224,7 +241,6 @@ def test_nor_does_a_sender_that_begins_again_take_another_share(new_cluster: New
         sender.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 754: files of b do not name their rows")
 def test_shares_of_b_that_leave_a_gap_give_no_x(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(workers=4, rtt_ms=2, settings={"upload_expiry_s": 10})
     files = {worker: scratch / f"{worker}.npy" for worker in cluster.workers()}
@@ -241,6 +257,27 @@ def test_shares_of_b_that_leave_a_gap_give_no_x(new_cluster: NewCluster, scratch
         cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker, rhs_out=file)
     cluster.ask("upload", example="dam", id="dam", n=400, only_missing=True)
     assert cluster.run("commit", "dam", *files.values()).code != 0
+
+
+def test_the_shares_of_b_must_have_each_row_of_one_example_once(cluster: Cluster, example: Example,
+                                                                scratch: Path) -> None:
+    job_id, system = new_id(), example("dam", 400, 3)
+    top, bottom, even, odd, other = (scratch / name for name in ("top", "bottom", "e.npy", "o.npy", "other"))
+    for folder, share, seed in ((top, "0/2", 3), (bottom, "1/2", 3), (other, "1/2", 4)):
+        farsolve("example", "dam", 400, folder, share=share, seed=seed).checked()
+    for file, share in ((even, "0/2"), (odd, "1/2")):
+        cluster.ask("upload", example="dam", seed=3, id=job_id, n=400, share=share, rhs_out=file)
+    assert np.array_equal(np.load(even) + np.load(odd), np.load(system.b))
+    for files, complaint in [([even], "gap"), ([even, even], "overlap"), ([even, odd, even, odd], "overlap"),
+                             ([top / "b.npy", odd], "overlap"), ([top / "b.npy", other / "b.npy"], "seed")]:
+        reply = cluster.run("commit", job_id, *files)
+        assert reply.code == 2 and complaint in reply.stderr
+    unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="home", via="worker1",
+                          rhs_out=scratch / "b.mtx")
+    assert unnamed.code == 2 and ".npy" in unnamed.stderr
+    cluster.ask("commit", job_id, odd, even)
+    cluster.ask("commit", job_id, top / "b.npy", bottom / "b.npy")
+    cluster.finish(job_id, system)
 
 
 def test_shares_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) -> None:

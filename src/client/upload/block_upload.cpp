@@ -74,6 +74,14 @@ void BlockUpload::open_again() {
   Uploader(cluster_, id_, observer_).open(shape);
 }
 
+// An upload expires if its sender is long at work on the first block, or on the next.
+void BlockUpload::despite_expiry(const std::function<void()>& request) {
+  const Status outcome = capture(request);
+  if (outcome || outcome.error().code != Code::not_found) return outcome.value();
+  open_again();
+  request();
+}
+
 void BlockUpload::declare_not_rereadable() {
   const std::lock_guard lock(taking_);
   if (rereadable_.exchange(false)) queue_.add(1, [this] { open_again(); });
@@ -96,6 +104,10 @@ void BlockUpload::put(const StridedRange& rows, const StridedRange& columns, con
 
 void BlockUpload::take(const MatrixPiece& piece, const ArrayView& entries) {
   const Index part = piece.part(cut_);
+  {
+    const std::lock_guard lock(sending_);
+    assembled_.clear();
+  }
   if (entries.size() == cut_.size(part)) {
     queue_.await_room(entries.size());
     const Buffer bytes = Buffer::allocate(entries.size());
@@ -150,7 +162,7 @@ void BlockUpload::send_if_whole(Home& home, Index part) {
 }
 
 void BlockUpload::send_part(Index index, Buffer bytes) {
-  if (!knows_what_is_stored_) uploader_.learn_what_is_stored(index);
+  if (!knows_what_is_stored_) despite_expiry([&] { uploader_.learn_what_is_stored(index); });
   knows_what_is_stored_ = true;
   ++offered_;
   enqueue(bytes.size(), bytes.size(), [this, index, bytes] {
@@ -158,7 +170,7 @@ void BlockUpload::send_part(Index index, Buffer bytes) {
     uploader_.send(part, bytes.view());
     const std::lock_guard lock(sending_);
     const std::string earlier = std::exchange(digests_[index], part.sha256);
-    if (!earlier.empty() && earlier != part.sha256) may_disagree_ = true;
+    if (!earlier.empty() && earlier != part.sha256) may_disagree_ = has_replaced_a_part_ = true;
     undeclared_.emplace(index, part.sha256);
   });
 }
@@ -200,14 +212,7 @@ void BlockUpload::send_some_drafts(Home& home) {
 
 void BlockUpload::enqueue(Bytes size, Bytes of_matrix, std::function<void()> send) {
   queue_.add(size, [this, of_matrix, send] {
-    const Status sent = capture(send);
-    // An upload expires if its sender is long at work on the first block, or on the next.
-    if (!sent && sent.error().code == Code::not_found) {
-      open_again();
-      send();
-    } else {
-      sent.value();
-    }
+    despite_expiry(send);
     const std::lock_guard lock(sending_);
     observer_.on_progress(done_ += of_matrix, cut_.n * cut_.row_size());
   });
@@ -261,7 +266,7 @@ void BlockUpload::confirm() {
 std::vector<bool> BlockUpload::stored_parts() {
   const std::lock_guard lock(taking_);
   send_everything();
-  uploader_.learn_what_is_declared();
+  despite_expiry([&] { uploader_.learn_what_is_declared(); });
   knows_what_is_stored_ = true;
   std::vector<bool> stored;
   const std::lock_guard sending(sending_);
@@ -281,25 +286,33 @@ std::vector<bool> BlockUpload::stored_parts() {
 void BlockUpload::declare() {
   do {
     const PartDigests some(undeclared_.begin(), undeclared_.end());
-    const Status declared = capture([&] { uploader_.declare(some); });
-    if (!declared && declared.error().code == Code::not_found) {
-      open_again();
-      uploader_.declare(some);
-    } else {
-      declared.value();
-    }
+    despite_expiry([&] { uploader_.declare(some); });
     std::erase_if(undeclared_, [&](const auto& part) { return some.at(part.first) == part.second; });
   } while (!undeclared_.empty());
 }
 
+bool BlockUpload::assemble_own_matrix() {
+  const std::lock_guard lock(taking_);
+  send_everything();
+  if (has_replaced_a_part_) return false;
+  const auto made = capture([&] { return uploader_.assemble_own_pieces(digests_); });
+  if (!made && made.error().code == Code::conflict) return false;
+  if (!made && made.error().code == Code::invalid) throw Failure({Code::incomplete, made.error().message});
+  const std::lock_guard sending(sending_);
+  assembled_ = made.value();
+  return !assembled_.empty();
+}
+
 PartDigests BlockUpload::digests() const {
   const std::lock_guard lock(sending_);
-  return digests_;
+  PartDigests all = digests_;
+  all.insert(assembled_.begin(), assembled_.end());
+  return all;
 }
 
 bool BlockUpload::has_whole_matrix() const {
   const std::lock_guard lock(sending_);
-  return std::ssize(digests_) == cut_.count() && !may_disagree_;
+  return !assembled_.empty() || (std::ssize(digests_) == cut_.count() && !may_disagree_);
 }
 
 }  // namespace farsolve::client

@@ -5,6 +5,7 @@
 #include "client/jobs.hpp"
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
+#include "core/api/part_assembly.hpp"
 #include "core/digest.hpp"
 
 namespace farsolve::client {
@@ -34,6 +35,16 @@ Buffer record_of(const Part& rows, std::string_view bytes) {
   return PieceRecord::seal({rows.first / n, rows.count / n, StridedRange::consecutive(0, n)}, record).bytes();
 }
 
+using PiecesByPart = std::map<Index, std::vector<PieceRecord>>;
+
+bool cover_their_parts(const PiecesByPart& pieces, const MatrixParts& cut) {
+  return std::ranges::all_of(pieces, [&](const auto& of_part) {
+    PartAssembly outline(cut, of_part.first, PartAssembly::Of::geometry);
+    for (const PieceRecord& header : of_part.second) outline.add(header.piece());
+    return outline.gaps().empty();
+  });
+}
+
 bool is_plan_for(const Json& plan, const Json& shape) {
   const Json& part_bytes = plan.at("rhs_part_bytes");
   return plan.at("n") == shape.at("n") && !plan.at("homes").empty() && part_bytes.is_number_integer() &&
@@ -55,6 +66,7 @@ Uploader::Uploader(Failover& cluster, const std::string& id, const UploadObserve
 
 void Uploader::open(const Json& shape) {
   plan_ = call_with_room({"PUT", path_, encode(shape)}).value();
+  if (shape.contains("tentative") && plan_.value("only_admitted", false)) return;
   if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
   observer_.on_created(plan_.at("job"));
   rhs_count_ = shape.value("rhs_count", Index(1));
@@ -63,12 +75,15 @@ void Uploader::open(const Json& shape) {
 }
 
 void Uploader::open(const Json& shape, const std::function<void()>& first_pass) {
-  open(shape);
-  if (!first_pass) return;
+  if (!first_pass) return open(shape);
+  Json tentative = shape;
+  tentative["tentative"] = true;
+  open(tentative);
   const Instant began = std::chrono::steady_clock::now();
   first_pass();
   // Meanwhile the upload may have expired, or lost its room.
-  if (std::chrono::steady_clock::now() - began > Seconds(1)) open(shape);
+  if (std::chrono::steady_clock::now() - began > Seconds(1) || plan_.value("only_admitted", false))
+    open(shape);
 }
 
 void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
@@ -213,7 +228,7 @@ void Uploader::declare(const PartDigests& digests) {
   for (const Json& document : declarations(digests, pieces)) {
     const auto reply = call_with_room({"POST", path_ + "/declare", encode(document)});
     if (!reply && reply.error().code == Code::conflict) {
-      closed_ = true;
+      closed_ = was_refused_ = true;
       break;
     }
     reply.value();
@@ -223,7 +238,7 @@ void Uploader::declare(const PartDigests& digests) {
 
 void Uploader::confirm(Failover& cluster, const PartDigests& digests) const {
   for (Json& document : declarations(digests, pieces_.piece_headers)) {
-    document["created_at_s"] = job().at("created_at_s");
+    if (!was_refused_) document["created_at_s"] = job().at("created_at_s");
     const auto reply = cluster.call({"POST", path_ + "/declare", encode(document)});
     if (!reply && reply.error().code == Code::conflict) {
       throw Failure(
@@ -248,6 +263,32 @@ Assembly Uploader::await_assembly() {
     observer_.on_waiting("the workers are putting the matrix together");
   }
   return {};
+}
+
+PartDigests Uploader::assemble_own_pieces(const PartDigests& whole) {
+  PiecesByPart left;
+  for (const PieceRecord& header : pieces_.pieces(cut())) left[header.piece().part(cut())].push_back(header);
+  const auto is_whole_too = [&](const auto& of_part) { return whole.contains(of_part.first); };
+  if (std::ssize(left) + std::ssize(whole) != cut().count() || std::ranges::any_of(left, is_whole_too) ||
+      !cover_their_parts(left, cut()))
+    return {};
+  PartDigests made;
+  while (!left.empty()) {
+    Json document = {{"n", cut().n}, {"dtype", name_of(cut().dtype)}, {"piece_headers", Json::array()}};
+    for (const auto& [part, headers] : left) {
+      if (std::ssize(document["piece_headers"]) >= kMostPartsDeclaredAtOnce) break;
+      for (const PieceRecord& header : headers)
+        document["piece_headers"].push_back(to_hex(header.bytes().view()));
+    }
+    const Json reply = call_with_room({"POST", path_ + "/assemble", encode(document)}).value();
+    if (!reply.contains("parts")) return {};  // an earlier release
+    for (std::size_t i = 0; i < reply.at("parts").size(); ++i) {
+      const Index part = reply.at("parts").at(i);
+      if (left.erase(part) == 0) throw Failure(unexpected_reply());
+      made[part] = reply.at("sha256").at(i);
+    }
+  }
+  return made;
 }
 
 Result<Json> Uploader::commit(const Json& submission) {

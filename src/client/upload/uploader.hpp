@@ -82,6 +82,9 @@ class Uploader {
   // Returns the matrix that was uploaded, or none if the job has been committed. Fails with incomplete if it
   // has gaps.
   Assembly await_assembly();
+  // Has the parts made that are not among `whole`, of just this sender's pieces, and returns their digests.
+  // Returns none unless those cover just these parts. Nobody may be sending.
+  PartDigests assemble_own_pieces(const PartDigests& whole);
   Result<Json> commit(const Json& submission);
 
  private:
@@ -105,6 +108,7 @@ class Uploader {
   std::mutex pieces_mutex_;
   Declaration pieces_;
   std::size_t declared_size_ = 0;  // of their headers
+  bool was_refused_ = false;       // one of its declarations, so no commit has answered for that
   std::atomic<bool> resumed_ = false, closed_ = false;
   std::atomic<Index> sent_ = 0;  // parts and pieces
 };

@@ -23,7 +23,8 @@ struct UploadPlan {
   pb::Job job;           // past uploading if the id has been committed
   bool resumed = false;  // some parts may be stored already
   std::vector<Member> endpoints;
-  std::vector<Index> homes;  // see deal_homes()
+  std::vector<Index> homes;    // see deal_homes()
+  bool only_admitted = false;  // see Sender::tentative
 };
 
 // What a client says of itself when it opens an upload.
@@ -32,6 +33,9 @@ struct Sender {
   bool stays = false;       // until the acknowledgement, while somebody else commits
   bool dense = false;       // its commit will rule out the low-rank method
   bool by_homes = false;    // it chooses its share, and its entries of b, by the plan's homes
+  // It has yet to check its input. So an upload whose commit it would spoil stays as it is, and it asks
+  // again.
+  bool tentative = false;
 };
 
 struct Part {
@@ -88,6 +92,8 @@ class Uploads {
   // Does for a few seconds what a commit without digests begins with. If the job takes no parts, none is
   // left.
   Result<Completion> assemble(const std::string& id);
+  // The same for a sender that has the whole matrix: see complete_of_named_pieces().
+  Result<std::map<Index, Digest>> assemble_named(UploadKey upload, const Declaration& pieces);
   double fraction_uploaded(const pb::Job& job);
   Senders& senders() { return senders_; }
 
@@ -114,6 +120,8 @@ class Uploads {
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
   Completion complete(const pb::Job& job, const MatrixParts& parts, Instant deadline = Instant::max());
   pb::Job bind(const pb::Job& upload, Submission submission);
+  bool compare_declarations(const pb::Job& job);
+  bool is_known_to_agree(const pb::Job& job);
   void check_meant_by_senders(const pb::Job& job);
   void erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays);
   void close_load_case(const Submission& submission);
