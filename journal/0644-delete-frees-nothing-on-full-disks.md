@@ -12,12 +12,15 @@ Dropping the result first was rejected: after the loss of the voters, the job wo
 
 **The case again.** `store_delete_frees_nothing_on_full_disks` holds.
 
-**Cost.** 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. Spare pages are replaced only when there is room, so 16 deletions in a row
-must free some. A file system that copies on write may refuse even to write over a page.
+**Cost.** 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. Spare pages are replaced only when there is room.
+A file system that copies on write may refuse even to write over a page.
 
 **What a tester found.** A crash while the names were swapped left the spare page under a third name, and every later deletion failed. Each save now finishes such a swap first, and `SealedFile` saves again after its power cut.
 
-**Still open.** A tester deleted 16 cancelled uploads first. From then on no result could be deleted, and `list` failed, until room was made by hand.
-Only a deletion that frees something should take a spare page. `AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNothing` is expected to fail.
+**Deletions that free nothing.** A tester deleted 16 cancelled uploads first. From then on no result could be deleted, and `list` failed, until room was made by hand.
+Such a deletion may now take only the first half of the spare pages. After that it is refused with the advice to delete a result, and before the job changes, so `list` goes on working.
+The test is `AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNothing`. It costs a field in `StoreRoom`, and a call to every worker for each deletion of a job without a result.
+On full disks each worker makes such deletions one at a time. Nothing orders those of different workers, so more than eight in one moment could still take the last pages.
 
-Seen once: a failed sync in the middle of the swap took a worker with a nearly full disk out of the cluster, until it came back by itself.
+**A failed sync in the swap** took a worker with a nearly full disk out of the cluster, until it came back by itself. A file whose sync has failed can never be synced again, and each save began by renaming that file.
+It is now replaced. The test is `SealedFile.IsSavedAgainAfterASyncHasFailedAtAnyMoment`.

@@ -344,6 +344,7 @@ Room Store::room(const std::vector<std::string>& buckets) {
     sum.free += room.free();
     sum.stored += room.stored();
     sum.free_by_worker[name] = room.free();
+    sum.pages.push_back(room.pages());
   }
   return sum;
 }

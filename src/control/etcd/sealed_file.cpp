@@ -39,16 +39,17 @@ Status save_sealed_in_own_room(Disk& disk, const std::string& path, const std::s
     disk.rename(successor_of(path), path).value();
   };
   return capture([&] {
-    if (disk.read(successor_of(path), 0, kPageSize)) swap_names();  // a crash came in between
+    // A crash or a failure came in between. If the file's sync has failed, it can only be replaced.
+    const bool is_stuck = disk.read(successor_of(path), 0, kPageSize) && !capture(swap_names);
     const Disk::Space space = disk.space();
-    if (space.free > space.total / kDiskPerLastRoom) {
+    if (!is_stuck && space.free > space.total / kDiskPerLastRoom) {
       save_sealed(disk, path, contents).value();
-      std::ignore =
-          disk.write(draft_of(path), 0, {Buffer::copy_of(std::string(kPageSize, ' '))}, Reuse::soon);
-      return;
+    } else {
+      save_as(disk, draft_of(path), successor_of(path), contents).value();
+      swap_names();
+      if (!is_stuck) return;
     }
-    save_as(disk, draft_of(path), successor_of(path), contents).value();
-    swap_names();
+    std::ignore = disk.write(draft_of(path), 0, {Buffer::copy_of(std::string(kPageSize, ' '))}, Reuse::soon);
   });
 }
 

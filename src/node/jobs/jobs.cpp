@@ -13,6 +13,8 @@ namespace {
 using control::has_ended;
 
 constexpr Index kRecordsAtOnce = 16;
+// Of a disk. With fewer, deletions that run side by side could take the last.
+constexpr Index kAmplePages = 1024;
 // By all workers together, if a client waits at each, until there is news of the job.
 constexpr double kPollsPerSecond = 512;
 
@@ -168,6 +170,27 @@ Result<pb::Job> Jobs::cancel(const std::string& id) {
   return capture([&] { return shown(doubting_absence([&] { return table_.update(id, stop); }).value()); });
 }
 
+// The last spare pages of full disks are for the deletions that give room back. Another is refused before the
+// job changes, since nobody could list the jobs while its tombstone waited.
+Semaphore::Permit Jobs::check_room_for_tombstone(const std::string& id) {
+  if (store_.has_piece_of(bucket_name("result", id), 0) || !members_.quorum().check()) return {};
+  const std::vector<std::string> buckets{bucket_name("result", id), bucket_name("matrix", id),
+                                         bucket_name("rhs", id)};
+  const store::Room room = store_.room(buckets);
+  if (room.stored > 0 || std::ranges::all_of(room.pages, [](Index pages) { return pages >= kAmplePages; }))
+    return {};
+  Semaphore::Permit turn = deleting_on_full_disks_.acquire();
+  const std::vector<Index> pages = store_.room({}).pages;
+  const Index full = std::ranges::count(pages, 0);
+  if (full == 0 || std::ssize(pages) - full > store_.wanted_tolerance() + 1) return turn;
+  if (confirmed(id)->state() == pb::DELETED) return turn;
+  probe("node.deletion_would_free_nothing");
+  throw Failure(error(Code::unavailable,
+                      "the workers' disks are full, and deleting job {} would free nothing; first delete a "
+                      "job that has a result",
+                      id));
+}
+
 Status Jobs::erase(const std::string& id) {
   const auto leave_tombstone = [](pb::Job& job) -> Status {
     if (job.state() == pb::DELETED) return {};
@@ -181,6 +204,7 @@ Status Jobs::erase(const std::string& id) {
     return {};
   };
   return capture([&] {
+    const Semaphore::Permit turn = check_room_for_tombstone(id);
     const pb::Job tombstone = doubting_absence([&] { return table_.update(id, leave_tombstone); }).value();
     records_.secure(tombstone).value();
   });

@@ -71,6 +71,7 @@ class Jobs {
   Result<pb::Job> doubting_absence(const std::function<Result<pb::Job>()>& ask);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);
+  Semaphore::Permit check_room_for_tombstone(const std::string& id);
   void explain_waits(std::span<JobView> views);
 
   control::JobTable& table_;
@@ -80,6 +81,7 @@ class Jobs {
   UnfinishedJobs& unfinished_;
   scheduler::ClusterProfiler& cluster_profiler_;
   const Settings& settings_;
+  Semaphore deleting_on_full_disks_{1};
 };
 
 }  // namespace farsolve::node

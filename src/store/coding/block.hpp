@@ -70,6 +70,7 @@ struct Room {
   Bytes free = 0;
   Bytes stored = 0;  // of the buckets that were asked about
   std::map<std::string, Bytes> free_by_worker;
+  std::vector<Index> pages;  // that each has for records that free no room
 };
 
 // Without a roll call, the figures miss a disk that was lost so lately that the directory does not show it.

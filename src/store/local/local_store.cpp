@@ -113,6 +113,10 @@ Bytes LocalStore::reserve() const {
 
 Bytes LocalStore::room() const { return std::max<Bytes>(0, disk_.space().free - reserve()); }
 
+Index LocalStore::pages() const {
+  return disk_.space().free / kPageSize + (spare_pages_ ? spare_pages_->surplus() : 0);
+}
+
 Bytes LocalStore::room_wanted() const { return runtime_.now() < room_wanted_until_ ? room_wanted_ : 0; }
 
 bool LocalStore::has_room_for(const Label& label, Bytes leave_free) {

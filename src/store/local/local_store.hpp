@@ -64,7 +64,8 @@ class LocalStore {
   // Does nothing, and returns false, if the bucket is being written or is no longer at `version`.
   bool drop(const std::string& bucket, Portion portion, Index version);
 
-  Bytes room() const;  // for large blocks
+  Bytes room() const;   // for large blocks
+  Index pages() const;  // for records that free no room
   // How much of the disk would have to be free for a write that has lately had to yield.
   Bytes room_wanted() const;
   std::vector<std::string> buckets() const;

@@ -23,13 +23,16 @@ SparePages::SparePages(Runtime& runtime, Disk& disk) : disk_(disk), scope_(runti
   });
 }
 
+Index SparePages::wanted() const { return std::clamp(disk_.space().total / kDiskPerPage, kFewest, kMost); }
+
+Index SparePages::surplus() const { return std::max<Index>(0, std::ssize(ready_) - wanted() / 2); }
+
 void SparePages::replenish() {
   const auto turn = moving_.acquire();
   for (const Disk::Entry& file : disk_.list(kFolder).value()) {
     if (file.size == kPageSize) ready_.insert(kFolder + "/" + file.name);
   }
-  const Index wanted = std::clamp(disk_.space().total / kDiskPerPage, kFewest, kMost);
-  for (Index i = 0; i < wanted; ++i) {
+  for (Index i = 0; i < wanted(); ++i) {
     const std::string path = fmt::format("{}/{}", kFolder, i);
     if (ready_.contains(path)) continue;
     disk_.write(path, 0, {Buffer::copy_of(std::string(kPageSize, '\0'))}, Reuse::rarely).value();

@@ -16,8 +16,11 @@ class SparePages {
   // Moves one to `path`, if any is left. It is replaced as soon as there is room.
   bool take(const std::string& path);
   Bytes size() const { return std::ssize(ready_) * kPageSize; }
+  // How many are left beyond half of them.
+  Index surplus() const;
 
  private:
+  Index wanted() const;
   void replenish();
 
   Disk& disk_;

@@ -181,6 +181,7 @@ pb::StorePieces LocalStoreService::locate(const pb::StoreLocate& request) const 
 pb::StoreRoom LocalStoreService::room(const pb::StoreAskRoom& request) const {
   pb::StoreRoom reply;
   reply.set_free(local_store_.room());
+  reply.set_pages(local_store_.pages());
   for (const std::string& bucket : request.buckets()) {
     if (const auto state = local_store_.state(bucket)) reply.set_stored(reply.stored() + state->bytes);
   }

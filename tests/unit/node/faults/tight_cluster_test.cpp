@@ -8,7 +8,6 @@
 #include "node/jobs/promised_room.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -277,8 +276,12 @@ TEST_F(TightCluster, AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNo
       cluster.at("a1", [&](Worker& w) { return w.uploads().create(std::to_string(k), {8}); }).value();
     for (const char* name : kWorkers) drive(name).set_taken_by_others(drive(name).space().total);
     for (Index k = 0; k < kEmpty && erase(std::to_string(k));) ++k;
+    const auto list = [](Worker& worker) {
+      return worker.jobs().list([](const pb::Job&) { return true; }, "", 100);
+    };
+    EXPECT_TRUE(cluster.once_at("b1", list));
     const Status erased = erase("job");
-    EXPECTED_TO_FAIL("bug 44: deletions that free nothing use up the spare pages", EXPECT_TRUE(erased));
+    EXPECT_TRUE(erased);
   });
 }
 
