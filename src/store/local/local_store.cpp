@@ -171,12 +171,14 @@ Status LocalStore::append(const std::string& bucket, Appender& appender,
   if (is_full && frees_room && extent.end == kPageSize && spare_pages_->take(path))
     outcome = disk_.write(path, 0, extent.buffers, reuse);
   // If the file was deleted or cut short, that write has given it its length again, with zeros.
+  Status readable;
   const auto look_for_hole = [&] {
     const auto header = disk_.read(path, earlier_header, kHeaderPrefixSize);
     if (header && header->view().find_first_not_of('\0') == std::string_view::npos) segment->has_hole = true;
+    if (is_io_error(header)) readable = header.error();
   };
-  const auto sync = [&] { outcome = disk_.sync(path); };
-  if (outcome) segment->size == 0 ? sync() : side_by_side(sync, look_for_hole);
+  if (outcome) side_by_side([&] { outcome = disk_.sync(path); }, look_for_hole);
+  if (outcome) outcome = readable;  // or this worker would count as a holder of what it can never serve
   segment->appending = false;
   mark_untidy(segment);
   if (!outcome) {

@@ -57,7 +57,8 @@ struct BadSegments final : Disk {
   explicit BadSegments(Disk& inner) : disk(inner) {}
 
   Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override {
-    if (failure && path.ends_with(".segment")) return error(*failure, "could not read {}", path);
+    if (failure && path.ends_with(".segment") && path < first_readable)
+      return error(*failure, "could not read {}", path);
     return disk.read(path, offset, size);
   }
   Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override {
@@ -81,6 +82,7 @@ struct BadSegments final : Disk {
 
   Disk& disk;
   std::optional<Code> failure;
+  std::string first_readable = "~";
   std::string unexamined;  // the ending of the files whose size is unknown
 };
 
@@ -93,6 +95,26 @@ Index listed(const LocalStore& local_store) {
   for (const std::string& bucket : local_store.buckets())
     local_store.for_each(bucket, [&](const LocalStore::Key&, const Label&) { ++count; });
   return count;
+}
+
+TEST(LocalStore, TakesNoPieceThatItCouldNotReadAgain) {
+  Machine machine;
+  machine.world.run([&] {
+    machine.node.run([&] {
+      BadSegments disk(machine.node.disk());
+      LocalStore local_store(machine.node.runtime(), disk);
+      local_store.open().value();
+      local_store.write(piece(0, 100)).value();
+      disk.failure = Code::corrupt;
+      for (const Index index : {1, 2}) {  // in the same file, and in a new one
+        EXPECT_FALSE(local_store.write(piece(index, 100)));
+        EXPECT_TRUE(local_store.pieces_of(piece(index, 100).piece.block).empty());
+      }
+      disk.failure = {};
+      EXPECT_TRUE(local_store.write(piece(1, 100)));
+      EXPECT_TRUE(local_store.read(piece(0, 100).piece.block, {}));
+    });
+  });
 }
 
 TEST(LocalStore, KeepsASegmentThatCannotBeExaminedAtTheStart) {
@@ -134,6 +156,7 @@ TEST(LocalStore, NeitherListsNorDeletesThePiecesOfFilesThatCannotBeRead) {
       const std::uint64_t before = call_roll(machine.node);
 
       disk.failure = failure;
+      disk.first_readable = SegmentName{301, 0}.data_path();
       EXPECT_FALSE(local_store.read(nth(0).piece.block, {}));
       EXPECT_NE(call_roll(machine.node), before);
       EXPECT_EQ(listed(local_store), 0);
