@@ -5,6 +5,7 @@
 
 #include "core/probe.hpp"
 #include "store/coding/plan.hpp"
+#include "store/remote/bucket_shards.hpp"
 #include "store/remote/eraser.hpp"
 #include "store/remote/local_store_service.hpp"
 #include "store/remote/parity_sender.hpp"
@@ -23,6 +24,7 @@ constexpr Seconds kVerifyEvery{15};
 constexpr double kBucketsPerVerify = 10'000;
 constexpr Seconds kUntilScanned{15};  // after a write
 constexpr Index kMostUnscanned = 32;  // with more, a drain is taken to be unfinished
+constexpr Index kCachesAtOnce = 32;
 
 std::vector<Holding> readable_in(const Inventory& found) {
   std::vector<Holding> result;
@@ -99,6 +101,7 @@ struct Store::Parts {
   // From maintain() on.
   AskRetention retention;
   std::optional<GarbageCollector> collector;
+  std::optional<CacheKeeper> cache_keeper;
   std::optional<RepairScanner> repair_scanner;
   Scope scrubbing{runtime};
 };
@@ -302,8 +305,10 @@ void Store::maintain(AskRetention retention) {
   };
   parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.local_store,
                           parts.retention);
+  parts.cache_keeper.emplace(parts.peers, *parts.collector);
   parts.repair_scanner.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, *parts.repairer,
-                               parts.retention, [this](const pb::Blob& blob) { return get_blob(blob); });
+                               *parts.cache_keeper, parts.retention,
+                               [this](const pb::Blob& blob) { return get_blob(blob); });
   parts.scrubbing.spawn([&parts] { scrub(parts.local_store, parts.pace); });
 }
 
@@ -419,13 +424,37 @@ std::vector<std::string> Store::drained_workers() {
   bool all_safe = true;
   for_each_index(std::ssize(buckets), kMostUnscanned, [&](Index i) {
     const auto retention = parts_->retention(buckets[i], Retention::keep_copies);
-    const bool only_copies = retention && retention.value() == Retention::keep_copies;
-    if (retention && retention.value() != Retention::keep && !only_copies) return;
-    if (!shows_all_protected(take_inventory(parts_->peers, buckets[i], {}),
-                             only_copies ? Purpose::copies : Purpose::put))
+    const Retention kept = retention ? retention.value() : Retention::keep;
+    if (kept == Retention::drop) return;
+    const Inventory found = take_inventory(parts_->peers, buckets[i], {});
+    if (kept == Retention::cache
+            ? !parts_->cache_keeper->blocks_to_copy(found).empty()
+            : !shows_all_protected(found, kept == Retention::keep ? Purpose::put : Purpose::copies))
       all_safe = false;
   }).value();
   return all_safe ? names : std::vector<std::string>();
+}
+
+bool Store::is_copying_caches(const std::string& prefix, const std::vector<Member>& holders) {
+  require(parts_->repair_scanner.has_value(), "maintenance has started");
+  pb::StoreList request;
+  request.set_prefix(prefix);
+  const Listing listing = list_buckets(parts_->peers, holders, request);
+  const std::vector<std::string> buckets(listing.buckets.begin(), listing.buckets.end());
+  bool is_copying = false;
+  for_each_index(std::ssize(buckets), kCachesAtOnce, [&](Index i) {
+    if (is_copying) return;
+    const auto retention = parts_->retention(buckets[i], Retention::drop);
+    if (!retention || retention.value() != Retention::cache) return;
+    if (parts_->cache_keeper->blocks_to_copy(take_inventory(parts_->peers, buckets[i], {})).empty()) return;
+    is_copying = true;
+    // There may have been no room at the scanner's last look.
+    pb::StoreAlert alert;
+    alert.add_buckets(buckets[i]);
+    parts_->peers.ask<pb::StoreDone>(repair_scanners(*parts_->peers.cluster_map()), alert,
+                                     Peers::Wait::unless_silent);
+  }).value();
+  return is_copying;
 }
 
 }  // namespace farsolve::store

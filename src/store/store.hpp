@@ -117,8 +117,12 @@ class Store {
   void wait_for_loss();
   // Each bucket is named once. Needs maintain().
   Protection protection(const std::vector<pb::StoreRequired>& required, RollCall roll_call = RollCall::call);
-  // The draining workers, if every `keep` block is fully protected without them. Needs maintain().
+  // The draining workers, if every `keep` block is fully protected without them, and the caches have moved as
+  // far as there is room. Needs maintain().
   std::vector<std::string> drained_workers();
+  // Whether repair has yet to copy blocks of some cache that starts with `prefix`, and of which `holders`
+  // have pieces. Needs maintain().
+  bool is_copying_caches(const std::string& prefix, const std::vector<Member>& holders);
 
  private:
   struct Parts;

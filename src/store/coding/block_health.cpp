@@ -27,7 +27,7 @@ void BlockHealth::add_copy(const Member& worker, Placement::Copy copy) {
   holders_.insert(copy.home ? holders_.begin() : holders_.end(), &worker);
   wan_bytes_ = std::max(wan_bytes_, copy.wan_bytes);
   block_size_ = copy.size;
-  has_home_ |= copy.home;
+  has_home_ |= copy.home && !worker.draining;
 }
 
 bool BlockHealth::add_fragment(const Member& worker, Shape shape) {

@@ -47,15 +47,19 @@ GarbageCollector::GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Dis
   scope_.spawn([this] {
     for (;; sleep_for(kTick)) {
       collect();
-      const Bytes total = disk_.space().total;
-      const Bytes wanted = std::max(room_asked_for(), local_store_.room_wanted());
-      evict(LocalStore::Portion::spares, std::max(wanted, std::min(total / 2, 16 * kGiB)));
-      evict(LocalStore::Portion::everything, std::max(wanted, std::min(total / 8, 4 * kGiB)));
+      for (const auto portion : {LocalStore::Portion::spares, LocalStore::Portion::everything})
+        evict(portion, kept_free(portion, disk_.space().total));
     }
   });
 }
 
 Bytes GarbageCollector::room_asked_for() const { return runtime_.now() < room_until_ ? room_ : 0; }
+
+Bytes GarbageCollector::kept_free(LocalStore::Portion portion, Bytes total) const {
+  const Bytes usual =
+      portion == LocalStore::Portion::spares ? std::min(total / 2, 16 * kGiB) : std::min(total / 8, 4 * kGiB);
+  return std::max({usual, room_asked_for(), local_store_.room_wanted()});
+}
 
 Bytes GarbageCollector::evictable() const {
   Bytes sum = 0;

@@ -17,6 +17,8 @@ class GarbageCollector {
                    AskRetention retention);
 
   Bytes evictable() const;
+  // With less free than this, a disk of that size loses this portion of its caches.
+  Bytes kept_free(LocalStore::Portion portion, Bytes total) const;
 
  private:
   struct Verdict {

@@ -22,6 +22,8 @@ constexpr Seconds kPutGrace{5};
 // An absent worker may be restarting, and come back with all that it had.
 constexpr Seconds kAbsenceGrace{30};
 constexpr Seconds kRetryAfter{15};
+// What must be kept waits for the end of a round of inspections, so caches begin no repair later in it.
+constexpr Seconds kTimeForCaches{5};
 constexpr Index kBucketsAtOnce = 4;
 constexpr std::size_t kRepairsPerWorker = 8;
 constexpr Seconds kRollCallTimeout{3};
@@ -36,13 +38,22 @@ void call_roll(Peers& peers, const ClusterMap& cluster_map, pb::StoreAskProtecti
   }).value();
 }
 
+std::vector<BlockId> needing_repair(const Inventory& found, Purpose purpose) {
+  std::vector<BlockId> blocks;
+  for (const auto& [id, health] : found.block_health) {
+    if (health.is_readable() && health.needs_repair(*found.cluster_map, purpose)) blocks.push_back(id);
+  }
+  return blocks;
+}
+
 }  // namespace
 
 RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store,
-                             Repairer& repairer, AskRetention retention,
+                             Repairer& repairer, const CacheKeeper& cache_keeper, AskRetention retention,
                              ProtectionChecker::ReadBlob read_blob)
     : peers_(peers),
       repairer_(repairer),
+      cache_keeper_(cache_keeper),
       retention_(std::move(retention)),
       protection_checker_(runtime, peers, retention_, std::move(read_blob)),
       changed_at_(runtime.now()),
@@ -108,6 +119,7 @@ void RepairScanner::scan() {
       if (watched.due && *watched.due <= now()) due.push_back(bucket);
     }
     if (due.empty()) continue;
+    round_began_ = now();
     std::ignore = for_each_index(std::ssize(due), kBucketsAtOnce,
                                  [&](Index i) { inspect(due[i], watched_buckets_.at(due[i])); });
   }
@@ -144,20 +156,27 @@ void RepairScanner::list_watched_buckets(const ClusterMap& cluster_map) {
 void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   watched.due.reset();
   const auto retention = retention_(bucket, Retention::keep_copies);
-  const bool only_copies = retention && retention.value() == Retention::keep_copies;
-  if (retention && retention.value() != Retention::keep && !only_copies) {
+  watched.is_cache = retention && retention.value() == Retention::cache;
+  const bool only_copies = retention && retention.value() != Retention::keep;
+  if (retention && retention.value() == Retention::drop) {
     watched = {};
     return protection_checker_.forget(bucket);
   }
   const Instant began = now();
   const Inventory found = take_inventory(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
   only_copies ? protection_checker_.forget(bucket) : protection_checker_.note(bucket, found, began);
-  const bool is_safe = shows_all_protected(found, only_copies ? Purpose::copies : Purpose::put);
+  const Purpose purpose = only_copies ? Purpose::copies : Purpose::repair;
+  const std::vector<BlockId> wanting =
+      watched.is_cache ? cache_keeper_.blocks_to_copy(found) : needing_repair(found, purpose);
+  const bool is_safe = watched.is_cache
+                           ? wanting.empty() && is_conclusive(std::ssize(found.answered), *found.cluster_map)
+                           : shows_all_protected(found, only_copies ? Purpose::copies : Purpose::put);
   watched.safe_in = is_safe ? std::optional(found.cluster_map->membership_hash()) : std::nullopt;
   watched.counts = true;
   if (std::ssize(found.answered) < std::ssize(found.cluster_map->live())) watched.due = now() + kAbsenceGrace;
-  std::vector<BlockId> overdue = review(found, watched, only_copies ? Purpose::copies : Purpose::repair);
+  std::vector<BlockId> overdue = review(found, wanting, watched, purpose);
   if (overdue.empty()) return;
+  if (watched.is_cache && caches_must_wait()) return void(watched.due = now() + kTimeForCaches);
 
   // The weakest first, and only so many that the next failure is soon taken into account.
   std::ranges::stable_sort(overdue, {},
@@ -170,13 +189,22 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   watched.due = now() + kTick;
 }
 
-std::vector<BlockId> RepairScanner::review(const Inventory& found, WatchedBucket& watched, Purpose purpose) {
+bool RepairScanner::caches_must_wait() const {
+  const auto is_untried = [](const auto& want) { return !want.second.tried_at; };
+  return now() - round_began_ > kTimeForCaches ||
+         std::ranges::any_of(watched_buckets_, [&](const auto& entry) {
+           return !entry.second.is_cache && std::ranges::any_of(entry.second.wants, is_untried);
+         });
+}
+
+std::vector<BlockId> RepairScanner::review(const Inventory& found, const std::vector<BlockId>& wanting,
+                                           WatchedBucket& watched, Purpose purpose) {
   const Seconds grace =
       std::ssize(found.answered) == std::ssize(found.cluster_map->workers()) ? kPutGrace : kAbsenceGrace;
   std::map<BlockId, Want> earlier = std::exchange(watched.wants, {});
   std::vector<BlockId> overdue;
-  for (const auto& [id, health] : found.block_health) {
-    if (!health.is_readable() || !health.needs_repair(*found.cluster_map, purpose)) continue;
+  for (const BlockId& id : wanting) {
+    const BlockHealth& health = found.block_health.at(id);
     const Want want = watched.wants[id] = earlier.try_emplace(id, Want{now()}).first->second;
     Instant due = want.since + grace;
     // Slack may be out of reach for long, as when a disk is full.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/repair/cache_keeper.hpp"
 #include "store/repair/change_notifier.hpp"
 #include "store/repair/protection_checker.hpp"
 #include "store/repair/repairer.hpp"
@@ -11,7 +12,8 @@ namespace farsolve::store {
 class RepairScanner {
  public:
   RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store, Repairer& repairer,
-                AskRetention retention, ProtectionChecker::ReadBlob read_blob);
+                const CacheKeeper& cache_keeper, AskRetention retention,
+                ProtectionChecker::ReadBlob read_blob);
 
  private:
   struct Want {
@@ -23,6 +25,7 @@ class RepairScanner {
     std::map<BlockId, Want> wants;         // the blocks that need repair
     std::optional<std::uint64_t> safe_in;  // the membership in which it last needed no draining worker
     bool counts = false;                   // it has been listed or inspected
+    bool is_cache = false;
   };
 
   void on_alert(const pb::StoreAlert& alert);
@@ -31,11 +34,14 @@ class RepairScanner {
   void scan();
   void list_watched_buckets(const ClusterMap& cluster_map);
   void inspect(const std::string& bucket, WatchedBucket& watched);
-  // Returns the blocks to repair now, and sets when the others will be due.
-  static std::vector<BlockId> review(const Inventory& found, WatchedBucket& watched, Purpose purpose);
+  // Returns those of `wanting` to repair now, and sets when the others will be due.
+  static std::vector<BlockId> review(const Inventory& found, const std::vector<BlockId>& wanting,
+                                     WatchedBucket& watched, Purpose purpose);
+  bool caches_must_wait() const;
 
   Peers& peers_;
   Repairer& repairer_;
+  const CacheKeeper& cache_keeper_;
   AskRetention retention_;
   ProtectionChecker protection_checker_;
   std::map<std::string, WatchedBucket> watched_buckets_;
@@ -46,6 +52,7 @@ class RepairScanner {
   std::uint64_t membership_ = 0;                // its hash
   Instant changed_at_;                          // the membership's latest change
   Instant unsettled_since_;                     // its first change since the last scan
+  Instant round_began_;                         // of inspections
   ChangeNotifier change_notifier_;
   std::vector<Rpc::Registration> services_;
   Scope scope_;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 
 #include "farsolve/store.pb.h"
 
@@ -14,6 +15,8 @@ using Names = std::set<std::string>;
 constexpr Index kPingsAtOnce = 64;
 constexpr Seconds kPingTimeout{2};
 constexpr std::size_t kMostNamed = 8;
+// What load cases read.
+constexpr std::array kCachedKinds{"matrix", "manifest", "panel"};
 
 void check_names(const Names& names, const control::MemberSnapshot& member_snapshot,
                  const control::Quorum& quorum) {
@@ -64,6 +67,14 @@ std::string objection_of_store(Index stopping, const store::Protection& protecti
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);
 }
 
+std::string objection_of_caches(const std::vector<Member>& stopping, store::Store& store) {
+  bool is_copying = false;
+  for_each_index(std::ssize(kCachedKinds), std::ssize(kCachedKinds), [&](Index i) {
+    if (store.is_copying_caches(bucket_name(kCachedKinds[i], ""), stopping)) is_copying = true;
+  }).value();
+  return is_copying ? "the matrix of a job that has ended is still being copied" : "";
+}
+
 // Restarts that follow each other too closely would have a job replay tiles for as long as they go on.
 std::string objection_of_jobs(control::JobTable& table) {
   for (const control::QueuePlace& place : table.queue(control::Freshness::confirmed).value()) {
@@ -88,11 +99,11 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   if (const auto absent = absent_nodes(names, member_snapshot, worker); !absent.empty())
     return fmt::format("no word from {}", fmt::join(absent, ", "));
 
-  const Index workers = std::ranges::count_if(member_snapshot.workers, [&](const Member& member) {
-    return member.live && names.contains(member.name);
-  });
-  if (workers == 0) return {};
-  const std::string objection = objection_of_store(workers, worker.required_data().protection());
+  std::vector<Member> workers = member_snapshot.workers;
+  std::erase_if(workers, [&](const Member& member) { return !member.live || !names.contains(member.name); });
+  if (workers.empty()) return {};
+  std::string objection = objection_of_store(std::ssize(workers), worker.required_data().protection());
+  if (objection.empty()) objection = objection_of_caches(workers, worker.store());
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
 }
 

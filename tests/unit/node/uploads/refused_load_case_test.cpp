@@ -1,7 +1,8 @@
 #include "control/jobs/quota.hpp"
 #include "core/api/job_id.hpp"
+#include "core/probe.hpp"
+#include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -88,9 +89,117 @@ TEST(ACachedMatrix, OutlivesDisksThatAreReplacedOneByOne) {
       ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
     }
     const std::size_t left = parts();
-    EXPECTED_TO_FAIL("bug 764: nothing repairs or moves a cached matrix", EXPECT_EQ(left, all));
+    EXPECT_EQ(left, all);
   });
 }
+
+// A job that is acknowledged by its outcome leaves a matrix without parity.
+class ACacheOfTwoCopies : public testing::TestWithParam<int> {
+ protected:
+  void solve() {
+    System owner("owner", 160, 1, "dam");
+    owner.submission.rereadable = true;
+    owner.submission.options.set_method(pb::LOW_RANK);
+    const auto create = [&](Worker& w) {
+      return w.uploads().create("owner", owner.submission.shape, "", {}, {}, {true});
+    };
+    cluster.at("a1", create).value();
+    const auto send = [&](Worker& w) {
+      return capture([&] {
+        w.uploads().put_rhs_part(owner.rhs).value();
+        for (const Part& part : owner.parts) w.uploads().put_matrix_part(part).value();
+      });
+    };
+    cluster.at("a1", send).value();
+    cluster.commit("a1", owner).value();
+    cluster.result("a1", "owner").value();
+    sleep_for(Seconds(30));
+    all = owner.parts.size();
+    ASSERT_EQ(parts().size(), all);
+    ASSERT_EQ(parts().front().tolerance, 1);
+  }
+
+  std::vector<store::Holding> parts() {
+    const auto look = [](Worker& w) {
+      return w.store().inventory(bucket_name("matrix", "owner"), store::Redundancy::two_copies,
+                                 store::Pin::no);
+    };
+    return cluster.at("a1", look).value();
+  }
+
+  void fill_disks(double share) {
+    for (const char* name : workers) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_taken_by_others(Bytes(share * double(drive.space().total)));
+    }
+    sleep_for(Seconds(300));
+  }
+
+  void retire(const std::vector<std::string>& names) {
+    for (const std::string& name : names)
+      cluster.at("a1", [&](Worker& w) { return w.members().set_draining(name, true); }).value();
+    const auto drained = [](Worker& w) { return Result(w.store().drained_workers()); };
+    ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", drained)->size() == names.size(); }));
+    for (const std::string& name : names) cluster.world.node(name).wipe();
+    sleep_for(Seconds(10));
+  }
+
+  void replace_disk(const std::string& name) {
+    const auto ask = [&](Worker& w) { return capture([&] { return objection_to_stopping({name}, w); }); };
+    ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", ask)->empty(); }));
+    cluster.world.node(name).wipe();
+    cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+  }
+
+  void SetUp() override { cluster.settings.defer_parity_from_n = 0; }
+
+  static constexpr std::array workers{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+  Cluster cluster{std::uint64_t(GetParam())};
+  std::size_t all = 0;
+};
+
+TEST_P(ACacheOfTwoCopies, OutlivesDisksThatAreReplacedAsSoonAsThatIsAllowed) {
+  cluster.run([&] {
+    solve();
+    for (const char* name : workers) replace_disk(name);
+    EXPECT_EQ(parts().size(), all);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, LeavesWorkersThatDrainAndOutlivesTheEvictionOfItsSparesAfterwards) {
+  cluster.run([&] {
+    solve();
+    retire({"b1", "c1", "d1"});
+    EXPECT_EQ(parts().size(), all);
+    fill_disks(0.6);
+    EXPECT_EQ(parts().size(), all);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, LeavesThemOnHalfFullDisksTooAndThenRests) {
+  cluster.run([&] {
+    solve();
+    fill_disks(0.6);
+    ASSERT_EQ(parts().front().tolerance, 0);
+    retire({"b1", "c1"});
+    sleep_for(Seconds(300));
+    const Index repairs = probe_counts()["store.block_repaired"];
+    sleep_for(Seconds(900));
+    EXPECT_EQ(probe_counts()["store.block_repaired"], repairs);
+    EXPECT_EQ(parts().size(), all);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, HoldsNobodyUpWhereThereIsNoRoomForBoth) {
+  cluster.run([&] {
+    solve();
+    fill_disks(0.6);
+    for (const char* name : {"b1", "c1"}) replace_disk(name);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ACacheOfTwoCopies, testing::Range(1, 3));
 
 }  // namespace
 }  // namespace farsolve::node
