@@ -93,6 +93,10 @@ Conflict settle(std::vector<pb::Job> records) {
       verdict.overruled.push_back(record);
     }
   }
+  for (const pb::Job& record : records) {
+    if (record.contested() && record.input_digest() == verdict.kept.input_digest())
+      verdict.kept.set_contested(true);
+  }
   return verdict;
 }
 
@@ -139,6 +143,11 @@ Status Records::secure(const pb::Job& job) {
   const auto writing = begin_writing(job);
   writing->ended.wait([&] { return writing->outcome.has_value(); });
   return *writing->outcome;
+}
+
+Status Records::secure_again(pb::Job job) {
+  job.clear_recorded_state();
+  return secure(job);
 }
 
 // The coordinator is writing it anyway, but may be dead or behind a cut. Then one worker does for each site.
@@ -317,6 +326,11 @@ Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vec
       if (conflicts) conflicts->push_back(verdict);
     }
     doubted_table_.restore_all(std::move(jobs)).value();
+    // Voters that have gone back in time may list the job without it.
+    const auto mark = [](pb::Job& job) { return job.set_contested(true), Status(); };
+    for (const Conflict& verdict : verdicts) {
+      if (verdict.kept.contested()) doubted_table_.update(verdict.kept.id(), mark).value();
+    }
     // Whatever is not restored now will be collected.
     if (summon_witnesses(waiver) != witnesses) throw Failure(must_wait("workers are still joining"));
     std::set<std::string> known = waiver.workers;

@@ -44,8 +44,10 @@ class Records {
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
-  // The same, for what every worker may be asked at once. A record takes a call to every worker and voter, so
-  // a few write it for all.
+  // For a mark that has come since the job was put on record, and that must outlive the voters too.
+  Status secure_again(pb::Job job);
+  // As secure(), for what every worker may be asked at once. A record takes a call to every worker and voter,
+  // so a few write it for all.
   Status have_secured(const pb::Job& job);
   // Tells the workers of a job that needs no record yet.
   void announce(const pb::Job& job) { unfinished_.announce(job); }

@@ -435,13 +435,12 @@ bool Uploads::has_numbers(const pb::Job& job, const MatrixParts& parts, const De
 
 // In the job's record, since its declarations are only a cache once it has ended.
 void Uploads::contest(const pb::Job& job) {
-  if (job.contested()) return;
-  probe("node.id_contested");
+  if (!job.contested()) probe("node.id_contested");
   const auto mark = [&](pb::Job& latest) -> Status {
     if (latest.input_digest() == job.input_digest()) latest.set_contested(true);
     return {};
   };
-  table_.update(job.id(), mark).value();
+  records_.secure_again(job.contested() ? job : table_.update(job.id(), mark).value()).value();
 }
 
 // Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.

@@ -207,6 +207,48 @@ TEST_P(LostVoters, RecoveryKeepsTheFirstOfTwoResultsAndReportsTheOther) {
   });
 }
 
+TEST_P(LostVoters, ARefusedSendersCommitIsStillRefusedAfterTheRecovery) {
+  System own = system;
+  for (Part& part : own.parts) part.declares = true;
+  own.submission.matrix_parts.reset();
+  Part rival = System("job", 24, 2).parts.front();
+  rival.declares = true;
+  cluster.run([&] {
+    cluster.upload("a1", own).value();
+    cluster.commit("a1", own).value();
+    cluster.result("a1", "job").value();
+    const auto send = [&](Worker& worker) { return worker.uploads().put_matrix_part(rival); };
+    ASSERT_EQ(cluster.at("b1", send).error().code, Code::conflict);
+    ASSERT_FALSE(cluster.commit("b1", own));
+    lose_the_voters();
+    recover().value();
+    EXPECT_TRUE(cluster.result("a1", "job"));
+    const auto job = cluster.commit("b1", own);
+    EXPECT_TRUE(!job && job.error().code == Code::conflict);
+  });
+}
+
+// One disk of four is wiped while the other holder is down.
+TEST(AResultOnNoLiveWorker, IsUnavailableAndNeverMissing) {
+  Cluster cluster(1, 1);
+  const System system{"job", 24, 1};
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    const std::string answer = cluster.result("a1", "job").value();
+    const auto look = [](Worker& worker) { return worker.store().inventory(bucket_name("result", "job")); };
+    const Names holders = cluster.at("a1", look)->front().holders;
+    ASSERT_EQ(holders.size(), 2u);
+    cluster.world.node(holders[0]).wipe(), cluster.world.node(holders[0]).restart();
+    cluster.world.node(holders[1]).crash();
+    const Error refusal = cluster.result(holders[0], "job").error();
+    EXPECT_EQ(refusal.code, Code::unavailable);
+    EXPECT_THAT(refusal.message, HasSubstr("is not in the store"));
+    cluster.world.node(holders[1]).restart();
+    EXPECT_EQ(cluster.result(holders[0], "job").value(), answer);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LostVoters, testing::Range(1, 6));
 
 // Three workers grow to eight while a1 is down. Then the voters are lost, and some of the disks.
@@ -366,6 +408,29 @@ class RewoundVoters : public LostVoters {
   const Names absent_founders{"b1", "c1", "d1"};
   const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
 };
+
+TEST_P(RewoundVoters, DoNotForgetThatASenderWasRefused) {
+  System own = system;
+  for (Part& part : own.parts) part.declares = true;
+  own.submission.matrix_parts.reset();
+  Part rival = System("job", 24, 2).parts.front();
+  rival.declares = true;
+  cluster.run([&] {
+    cluster.upload("a1", own).value();
+    cluster.commit("a1", own).value();
+    cluster.result("a1", "job").value();
+    sleep_for(kUntilAllIsQuiet);
+    const Snapshot old = cluster.etcd.snapshot();
+    const auto send = [&](Worker& worker) { return worker.uploads().put_matrix_part(rival); };
+    ASSERT_EQ(cluster.at("b1", send).error().code, Code::conflict);
+    cluster.etcd.roll_back(old);
+    sleep_for(kUntilAllIsQuiet);
+    std::ignore = recover();
+    EXPECT_TRUE(cluster.result("a1", "job"));
+    const auto job = cluster.commit("b1", own);
+    EXPECT_TRUE(!job && job.error().code == Code::conflict);
+  });
+}
 
 TEST_P(RewoundVoters, AreFoundOutThoughTheyLackOnlyTheLastMoment) {
   cluster.run([&] {
