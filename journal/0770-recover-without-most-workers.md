@@ -19,12 +19,28 @@ until `recover` is repeated. Each worker reads one more key after a recovery.
 
 **Limits.** After `--force`, or with `founding_workers` too low, an id can still be taken again before the first overlooked worker is back. The second `recover` then keeps the first job and names the id.
 
-## Still open: the accounts after such a recovery
+## The accounts after such a recovery
 
-The first recovery gives its accounts a higher version than the true ones, so users and tokens that only the overlooked workers knew are lost, and must be issued again.
-`AWorkerThatAForcedRecoveryNeverKnewOfHasItRepeated` is expected to fail in that.
+**How it showed.** The first recovery gave its accounts a higher version than the true ones. Users and tokens that only the overlooked workers knew were lost, and an admin whom only they knew to be demoted stayed one.
 
-**What was tried, and undone.** Merging the copies, so that a token came back unless it was listed as revoked. A second tester showed that this revived an admin whom 0cc5034 had removed, since that release
-listed few revocations, and one who was removed between the two recoveries. A lost token is the lesser harm.
+**What was tried, and undone.** Merging all copies, so that a token came back unless it was listed as revoked. A second tester showed that this revived an admin whom 0cc5034 had removed, since that release
+listed few revocations, and one who was removed between the two recoveries.
 
-Beyond the covered faults: an overlooked worker whose `control/lineage` is damaged joins as a new one. With five of nine so damaged, after `--force`, a tester lost a job's input. The bookmark could stand in for that file.
+**Fix** (`overlooked_accounts.hpp`). A recovery notes the version that it began with, and every change since notes its user. A worker whose copy is later than that version keeps it aside, where it grants nothing.
+The next `recover` that hears every worker, without `--force` or `--without`, takes in the latest such copy and no other. So an outdated copy counts for nothing, whichever release wrote it.
+
+| since the first recovery, the user was | outcome |
+|---|---|
+| left alone | as in the overlooked copy: added, changed or removed |
+| given a token, a quota or rights | as now, with the overlooked tokens too, unless they would gain an admin's rights |
+| removed or demoted, or had a token revoked, even if the user or the token was unknown | as now. Whoever did that could not see the overlooked tokens, and may have meant them too |
+
+**Tests.** Four of `LostVotersAfterGrowth`, each of which fails without the fix. `NothingThatWasTakenAwayBetweenTheRecoveriesComesBack` and `NorDoesWhatOnlyAnOutdatedCopyHas` are the second tester's two cases, and more of their kind.
+
+**Cost.** Two fields in the accounts. They note at most 64 recoveries and 128 KiB of names, and what an older one overlooked stays lost.
+
+## A damaged `control/lineage`
+
+**How it showed.** An overlooked worker with that file damaged joined as a new one. With five of nine so damaged, a tester lost a job's input. **Cause:** any failure to load it counted as "no file".
+
+**Fix.** The bookmark names the lineage too, and the file is written again from it. **Test:** `LostVotersAfterGrowth.AlsoIfItsLineageIsDamaged`. **Cost:** none.

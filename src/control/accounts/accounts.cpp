@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/accounts/account_edits.hpp"
+#include "control/accounts/overlooked_accounts.hpp"
 #include "control/etcd/keys.hpp"
 #include "control/etcd/lineage.hpp"
 #include "control/etcd/sealed_file.hpp"
@@ -21,8 +22,6 @@ constexpr Seconds kTimeoutWithWorker{3};
 constexpr Index kWorkersAtOnce = 64;
 // By all workers together, so that strangers' guesses cannot load the voters.
 constexpr double kReadingsPerSecond = 128;
-// A recovery skips this many, so that no copy that it did without can win later.
-constexpr Index kVersionsPerLineage = Index{1} << 24;
 
 // The first admin is always there, with the token that the nodes' files name unless that was revoked, or
 // is another user's.
@@ -142,7 +141,12 @@ Status Accounts::catch_up() {
 Status Accounts::change(const std::function<void(pb::Accounts&)>& edit) {
   return capture([&] {
     members_.quorum().check().value();
-    rewrite(edit, members_.history().believed());  // a doubtful history may lack the latest version
+    const auto edit_and_note = [&](pb::Accounts& accounts) {
+      const pb::Accounts before = accounts;
+      edit(accounts);
+      note_changes(accounts, before);
+    };
+    rewrite(edit_and_note, members_.history().believed());  // a doubtful history may lack the latest version
     spread();
   });
 }
@@ -153,7 +157,7 @@ Status Accounts::secure() {
   });
 }
 
-Status Accounts::recover(const std::vector<std::string>& witnesses) {
+Status Accounts::recover(const std::vector<std::string>& witnesses, bool are_all) {
   return capture([&] {
     std::vector<Member> workers = members_.workers();
     std::erase_if(workers, [&](const Member& one) { return std::ranges::count(witnesses, one.name) == 0; });
@@ -163,8 +167,9 @@ Status Accounts::recover(const std::vector<std::string>& witnesses) {
       adopt(copy->message);
     }).value();
     rewrite(
-        [](pb::Accounts& accounts) {
-          accounts.set_version((accounts.version() / kVersionsPerLineage + 1) * kVersionsPerLineage);
+        [&](pb::Accounts& accounts) {
+          begin_lineage(accounts);
+          if (are_all) take_in_overlooked(accounts);
         },
         etcd_);
   });
@@ -189,10 +194,11 @@ void Accounts::adopt(const pb::Accounts& accounts) {
   if (accounts_.users().empty() || accounts.version() > accounts_.version()) {
     const pb::Accounts earlier = std::exchange(accounts_, accounts);
     unlisted_revocations_ = retire_too(accounts_, earlier);
-  } else if (retire_too(accounts_, accounts)) {
-    unlisted_revocations_ = true;
+    keep_if_overlooked(accounts_, earlier);
   } else {
-    return;
+    keep_if_overlooked(accounts_, accounts);
+    if (!retire_too(accounts_, accounts)) return;
+    unlisted_revocations_ = true;
   }
   add_founder(accounts_, founding_token_);
   callers_.clear();

@@ -48,7 +48,8 @@ class Accounts {
   // this copy as safe as change() would. Calls on the workers only if that has not been done here before.
   Status secure();
   // After the voters were lost: enters the latest copy among the `witnesses`, all of which must answer.
-  Status recover(const std::vector<std::string>& witnesses);
+  // If they `are_all` the workers, it also takes in what an earlier recovery has overlooked.
+  Status recover(const std::vector<std::string>& witnesses, bool are_all);
 
  private:
   void follow();

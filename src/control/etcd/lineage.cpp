@@ -8,6 +8,7 @@
 #include "control/etcd/sealed_file.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
+#include "core/validation.hpp"
 #include "farsolve/control.pb.h"
 #include "farsolve/history.pb.h"
 
@@ -19,6 +20,16 @@ constexpr char kFile[] = "control/lineage";
 bool mentions(const pb::Lineage& lineage, const std::string& id) {
   return id == lineage.id() || std::ranges::count(lineage.reconciled(), id) > 0 ||
          std::ranges::count(lineage.unreconciled(), id) > 0;
+}
+
+// A worker that took its disk for new would let everything on it be collected.
+Result<std::string> restore_from_bookmark(Disk& disk) {
+  const auto bytes = load_sealed_from_own_room(disk, kBookmarkFile);
+  pb::Bookmark bookmark;
+  if (!bytes || !parse_bounded(bytes.value(), bookmark) || bookmark.lineage().empty()) return std::string();
+  probe("control.lineage_taken_from_bookmark");
+  std::ignore = save_sealed(disk, kFile, bookmark.lineage());
+  return bookmark.lineage();
 }
 
 std::string random_id() { return fmt::format("{:016x}", this_runtime().random()); }
@@ -92,7 +103,8 @@ std::uint64_t endorsement_in(const Entry& entry, Term term) {
 
 std::string Lineage::remembered() {
   if (!on_disk_) {
-    const auto loaded = load_sealed(disk_, kFile);
+    auto loaded = load_sealed(disk_, kFile);
+    if (!loaded && loaded.error().code != Code::not_found) loaded = restore_from_bookmark(disk_);
     on_disk_ = loaded ? loaded.value() : "";
   }
   return id_.empty() ? *on_disk_ : id_;

@@ -11,6 +11,9 @@
 // restored from the store. Nobody has to say so: each worker's disk remembers which etcd it belongs to.
 namespace farsolve::control {
 
+// It names the lineage too.
+inline constexpr char kBookmarkFile[] = "control/bookmark";
+
 // Of the entry at kLineageKey.
 bool awaits_recovery(const Entry& lineage);
 // Whether the etcd is the one named `id`, or has had that one's jobs restored.

@@ -13,7 +13,6 @@
 namespace farsolve::control {
 namespace {
 
-constexpr char kFile[] = "control/bookmark";
 constexpr Seconds kPatience{4};  // of a call, with a doubt
 constexpr Seconds kTimeoutWithWorker{4};
 // A poll gives every worker this long, even once enough have answered: those may have old disks too.
@@ -492,14 +491,15 @@ void HistoryGuard::open() {
   const auto turn = saving_.acquire();
   if (own_) return;
   pb::Bookmark own;
-  const auto loaded = load_sealed_from_own_room(disk_, kFile);
+  const auto loaded = load_sealed_from_own_room(disk_, kBookmarkFile);
   if (loaded && parse_bounded(loaded.value(), own)) {
     on_disk_ = loaded.value();
   } else {
     own.Clear();
     // An earlier release has left a lineage without a bookmark.
     if (!loaded && loaded.error().code == Code::not_found) own.set_lineage(lineage_.remembered());
-    if (save_sealed_in_own_room(disk_, kFile, own.SerializeAsString())) on_disk_ = own.SerializeAsString();
+    if (save_sealed_in_own_room(disk_, kBookmarkFile, own.SerializeAsString()))
+      on_disk_ = own.SerializeAsString();
   }
   own_ = own;
 }
@@ -509,7 +509,7 @@ Status HistoryGuard::save() {
   const std::string bytes = own_->SerializeAsString();
   if (bytes == on_disk_) return {};
   on_disk_.reset();
-  const Status saved = save_sealed_in_own_room(disk_, kFile, bytes);
+  const Status saved = save_sealed_in_own_room(disk_, kBookmarkFile, bytes);
   if (saved) on_disk_ = bytes;
   return saved;
 }

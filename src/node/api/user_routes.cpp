@@ -115,8 +115,9 @@ HttpReply Api::revoke_token(const HttpRequest& request) {
     if (std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) {
       pb::Accounts draft = worker_.accounts().all();
       control::revoke_token(draft, name, id);  // for its refusals
-      worker_.accounts().secure().value();
-      return reply_with();
+      // Once after each recovery, it is noted that the token may be one which that has overlooked.
+      if (draft.SerializeAsString() == worker_.accounts().all().SerializeAsString())
+        return worker_.accounts().secure().value(), reply_with();
     }
   }
   worker_.accounts().change([&](pb::Accounts& all) { control::revoke_token(all, name, id); }).value();

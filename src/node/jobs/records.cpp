@@ -306,7 +306,8 @@ Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vec
   return capture([&] {
     const control::HistoryGuard::Attempt attempt = members_.history().begin_recovery();
     const std::vector<std::string> witnesses = summon_witnesses(waiver);
-    if (const Status users = accounts_.recover(witnesses); !users)
+    if (const Status users = accounts_.recover(witnesses, waiver.workers.empty() && !waiver.other_sites);
+        !users)
       throw Failure(must_wait(users.error().message));
     auto found = all_records(witnesses);
     if (!found) throw Failure(must_wait(found.error().message));

@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "control/accounts/account_edits.hpp"
+#include "core/api/token.hpp"
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -260,6 +260,7 @@ class LostVotersAfterGrowth : public LostVoters {
     cluster.settings.founding_workers = 2;
     each(founders, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
+    before_growth();
     each({"a1"}, &world::Node::crash);
     cluster.settings.founding_workers = 5;
     each(newcomers, &world::Node::restart);
@@ -272,6 +273,7 @@ class LostVotersAfterGrowth : public LostVoters {
       control::add_token(accounts, "ann", ann);
     };
     cluster.at("b1", [&](Worker& worker) { return worker.accounts().change(add_ann); }).value();
+    after_growth();
     cluster.upload("b1", system).value();
     cluster.world.conditions().work_time = Seconds(0.01);
     cluster.commit("b1", system).value();
@@ -298,6 +300,47 @@ class LostVotersAfterGrowth : public LostVoters {
       EXPECT_TRUE(cluster.at(name, [&](Worker& worker) { return worker.accounts().authenticate(token); }));
   }
 
+  void change(const std::function<void(pb::Accounts&)>& edit) {
+    cluster.at("b1", [&](Worker& worker) { return worker.accounts().change(edit); }).value();
+  }
+
+  static std::string token_for(const std::string& label) { return "fs_" + to_hex(sha256(label)); }
+
+  void give_token(const std::string& user, const std::string& label, bool admin = false) {
+    pb::Token given;
+    given.set_sha256(sha256(token_for(label)));
+    change([&](pb::Accounts& accounts) {
+      control::enrol(accounts, user).set_admin(admin);
+      control::add_token(accounts, user, given);
+    });
+  }
+
+  void revoke(const std::string& user, const std::string& label) {
+    change([&](pb::Accounts& all) { control::revoke_token(all, user, token_id(sha256(token_for(label)))); });
+  }
+
+  // Whom the token stands for, at any of the workers that are up.
+  std::set<std::string> callers(const std::string& label) {
+    std::set<std::string> all;
+    for (const Names& names : {founders, newcomers}) {
+      for (const std::string& name : names) {
+        std::ignore = cluster.once_at(name, [&](Worker& worker) {
+          const auto caller = worker.accounts().recognise(token_for(label));
+          all.insert(!caller ? "nobody" : caller->admin ? caller->name + ", an admin" : caller->name);
+          return Status();
+        });
+      }
+    }
+    return all;
+  }
+
+  void grow_lose_and_force() {
+    grow_and_lose({"b1", "c1"});
+    recover({.other_sites = true}).value();
+    sleep_for(kUntilAllIsQuiet);
+  }
+
+  std::function<void()> before_growth = [] {}, after_growth = [] {};
   const Names founders{"a1", "b1", "c1"}, newcomers{"a2", "b2", "c2", "d1", "d2"};
   const std::string token = "fs_" + to_hex(sha256("ann"));
 };
@@ -324,8 +367,83 @@ TEST_P(LostVotersAfterGrowth, AWorkerThatAForcedRecoveryNeverKnewOfHasItRepeated
     EXPECT_THAT(recover({.other_sites = true}).value(), testing::IsEmpty());
     sleep_for(kUntilAllIsQuiet);
     expect_all_back_with_the_newcomers();
-    EXPECTED_TO_FAIL("bug 770: a forced recovery's accounts overrule those of workers that it overlooked",
-                     expect_ann_to_be_known());
+    expect_ann_to_be_known();
+  });
+}
+
+TEST_P(LostVotersAfterGrowth, AlsoIfItsLineageIsDamaged) {
+  cluster.run([&] {
+    grow_lose_and_force();
+    each(newcomers, [](world::Node& node) { node.drive().flip_bit("control/lineage", 200); });
+    expect_all_back_with_the_newcomers();
+  });
+}
+
+TEST_P(LostVotersAfterGrowth, TheSecondRecoveryKeepsWhatWasGivenBeforeAndAfterTheFirst) {
+  before_growth = [&] { give_token("bob", "bob's first"); };
+  after_growth = [&] { give_token("bob", "bob's second"); };
+  cluster.run([&] {
+    grow_lose_and_force();
+    give_token("bob", "bob's third"), give_token("cy", "cy's");
+    expect_all_back_with_the_newcomers();
+    for (const char* label : {"bob's first", "bob's second", "bob's third"})
+      EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
+    EXPECT_THAT(callers("cy's"), ElementsAre("cy"));
+    EXPECT_THAT(callers("ann"), ElementsAre("ann"));
+  });
+}
+
+TEST_P(LostVotersAfterGrowth, NothingThatWasTakenAwayBetweenTheRecoveriesComesBack) {
+  const Names users{"removed", "renewed", "revoked", "guessed", "demoted"};
+  before_growth = [&] {
+    give_token("admin", "admin's", true);
+    for (const std::string& user : users) give_token(user, user + " 1", true);
+  };
+  after_growth = [&] {
+    for (const std::string& user : users) give_token(user, user + " 2", true);
+  };
+  cluster.run([&] {
+    grow_lose_and_force();
+    for (const char* user : {"removed", "renewed", "ann"})
+      change([&](pb::Accounts& all) { control::remove_user(all, user); });
+    give_token("renewed", "renewed 3");
+    revoke("revoked", "revoked 1"), revoke("guessed", "guessed 2");
+    change([&](pb::Accounts& all) { control::set_admin(all, "demoted", false); });
+    expect_all_back_with_the_newcomers();
+    for (int recoveries = 2; recoveries <= 3; ++recoveries, recover().value(), sleep_for(kUntilAllIsQuiet)) {
+      for (const char* label : {"ann", "removed 1", "removed 2", "renewed 1", "renewed 2", "revoked 1",
+                                "revoked 2", "guessed 2", "demoted 2"})
+        EXPECT_THAT(callers(label), ElementsAre("nobody")) << label;
+      EXPECT_THAT(callers("renewed 3"), ElementsAre("renewed"));
+      EXPECT_THAT(callers("demoted 1"), ElementsAre("demoted"));
+    }
+  });
+}
+
+// As 0cc5034 did, this removes a user without listing the token as revoked. Worker d1 misses that.
+TEST_P(LostVotersAfterGrowth, NorDoesWhatOnlyAnOutdatedCopyHas) {
+  before_growth = [&] { give_token("admin", "admin's", true), give_token("cy", "cy's", true); };
+  after_growth = [&] {
+    give_token("bob", "bob's", true);
+    each({"d1"}, &world::Node::crash);
+    change([](pb::Accounts& all) { all.mutable_users()->RemoveLast(); });
+    change([](pb::Accounts& all) { control::set_admin(all, "cy", false); });
+  };
+  cluster.run([&] {
+    grow_lose_and_force();
+    each({"d1"}, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_THAT(callers("bob's"), ElementsAre("nobody"));
+    recover({{"a2", "b2", "c2", "d2"}}).value();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_THAT(callers("bob's"), ElementsAre("nobody"));
+    each(newcomers, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    recover().value();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_THAT(callers("bob's"), ElementsAre("nobody"));
+    EXPECT_THAT(callers("cy's"), ElementsAre("cy"));
+    EXPECT_THAT(callers("ann"), ElementsAre("ann"));
   });
 }
 
