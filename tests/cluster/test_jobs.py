@@ -174,6 +174,13 @@ def test_a_deleted_id_is_gone_and_never_used_again(cluster: Cluster, example: Ex
     assert [cluster.run("submit", each.a, each.b, id=job_id).code for each in (system, other)] == [4, 4]
 
 
+def test_a_deleted_job_has_no_timeline(cluster: Cluster, example: Example) -> None:
+    path = f"/v1/jobs/{cluster.solve(example('random', 50))['id']}"
+    assert cluster.request("GET", f"{path}/timeline").status == 200
+    assert cluster.request("DELETE", path).status == 200
+    assert cluster.request("GET", f"{path}/timeline").status == 404
+
+
 @pytest.mark.parametrize("verb", ["status", "wait", "cancel", "delete"])
 def test_an_unknown_job_is_exit_5(cluster: Cluster, verb: str) -> None:
     reply = cluster.run(verb, "nobody-made-this", json=True)

@@ -247,6 +247,9 @@ HttpReply Api::timeline(const HttpRequest& request) {
   const std::string id = readable_job(request);
   const Index bins =
       std::min(kMostTimelineBins, parse_number<Index>("bins", parameter(request, "bins", "0")));
+  // The workers still remember a job that was deleted.
+  if (const auto view = worker_.jobs().status(id); !view && view.error().code == Code::not_found)
+    view.value();
   const auto permit = timelines_.acquire(request.caller.name);
   const auto timelines = job::collect_timelines(worker_.services(), id);
   if (timelines.empty()) {
