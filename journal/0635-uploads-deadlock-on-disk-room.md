@@ -13,7 +13,8 @@
 
 **The cases again.** `uploads_abandoned_parts_fill_disks`, `uploads_job_without_room_blocks_all` and `uploads_pieces_deadlock_on_disk` hold.
 In the simulated cluster, each was also tried on 14 sizes of disk, from 4.35 to 7.2 shares. Claims do not count whole pages, or the page that declares each part.
-So a matrix of 3 MB in pieces still waits on disks of under 1.9 MB, for as long as they stay so small. That is open: `ATinyMatrixInPiecesFitsTheSmallestDisksToo` is expected to fail.
+So a matrix of 3 MB in pieces still waited for ever on disks of under 1.9 MB, where it does not fit: its parts and their declarations alone fill them.
+Its first piece is now refused, with the advice to send it whole, unless the disks have three pages more for each part. That takes 2.0 MB. `TinyDisks.AMatrixInPiecesIsSolvedOrRefusedAtOnce` tries both sides of that line.
 
 **Cost.** An upload that starts afresh or gives way may have to send all its parts again, after some 40 s. If its senders have left, the commit names the gaps. On short disks, fewer parts are assembled at once, and pieces take an fsync for each part in a message, and not one for the message;
 that was not timed. `Claim` has two new fields.

@@ -14,6 +14,10 @@ namespace {
 // Twice this, in hex, must fit a file's name. It includes the owner's prefix.
 constexpr std::size_t kMaxIdLength = 100;
 constexpr std::size_t kMaxUserLength = 100;
+// On every worker: a part's declaration, the rest of its fragment's last page, and that of its pieces' files.
+constexpr Index kPagesPerPart = 3;
+// A worker's own files, and the job's records.
+constexpr Index kOtherPages = 16;
 
 double gigabytes(Bytes bytes) { return double(bytes) / 1e9; }
 
@@ -77,6 +81,21 @@ Status check_capacity(const Shape& shape, std::vector<Member> workers, const sto
       shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk),
       b_is_to_blame ? fmt::format("submit fewer than {} right-hand sides at a time", shape.rhs_count)
                     : "add workers");
+}
+
+// The room to run a job is free during its upload, so only a matrix of a few megabytes can fail this.
+Status check_capacity_for_pieces(const Shape& shape, std::vector<Member> workers, const store::Store& store) {
+  std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+  Bytes disk = 0;
+  for (const Member& worker : workers) disk += worker.disk_total;
+  const Bytes pages = kPageSize * (kPagesPerPart * shape.parts().count() + kOtherPages);
+  const Bytes needed = std::ssize(workers) *
+                       (store.bytes_per_worker_with_all_live(shape.matrix_size() + shape.rhs_size()) + pages);
+  if (needed <= disk) return {};
+  return error(Code::invalid,
+               "the job is too large for this cluster if it comes in pieces: n = {} then needs {:.1f} MB of "
+               "disk, and the workers have {:.1f} MB; send the whole matrix at once, or add workers",
+               shape.n, 1e3 * gigabytes(needed), 1e3 * gigabytes(disk));
 }
 
 }  // namespace farsolve::node

@@ -25,6 +25,8 @@ Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, co
 // may be compressed is let in on the chance that it is.
 Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store,
                       bool may_be_low_rank = false);
+// The same for a matrix that comes in pieces, which takes some pages more for each part.
+Status check_capacity_for_pieces(const Shape& shape, std::vector<Member> workers, const store::Store& store);
 bool fits_densely(const Shape& shape, std::vector<Member> workers);
 
 }  // namespace farsolve::node

@@ -1,6 +1,7 @@
 // What Uploads does for a matrix that comes in pieces, or from several senders.
 
 #include "control/jobs/provisional.hpp"
+#include "node/jobs/admission.hpp"
 #include "node/uploads/rescue.hpp"
 #include "node/uploads/uploads.hpp"
 
@@ -29,6 +30,8 @@ pb::Job Uploads::admit_pieces(UploadKey& upload) {
     return job.n() == upload.parts.n && job.matrix().dtype() == upload.parts.dtype && job.matrix_of().empty();
   };
   pb::Job job = admit_part(upload.job_id);
+  if (job.state() == pb::UPLOADING && !job.sent_in_pieces() && fits(job))
+    check_capacity_for_pieces(shape_of(job), members_.workers(), store_).value();
   const auto mark = [&](pb::Job& latest) -> Status {
     if (!takes_parts(latest)) return error(Code::conflict, "job {} takes no more parts", latest.id());
     if (!fits(latest)) {

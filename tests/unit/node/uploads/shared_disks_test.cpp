@@ -428,21 +428,36 @@ TEST_F(SharedDisks, PiecesThatCompleteEveryPartAtOnceFitTheSmallestDisks) {
   });
 }
 
-TEST_F(SharedDisks, ATinyMatrixInPiecesFitsTheSmallestDisksToo) {
+// The parameter is the disks' size, in hundredths of a share.
+class TinyDisks : public SharedDisks, public testing::WithParamInterface<int> {};
+
+TEST_P(TinyDisks, AMatrixInPiecesIsSolvedOrRefusedAtOnce) {
+  constexpr int kSmallestThatFit = 481;
   System system("ann/job", kOrder, 1);
   system.submission.matrix_parts.reset();
-  resize_disks(4.35);
+  resize_disks(GetParam() / 100.0);
   cluster.run([&] {
     create("ann/job", {kOrder}).value();
-    const auto send = [&] {
-      put_columns(system, 0, kOrder - 40).value();
-      put_columns(system, kOrder - 40, kOrder).value();
-      cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
-      cluster.commit("a1", system).value();
-    };
-    EXPECTED_TO_FAIL("bug 35: claims do not count whole pages", EXPECT_TRUE(succeeds_in_time(send)));
+    if (GetParam() < kSmallestThatFit) {
+      const Status first = put_columns(system, 0, kOrder - 40);
+      ASSERT_FALSE(first);
+      EXPECT_EQ(first.error().code, Code::invalid);
+      EXPECT_TRUE(first.error().message.find("send the whole matrix") != std::string::npos)
+          << first.error().message;
+      EXPECT_TRUE(is_taken(System("ann/job", kOrder, 1)));
+    } else {
+      EXPECT_TRUE(succeeds_in_time([&] {
+        put_columns(system, 0, kOrder - 40).value();
+        put_columns(system, kOrder - 40, kOrder).value();
+        cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+        cluster.commit("a1", system).value();
+      }));
+    }
+    EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
 }
+
+INSTANTIATE_TEST_SUITE_P(Sizes, TinyDisks, testing::Values(435, 480, 481, 490));
 
 // With so few, the pieces of several parts share a file, as those of a large matrix do anywhere.
 class FourSharedDisks : public SharedDisks {
