@@ -24,6 +24,8 @@ constexpr double kLooksPerBeat = 256;  // by all other workers together
 constexpr double kJoinsPerBeat = 32;   // by a crowd, once its first tries have failed
 // One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
 constexpr Index kFailuresThatEndDuty = 2;
+// Between two probes of the voters by a worker that has no cause for one, or in a half-cut crowd.
+constexpr double kBeatsBetweenProbes = 4;
 constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
 constexpr Seconds kCountAgainAfter{3};
@@ -45,6 +47,12 @@ std::vector<Entry> facts_in(const Outcome& look) {
 }
 
 bool can_serve(const Member& worker) { return worker.live && !worker.draining; }
+
+Error half_cut() {
+  return error(
+      Code::unavailable,
+      "This worker reaches too few of the other sites, so it takes no part until its links are back.");
+}
 
 // So many workers that their retries alone would keep the voters from ever catching up.
 bool is_crowd(Index workers) { return workers > 160; }
@@ -95,6 +103,7 @@ class Membership::State {
                   .refusal = refusal_ ? refusal_ : awaited_upgrade_,
                   .doubt = history.lasting_doubt(),
                   .founders_unknown = lineage_tracker.founders_unknown()};
+    if (!quorum.refusal && voters_.is_half_cut()) quorum.refusal = half_cut();
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
@@ -214,17 +223,18 @@ class Membership::State {
   bool must_beat() const {
     if (holds_back()) return false;
     // A newcomer's watcher needs some time to learn of it.
-    const bool unseen = !failure_detector_.is_watched() && now() - beaten_at_ > timing.beat &&
-                        now() - joined_at_ > first_contact(size());
+    const bool unseen = !failure_detector_.is_watched() && !voters_.is_half_cut() &&
+                        now() - beaten_at_ > timing.beat && now() - joined_at_ > first_contact(size());
     return !joined || failures_ > 0 || role_.mine() || !crashed.empty() || clock_.in_doubt() || unseen;
   }
 
   // A few workers look often however large the cluster is, so that one soon succeeds a silent coordinator.
-  bool is_delegate() const {
-    const auto goes_before = [&](const Member& worker) {
+  bool is_delegate() const { return !voters_.is_half_cut() && rank_in_site() < kDelegatesPerSite; }
+
+  Index rank_in_site() const {
+    return std::ranges::count_if(registry.workers(), [&](const Member& worker) {
       return worker.live && worker.site == self.site && worker.name < self.name;
-    };
-    return std::ranges::count_if(registry.workers(), goes_before) < kDelegatesPerSite;
+    });
   }
 
   void look() {
@@ -297,7 +307,17 @@ class Membership::State {
     aside_until = now() + kTimeAside;
   }
 
+  // If it stayed listed as live, it would be given parts and tiles, and the others would wait for its pieces.
+  void step_back() {
+    if (const Member* listed = registry.find(self.name); !listed || !listed->live) return;
+    registry.edit(self.name,
+                  [](pb::WorkerRecord& record) { record.set_down(true), record.set_half_cut(true); });
+    probe("control.half_cut_worker_left");
+    spdlog::warn("{}: {}", self.name, half_cut().message);
+  }
+
   void stay_listed(bool saw_jobs) {
+    if (voters_.is_half_cut()) return step_back();
     measure_disk();
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
@@ -399,7 +419,7 @@ class Membership::State {
   }
 
   bool wants_role() const {
-    if (now() < aside_until) return false;
+    if (now() < aside_until || voters_.is_half_cut()) return false;
     return !candidacy_.expired() && (!self.draining || std::ranges::none_of(registry.workers(), can_serve));
   }
 
@@ -407,18 +427,32 @@ class Membership::State {
 
   // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.
   void watch_voters() {
-    for (;;) {
+    Revision heeded = 0;
+    for (Instant began = now();;) {
       const auto looks_for_itself = [&] {
         return (in_doubt() || voters_.is_told_of_too_few()) && !in_crowd();
       };
-      if (!changed.wait_for(timing.beat, [&] { return looks_for_itself() || role_.mine(); })) continue;
-      const Instant began = now();
+      // Nothing else need tell a site that it is half cut. So its first worker probes, and the others follow.
+      const auto checks_own_links = [&] {
+        if (!joined || holds_back()) return false;
+        const bool is_due = now() - began >= kBeatsBetweenProbes * timing.beat;
+        if (voters_.is_half_cut()) return is_due || !in_crowd();
+        return voters_.fell_short() || (is_due && rank_in_site() == 0) ||
+               registry.half_cut_at(self.site) > heeded;
+      };
+      const auto has_cause = [&] { return looks_for_itself() || role_.mine() || checks_own_links(); };
+      if (!changed.wait_for(timing.beat, has_cause)) continue;
+      began = now();
+      const bool was_in_touch = joined && !in_doubt();
+      const Revision neighbour_cut_at = registry.half_cut_at(self.site);
       if (in_doubt() || !role_.mine()) {
         voters_.probe_alone();
         if (failures_ > 0) voters_.give_time();
       } else {
         std::ignore = capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
       }
+      if (was_in_touch && !in_doubt()) voters_.judge_own_links(neighbour_cut_at > heeded);
+      if (!voters_.fell_short()) heeded = neighbour_cut_at;
       sleep_for(std::max<Seconds>(began + timing.beat - now(), Seconds(0)));
     }
   }

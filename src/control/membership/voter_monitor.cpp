@@ -10,6 +10,8 @@ namespace {
 
 // A new coordinator needs the rest of one probe, another, and a write that is seen.
 constexpr Index kContradictionsThatDepose = 5;
+// Each takes a second. The coordinator's word on voters that have really gone comes sooner.
+constexpr Index kShortfallsThatCut = 5, kShortfallsIfSeconded = 2;
 
 }  // namespace
 
@@ -19,7 +21,7 @@ VoterMonitor::VoterMonitor(KeyValue& etcd, std::vector<VoterConfig> voters, Hear
 }
 
 std::vector<VoterStatus> VoterMonitor::statuses(bool etcd_answers) const {
-  const auto& dead = etcd_answers && contradictions_ == 0 ? silent_ : unreached_;
+  const auto& dead = etcd_answers && contradictions_ == 0 && !half_cut_ ? silent_ : unreached_;
   std::vector<VoterStatus> statuses;
   for (const VoterConfig& voter : voters_)
     statuses.push_back({voter.name, voter.site, !dead.contains(voter.name)});
@@ -33,6 +35,25 @@ bool VoterMonitor::leaves_too_few(const std::set<std::string>& dead) const {
     if (!dead.contains(voter.name)) live_sites.insert(voter.site);
   }
   return 2 * live_sites.size() <= sites.size();
+}
+
+// A site whose voters the coordinator misses too says nothing of this worker's links.
+bool VoterMonitor::misses_too_many_live_sites() const {
+  std::set<std::string_view> sites, missed;
+  for (const VoterConfig& voter : voters_) {
+    sites.insert(voter.site);
+    if (!silent_.contains(voter.name)) missed.insert(voter.site);
+  }
+  for (const VoterConfig& voter : voters_) {
+    if (!unreached_.contains(voter.name)) missed.erase(voter.site);
+  }
+  return 2 * missed.size() >= sites.size();
+}
+
+void VoterMonitor::judge_own_links(bool seconded) {
+  shortfalls_ += fell_short_;
+  if (shortfalls_ < (seconded ? kShortfallsIfSeconded : kShortfallsThatCut) || is_told_of_too_few()) return;
+  half_cut_ = misses_too_many_live_sites();
 }
 
 bool VoterMonitor::knows_better() const { return contradictions_ >= kContradictionsThatDepose; }
@@ -72,6 +93,8 @@ std::set<std::string> VoterMonitor::unreachable() {
   std::set<std::string> names;
   for (const VoterConfig& voter : voters_) names.insert(voter.name);
   for (const std::string& name : etcd_.reachable_voters()) names.erase(name);
+  fell_short_ = leaves_too_few(names);
+  if (!fell_short_) shortfalls_ = 0, half_cut_ = false;
   return names;
 }
 

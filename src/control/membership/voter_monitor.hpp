@@ -14,7 +14,8 @@ namespace farsolve::control {
 
 // Which voters are live. The coordinator probes them and writes down what it finds, so that the other
 // workers need no connection to each. A worker that etcd does not answer looks for itself, and so does one
-// that is told of too few sites: the cut may be around the coordinator.
+// that is told of too few sites: the cut may be around the coordinator. It may as well be around this worker,
+// which is then *half cut*: it has the voters' answers through one link, and can store nothing safely.
 class VoterMonitor {
  public:
   VoterMonitor(KeyValue& etcd, std::vector<VoterConfig> voters, HeartbeatTiming timing);
@@ -26,6 +27,11 @@ class VoterMonitor {
   bool knows_better() const;
   // A new coordinator, or one that could not write, gets the time to say what it finds.
   void give_time() { contradictions_ = std::min<Index>(contradictions_, 1); }
+  // Whether the latest probe found too few sites.
+  bool fell_short() const { return fell_short_; }
+  bool is_half_cut() const { return half_cut_; }
+  // After a probe during which etcd answered. `seconded` says that another worker of this site is half cut.
+  void judge_own_links(bool seconded);
 
   // The entry at kSilentVotersKey.
   void observe(const Entry& published);
@@ -35,6 +41,7 @@ class VoterMonitor {
 
  private:
   std::set<std::string> unreachable();
+  bool misses_too_many_live_sites() const;
   bool leaves_too_few(const std::set<std::string>& dead) const;
 
   KeyValue& etcd_;
@@ -45,6 +52,9 @@ class VoterMonitor {
   std::set<std::string> unreached_;        // by probe_alone()
   std::map<std::string, Silence> missed_;  // by the voters that the last probe did not reach
   Index contradictions_ = 0;               // probes in a row that found enough sites, while told of too few
+  Index shortfalls_ = 0;                   // probes that found too few since the last that found enough
+  bool fell_short_ = false;
+  bool half_cut_ = false;
 };
 
 }  // namespace farsolve::control

@@ -82,6 +82,14 @@ std::vector<std::string> WorkerRegistry::joining() const {
   return {names.begin(), names.end()};
 }
 
+Revision WorkerRegistry::half_cut_at(const std::string& site) const {
+  Revision latest = 0;
+  for (const auto& [name, row] : rows_) {
+    if (row.record.half_cut() && row.record.site() == site) latest = std::max(latest, row.modified);
+  }
+  return latest;
+}
+
 void WorkerRegistry::refresh(Revision members, Revision disks) {
   if (members <= complete_to_ && (disks <= complete_to_ || now() < next_refresh_)) return;
   const std::vector<Read> reads{{.range = kWorkers.all(), .modified_after = complete_to_}};

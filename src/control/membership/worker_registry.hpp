@@ -44,6 +44,8 @@ class WorkerRegistry {
   bool has_latecomers() const { return !latecomers_among(rows_, counted_).empty(); }
   // The entry at kCountedKey.
   void observe_counted(const Entry& counted) { counted_ = counted; }
+  // When a worker of this site last said that it is half cut, of those that still do. Zero if none does.
+  Revision half_cut_at(const std::string& site) const;
   // Rises whenever workers() may have changed.
   Index version() const { return version_; }
 

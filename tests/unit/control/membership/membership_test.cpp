@@ -280,6 +280,32 @@ TEST(HalfCutSite, OfTheCoordinatorLeavesTheOtherThreeTheirQuorum) {
   });
 }
 
+TEST(HalfCutSite, IsNotOneThatLacksALinkWhileAThirdSiteHasNoVoters) {
+  Cluster cluster;
+  cluster.run([&] {
+    for (const VoterConfig& voter : cluster.etcd.config_for(cluster.world.node("a1")).voters) {
+      if (voter.site == "c") cluster.world.node(voter.name).crash();
+    }
+    sleep_for(Seconds(15));
+    const Index before = probe_counts()["control.half_cut_worker_left"];
+    cluster.world.partition({"a"}, {"b"});
+    sleep_for(Seconds(60));
+    EXPECT_EQ(probe_counts()["control.half_cut_worker_left"], before);
+  });
+}
+
+TEST(HalfCutSite, StepsBackAsAWholeInACrowdToo) {
+  Cluster cluster(1, 6);
+  cluster.settings.founding_workers = 100;
+  cluster.run([&] {
+    cluster.world.partition({"a"}, {"b", "c"});
+    EXPECT_TRUE(eventually([&] { return cluster.live_workers("d1") == 18; }, Seconds(40)));
+    EXPECT_FALSE(eventually([&] { return cluster.live_workers("d1") != 18; }, Seconds(30)));
+    cluster.world.heal();
+    EXPECT_TRUE(eventually([&] { return cluster.settled(); }, Seconds(30)));
+  });
+}
+
 TEST(TwoWorkersWithOneName, DoNotKeepTakingItFromEachOther) {
   Cluster cluster;
   Node& twin = cluster.world.add_node("twin", "b");

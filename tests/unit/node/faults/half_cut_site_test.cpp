@@ -1,6 +1,5 @@
 // One site silently loses two of its three links. The other three reach each other.
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -33,6 +32,32 @@ TEST_P(HalfCut, ARunningJobAndANewOneEndWhereverTheCoordinatorIs) {
   });
 }
 
+TEST_P(HalfCut, ItsWorkersStepBackUntilTheLinksReturnAndEveryOtherWorkerTakesJobsPromptly) {
+  std::vector<std::string> parted{site(1), site(2), site(3)};
+  std::erase(parted, site(std::get<1>(GetParam())));
+  cluster.run([&] {
+    cluster.world.partition({site(0)}, parted);
+    sleep_for(Seconds(25));
+    const auto may_work = [](Worker& worker) { return worker.members().quorum().check(); };
+    for (const std::string number : {"1", "2", "3"})
+      EXPECT_FALSE(cluster.once_at(site(0) + number, may_work));
+    for (const int offset : {1, 2, 3}) {
+      const std::string via = site(offset) + "3";
+      const System system(via, 64, offset);
+      const Instant began = now();
+      cluster.upload(via, system).value();
+      cluster.commit(via, system).value();
+      EXPECT_TRUE(cluster.result(via, via));
+      EXPECT_LT(now() - began, Seconds(10)) << via;
+      const auto listed = cluster.once_at(via, [](Worker& w) { return w.members().member_snapshot(); });
+      for (const Member& worker : listed->workers)
+        EXPECT_EQ(worker.live, worker.site != site(0)) << worker.name;
+    }
+    cluster.world.heal();
+    EXPECT_TRUE(world::eventually([&] { return cluster.formed(); }, Seconds(15)));
+  });
+}
+
 TEST(AHalfCutSite, IsNotWhereClientsAreToldToSendTheirParts) {
   const System system("job", 200, 1);
   Index useless = 0;
@@ -49,8 +74,7 @@ TEST(AHalfCutSite, IsNotWhereClientsAreToldToSendTheirParts) {
       for (const Member& home : homes) useless += !cluster.once_at(home.name, put);
     });
   }
-  EXPECTED_TO_FAIL("bug 36: its workers stay listed as live, though they can store nothing",
-                   EXPECT_EQ(useless, 0));
+  EXPECT_EQ(useless, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sites, HalfCut, testing::Combine(testing::Range(0, 4), testing::Range(1, 4)));
