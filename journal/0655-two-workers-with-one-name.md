@@ -1,11 +1,17 @@
 # Two workers with one name
 
-Found by the review of 0cc5034.
+Found by the review of 0cc5034, which has no case for it.
 
-**Open.**
+**How it showed.** If one worker's file was copied to another machine, both ran, and nothing said so. The name's address changed about once a second.
 
-**How it shows.** If one worker's file is copied to another machine, both run, and nothing says so. The name's address changes about once a second.
+**Cause.** `WorkerRegistry::announce` overwrote whatever differed from its own record.
 
-**Cause.** `WorkerRegistry::announce` overwrites whatever differs from its own record. One of the two should keep the name, and the other should say why it stays out.
+**Fix.** A worker that finds its name listed at another address asks who is there (`NameGuard`). If a namesake answers, it stays out: it writes no heartbeat and no goodbye, and refuses clients
+with the reason. Both log it. It joins once the other has been down and silent for 30 s, so a restart does not lose the name. If nobody answers, the worker has moved, and takes the name.
+One that finds its name taken in this way stays out in turn, so two that cannot reach each other do not alternate.
 
-**Test.** `TwoWorkersWithOneName.DoNotKeepTakingItFromEachOther`, expected to fail.
+**Tests.** `TwoWorkersWithOneName.*`.
+
+**Cost.** A worker that has moved waits up to 4 s for its old address to answer.
+
+**Limits.** A copy that starts while the first is down cannot be told from a move, and counts as a replaced disk. Two with one name *and* one address are not noticed.

@@ -12,6 +12,7 @@
 #include "control/membership/format_upgrade.hpp"
 #include "control/membership/history_guard.hpp"
 #include "control/membership/lineage_tracker.hpp"
+#include "control/membership/name_guard.hpp"
 #include "control/membership/voter_monitor.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
@@ -79,6 +80,7 @@ class Membership::State {
         upgrade_(etcd, Seconds(config.settings.failure_timeout_s)),
         clock_(runtime),
         role_(etcd, self.name, timing),
+        name_guard_(rpc, self, timing),
         voters_(etcd, config.voters, timing),
         failure_detector_(runtime, rpc, etcd, registry, self.name, timing,
                           [this] { return joined && !in_doubt(); }),
@@ -103,6 +105,7 @@ class Membership::State {
                   .refusal = refusal_ ? refusal_ : awaited_upgrade_,
                   .doubt = history.lasting_doubt(),
                   .founders_unknown = lineage_tracker.founders_unknown()};
+    if (!quorum.refusal) quorum.refusal = name_guard_.objection();
     if (!quorum.refusal && voters_.is_half_cut()) quorum.refusal = half_cut();
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
@@ -152,9 +155,12 @@ class Membership::State {
     scope_.join();
     joined = false;
     changed.notify();
+    if (name_guard_.objection()) return;
     const auto say_goodbye = [&] {
       role_.act(false);
-      registry.edit(self.name, [](pb::WorkerRecord& record) { record.set_down(true); });
+      registry.edit(self.name, [&](pb::WorkerRecord& record) {
+        if (record.address() == self.address) record.set_down(true);
+      });
     };
     std::ignore = race({say_goodbye, [] { sleep_for(kTimeoutToLeave); }});  // otherwise its silence will tell
   }
@@ -239,6 +245,10 @@ class Membership::State {
 
   void look() {
     if (!format_is_ours_) await_upgrade();
+    if (name_guard_.objection()) {  // so its heartbeat would pass for the other's
+      registry.refresh(etcd_.peek({{KeyRange::only(kRegistryKey)}}).value().single(0).modified, 0);
+      check_name();
+    }
     const Instant asked_at = now();
     const bool urgent = must_beat() || !joined;
     const std::string reported = std::exchange(crashed, {});
@@ -269,6 +279,7 @@ class Membership::State {
 
     registry.observe_counted(entry_at(kCountedKey, cluster));
     registry.refresh(entry_at(kRegistryKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
+    check_name();
     if (!joined && role_.inherited()) leave_inherited_role();
     stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
     seen_to_ = std::max(seen_to_, compete(reported));
@@ -295,6 +306,13 @@ class Membership::State {
   void note_confirmed(const Outcome& seen) {
     confirmed_facts_ = facts_in(seen);
     trust_glances_until_ = now() + kTrustInGlances * (1 - this_runtime().random_fraction() / 2);
+  }
+
+  void check_name() {
+    name_guard_.review(registry.find(self.name));
+    if (!name_guard_.objection()) return;
+    joined = false;
+    throw Failure(*name_guard_.objection());
   }
 
   // A worker that restarts faster than it is deposed would interrupt every job each time.
@@ -327,7 +345,7 @@ class Membership::State {
     const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;
     if (!joined) joined_at_ = now();
-    joined = joined || (listed && listed->live);
+    joined = joined || (listed && listed->live && listed->address == self.address);
   }
 
   // This worker answers all that is sent to its address, so an earlier one there would never fall silent, and
@@ -441,7 +459,7 @@ class Membership::State {
                registry.half_cut_at(self.site) > heeded;
       };
       const auto has_cause = [&] { return looks_for_itself() || role_.mine() || checks_own_links(); };
-      if (!changed.wait_for(timing.beat, has_cause)) continue;
+      if (!changed.wait_for(timing.beat, [&] { return has_cause() && !name_guard_.objection(); })) continue;
       began = now();
       const bool was_in_touch = joined && !in_doubt();
       const Revision neighbour_cut_at = registry.half_cut_at(self.site);
@@ -463,6 +481,7 @@ class Membership::State {
   FormatUpgrade upgrade_;
   ClusterClock clock_;
   CoordinatorRole role_;
+  NameGuard name_guard_;
   VoterMonitor voters_;
   FailureDetector failure_detector_;
   std::weak_ptr<void> candidacy_;

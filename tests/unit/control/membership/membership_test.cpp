@@ -1,6 +1,5 @@
 #include "core/probe.hpp"
 #include "tests/unit/control/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 // The times in these tests are the simulation's, so they do not depend on the machine.
 namespace farsolve::control {
@@ -306,27 +305,90 @@ TEST(HalfCutSite, StepsBackAsAWholeInACrowdToo) {
   });
 }
 
-TEST(TwoWorkersWithOneName, DoNotKeepTakingItFromEachOther) {
-  Cluster cluster;
-  Node& twin = cluster.world.add_node("twin", "b");
-  cluster.run([&] {
-    twin.boot([&] {
+class TwoWorkersWithOneName : public testing::Test {
+ protected:
+  void start_twin_of(const std::string& name) {
+    twin.boot([this, name] {
       NodeConfig config = cluster.etcd.config_for(twin);
-      config.name = "b1";
+      config.name = name;
       const auto connection = cluster.etcd.connect(twin);
-      const Membership members(twin.runtime(), twin.rpc(), *connection, twin.disk(), config,
-                               {.name = "b1", .site = "b", .address = twin.address()});
+      Membership members(twin.runtime(), twin.rpc(), *connection, twin.disk(), config,
+                         {.name = name, .site = name.substr(0, 1), .address = twin.address()});
+      second = &members;
       world::sleep_forever();
     });
+  }
+
+  Member listed(const std::string& name) {
+    const std::vector<Member> workers = cluster.members(cluster.far_from(name)).workers();
+    return *std::ranges::find(workers, name, &Member::name);
+  }
+
+  Index moves_of(const std::string& name, Seconds within) {
     Index moves = 0;
-    Address listed = "b1";
-    for (const Instant end = now() + Seconds(30); now() < end; sleep_for(Seconds(0.1))) {
-      const std::vector<Member> workers = cluster.members("a1").workers();
-      const Address address = std::ranges::find(workers, "b1", &Member::name)->address;
-      moves += std::exchange(listed, address) != address;
+    Address last = listed(name).address;
+    for (const Instant end = now() + within; now() < end; sleep_for(Seconds(0.1))) {
+      const Address address = listed(name).address;
+      moves += std::exchange(last, address) != address;
     }
-    EXPECTED_TO_FAIL("bug 55: two workers with one name take turns in the registry, and nobody is told",
-                     EXPECT_LE(moves, 1));
+    return moves;
+  }
+
+  static bool says_why(const Membership& members) {
+    const Status may_work = members.quorum().check();
+    return !may_work && may_work.error().message.find("name of its own") != std::string::npos;
+  }
+
+  Cluster cluster;
+  Node& twin = cluster.world.add_node("twin", "b");
+  Membership* second = nullptr;
+};
+
+TEST_F(TwoWorkersWithOneName, DoNotKeepTakingItFromEachOther) {
+  cluster.run([&] {
+    start_twin_of("b1");
+    EXPECT_EQ(moves_of("b1", Seconds(60)), 0);
+    EXPECT_TRUE(says_why(*second));
+    EXPECT_TRUE(cluster.settled());
+
+    cluster.world.node("b1").crash();
+    EXPECT_EQ(moves_of("b1", Seconds(15)), 0) << "as in a restart";
+    EXPECT_TRUE(eventually([&] { return listed("b1").address == "twin" && second->quorum().check(); }));
+  });
+}
+
+TEST_F(TwoWorkersWithOneName, DoNotTakeTurnsIfTheyCannotReachEachOther) {
+  cluster.run([&] {
+    cluster.world.partition({"twin"}, {"b1"});
+    start_twin_of("b1");
+    EXPECT_EQ(moves_of("b1", Seconds(90)), 1);
+    EXPECT_TRUE(says_why(cluster.members("b1")));
+    twin.crash();
+    EXPECT_TRUE(eventually([&] { return listed("b1").address == "b1" && cluster.settled(); }));
+  });
+}
+
+TEST_F(TwoWorkersWithOneName, TheSecondNeitherEndsNorProlongsTheFirstsTimeAsCoordinator) {
+  cluster.run([&] {
+    const std::string name = cluster.coordinator();
+    const auto holder = [&] { return cluster.members(cluster.far_from(name)).quorum().coordinator; };
+    start_twin_of(name);
+    ASSERT_TRUE(eventually([&] { return second && says_why(*second); }));
+    twin.run([&] { second->leave(); });
+    EXPECT_FALSE(eventually([&] { return holder() != name || !listed(name).live; }, Seconds(10)));
+
+    twin.restart();
+    sleep_for(Seconds(5));
+    cluster.world.node(name).crash();
+    EXPECT_TRUE(eventually([&] { return holder() != name && !listed(name).live; }, Seconds(15)));
+  });
+}
+
+TEST_F(TwoWorkersWithOneName, AreNotSuspectedWhenOneHasMoved) {
+  cluster.run([&] {
+    cluster.world.node("b1").crash();
+    start_twin_of("b1");
+    EXPECT_TRUE(eventually([&] { return listed("b1").address == "twin" && listed("b1").live; }, Seconds(8)));
   });
 }
 
