@@ -19,5 +19,13 @@ of sixteen. It now demands ever longer waits up to eight, and no retry then. `jo
 
 **Cost.** Where nothing restarts the workers, a deadly job that nobody cancels goes on taking one every hour or so, up to half of them. It used to stop at five.
 
-**Also open,** found by another tester: with fewer than four of its victims still down, a job is retried however many others are, and so took the fifth of nine. Counting the others always would make
-harmless jobs wait in more cases. `Blame.NoRetryCanTakeTheMajorityThoughOneVictimIsBack` is expected to fail.
+**Victims that are back.** Another tester found that with fewer than four of its victims still down, a job was retried however many others were, and so took the fifth of nine.
+Now a job that has lost four coordinators is held back as long as *any* of them is down and one more loss would leave most workers down. Only if all have come back is it retried regardless:
+then something restarts the workers, and the next loss passes too. The test is `Blame.NoRetryCanTakeTheMajorityThoughSomeVictimsAreBack`.
+
+That widens the wait above, which now needs only one of the four to be among the largest minority of an odd cluster, or in a cut-off site that has half of the workers. It is the lesser harm: one job waits, where all would.
+With an even number of workers, as 256, no minority makes a job wait. Starting a worker, adding one, or removing one that is gone for good ends the wait, and the job's `reason` says so.
+
+**Why the wait stays.** Take two runs on nine workers that nothing restarts. In one, a harmless job's coordinators crash by chance. In the other, a job kills its own, at the same moments. The cluster sees the same in both,
+so it decides the same. While fewer than four are down it must retry, or the harmless job is paused for good, and so both runs reach four. There it either retries and loses the majority in the second run, or waits in the first.
+Only a coordinator whose death is not a worker's would escape this.

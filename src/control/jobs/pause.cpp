@@ -71,7 +71,7 @@ void resume(pb::Job& job) {
 }
 
 // Where nothing restarts the workers, a deadly job would take all of them in the end. But they may have died
-// by chance, and then the job must end while they are a minority.
+// by chance, and then the job must end while they are a minority. If all have come back, so will the next.
 bool may_risk_another_coordinator(const pb::Job& job, const std::vector<Member>& workers) {
   const auto& recent = job.recent_coordinators();
   const auto may_be_its_victim = [&](const Member& worker) {
@@ -82,7 +82,7 @@ bool may_risk_another_coordinator(const pb::Job& job, const std::vector<Member>&
   };
   const Index victims = std::ranges::count_if(workers, may_be_its_victim);
   const Index down = std::ranges::count(workers, false, &Member::live);
-  return victims < kLostInOnePhase || 2 * (down + 1) <= std::ssize(workers);
+  return recent.size() < kLostInOnePhase || victims == 0 || 2 * (down + 1) <= std::ssize(workers);
 }
 
 bool has_outlived_too_many(const pb::Job& job) {
@@ -108,7 +108,7 @@ void hand_to(pb::Job& job, const pb::Incarnation& coordinator) {
         fmt::format(
             "It was set aside, because it may be what stopped its last {} coordinators ({}). Its "
             "input is kept. It is tried again, after a longer wait each time, but not while the loss of "
-            "one more would leave most workers down.",
+            "one more would leave most workers down: then start one, or remove one that is gone for good.",
             recent.size(), fmt::join(recent | std::views::transform(&pb::Incarnation::worker), ", ")));
 }
 

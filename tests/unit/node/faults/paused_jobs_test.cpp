@@ -490,15 +490,23 @@ TEST(Blame, AHarmlessJobIsRetriedWhileFourOfNineAreDown) {
                    EXPECT_TRUE(control::may_risk_another_coordinator(job, workers)));
 }
 
-TEST(Blame, NoRetryCanTakeTheMajorityThoughOneVictimIsBack) {
-  pb::Job job;
-  std::vector<Member> workers;
-  for (Index i = 0; i < 9; ++i) {
-    workers.push_back({.name = std::to_string(i), .live = i == 0 || i > 4});
-    if (i < 4) job.add_recent_coordinators()->set_worker(workers.back().name);
+TEST(Blame, NoRetryCanTakeTheMajorityThoughSomeVictimsAreBack) {
+  const auto is_retried = [](Index all, Index back, Index down) {
+    pb::Job job;
+    std::vector<Member> workers;
+    for (Index i = 0; i < all; ++i) {
+      workers.push_back({.name = std::to_string(i), .live = i < back || i >= back + down});
+      if (i < 4) job.add_recent_coordinators()->set_worker(workers.back().name);
+    }
+    return control::may_risk_another_coordinator(job, workers);
+  };
+  for (const Index back : {0, 1, 2, 3}) {
+    EXPECT_FALSE(is_retried(9, back, 4)) << back;
+    EXPECT_FALSE(is_retried(16, back, 8)) << back;
+    EXPECT_TRUE(is_retried(16, back, 7)) << back;
   }
-  EXPECTED_TO_FAIL("bug 38: with under four victims down, the others that are down do not count",
-                   EXPECT_FALSE(control::may_risk_another_coordinator(job, workers)));
+  EXPECT_TRUE(is_retried(9, 4, 4)) << "it has taken nobody for good";
+  EXPECT_TRUE(is_retried(8, 0, 3)) << "one of the four of nine has been removed";
 }
 
 class Restarts : public Life {
