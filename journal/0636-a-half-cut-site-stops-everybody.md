@@ -17,6 +17,21 @@ A job that finds broken links leaves out the site that has lost most. It could l
 
 **Attacked** by a tester: by reading only, which found nothing.
 
-**Still open,** found by the soak (`--only links`, seed 940213). The role moved after 19 s, and jobs ran without that site. But no job that was submitted in the last 50 s of the fault was solved within it:
-uploads took half a minute or more, and two gave up with exit 3. The likely cause is that the site's workers stay listed as live, and so remain the homes of parts, though they can store nothing.
-`AHalfCutSite.IsNotWhereClientsAreToldToSendTheirParts` shows that, and is expected to fail. It does not show the client's waiting. No fix has been tried.
+## The site's workers stayed listed as live
+
+Found by the soak (`--only links`, seed 940213), after that fix.
+
+**How it showed.** The role moved after 19 s, and jobs ran without that site. But no job that was submitted in the last 50 s of the fault was solved within it:
+uploads took half a minute or more, and two gave up with exit 3.
+
+**Cause.** The site's workers still had the voters' answers through their one link. So they stayed listed, told clients that they had a quorum, and remained the homes of parts. But they reached only half of the workers, and
+each put failed there after a timeout. Workers of the two sites that could not reach them also waited for them in every inventory.
+
+**Fix.** A worker that misses so many sites that the rest are no majority, while the coordinator finds voters there, lists itself as down, stands for no role, and refuses clients with the reason. The case is then that of a site that is cut off.
+It rejoins at the first probe that finds enough. The first worker of each site probes the voters every few seconds, and the others only once a neighbour has stepped back, so an idle crowd costs no more.
+
+**Tests.** `AHalfCutSite.IsNotWhereClientsAreToldToSendTheirParts`, `HalfCut.ItsWorkersStepBack…` for all twelve cuts, and `HalfCutSite.*`. The soak with that seed holds: fourteen jobs were solved in those 50 s, each in under 9 s.
+
+**Cost.** About six small calls a second to the voters, in all. A client that is pinned to a worker of that site gets exit 3 at once. Repair begins, as for any site that is down.
+
+**Slow still.** While only *one* link is lost, no site steps back. Jobs go on, but in the same soak an acknowledgement with deferred parity took up to 54 s.
