@@ -7,6 +7,7 @@
 #include <numeric>
 #include <thread>
 
+#include "core/site_sizes.hpp"
 #include "lab/network_namespace.hpp"
 
 namespace farsolve::lab {
@@ -20,8 +21,6 @@ constexpr const char* kLinks = "delays, bandwidth caps and cuts between sites";
 constexpr const char* kMemoryCaps = "the kernel's limit on each worker's memory";
 // With less, workers would refuse even the small jobs that a crowded machine can run.
 constexpr Index kLeastShareMb = 1024;
-
-std::string site_name(int site) { return fmt::format("site{}", site + 1); }
 
 Index count_workers(const ClusterSpec& spec) {
   return std::reduce(spec.workers_per_site.begin(), spec.workers_per_site.end());
@@ -42,6 +41,8 @@ const char* state_of(const ProcessGroup* processes) {
 }
 
 }  // namespace
+
+std::string site_name(int site) { return fmt::format("site{}", site + 1); }
 
 WanShape changed(const WanShape& shape, const Json& changes) {
   Json members = shape;
@@ -126,6 +127,13 @@ void Cluster::plan_worker(int site) {
 }
 
 std::string Cluster::add_worker(int site) {
+  // This site's workers that are down may have been removed. If not, the new one finds out when it joins.
+  SiteSizes sizes;
+  for (const Node& node : nodes_) {
+    if (node.config.role == Role::worker && (node.processes || node.config.site != site_name(site)))
+      ++sizes[node.config.site];
+  }
+  check_may_join(sizes, site_name(site)).value();
   plan_worker(site);
   start_planned_nodes();
   return nodes_.back().config.name;

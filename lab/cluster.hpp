@@ -25,6 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WanShape, least_rtt_ms, most_rtt_ms, mbit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, workers_per_site, wan, settings, pin, wan_only, memory_cap_mb,
                                    owner)
 
+// Of the site with this number, from zero.
+std::string site_name(int site);
 // `changes` holds some of the members.
 WanShape changed(const WanShape& shape, const Json& changes);
 std::filesystem::path log_file(const std::filesystem::path& folder, const std::string& process);

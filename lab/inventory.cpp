@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/site_sizes.hpp"
+
 namespace farsolve::lab {
 namespace {
 
@@ -73,6 +75,18 @@ void strike_off(const std::vector<NodeConfig>& nodes, Inventory& inventory, cons
   }
 }
 
+// Only the sites that get workers, so that a cluster which is uneven already can be renewed, and evened out.
+void check_growth(const std::vector<NodeConfig>& nodes, const Inventory& added, const InitOptions& options) {
+  SiteSizes sizes;
+  for (const NodeConfig& node : nodes) {
+    if (node.role == Role::worker) ++sizes[node.site];
+  }
+  for (const auto& [site, hosts] : added.hosts_by_site) {
+    if (const Status fits = check_site(sizes, site); !fits && !hosts.empty())
+      reject(options.inventory, fits.error().message);
+  }
+}
+
 Settings settings_for(const std::vector<NodeConfig>& earlier, const InitOptions& options) {
   Settings before = earlier.empty() ? Settings() : earlier.front().settings;
   before.founding_workers = 0;  // to be counted again
@@ -96,6 +110,7 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (const std::string& host : hosts) plan.add_worker(site, host, host);
   }
+  check_growth(plan.nodes(), inventory, options);
   plan.write(options.folder, std::chrono::days(options.valid_days));
   return plan.nodes();
 }

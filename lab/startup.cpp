@@ -10,6 +10,7 @@
 #include "client/http/connection.hpp"
 #include "client/http/endpoints.hpp"
 #include "client/rows/parallel.hpp"
+#include "core/site_sizes.hpp"
 #include "lab/keeper.hpp"
 
 namespace farsolve::lab {
@@ -123,6 +124,11 @@ Json bring_up(const fs::path& folder, const ClusterSpec& spec, Seconds timeout) 
   if (spec.workers_per_site.size() > kMaxSites) {
     throw Failure(error(Code::invalid, "a local cluster has at most {} sites", kMaxSites));
   }
+  SiteSizes sizes;
+  for (int site = 0; site < std::ssize(spec.workers_per_site); ++site) {
+    if (spec.workers_per_site[site] > 0) sizes[site_name(site)] = spec.workers_per_site[site];
+  }
+  if (!spec.wan_only) check_sites(sizes).value();
   std::error_code problem;
   create_directories(log_file(folder, "keeper").parent_path(), problem);
   if (problem || access(folder.c_str(), W_OK) != 0) {

@@ -9,7 +9,8 @@ from farsolve_lab import Json, Reply, farsolve
 
 
 def init(folder: Path, north: list[str], *options: str) -> Reply:
-    (folder / "inventory.toml").write_text(f"[sites]\nnorth = {north}\nsouth = ['10.0.0.1']\n")
+    others = "south = ['10.0.0.1', '10.0.0.2']\nwest = ['10.0.1.1', '10.0.1.2']\n"
+    (folder / "inventory.toml").write_text(f"[sites]\nnorth = {north}\n{others}")
     return farsolve("init", folder / "inventory.toml", folder / "plan", *options)
 
 
@@ -32,10 +33,10 @@ def test_new_hosts_get_workers_and_the_old_nodes_stay_as_they_are(scratch: Path)
     init(scratch, ["n0", "n1", "n2", "n2"]).checked()
     after = files(scratch)
 
-    assert [after[name]["address"] for name in ("worker4", "worker5")] == ["n0:11000", "n2:11001"]
-    assert after["worker4"]["tls"]["ca"] == before["client"]["ca"]
-    assert after["worker4"]["settings"] == before["worker1"]["settings"] | {"founding_workers": 3}
-    assert len(after["client"]["endpoints"]) == 5
+    assert [after[name]["address"] for name in ("worker7", "worker8")] == ["n0:11000", "n2:11001"]
+    assert after["worker7"]["tls"]["ca"] == before["client"]["ca"]
+    assert after["worker7"]["settings"] == before["worker1"]["settings"] | {"founding_workers": 5}
+    assert len(after["client"]["endpoints"]) == 8
     for name in before:
         changing = "endpoints" if name == "client" else "settings"
         assert before[name] | {changing: None} == after[name] | {changing: None}
@@ -43,7 +44,7 @@ def test_new_hosts_get_workers_and_the_old_nodes_stay_as_they_are(scratch: Path)
 
 def test_a_setting_that_was_edited_for_one_machine_stays_until_it_is_set_for_all(scratch: Path) -> None:
     def shares() -> list[tuple[int, int]]:
-        settings = [files(scratch)[f"worker{number}"]["settings"] for number in (1, 2, 3)]
+        settings = [files(scratch)[f"worker{number}"]["settings"] for number in (1, 2, 6)]
         return [(each["threads"], each["disk_mb"]) for each in settings]
 
     init(scratch, ["n1"]).checked()
@@ -87,3 +88,13 @@ def test_what_would_split_a_cluster_is_refused_and_changes_nothing(scratch: Path
     (scratch / "plan/ca.pem").unlink()
     assert "ca.key back" in init(scratch, ["n1", "n2", "n3"]).stderr
     assert files(scratch) == before
+
+
+def test_a_site_with_most_of_the_workers_is_refused_at_first_and_later(scratch: Path) -> None:
+    hosts = [f"n{number}" for number in range(5)]
+    reply = init(scratch, hosts)
+    assert reply.code == BAD_INPUT and "north has too many of the workers, 5 of 9" in reply.stderr
+    assert files(scratch) == {}
+    init(scratch, hosts[:4]).checked()
+    before = files(scratch)
+    assert init(scratch, hosts).code == BAD_INPUT and files(scratch) == before

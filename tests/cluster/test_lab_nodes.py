@@ -158,17 +158,19 @@ def test_a_memory_cap_is_the_kernels_and_the_workers_own(new_cluster: NewCluster
 
 def test_init_gives_each_host_a_worker_and_each_site_two_voters(scratch: Path) -> None:
     inventory = scratch / "inventory.toml"
-    inventory.write_text('data_dir = "/srv/f"\n[sites]\nnorth = ["n1", "n2", "n3"]\nsouth = ["s1"]\n')
+    sites = 'north = ["n1", "n2", "n3"]\nsouth = ["s1"]\nwest = ["w1", "w2"]\n'
+    inventory.write_text(f'data_dir = "/srv/f"\n[sites]\n{sites}')
     placed = farsolve("init", inventory, scratch, json=True).checked().json
     configs = [tomllib.loads(Path(node["config"]).read_text()) for node in placed]
     assert sorted((node["host"], config["role"]) for node, config in zip(placed, configs)) == [
         ("n1", "voter"), ("n1", "worker"), ("n2", "voter"), ("n2", "worker"), ("n3", "worker"),
-        ("s1", "voter"), ("s1", "voter"), ("s1", "worker")]
+        ("s1", "voter"), ("s1", "voter"), ("s1", "worker"),
+        ("w1", "voter"), ("w1", "worker"), ("w2", "voter"), ("w2", "worker")]
 
     workers = [config for config in configs if config["role"] == "worker"]
     addresses = [worker[key] for worker in workers for key in ("address", "api_address")]
     addresses += [voter[key] for voter in configs[0]["voters"] for key in ("client_address", "peer_address")]
-    assert len(set(addresses)) == 16 and all(int(each.split(":")[1]) < 16384 for each in addresses)
+    assert len(set(addresses)) == 24 and all(int(each.split(":")[1]) < 16384 for each in addresses)
     endpoints = tomllib.loads((scratch / "client.toml").read_text())["endpoints"]
     assert [each["address"] for each in endpoints] == [worker["api_address"] for worker in workers]
 

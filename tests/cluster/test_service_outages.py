@@ -1,7 +1,9 @@
 """What clients see while workers are silent, while there is no quorum, and after the voters are lost."""
 
 import os
+import re
 import signal
+from pathlib import Path
 
 import pytest
 from common import WIDTH, Example, NewCluster
@@ -117,14 +119,40 @@ def test_a_drained_worker_stops_cleanly_and_is_removed(new_cluster: NewCluster, 
 
 
 def test_a_drain_that_could_never_end_is_refused(new_cluster: NewCluster) -> None:
-    cluster = new_cluster(workers_per_site="4,1,1")
-    first, second = cluster.workers("site2") + cluster.workers("site3")
-    cluster.ask("drain", first)
-    reply = cluster.run("drain", second)
+    cluster = new_cluster(workers_per_site="2,2,2")
+    drained = [*cluster.workers("site1"), cluster.workers("site2")[0]]
+    for name in drained:
+        cluster.ask("drain", name)
+    reply = cluster.run("drain", cluster.workers("site2")[1])
     assert reply.code == 4 and "two sites" in reply.stderr
-    replies = [cluster.run("drain", name) for name in cluster.workers("site1")[:3]]
-    assert [reply.code for reply in replies] == [0, 0, 4] and "any 2 of all 6" in replies[2].stderr
-    cluster.ask("drain", first)
+    reply = cluster.run("drain", cluster.workers("site3")[0])
+    assert reply.code == 4 and "any 2 of all 6" in reply.stderr
+    cluster.ask("drain", drained[0])
+
+
+def test_no_command_gives_a_site_most_of_the_workers(new_cluster: NewCluster, example: Example,
+                                                     scratch: Path) -> None:
+    reply = farsolve("local", "up", scratch / "uneven", workers_per_site="5,1,1,1", owner=os.getpid())
+    assert reply.code == 2 and "site1 has too many of the workers, 5 of 8" in reply.stderr
+
+    cluster = new_cluster(workers_per_site="2,1,1")
+    leaver = cluster.workers("site3")[0]
+    cluster.stop(leaver)
+    for words in [("local", "add", cluster.folder, "site1"), ("drain", leaver), ("remove", leaver)]:
+        reply = cluster.run(*words)
+        assert reply.code == 4 and "site1 has too many of the workers" in reply.stderr, words
+
+    # Before the first job, a file that was written by hand gets its worker in.
+    file = cluster.node(leaver).config
+    original = Path(file).read_text()
+    by_hand = re.sub(rf"(?m)^name = .{leaver}.$", "name = 'by-hand'", original)
+    Path(file).write_text(re.sub(r"(?m)^site = .*$", "site = 'site1'", by_hand, count=1))
+    cluster.restart(leaver)
+    wait_until(lambda: "by-hand" in cluster.run("cluster", json=True, via="worker1").stdout, "its listing")
+    refusal = cluster.request("PUT", "/v1/jobs/job", {"n": 50}, via="worker1")
+    assert refusal.status == 503 and "site1 has too many of the workers, 3 of 5" in refusal.json["message"]
+    cluster.add_worker("site2")
+    cluster.solve(example("random", 50), id="job")
 
 
 def test_a_drained_worker_has_no_part_in_new_jobs(new_cluster: NewCluster, example: Example) -> None:

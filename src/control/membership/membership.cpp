@@ -106,6 +106,7 @@ class Membership::State {
                   .doubt = history.lasting_doubt(),
                   .founders_unknown = lineage_tracker.founders_unknown()};
     if (!quorum.refusal) quorum.refusal = name_guard_.objection();
+    if (!quorum.refusal) quorum.refusal = kept_out_;
     if (!quorum.refusal && voters_.is_half_cut()) quorum.refusal = half_cut();
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
@@ -340,12 +341,23 @@ class Membership::State {
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
     mark_down_predecessors();
-    registry.announce(self, saw_jobs, lineage_tracker.founding_workers());
+    if (const Status let_in = registry.announce(self, saw_jobs, lineage_tracker.founding_workers()); !let_in)
+      return wait_outside(let_in.error());
+    kept_out_.reset();
     lineage_tracker.found_if_certain();
     const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;
     if (!joined) joined_at_ = now();
     joined = joined || (listed && listed->live && listed->address == self.address);
+  }
+
+  void wait_outside(const Error& why) {
+    const Error refusal = error(Code::unavailable, "{} cannot join yet: {}", self.name, why.message);
+    if (!std::exchange(kept_out_, refusal)) {
+      probe("control.site_too_large");
+      spdlog::warn("{}", refusal.message);
+    }
+    joined = false;
   }
 
   // This worker answers all that is sent to its address, so an earlier one there would never fall silent, and
@@ -437,7 +449,7 @@ class Membership::State {
   }
 
   bool wants_role() const {
-    if (now() < aside_until || voters_.is_half_cut()) return false;
+    if (now() < aside_until || voters_.is_half_cut() || kept_out_) return false;
     return !candidacy_.expired() && (!self.draining || std::ranges::none_of(registry.workers(), can_serve));
   }
 
@@ -500,6 +512,7 @@ class Membership::State {
   Instant unanswered_since_;           // the start of the first that failed
   std::optional<Error> refusal_;
   std::optional<Error> awaited_upgrade_;
+  std::optional<Error> kept_out_;  // since its site would be too large
   bool format_is_ours_ = false;
   Scope scope_;
 };

@@ -10,6 +10,7 @@
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
+#include "core/site_sizes.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -91,18 +92,20 @@ Revision WorkerRegistry::half_cut_at(const std::string& site) const {
 }
 
 void WorkerRegistry::refresh(Revision members, Revision disks) {
+  if (members <= complete_to_) members_ = std::max(members_, members);
   if (members <= complete_to_ && (disks <= complete_to_ || now() < next_refresh_)) return;
   const std::vector<Read> reads{{.range = kWorkers.all(), .modified_after = complete_to_}};
   Outcome seen = etcd_.peek(reads).value();
   if (seen.revision < members) seen = etcd_.commit({.reads = reads}).value();
   absorb(seen.reads[0]);
   complete_to_ = std::max(complete_to_, seen.revision);
+  members_ = std::max(members_, members);
   next_refresh_ = now() + Seconds(std::max(1.5, double(rows_.size()) / kRefreshesPerSecond));
 }
 
 void WorkerRegistry::forget() {
   rows_.clear();
-  complete_to_ = 0;
+  complete_to_ = members_ = 0;
   next_refresh_ = {};
 }
 
@@ -124,8 +127,19 @@ void WorkerRegistry::restore(const pb::RememberedWorkers& workers) {
   }
 }
 
-void WorkerRegistry::announce(const Member& self, bool saw_jobs, Index founding_workers) {
+Status WorkerRegistry::announce(const Member& self, bool saw_jobs, Index founding_workers) {
   const Row listed = rows_.contains(self.name) ? rows_.at(self.name) : Row{};
+  // The founders come in any order, so their layout is judged when the first job comes.
+  const bool adds_to_site =
+      listed.modified == 0 ? saw_jobs : listed.record.removed() || listed.record.site() != self.site;
+  Transaction transaction;
+  if (adds_to_site) {
+    std::vector<Member> others = workers_;
+    std::erase_if(others, [&](const Member& worker) { return worker.name == self.name; });
+    if (const Status fits = check_may_join(site_sizes(others), self.site); !fits) return fits;
+    transaction.conditions.push_back({kRegistryKey, members_});  // or several could take the last place
+  }
+
   Row row{record_of(self), listed.modified};
   row.record.set_draining(listed.record.draining());
   row.record.set_joining(listed.modified == 0 ? saw_jobs
@@ -136,12 +150,14 @@ void WorkerRegistry::announce(const Member& self, bool saw_jobs, Index founding_
   row.record.set_disk_free(listed.record.disk_free());
   const bool news = row.record.SerializeAsString() != listed.record.SerializeAsString();
   if (!news && (now() < next_disk_figure_ || !differ_notably(self.disk_free, listed.record.disk_free())))
-    return;
+    return {};
   next_disk_figure_ = now() + Seconds(double(rows_.size()) / kDiskFiguresPerSecond);
 
   if (listed.record.down()) probe("control.worker_rejoined");
   row.record.set_disk_free(self.disk_free);
-  write(self.name, row, {.puts = {news ? kTellEveryone : Transaction::Put{kDisksKey, ""}}});
+  transaction.puts = {news ? kTellEveryone : Transaction::Put{kDisksKey, ""}};
+  write(self.name, row, transaction);
+  return {};
 }
 
 void WorkerRegistry::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change) {

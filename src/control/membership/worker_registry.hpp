@@ -58,8 +58,9 @@ class WorkerRegistry {
   // Lists those of `workers` that etcd has never heard of.
   void restore(const pb::RememberedWorkers& workers);
   // Makes the record of `self` say that it is live, and what it has. It is listed as joining if it
-  // had been removed, or is new to a cluster in which it saw jobs.
-  void announce(const Member& self, bool saw_jobs, Index founding_workers);
+  // had been removed, or is new to a cluster in which it saw jobs. Fails, rather than throws, if it would
+  // make its site too large.
+  Status announce(const Member& self, bool saw_jobs, Index founding_workers);
   // Fails with not_found for a worker that is not listed.
   void edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change);
   // Given the revisions of their last heartbeats. Does nothing if one of them has beaten since.
@@ -77,6 +78,7 @@ class WorkerRegistry {
   std::vector<Member> workers_;
   Index version_ = 0;
   Revision complete_to_ = 0;
+  Revision members_ = 0;  // of kRegistryKey, up to which rows_ have been read
   Instant next_refresh_;
   Instant next_disk_figure_;
 };

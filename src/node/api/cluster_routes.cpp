@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "core/site_sizes.hpp"
 #include "node/api/api.hpp"
 #include "node/api/documents/doctor.hpp"
 #include "node/api/documents/estimate.hpp"
@@ -16,6 +17,12 @@ std::set<std::string> names_in(const HttpRequest& request, const std::string& li
   std::istringstream text(parameter(request, list));
   for (std::string name; std::getline(text, name, ',');) names.insert(name);
   return names;
+}
+
+// Throws Failure if, among these workers, another site would be too large without that one.
+void check_layout_without(const std::string& name, const std::vector<Member>& workers) {
+  const auto leaver = std::ranges::find(workers, name, &Member::name);
+  if (leaver != workers.end()) check_may_leave(site_sizes(workers), leaver->site).value();
 }
 
 }  // namespace
@@ -59,12 +66,18 @@ HttpReply Api::discard(const HttpRequest& request) {
 HttpReply Api::drain(const HttpRequest& request) {
   const bool draining = request.method == "POST";
   // Only so that no drain waits for ever. The store keeps on whom it needs, whatever gets past this.
-  if (draining) store::check_may_drain(request.path[2], worker_.members().member_snapshot()->workers).value();
+  if (draining) {
+    std::vector<Member> workers = worker_.members().member_snapshot()->workers;
+    store::check_may_drain(request.path[2], workers).value();
+    std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+    check_layout_without(request.path[2], workers);
+  }
   worker_.members().set_draining(request.path[2], draining).value();
   return reply_with();
 }
 
 HttpReply Api::remove_worker(const HttpRequest& request) {
+  check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
   worker_.members().remove(request.path[2]).value();
   return reply_with();
 }

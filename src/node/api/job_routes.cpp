@@ -4,6 +4,7 @@
 
 #include "core/api/job_id.hpp"
 #include "core/api/parts.hpp"
+#include "core/site_sizes.hpp"
 #include "core/validation.hpp"
 #include "job/protocol/timeline.hpp"
 #include "node/api/api.hpp"
@@ -92,6 +93,12 @@ HttpReply Api::create(const HttpRequest& request) {
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {
+    // Files that were written by hand can found any layout. What has been committed may be sent again.
+    if (const Status may_take = check_may_take_jobs(site_sizes(worker_.members().workers())); !may_take) {
+      worker_.members().quorum().check().value();
+      const auto earlier = worker_.table().get(id);
+      if (!earlier || earlier->state() == pb::UPLOADING) may_take.value();
+    }
     plan = worker_.uploads()
                .create(id, shape, matrix_to_reuse(request, matrix_of), turn_for(request.caller, id, user),
                        label, sender)
