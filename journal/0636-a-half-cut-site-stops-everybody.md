@@ -34,4 +34,5 @@ It rejoins at the first probe that finds enough. The first worker of each site p
 
 **Cost.** About six small calls a second to the voters, in all. A client that is pinned to a worker of that site gets exit 3 at once. Repair begins, as for any site that is down.
 
-**Slow still.** While only *one* link is lost, no site steps back. Jobs go on, but in the same soak an acknowledgement with deferred parity took up to 54 s.
+**One lost link** makes no site step back. But in the same soak an acknowledgement with deferred parity took 54 s: the coordinator could not see the copies behind the link, and asked a worker at random, often one of its own site.
+It now asks another site. In `OneLostLink.…` the longest of twelve waits fell from 120 s to 34 s.

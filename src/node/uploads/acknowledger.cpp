@@ -153,9 +153,11 @@ void Acknowledger::try_here(const pb::Job& job, Bytes& wan_bytes) {
   records_.secure(secure_and_acknowledge(table_, store_, members_, records_, job, wan_bytes)).value();
 }
 
-// Behind a broken link, the coordinator may never see the pieces that others do.
+// Behind a broken link, the coordinator may never see the pieces that others do, and nor may its site.
 void Acknowledger::try_anywhere(const pb::Job& job, Bytes wan_bytes) {
-  const std::vector<Member> workers = takers(members_);
+  std::vector<Member> workers = takers(members_);
+  const auto is_near = [&](const Member& worker) { return worker.site == members_.self().site; };
+  if (!std::ranges::all_of(workers, is_near)) std::erase_if(workers, is_near);
   pb::TryToAcknowledge request;
   request.set_job_id(job.id());
   request.set_wan_bytes(wan_bytes);

@@ -77,6 +77,37 @@ TEST(AHalfCutSite, IsNotWhereClientsAreToldToSendTheirParts) {
   EXPECT_EQ(useless, 0);
 }
 
+// The coordinator cannot see the copies behind that link, and nor can its neighbours.
+TEST(OneLostLink, OfTheCoordinatorsSiteDelaysAnAcknowledgementOnlyBriefly) {
+  System system("job", 160, 1, "dam");
+  system.submission.rereadable = true;
+  system.submission.options.set_method(pb::LOW_RANK);
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Cluster cluster(seed);
+    cluster.settings.defer_parity_from_n = 0;
+    cluster.run([&] {
+      const auto coordinator = [](Worker& worker) { return Result(worker.members().quorum().coordinator); };
+      const char home = cluster.at("a1", coordinator).value().at(0);
+      const auto site = [&](int offset) { return std::string{char('a' + (home - 'a' + offset) % 4)}; };
+      const std::string via = site(2) + "1";
+      const auto create = [&](Worker& worker) {
+        return worker.uploads().create("job", system.submission.shape, "", {}, {}, {true});
+      };
+      cluster.at(via, create).value();
+      cluster.at(via, [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+      for (const Part& part : system.parts)
+        cluster.at(via, [&](Worker& worker) { return worker.uploads().put_matrix_part(part); }).value();
+      cluster.world.partition({site(0)}, {site(1)});
+      ASSERT_TRUE(cluster.commit(via, system)->has_provisional());
+      const auto is_acknowledged = [&] {
+        sleep_for(Seconds(1));
+        return !cluster.at(via, [](Worker& worker) { return worker.table().get("job"); })->has_provisional();
+      };
+      EXPECT_TRUE(world::eventually(is_acknowledged, Seconds(75))) << "seed " << seed;
+    });
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sites, HalfCut, testing::Combine(testing::Range(0, 4), testing::Range(1, 4)));
 
 }  // namespace
