@@ -23,7 +23,10 @@ of sixteen. It now demands ever longer waits up to eight, and no retry then. `jo
 Now a job that has lost four coordinators is held back as long as *any* of them is down and one more loss would leave most workers down. Only if all have come back is it retried regardless:
 then something restarts the workers, and the next loss passes too. The test is `Blame.NoRetryCanTakeTheMajorityThoughSomeVictimsAreBack`.
 
-That widens the wait above, which now needs only one of the four to be among the largest minority of an odd cluster, or in a cut-off site that has half of the workers. It is the lesser harm: one job waits, where all would.
+The simulation then held back three harmless jobs in 130 seeds: their victims had come back during the pause, and crashed again by chance. So a victim's return is now noted as soon as it answers, and not only at the retry
+(`Life.CoordinatorsThatComeBackDuringThePause…`).
+
+The rule still widens the wait above. It now needs only one of the four that has never come back, among the largest minority of an odd cluster, or in a cut-off site that has half of the workers. It is the lesser harm: one job waits, where all would.
 With an even number of workers, as 256, no minority makes a job wait. Starting a worker, adding one, or removing one that is gone for good ends the wait, and the job's `reason` says so.
 
 **Why the wait stays.** Take two runs on nine workers that nothing restarts. In one, a harmless job's coordinators crash by chance. In the other, a job kills its own, at the same moments. The cluster sees the same in both,

@@ -1,13 +1,18 @@
 #include "job/coordinator/record/paused_jobs.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/record/missing_input.hpp"
+#include "job/protocol/wire.hpp"
 
 namespace farsolve::job {
 namespace {
+
+constexpr Seconds kPingTimeout{1};
+constexpr Index kPingsAtOnce = 8;
 
 // Whatever stops them later is not the job's doing.
 void note_who_came_back(pb::Job& job, const Directory& directory) {
@@ -16,6 +21,31 @@ void note_who_came_back(pb::Job& job, const Directory& directory) {
       if (worker.live && lost.worker() == worker.name) lost.set_came_back(true);
     }
   }
+}
+
+// The same during the pause, since they may crash by chance before it ends. The latest victim can still be
+// listed as live, so each is asked.
+void look_for_victims_that_are_back(const Services& services, const pb::Job& seen) {
+  std::vector<pb::Incarnation> lost;
+  std::ranges::remove_copy_if(seen.recent_coordinators(), std::back_inserter(lost),
+                              &pb::Incarnation::came_back);
+  const std::vector<Member> workers = services.directory.workers();
+  std::set<std::uint64_t> back;
+  for_each_index(std::ssize(lost), kPingsAtOnce, [&](Index i) {
+    const auto worker = std::ranges::find(workers, lost[i].worker(), &Member::name);
+    if (worker != workers.end() && worker->live &&
+        services.rpc.call<wire::Done>(worker->address, wire::Ping(), kPingTimeout))
+      back.insert(lost[i].number());
+  }).value();
+  if (back.empty()) return;
+  const auto note = [&](pb::Job& job) -> Status {
+    if (!control::is_paused(job) || job.epoch() != seen.epoch()) return {};
+    for (pb::Incarnation& victim : *job.mutable_recent_coordinators()) {
+      if (back.contains(victim.number())) victim.set_came_back(true);
+    }
+    return {};
+  };
+  services.jobs.update(seen.id(), note).value();
 }
 
 // Nothing if the job may run again.
@@ -37,6 +67,7 @@ std::optional<std::string> reason_to_stay_paused(const Services& services, const
 
 void review_paused_jobs(const Services& services) {
   for (const pb::Job& seen : services.jobs.paused().value()) {
+    if (seen.pause().cause() == pb::Pause::LOST_COORDINATORS) look_for_victims_that_are_back(services, seen);
     const auto reason = reason_to_stay_paused(services, seen);
     if (reason == seen.reason()) continue;
     const auto change = [&](pb::Job& job) -> Status {

@@ -364,6 +364,23 @@ TEST_P(Life, CoordinatorsThatCameBackAndDiedOfSomethingElseDoNotHoldAJob) {
   });
 }
 
+TEST_P(Life, CoordinatorsThatComeBackDuringThePauseAreNoLongerItsVictims) {
+  cluster.run([&] {
+    start();
+    Index killed = 0;
+    kill_each_coordinator_as_it_refines(killed);
+    const auto back = [&] {
+      return std::ranges::count_if(job().recent_coordinators(), &pb::Incarnation::came_back);
+    };
+    EXPECT_FALSE(eventually([&] { return back() > 0; }, Seconds(10)));
+    const pb::Job paused = job();
+    for (const pb::Incarnation& victim : paused.recent_coordinators())
+      cluster.world.node(victim.worker()).restart();
+    EXPECT_TRUE(eventually([&] { return back() == killed; }, Seconds(15)));
+    EXPECT_TRUE(control::is_paused(job()));
+  });
+}
+
 TEST_P(Life, AJobThatWasSetAsideIsRetriedAlthoughTheClockIsSetBack) {
   cluster.run([&] {
     start();
