@@ -30,7 +30,7 @@ each put failed there after a timeout. Workers of the two sites that could not r
 **Fix.** A worker that misses so many sites that the rest are no majority, while the coordinator finds voters there, lists itself as down, stands for no role, and refuses clients with the reason. The case is then that of a site that is cut off.
 It rejoins at the first probe that finds enough. The first worker of each site probes the voters every few seconds, and the others only once a neighbour has stepped back, so an idle crowd costs no more.
 
-**Tests.** `AHalfCutSite.IsNotWhereClientsAreToldToSendTheirParts`, `HalfCut.ItsWorkersStepBack…` for all twelve cuts, and `HalfCutSite.*`. The soak with that seed holds: fourteen jobs were solved in those 50 s, each in under 9 s.
+**Tests.** `AHalfCutSite.IsNotWhereClientsAreToldToSendTheirParts`, `HalfCut.ItsWorkersStepBack…` for all twelve cuts, and `HalfCutSite.*`. The soak with that seed held in two runs of two, with about a dozen jobs solved in those 50 s, in up to 10 s each.
 
 **Cost.** About six small calls a second to the voters, in all. A client that is pinned to a worker of that site gets exit 3 at once. Repair begins, as for any site that is down.
 
