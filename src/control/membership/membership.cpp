@@ -12,6 +12,7 @@
 #include "control/membership/format_upgrade.hpp"
 #include "control/membership/history_guard.hpp"
 #include "control/membership/lineage_tracker.hpp"
+#include "control/membership/name_guard.hpp"
 #include "control/membership/voter_monitor.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
@@ -24,6 +25,8 @@ constexpr double kLooksPerBeat = 256;  // by all other workers together
 constexpr double kJoinsPerBeat = 32;   // by a crowd, once its first tries have failed
 // One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
 constexpr Index kFailuresThatEndDuty = 2;
+// Between two probes of the voters by a worker that has no cause for one, or in a half-cut crowd.
+constexpr double kBeatsBetweenProbes = 4;
 constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
 constexpr Seconds kCountAgainAfter{3};
@@ -45,6 +48,12 @@ std::vector<Entry> facts_in(const Outcome& look) {
 }
 
 bool can_serve(const Member& worker) { return worker.live && !worker.draining; }
+
+Error half_cut() {
+  return error(
+      Code::unavailable,
+      "This worker reaches too few of the other sites, so it takes no part until its links are back.");
+}
 
 // So many workers that their retries alone would keep the voters from ever catching up.
 bool is_crowd(Index workers) { return workers > 160; }
@@ -71,6 +80,7 @@ class Membership::State {
         upgrade_(etcd, Seconds(config.settings.failure_timeout_s)),
         clock_(runtime),
         role_(etcd, self.name, timing),
+        name_guard_(rpc, self, timing),
         voters_(etcd, config.voters, timing),
         failure_detector_(runtime, rpc, etcd, registry, self.name, timing,
                           [this] { return joined && !in_doubt(); }),
@@ -95,6 +105,9 @@ class Membership::State {
                   .refusal = refusal_ ? refusal_ : awaited_upgrade_,
                   .doubt = history.lasting_doubt(),
                   .founders_unknown = lineage_tracker.founders_unknown()};
+    if (!quorum.refusal) quorum.refusal = name_guard_.objection();
+    if (!quorum.refusal) quorum.refusal = kept_out_;
+    if (!quorum.refusal && voters_.is_half_cut()) quorum.refusal = half_cut();
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
@@ -143,9 +156,12 @@ class Membership::State {
     scope_.join();
     joined = false;
     changed.notify();
+    if (name_guard_.objection()) return;
     const auto say_goodbye = [&] {
       role_.act(false);
-      registry.edit(self.name, [](pb::WorkerRecord& record) { record.set_down(true); });
+      registry.edit(self.name, [&](pb::WorkerRecord& record) {
+        if (record.address() == self.address) record.set_down(true);
+      });
     };
     std::ignore = race({say_goodbye, [] { sleep_for(kTimeoutToLeave); }});  // otherwise its silence will tell
   }
@@ -214,21 +230,26 @@ class Membership::State {
   bool must_beat() const {
     if (holds_back()) return false;
     // A newcomer's watcher needs some time to learn of it.
-    const bool unseen = !failure_detector_.is_watched() && now() - beaten_at_ > timing.beat &&
-                        now() - joined_at_ > first_contact(size());
+    const bool unseen = !failure_detector_.is_watched() && !voters_.is_half_cut() &&
+                        now() - beaten_at_ > timing.beat && now() - joined_at_ > first_contact(size());
     return !joined || failures_ > 0 || role_.mine() || !crashed.empty() || clock_.in_doubt() || unseen;
   }
 
   // A few workers look often however large the cluster is, so that one soon succeeds a silent coordinator.
-  bool is_delegate() const {
-    const auto goes_before = [&](const Member& worker) {
+  bool is_delegate() const { return !voters_.is_half_cut() && rank_in_site() < kDelegatesPerSite; }
+
+  Index rank_in_site() const {
+    return std::ranges::count_if(registry.workers(), [&](const Member& worker) {
       return worker.live && worker.site == self.site && worker.name < self.name;
-    };
-    return std::ranges::count_if(registry.workers(), goes_before) < kDelegatesPerSite;
+    });
   }
 
   void look() {
     if (!format_is_ours_) await_upgrade();
+    if (name_guard_.objection()) {  // so its heartbeat would pass for the other's
+      registry.refresh(etcd_.peek({{KeyRange::only(kRegistryKey)}}).value().single(0).modified, 0);
+      check_name();
+    }
     const Instant asked_at = now();
     const bool urgent = must_beat() || !joined;
     const std::string reported = std::exchange(crashed, {});
@@ -259,6 +280,7 @@ class Membership::State {
 
     registry.observe_counted(entry_at(kCountedKey, cluster));
     registry.refresh(entry_at(kRegistryKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
+    check_name();
     if (!joined && role_.inherited()) leave_inherited_role();
     stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
     seen_to_ = std::max(seen_to_, compete(reported));
@@ -287,6 +309,13 @@ class Membership::State {
     trust_glances_until_ = now() + kTrustInGlances * (1 - this_runtime().random_fraction() / 2);
   }
 
+  void check_name() {
+    name_guard_.review(registry.find(self.name));
+    if (!name_guard_.objection()) return;
+    joined = false;
+    throw Failure(*name_guard_.objection());
+  }
+
   // A worker that restarts faster than it is deposed would interrupt every job each time.
   void leave_inherited_role() {
     const auto is_successor = [&](const Member& worker) {
@@ -297,17 +326,38 @@ class Membership::State {
     aside_until = now() + kTimeAside;
   }
 
+  // If it stayed listed as live, it would be given parts and tiles, and the others would wait for its pieces.
+  void step_back() {
+    if (const Member* listed = registry.find(self.name); !listed || !listed->live) return;
+    registry.edit(self.name,
+                  [](pb::WorkerRecord& record) { record.set_down(true), record.set_half_cut(true); });
+    probe("control.half_cut_worker_left");
+    spdlog::warn("{}: {}", self.name, half_cut().message);
+  }
+
   void stay_listed(bool saw_jobs) {
+    if (voters_.is_half_cut()) return step_back();
     measure_disk();
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
     mark_down_predecessors();
-    registry.announce(self, saw_jobs, lineage_tracker.founding_workers());
+    if (const Status let_in = registry.announce(self, saw_jobs, lineage_tracker.founding_workers()); !let_in)
+      return wait_outside(let_in.error());
+    kept_out_.reset();
     lineage_tracker.found_if_certain();
     const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;
     if (!joined) joined_at_ = now();
-    joined = joined || (listed && listed->live);
+    joined = joined || (listed && listed->live && listed->address == self.address);
+  }
+
+  void wait_outside(const Error& why) {
+    const Error refusal = error(Code::unavailable, "{} cannot join yet: {}", self.name, why.message);
+    if (!std::exchange(kept_out_, refusal)) {
+      probe("control.site_too_large");
+      spdlog::warn("{}", refusal.message);
+    }
+    joined = false;
   }
 
   // This worker answers all that is sent to its address, so an earlier one there would never fall silent, and
@@ -399,7 +449,7 @@ class Membership::State {
   }
 
   bool wants_role() const {
-    if (now() < aside_until) return false;
+    if (now() < aside_until || voters_.is_half_cut() || kept_out_) return false;
     return !candidacy_.expired() && (!self.draining || std::ranges::none_of(registry.workers(), can_serve));
   }
 
@@ -407,18 +457,32 @@ class Membership::State {
 
   // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.
   void watch_voters() {
-    for (;;) {
+    Revision heeded = 0;
+    for (Instant began = now();;) {
       const auto looks_for_itself = [&] {
         return (in_doubt() || voters_.is_told_of_too_few()) && !in_crowd();
       };
-      if (!changed.wait_for(timing.beat, [&] { return looks_for_itself() || role_.mine(); })) continue;
-      const Instant began = now();
+      // Nothing else need tell a site that it is half cut. So its first worker probes, and the others follow.
+      const auto checks_own_links = [&] {
+        if (!joined || holds_back()) return false;
+        const bool is_due = now() - began >= kBeatsBetweenProbes * timing.beat;
+        if (voters_.is_half_cut()) return is_due || !in_crowd();
+        return voters_.fell_short() || (is_due && rank_in_site() == 0) ||
+               registry.half_cut_at(self.site) > heeded;
+      };
+      const auto has_cause = [&] { return looks_for_itself() || role_.mine() || checks_own_links(); };
+      if (!changed.wait_for(timing.beat, [&] { return has_cause() && !name_guard_.objection(); })) continue;
+      began = now();
+      const bool was_in_touch = joined && !in_doubt();
+      const Revision neighbour_cut_at = registry.half_cut_at(self.site);
       if (in_doubt() || !role_.mine()) {
         voters_.probe_alone();
         if (failures_ > 0) voters_.give_time();
       } else {
         std::ignore = capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
       }
+      if (was_in_touch && !in_doubt()) voters_.judge_own_links(neighbour_cut_at > heeded);
+      if (!voters_.fell_short()) heeded = neighbour_cut_at;
       sleep_for(std::max<Seconds>(began + timing.beat - now(), Seconds(0)));
     }
   }
@@ -429,6 +493,7 @@ class Membership::State {
   FormatUpgrade upgrade_;
   ClusterClock clock_;
   CoordinatorRole role_;
+  NameGuard name_guard_;
   VoterMonitor voters_;
   FailureDetector failure_detector_;
   std::weak_ptr<void> candidacy_;
@@ -447,6 +512,7 @@ class Membership::State {
   Instant unanswered_since_;           // the start of the first that failed
   std::optional<Error> refusal_;
   std::optional<Error> awaited_upgrade_;
+  std::optional<Error> kept_out_;  // since its site would be too large
   bool format_is_ours_ = false;
   Scope scope_;
 };
