@@ -30,6 +30,10 @@ struct Scaling {
   Index zero_row = -1;  // the first, if there is one
   Index zero_col = -1;
   Index nonfinite_row = -1;  // the first with a NaN or an infinity
+  // Only if these are the scales of unit_free_scaling(): the row exponents of the ordinary ones.
+  std::vector<int> stated_row_exponents = {};
+
+  bool is_unit_free() const { return !stated_row_exponents.empty(); }
 };
 
 // What a row is scaled by. With `sum`, a row of many middling entries does not outweigh those that have one

@@ -39,6 +39,8 @@ void measure_rows(const Scaling& of_columns, RowBlock<E> block, std::span<RowSiz
 struct TransposedScaling {
   // Throws Failure unless these are of a finite matrix with no row of zeros.
   TransposedScaling(const ColumnSizes& columns, std::span<const RowSize> rows);
+  TransposedScaling(Scaling transpose, Scaling stored, Scaling by_sums)
+      : of_transpose(std::move(transpose)), of_stored(std::move(stored)), balancing(std::move(by_sums)) {}
   template <Entry E>
   static TransposedScaling of(RowBlock<E> a);
 

@@ -42,7 +42,6 @@ def test_a_pivot_that_growth_rounds_to_zero_is_no_verdict(cluster: Cluster, scra
     assert cluster.solve(System.of(scratch, a, a @ np.ones(n)))["attempts"][1]["outcome"] == "growth"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 46: the scaling depends on the units")
 def test_a_supported_model_is_solved_with_the_sums_of_its_reactions(cluster: Cluster, example: Example,
                                                                     scratch: Path) -> None:
     n, model = 300, example("thin-walled", 300)

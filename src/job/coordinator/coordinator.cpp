@@ -255,6 +255,7 @@ class Coordinator {
     JobLog{job_id_, job_journal.epoch()}.warn("The attempt was given up: {}", attempt_failure.detail);
     job_journal.attempt().set_outcome(attempt_failure.outcome);
     job_journal.attempt().set_detail(attempt_failure.detail);
+    job_journal.attempt().set_units_in_doubt(attempt_failure.units_in_doubt);
     // Factors that have lain in memory since another job do not get the last word.
     // Nor do those that an earlier release began in A's scales for a transposed job.
     const pb::Attempt& attempt = job_journal.attempt();

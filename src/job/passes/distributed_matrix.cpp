@@ -165,12 +165,28 @@ numeric::TransposedScaling DistributedMatrix::equilibrate_transpose() {
     check_all_read(done.message);
     columns = numeric::ColumnSizes::decode(shape_.n, done.payload);
   });
+  return {columns, measure_rows(columns.scaling())};
+}
+
+numeric::ColumnTally DistributedMatrix::tally_columns(std::span<const numeric::Logarithm> scales) {
+  const Buffer payload = Buffer::allocate(Bytes(scales.size_bytes()));
+  std::ranges::copy(scales, payload.as<numeric::Logarithm>().begin());
+  numeric::ColumnTally tally(shape_.n);
+  sum_over_rows(wire::InputPass::TALLY_COLUMNS, [&](const wire::InputPass& request) {
+    const With<wire::InputRead> done = pass(request, payload);
+    check_all_read(done.message);
+    tally = numeric::ColumnTally::decode(shape_.n, done.payload);
+  });
+  return tally;
+}
+
+std::vector<numeric::RowSize> DistributedMatrix::measure_rows(const numeric::Scaling& of_columns) {
   std::vector<numeric::RowSize> rows(shape_.n);
-  read_parts(wire::ReadParts::MEASURE_ROWS, encode(columns.scaling()), sizeof(numeric::RowSize),
+  read_parts(wire::ReadParts::MEASURE_ROWS, encode(of_columns), sizeof(numeric::RowSize),
              [&](Index part, const Buffer& sizes) {
                std::ranges::copy(sizes.as<const numeric::RowSize>(), &rows[shape_.first_row(part)]);
              });
-  return {columns, rows};
+  return rows;
 }
 
 template <numeric::Entry E>

@@ -3,7 +3,7 @@
 #include "job/group/worker_group.hpp"
 #include "job/passes/hedged_pass.hpp"
 #include "matrix/stored_rows.hpp"
-#include "numeric/transposed_scaling.hpp"
+#include "numeric/unit_free_scaling.hpp"
 
 namespace farsolve::job {
 
@@ -38,6 +38,9 @@ class DistributedMatrix {
   numeric::Products<E> multiply_adjoint(const numeric::Scaling& scaling, numeric::View<const E> y);
   // In two passes. The matrix must have no flaw.
   numeric::TransposedScaling equilibrate_transpose();
+  // See numeric::ScalingPasses.
+  numeric::ColumnTally tally_columns(std::span<const numeric::Logarithm> scales);
+  std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
 
  private:
   std::vector<WorkerId> main_readers() const;

@@ -9,7 +9,7 @@
 #include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
 #include "numeric/refinement/adjoint_products.hpp"
-#include "numeric/transposed_scaling.hpp"
+#include "numeric/unit_free_scaling.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -44,9 +44,10 @@ Buffer merge_equilibrations(Index n, const std::vector<Buffer>& encoded) {
   return all.encode();
 }
 
-Buffer merge_column_sizes(Index n, const std::vector<Buffer>& encoded) {
-  numeric::ColumnSizes all(n);
-  for (const Buffer& one : encoded) all.add(numeric::ColumnSizes::decode(n, one));
+template <class Columns>
+Buffer merge_columns(Index n, const std::vector<Buffer>& encoded) {
+  Columns all(n);
+  for (const Buffer& one : encoded) all.add(Columns::decode(n, one));
   return all.encode();
 }
 
@@ -72,8 +73,13 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
   const auto own_share = [&] {
-    return request.task() == wire::InputPass::MEASURE_COLUMNS ? measure_columns(request)
-                                                              : load_(request, payload);
+    if (request.task() == wire::InputPass::MEASURE_COLUMNS)
+      return measure_columns<numeric::ColumnSizes>(request);
+    if (request.task() != wire::InputPass::TALLY_COLUMNS) return load_(request, payload);
+    validate(payload.size() == rows_.shape().n * Bytes(sizeof(numeric::Logarithm)),
+             "each column has a scale");
+    const Buffer scales = Buffer::copy_of(payload.view());
+    return measure_columns<numeric::ColumnTally>(request, scales.as<const numeric::Logarithm>());
   };
   for_each_index(count, count, [&](Index i) {
     results[i] = i == std::ssize(branches) ? own_share() : pass_on(request, branches[i], payload);
@@ -100,7 +106,9 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
     if (task == wire::InputPass::EQUILIBRATE)
       return void(combined.payload = merge_equilibrations(n, payloads));
     if (task == wire::InputPass::MEASURE_COLUMNS)
-      return void(combined.payload = merge_column_sizes(n, payloads));
+      return void(combined.payload = merge_columns<numeric::ColumnSizes>(n, payloads));
+    if (task == wire::InputPass::TALLY_COLUMNS)
+      return void(combined.payload = merge_columns<numeric::ColumnTally>(n, payloads));
     if (task != wire::InputPass::EQUILIBRATE_TWICE) return;
     std::array<std::vector<Buffer>, 2> halves;
     for (const Buffer& payload : payloads) {
@@ -178,15 +186,16 @@ InputReader::Results InputReader::measure_rows(const matrix::StoredRows& rows,
   return results;
 }
 
-With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& request) const {
-  numeric::ColumnSizes sizes(rows_.shape().n);
+template <class Columns, class... Scales>
+With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& request, Scales... scales) const {
+  Columns sizes(rows_.shape().n);
   With<wire::InputRead> found;
   Semaphore measuring(1);
   rows_with(request.orphans()).for_each_part([&](const matrix::Part& part) {
     const Buffer bytes = rows_.read(part);
     const auto permit = measuring.acquire();
     offload(Lane::compute, [&] {
-      with_entry(rows_.shape().dtype, [&]<class E>(E) { sizes.add(rows_.rows_in<E>(bytes)); });
+      with_entry(rows_.shape().dtype, [&]<class E>(E) { sizes.add(scales..., rows_.rows_in<E>(bytes)); });
     });
     found.message.add_parts(part.index);
   });

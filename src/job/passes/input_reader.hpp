@@ -54,7 +54,8 @@ class InputReader {
   Results find_neighbours(const matrix::StoredRows& rows, const Buffer& encoded_balancing) const;
   template <numeric::Entry E>
   Results measure_rows(const matrix::StoredRows& rows, const Buffer& encoded_scaling) const;
-  With<wire::InputRead> measure_columns(const wire::InputPass& request) const;
+  template <class Columns, class... Scales>
+  With<wire::InputRead> measure_columns(const wire::InputPass& request, Scales... scales) const;
   template <numeric::Entry E>
   wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
   matrix::StoredRows rows_with(const wire::PlacedParts& orphans) const;

@@ -44,6 +44,9 @@ Buffer encode(const numeric::Scaling& scaling) {
   exponents.insert(exponents.end(), scaling.col_exponents.begin(), scaling.col_exponents.end());
   wire::Scaling message;
   message.set_exponents(exponents.data(), std::span(exponents).size_bytes());
+  exponents.assign(scaling.stated_row_exponents.begin(), scaling.stated_row_exponents.end());
+  if (!exponents.empty())
+    message.set_stated_row_exponents(exponents.data(), std::span(exponents).size_bytes());
   message.set_norm1(scaling.norm1);
   message.set_norm_inf(scaling.norm_inf);
   message.set_norm_inf_exponent(scaling.norm_inf_exponent);
@@ -52,17 +55,19 @@ Buffer encode(const numeric::Scaling& scaling) {
 
 numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
   wire::Scaling message;
-  if (!parse_bounded(bytes, message) ||
-      std::ssize(message.exponents()) != 2 * n * Bytes(sizeof(std::int16_t)))
+  const Bytes size = n * Bytes(sizeof(std::int16_t));
+  if (!parse_bounded(bytes, message) || std::ssize(message.exponents()) != 2 * size ||
+      (!message.stated_row_exponents().empty() && std::ssize(message.stated_row_exponents()) != size))
     throw Failure(error(Code::corrupt, "the matrix's scaling arrived damaged"));
-  const Buffer aligned = Buffer::copy_of(message.exponents());
+  const Buffer aligned = Buffer::copy_of(message.exponents() + message.stated_row_exponents());
   const auto exponents = aligned.as<const std::int16_t>();
-  const auto middle = exponents.begin() + exponents.size() / 2;
+  const auto middle = exponents.begin() + n, end = middle + n;
   return {.row_exponents = {exponents.begin(), middle},
-          .col_exponents = {middle, exponents.end()},
+          .col_exponents = {middle, end},
           .norm1 = message.norm1(),
           .norm_inf = message.norm_inf(),
-          .norm_inf_exponent = message.norm_inf_exponent()};
+          .norm_inf_exponent = message.norm_inf_exponent(),
+          .stated_row_exponents = {end, exponents.end()}};
 }
 
 lu::Placement decode_placement(const wire::Prepare& plan) {

@@ -12,6 +12,11 @@ namespace {
 
 // LAPACK's threshold: the inverse of FP64's unit round-off.
 constexpr double kSingularCondition = 2 / kEpsilon;
+// Unit-free scales only get a matrix that was refused in its own. They must show it to be well clear of the
+// conditions at which the verdict depends on b, or a floating body would just have a second chance.
+constexpr double kUnitFreeCondition = 1e13;
+// Above this, an equation that has a load must also keep the rule of 1% in the units that it was stated in.
+constexpr double kHarmlessCondition = 1e8;
 // From here on, a small backward error is not taken to mean that x has a digit: its error is measured.
 constexpr double kDoubtfulCondition = 1e11;
 constexpr double kNoDigitError = 0.1;
@@ -156,7 +161,7 @@ class Search {
       return refuse(Verdict::inaccurate,
                     "The factors of A do not serve its transpose, whose equations have other scales.");
     }
-    if (condition < kSingularCondition) {
+    if (condition < (system_.scaling.is_unit_free() ? kUnitFreeCondition : kSingularCondition)) {
       if (converged || (sound_ && !system_.low_precision() && settles(probe_case))) return;
       // Rounding cannot stall refinement unless condition × error is near 1.
       sound_ &= condition * error >= 0.01;
@@ -200,10 +205,12 @@ class Search {
     const Errors& errors = rhs.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
     if (gate_.backward_stable(errors) && (best_possible || rhs.tolerable())) {
-      if (gate_.passes(errors)) return;
+      const double loaded = answer_.condition_estimate < kHarmlessCondition ? 0 : errors.loaded_residual;
+      if (gate_.passes(errors) && loaded <= gate_.most_residual()) return;
       return refuse_as_singular(
           fmt::format("in FP64, x leaves a residual of about {:.1f}% of right-hand side {}",
-                      100 * errors.relative_residual, system_.rhs_of(column)));
+                      100 * std::max({errors.relative_residual, errors.termwise_residual, loaded}),
+                      system_.rhs_of(column)));
     }
     refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "

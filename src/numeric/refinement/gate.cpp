@@ -143,7 +143,32 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
       .size = double(y.inf),
       .stiffness = double(r.two() / y.two()),
       .perturbation = (r.inf + kEpsilon * sizes.inf) / x.inf};
+  result.errors.stated_residual = result.errors.relative_residual;
+  if (scaling.is_unit_free()) judge_without_units(trial, magnitude, unit, result);
   return result;
+}
+
+// Nobody else knows these scales, so x must also pass by measures that need none: no row is excused as noise,
+// and the residual is small beside b once each row is divided by its terms.
+template <Entry E>
+void Gate<E>::judge_without_units(const Trial<E>& trial, const double* magnitude, Wide unit,
+                                  Measurement<E>& measurement) const {
+  Norms b, all_r, loaded_r;
+  Wide load = 0;
+  for (Index i = 0; i < n_; ++i) {
+    const Wide rhs = modulus(widened(trial.c[i])), size = magnitude[i] / unit + rhs;
+    const Wide scale = row_unscale_[i] * wide_power_of_two(system_.scaling.stated_row_exponents[i]);
+    const Wide error = (modulus(widened(measurement.residual[i])) + kEpsilon * size) * scale;
+    all_r.add(error);
+    if (rhs == 0) continue;
+    b.add(rhs * scale), loaded_r.add(error);
+    load = std::max(load, rhs / size);
+  }
+  const auto beside_b = [&](const Norms& r) { return double(std::max(r.inf / b.inf, r.two() / b.two())); };
+  Errors& errors = measurement.errors;
+  errors.stated_residual = beside_b(all_r), errors.loaded_residual = beside_b(loaded_r);
+  errors.componentwise = errors.unguarded;
+  errors.termwise_residual = double((errors.unguarded + kEpsilon) / load);
 }
 
 #define INSTANTIATE(E) template class Gate<E>;

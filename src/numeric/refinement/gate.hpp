@@ -34,6 +34,12 @@ struct Errors {
   double residual = kInfinity;
   // ‖c − Sy‖ / ‖c‖ in the ∞-norm or the 2-norm, whichever is worse, with what rounding may add to it.
   double relative_residual = kInfinity;
+  // The same with each row divided by its largest entry, whatever the scales.
+  double stated_residual = kInfinity;
+  // Only in unit-free scales: the same in the ∞-norm, with each row divided by its (|A||x| + |b|)ᵢ.
+  double termwise_residual = 0;
+  // Likewise: the stated residual, without the rows whose b is zero.
+  double loaded_residual = 0;
   // ‖y‖∞, which is the error of y if c = 0
   double size = kInfinity;
   // ‖c − Sy‖₂ / ‖y‖₂. If c = 0, the least singular value of S is at most this.
@@ -63,9 +69,10 @@ class Gate {
   }
   // A huge x has a tiny backward error however large its residual is. The promise is 1%, and scaling by
   // powers of two may hide a factor of two. Complex numbers, which count by their parts, hide √2 more.
+  double most_residual() const { return 0.005 / std::sqrt(system_.columns_per_rhs * kRealsIn<E>); }
   bool passes(const Errors& errors) const {
-    const double most = 0.005 / std::sqrt(system_.columns_per_rhs * kRealsIn<E>);
-    return backward_stable(errors) && errors.relative_residual <= most;
+    return backward_stable(errors) && errors.relative_residual <= most_residual() &&
+           errors.termwise_residual <= most_residual();
   }
 
   // With y = 0. `b` must be finite and not all zero.
@@ -80,6 +87,8 @@ class Gate {
   Wide fit_into_range(Trial<E>& trial, std::span<E> x) const;
   bool round_through(Vector<E>& y, Wide unit, std::span<E> x) const;
   Measurement<E> compare(const Trial<E>& trial, const E* product, const double* magnitude, Wide unit) const;
+  void judge_without_units(const Trial<E>& trial, const double* magnitude, Wide unit,
+                           Measurement<E>& measurement) const;
 
   const RemoteSystem<E>& system_;
   Index n_;

@@ -263,7 +263,8 @@ bool Refinement<E>::gaining(double Errors::*measure, Index span) const {
 template <Entry E>
 bool Refinement<E>::finished(Index patience) const {
   const Errors& errors = best().errors;
-  const bool ample = !is_rhs() || errors.relative_residual <= kAmpleResidual;
+  const bool ample =
+      !is_rhs() || std::max(errors.relative_residual, errors.stated_residual) <= kAmpleResidual;
   if (errors.*goal_.measure <= goal_.target && ample) return true;
   if (errors.stiffness <= goal_.null_stiffness) return true;
   if (errors.stiffness <= goal_.soft_stiffness && !gaining(&Errors::stiffness, 1)) return true;

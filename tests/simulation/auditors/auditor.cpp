@@ -5,7 +5,7 @@
 #include "control/etcd/keys.hpp"
 #include "farsolve/control.pb.h"
 #include "numeric/refinement/local_system.hpp"
-#include "numeric/transposed_scaling.hpp"
+#include "tests/simulation/auditors/special_scales.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -198,9 +198,9 @@ Replay<E>& Auditor::input_of(const job::Factors& factors) {
   const System& system = *systems_.at(id);
   const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
   const numeric::Matrix<E> input(system.n, system.n);
-  const auto scaled = factors.attempt.scaled_for_transpose()
-                          ? numeric::scaled_matrix<E>(numeric::TransposedScaling::of(rows).of_stored, rows)
-                          : numeric::Matrix<E>(system.scaled, system.n, system.n);
+  const auto scales = special_scales(factors.attempt, rows);
+  const auto scaled = scales ? numeric::scaled_matrix<E>(scales->of_stored, rows)
+                             : numeric::Matrix<E>(system.scaled, system.n, system.n);
   const std::vector<Index> order = job::column_order(factors.attempt, system.n);
   for (Index j = 0; j < system.n; ++j) std::copy_n(scaled.column(order[j]), system.n, input.column(j));
   const double roundoff = factors.attempt.precision() == pb::FP32 ? std::numeric_limits<float>::epsilon()

@@ -2,6 +2,7 @@
 
 #include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/reference.hpp"
+#include "tests/simulation/auditors/special_scales.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -13,9 +14,9 @@ LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt)
   job::with_entry(dtype_, [&]<class E>(E) {
     const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
     const auto a = LocalMatrix<E>::of(rows);
-    const Analysis analysis = attempt.scaled_for_transpose()
-                                  ? analyse(a, attempt.panel_width(), numeric::TransposedScaling::of(rows))
-                                  : analyse(a, attempt.panel_width());
+    const auto scales = special_scales(attempt, rows);
+    const Analysis analysis =
+        scales ? analyse(a, attempt.panel_width(), *scales) : analyse(a, attempt.panel_width());
     tiling_ = std::make_shared<Tiling>(analysis.tiling);
     columns_ = compress_all(a, analysis, accuracy_);
   });

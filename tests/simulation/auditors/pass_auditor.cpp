@@ -3,6 +3,7 @@
 #include "core/api/parts.hpp"
 #include "job/passes/broadcast.hpp"
 #include "numeric/refinement/local_system.hpp"
+#include "tests/simulation/auditors/special_scales.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -37,6 +38,7 @@ std::vector<std::uint64_t> fingerprints_of_columns(const System& system, const B
 
 void PassAuditor::on_record(const pb::Job& job) {
   jobs_[job.id()].has_ended = control::has_ended(job.state());
+  if (!job.attempts().empty()) jobs_[job.id()].attempt = *job.attempts().rbegin();
   if (job.state() == pb::RUNNING) epochs_[job.epoch()] = {job.id(), job.coordinator()};
 }
 
@@ -66,12 +68,14 @@ void PassAuditor::keep(Epoch epoch, const Address& receiver, bool is_helper, Pro
 
 // Sums of the adjoint are added up on their way, so there the list of parts is believed.
 template <numeric::Entry E>
-std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product) {
+std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const pb::Attempt& attempt,
+                                                     const Product& product) {
   std::vector<Index> listed = product.parts;
   if (!product.sums) return listed;
   const MatrixParts parts{system.n, system.matrix_dtype};
+  const numeric::RowBlock<E> a{system.a.as<const E>().data(), system.n, system.n};
   const numeric::Scaling scaling =
-      numeric::scaling_of<E>({system.a.as<const E>().data(), system.n, system.n});
+      attempt.unit_free() ? special_scales(attempt, a)->of_stored : numeric::scaling_of(a);
   const numeric::Matrix<E> x(product.x, system.n, product.x.size() / parts.row_size());
   std::string_view sums = product.sums->view();
   std::erase_if(listed, [&](Index part) {
@@ -94,8 +98,9 @@ void PassAuditor::check_result(const std::string& job_id, const System& system, 
     auto columns = fingerprints_of_columns(system, product.x);
     std::erase_if(columns, [&](std::uint64_t column) { return !parts_seen.contains(column); });
     if (columns.empty()) continue;
-    const auto parts = job::with_entry(system.matrix_dtype,
-                                       [&]<class E>(E) { return parts_that_are_right<E>(system, product); });
+    const auto parts = job::with_entry(system.matrix_dtype, [&]<class E>(E) {
+      return parts_that_are_right<E>(system, jobs_.at(job_id).attempt, product);
+    });
     for (const std::uint64_t column : columns) parts_seen[column].insert(parts.begin(), parts.end());
   }
   for (const auto& [column, parts] : parts_seen) {

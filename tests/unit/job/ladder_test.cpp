@@ -59,6 +59,24 @@ std::vector<std::string> climb(pb::Job job, const std::vector<std::string>& outc
   return rungs;
 }
 
+TEST(Ladder, BeginsAgainInUnitFreeScalesByTheMethodThatItHadComeTo) {
+  for (const pb::Method method : {pb::DENSE, pb::LOW_RANK}) {
+    pb::Job job = job_of(1000);
+    pb::Attempt& doubted = *job.add_attempts() = scheduler::first_attempt(job, method);
+    doubted.set_outcome("singular");
+    doubted.set_detail("It floats.");
+    doubted.set_units_in_doubt(true);
+    EXPECT_EQ(scheduler::next_attempt(job)->method(), method);
+    while (const auto next = scheduler::next_attempt(job)) {
+      ASSERT_LT(job.attempts_size(), 6);
+      EXPECT_TRUE(next->unit_free() && (next->method() == pb::LOW_RANK || next->precision() == pb::FP64));
+      *job.add_attempts() = *next;
+      EXPECT_EQ(scheduler::is_last_attempt(job, "inaccurate"), next->panel_width() == 1);
+    }
+    EXPECT_THAT(scheduler::exhausted_reason(job), HasSubstr("It floats."));
+  }
+}
+
 TEST(Ladder, EndsInPartialPivotingOnShuffledColumns) {
   EXPECT_THAT(climb(job_of(1000)),
               ElementsAre("FP32 256", "FP64 256", "FP64 64", "FP64 64 shuffled", "FP64 1 shuffled"));

@@ -184,7 +184,7 @@ std::vector<wire::TileState> DenseRun::prepare() {
     *request.mutable_log() = winners_since(plan_.log, known);
     request.set_known_fingerprint(plan_.log.fingerprint(known));
     request.set_self(worker);
-    request.set_wants_scaling(!carried_.scaling && !common.attempt().scaled_for_transpose() &&
+    request.set_wants_scaling(!carried_.scaling && !has_special_scales() &&
                               worker == worker_group_.peers().self());
     assign(request.mutable_parts(), parts[worker]);
     if (!plan_.snapshots.empty()) assign(request.mutable_snapshots(), plan_.snapshots[worker]);
@@ -209,8 +209,8 @@ std::optional<AttemptFailure> DenseRun::load(const std::vector<wire::TileState>&
   for (const wire::TileState& tile : restarted) {
     if (history_of(tile) == 0) empty.push_back(tile.number());
   }
-  // In the transpose's scales, the first pass only looks for flaws, and can fill no tile.
-  const bool fills = !job_journal_.attempt().scaled_for_transpose();
+  // In special scales, the first pass only looks for flaws, and can fill no tile.
+  const bool fills = !has_special_scales();
   if (!carried_.scaling) carried_.scaling = system_.equilibrate(fills ? empty : std::vector<Index>());
   if (auto attempt_failure = flaw_in(*carried_.scaling)) return attempt_failure;
   system_.load(scaling(), empty);
@@ -218,7 +218,7 @@ std::optional<AttemptFailure> DenseRun::load(const std::vector<wire::TileState>&
 }
 
 const numeric::Scaling& DenseRun::scaling() {
-  return job_journal_.attempt().scaled_for_transpose() ? transposed_scaling().of_stored : *carried_.scaling;
+  return has_special_scales() ? special_scales().of_stored : *carried_.scaling;
 }
 
 std::optional<EpochRun::Ending> DenseRun::factor(const std::vector<wire::TileState>& restarted) {

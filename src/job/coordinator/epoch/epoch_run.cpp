@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "core/probe.hpp"
 #include "numeric/refinement/transposed_system.hpp"
+#include "scheduler/ladder.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -26,6 +28,9 @@ std::optional<numeric::Certificate> certificate_from(const Services& services, c
   if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job))
     return std::nullopt;
   if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
+  if (owner->attempts().empty() ||
+      owner->attempts().rbegin()->unit_free() != job.attempts().rbegin()->unit_free())
+    return std::nullopt;
   if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
   return numeric::Certificate{owner->accuracy().condition_estimate(), owner->accuracy().log2_inverse_norm()};
 }
@@ -50,7 +55,10 @@ EpochRun::~EpochRun() { worker_group_.end_epoch(keep_tiles_, solved_); }
 EpochRun::Ending EpochRun::run() {
   std::optional<Ending> ending;
   const auto do_work = [&] {
-    const Status status = capture([&] { ending = work(); });
+    const Status status = capture([&] {
+      ending = work();
+      if (auto* attempt_failure = std::get_if<AttemptFailure>(&*ending)) doubt_units(*attempt_failure);
+    });
     if (!status) sleep_for(kTimeToBlame);
     status.value();
   };
@@ -105,6 +113,39 @@ const numeric::TransposedScaling& EpochRun::transposed_scaling() {
   return *carried_.transposed_scaling;
 }
 
+const numeric::UnitFreeScaling& EpochRun::unit_free_scaling() {
+  if (carried_.unit_free_scaling) return *carried_.unit_free_scaling;
+  pb::Job& job = job_journal_.job();
+  Index done = 0;
+  const auto count = [&] { job.mutable_progress()->set_scaling_passes(++done); };
+  const numeric::ScalingPasses passes{
+      job.n(),
+      [&](std::span<const numeric::Logarithm> scales) { return count(), matrix_.tally_columns(scales); },
+      [&](const numeric::Scaling& of_columns) { return count(), matrix_.measure_rows(of_columns); }};
+  return carried_.unit_free_scaling.emplace(numeric::unit_free_scaling(
+      passes, job.options().transpose() ? &transposed_scaling().of_transpose : nullptr));
+}
+
+bool EpochRun::has_special_scales() const {
+  return job_journal_.attempt().scaled_for_transpose() || job_journal_.attempt().unit_free();
+}
+
+const numeric::TransposedScaling& EpochRun::special_scales() {
+  return job_journal_.attempt().unit_free() ? unit_free_scaling().scales : transposed_scaling();
+}
+
+// No job fails for its units. The passes are made only now, so that other jobs pay nothing.
+void EpochRun::doubt_units(AttemptFailure& attempt_failure) {
+  const pb::Attempt& attempt = job_journal_.attempt();
+  if (!attempt_failure.depends_on_scales || attempt.unit_free() || attempt.reused_factors()) return;
+  if (!attempt_failure.final && !scheduler::is_last_attempt(job_journal_.job(), attempt_failure.outcome))
+    return;
+  if (!unit_free_scaling().differs) return;
+  probe("solve.units_in_doubt");
+  attempt_failure.final = false;
+  attempt_failure.units_in_doubt = true;
+}
+
 void EpochRun::fetch_right_hand_sides() {
   if (job_journal_.attempt().reused_factors()) certificate_ = certificate_from(services_, job_journal_.job());
   if (!carried_.rhs) carried_.rhs.emplace(services_, job_journal_.job());
@@ -120,7 +161,7 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   carried_.reply_cache.assist(remote);
   if (job.options().transpose()) {
     using numeric::Transposition;
-    const numeric::TransposedScaling& scaling = transposed_scaling();
+    const numeric::TransposedScaling& scaling = special_scales();
     const auto multiply = [this, &scaling](numeric::View<const E> y) {
       return count_pass(), matrix_.multiply_adjoint(scaling.of_stored, y);
     };
@@ -144,8 +185,12 @@ EpochRun::Ending EpochRun::conclude(const numeric::Findings& answer, const lu::G
   describe(answer, accuracy);
   accuracy.set_growth(growth.max_u);
   accuracy.set_max_multiplier(growth.max_multiplier);
-  if (answer.verdict != Verdict::solved) return attempt_failure_of(answer);
-  return Solution{};
+  if (answer.verdict == Verdict::solved) return Solution{};
+  AttemptFailure attempt_failure = attempt_failure_of(answer);
+  // Units do not make a solve overflow.
+  const bool overflowed = answer.verdict == Verdict::inaccurate && std::isinf(answer.condition_estimate);
+  attempt_failure.depends_on_scales = answer.verdict != Verdict::unrepresentable && !overflowed;
+  return attempt_failure;
 }
 
 }  // namespace farsolve::job

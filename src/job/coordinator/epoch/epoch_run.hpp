@@ -28,9 +28,11 @@ struct Carried {
   Index moves = 0;
   std::optional<numeric::Scaling> scaling;
   std::optional<numeric::TransposedScaling> transposed_scaling;
+  std::optional<numeric::UnitFreeScaling> unit_free_scaling;
   std::optional<numeric::low_rank::Analysis> analysis;
   Index analysis_width = 0;
   bool analysis_for_transpose = false;
+  bool analysis_unit_free = false;
   ReplyCache reply_cache;
   std::optional<RightHandSides> rhs;
 };
@@ -75,8 +77,11 @@ class EpochRun {
 
   JobLog log() const { return {job_journal_.job().id(), job_journal_.epoch()}; }
   void enter_phase(const char* phase);
+  // Whether the attempt factors A in special_scales(), and not in its own.
+  bool has_special_scales() const;
+  // Those that the equations are judged in, if the job is transposed or the attempt is unit-free.
   // The matrix must have no flaw, and its parts must have readers.
-  const numeric::TransposedScaling& transposed_scaling();
+  const numeric::TransposedScaling& special_scales();
   void fetch_right_hand_sides();
   // After that. `factors` need only be able to solve. `history` names their pivots.
   template <numeric::Entry E>
@@ -92,6 +97,9 @@ class EpochRun {
   DistributedMatrix matrix_;
 
  private:
+  const numeric::TransposedScaling& transposed_scaling();
+  const numeric::UnitFreeScaling& unit_free_scaling();
+  void doubt_units(AttemptFailure& attempt_failure);
   void keep_record();
   void update_record();
   void count_pass();  // for those who watch: the answer brings the final count

@@ -15,7 +15,7 @@ bool looks_compressible(const Services& services, const Input& input, const matr
 
 // In two passes: one for the scales, and one for each row's largest entries.
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width);
-// In the scales of the transpose's equations.
+// In the scales of the transpose's equations, or in unit-free ones.
 Analysis analyse(DistributedMatrix& matrix, Index width, const numeric::TransposedScaling& scaling);
 
 }  // namespace farsolve::job::low_rank

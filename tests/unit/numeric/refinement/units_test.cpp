@@ -1,0 +1,205 @@
+#include <gmock/gmock.h>
+
+#include "numeric/refinement/adjoint_products.hpp"
+#include "numeric/refinement/transposed_system.hpp"
+#include "numeric/unit_free_scaling.hpp"
+#include "tests/unit/numeric/refinement/supports.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+enum class Constraints { none, sums, means, ties, zeros };
+constexpr std::array kConstraints{Constraints::none, Constraints::sums, Constraints::means, Constraints::ties,
+                                  Constraints::zeros};
+
+// Each has one more unknown: the sum of the support tractions along an axis, or else a Lagrange multiplier.
+Problem constrained(const Problem& model, Constraints kind) {
+  const Index n = model.n, more = kind == Constraints::none ? 0 : kind >= Constraints::ties ? 12 : 3;
+  const Problem whole(n + more);
+  std::fill_n(whole.stored.data, whole.n * whole.n, 0);
+  std::fill_n(whole.b.data, whole.n, 0);
+  copy<double>(model.stored, whole.stored.block(0, 0, n, n));
+  copy<double>(model.b, whole.b.row_range(0, n));
+  for (Index k = 0; k < more; ++k) {
+    const auto link = [&](Index j, double weight) { whole.a(n + k, j) = whole.a(j, n + k) = weight; };
+    for (Index j = k; more == 3 && j < n; j += 3) {
+      const bool traction = max_abs<double>(model.stored.row_range(j, j + 1)) < 1e-5;
+      if (kind == Constraints::sums && traction) whole.a(n + k, j) = 1;
+      if (kind == Constraints::means && !traction) link(j, 1);
+    }
+    if (kind == Constraints::sums) whole.a(n + k, n + k) = -1;
+    if (kind >= Constraints::ties) link(4 * k, 1);
+    if (kind == Constraints::ties) link(4 * k + n / 2, -0.7);
+  }
+  return whole;
+}
+
+struct Units {
+  std::vector<double> equations, unknowns;
+
+  // Each lies anywhere within so many orders of magnitude. Powers of two leave the equations the same.
+  Units(Index n, double of_equations, double of_unknowns, std::uint64_t seed) {
+    std::mt19937_64 random(seed);
+    const auto draw = [&](double orders) {
+      return power_of_two(int((double(random() >> 11) * 0x1p-53 - 0.5) * orders * std::log2(10)));
+    };
+    for (Index i = 0; i < n; ++i)
+      equations.push_back(draw(of_equations)), unknowns.push_back(draw(of_unknowns));
+  }
+
+  template <Entry E>
+  ProblemOf<E> of(const ProblemOf<E>& problem) const {
+    const ProblemOf<E> scaled(problem.n);
+    for (Index i = 0; i < problem.n; ++i) {
+      for (Index j = 0; j < problem.n; ++j) scaled.a(i, j) = problem.a(i, j) * equations[i] * unknowns[j];
+      scaled.b(i, 0) = problem.b(i, 0) * equations[i];
+    }
+    return scaled;
+  }
+
+  template <Entry E>
+  Matrix<E> restored(View<const E> x) const {
+    const auto original = Matrix<E>::copy_of(x);
+    for (Index j = 0; j < x.rows; ++j) original(j, 0) *= unknowns[j];
+    return original;
+  }
+};
+
+// With FP64 factors of A, which is the problem's matrix or, if there is `of_transpose`, its transpose.
+template <Entry E>
+Answer<E> attempt(RowBlock<E> a, const Scaling& of_stored, const Scaling* of_transpose, In<E> b) {
+  const auto lu = std::make_shared<ReferenceLu<E>>(scaled_matrix<E>(of_stored, a), 16,
+                                                   RowDistribution::cyclic(a.n, 4, 8, 4));
+  const auto system = local_system<E>(a, of_stored, kEpsilon / 2, [lu](Op op, View<const E> rhs) {
+    const auto x = Matrix<E>::copy_of(rhs);
+    lu->solve(op, x);
+    return x;
+  });
+  if (!of_transpose) return find_answer(system, b);
+  const auto multiply = [&](View<const E> y) {
+    AdjointProducts<E> products(of_stored, y);
+    products.add_rows({0, a.n}, 0, a);
+    return products.sums();
+  };
+  return find_answer(transposed_system<E>(system, *of_transpose, Transposition::plain, multiply), b);
+}
+
+// In the ordinary scales, and then in unit-free ones.
+template <Entry E>
+Answer<E> climb_ladder(const ProblemOf<E>& problem, bool transpose) {
+  const Matrix<E> stored = transpose ? transposed<E>(problem.stored) : problem.stored;
+  const RowBlock<E> a{stored.data, problem.n, problem.n};
+  const auto ordinary = TransposedScaling::of(a);
+  const Scaling* of_transpose = transpose ? &ordinary.of_transpose : nullptr;
+  const Answer<E> first = attempt(a, transpose ? ordinary.of_stored : scaling_of(a), of_transpose, problem.b);
+  if (first.verdict == Verdict::solved) return first;
+  const auto [scales, differs] = unit_free_scaling(ScalingPasses::of(a), of_transpose);
+  return differs ? attempt(a, scales.of_stored, transpose ? &scales.of_transpose : nullptr, problem.b)
+                 : first;
+}
+
+// Taken back to the model's own units, x must be the answer that the model has there.
+template <Entry E>
+void expect_same_answer_in_any_units(const ProblemOf<E>& model, std::uint64_t seed) {
+  const Index n = model.n;
+  const Answer<E> wanted = climb_ladder(model, false);
+  ASSERT_EQ(wanted.verdict, Verdict::solved) << wanted.reason;
+  const Scaling scales = unit_free_scaling(ScalingPasses::of(model.rows()), nullptr).scales.of_stored;
+  for (const auto& [rows, columns] : {std::pair(40, 0), {0, 40}, {10, 10}, {20, 20}, {40, 40}, {80, 80}}) {
+    for (const bool transpose : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} and {} orders, transposed: {}", rows, columns, transpose));
+      const Units units(n, rows, columns, ++seed);
+      const ProblemOf<E> scaled = units.of(model);
+      const Answer<E> answer = climb_ladder(scaled, transpose);
+      EXPECT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+      if (answer.verdict != Verdict::solved) continue;
+      const Matrix<E> x = units.restored<E>(answer.x);
+      EXPECT_LE(scaled.errors_of(answer.x).guarded, 100 * n * kEpsilon);
+      double error = 0, size = 0;
+      for (Index j = 0; j < n; ++j) {
+        error = std::max(error, modulus(x(j, 0) - wanted.x(j, 0)) / power_of_two(scales.col_exponents[j]));
+        size = std::max(size, modulus(wanted.x(j, 0)) / power_of_two(scales.col_exponents[j]));
+      }
+      EXPECT_LE(error / size, std::max(1e-9, 10 * kEpsilon * answer.condition_estimate));
+    }
+  }
+}
+
+TEST(Units, DoNotChangeTheAnswerOfASupportedModel) {
+  std::uint64_t seed = 0;
+  for (const char* family : {"dam", "bridge", "thin-walled", "penalty-supports", "springs-1e-10"}) {
+    for (const Constraints kind : kConstraints) {
+      SCOPED_TRACE(fmt::format("{} with constraints {}", family, int(kind)));
+      const Problem model = constrained(Problem(family, 150), kind);
+      expect_same_answer_in_any_units(model, seed += 100);
+      if (kind == Constraints::ties) expect_same_answer_in_any_units(with_phases(model), seed += 100);
+    }
+  }
+}
+
+TEST(Units, DoNotChangeTheAnswerOfASparseSystem) {
+  for (const char* family : {"tridiagonal", "arrow", "sparse", "lower-triangular", "permutation"}) {
+    for (const Index n : {1, 2, 7, 50, 200}) {
+      SCOPED_TRACE(fmt::format("{} {}", family, n));
+      expect_same_answer_in_any_units(Problem(family, n), n);
+    }
+  }
+}
+
+TEST(Units, DoNotMakeAFloatingBodyPass) {
+  std::uint64_t seed = 0;
+  for (const char* family :
+       {"unsupported-balanced", "unsupported-unbalanced", "unsupported-noisy", "springs-1e-14",
+        "singular-consistent", "half-rank-consistent", "repeated-column"}) {
+    const Problem body(family, 300);
+    for (const Problem& model : {body, constrained(body, Constraints::sums),
+                                 side_by_side(constrained(Problem("dam", 90), Constraints::ties), body)}) {
+      for (const double orders : {0, 10, 40}) {
+        for (const bool transpose : {false, true}) {
+          const Answer<double> answer =
+              climb_ladder(Units(model.n, orders, orders, ++seed).of(model), transpose);
+          EXPECT_NE(answer.verdict, Verdict::solved) << family << ", " << model.n << ", " << orders;
+        }
+      }
+    }
+  }
+}
+
+// In unit-free scales their conditions are only 2e10 and 6e12, but x is huge beside most of the load.
+TEST(Units, DoNotExcuseALargeResidualInALoadedEquationOfAnIllConditionedMatrix) {
+  for (Problem problem : {Problem("vandermonde", 40, 40), Problem("kahan", 600, 600)}) {
+    EXPECT_EQ(climb_ladder(problem, false).verdict, Verdict::solved);
+    problem.b = gaussian(problem.n, 1, 1);
+    EXPECT_EQ(climb_ladder(problem, false).verdict, Verdict::singular);
+  }
+}
+
+TEST(UnitFreeScaling, IsTheSameHoweverTheRowsAreSharedOutAndHasTheNormsOfItsMatrix) {
+  const ComplexProblem problem =
+      Units(103, 560, 20, 1).of(with_phases(constrained(Problem("dam", 100), Constraints::sums)));
+  const RowBlock<Complex> a = problem.rows();
+  ScalingPasses shared = ScalingPasses::of(a);
+  shared.tally = [&](std::span<const Logarithm> scales) {
+    ColumnTally upper(a.n), lower(a.n);
+    upper.add<Complex>(scales, {a.data, 40, a.n});
+    lower.add<Complex>(scales, {a.row(40).data(), a.n - 40, a.n});
+    lower.add(ColumnTally::decode(a.n, upper.encode()));
+    return lower;
+  };
+  const Scaling whole = unit_free_scaling(ScalingPasses::of(a), nullptr).scales.of_stored;
+  const Scaling in_parts = unit_free_scaling(shared, nullptr).scales.of_stored, ordinary = scaling_of(a);
+  EXPECT_EQ(in_parts.row_exponents, whole.row_exponents);
+  EXPECT_EQ(in_parts.col_exponents, whole.col_exponents);
+  EXPECT_EQ(whole.stated_row_exponents, ordinary.row_exponents);
+  EXPECT_EQ(whole.norm_inf_exponent, ordinary.norm_inf_exponent);
+  EXPECT_NEAR(whole.norm_inf, ordinary.norm_inf, 1e-12);
+
+  const Matrix<Complex> s = transposed<Complex>(scaled_matrix<Complex>(whole, a));
+  const Scaling again = scaling_of<Complex>({s.data, a.n, a.n});
+  EXPECT_THAT(again.row_exponents, testing::Each(0));
+  EXPECT_THAT(again.col_exponents, testing::Each(0));
+  EXPECT_NEAR(whole.norm1 / again.norm1, 1, 1e-4);
+}
+
+}  // namespace
+}  // namespace farsolve::numeric
