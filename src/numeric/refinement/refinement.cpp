@@ -4,6 +4,8 @@
 #include <random>
 #include <utility>
 
+#include "core/probe.hpp"
+
 namespace farsolve::numeric {
 namespace {
 
@@ -121,11 +123,11 @@ void Refinement<E>::step(const RemoteSystem<E>& system, const Gate<E>& gate,
     for (Index k = 0; k < residuals.cols; ++k) {
       active[k]->record(measurements[k], gate);
       const Index patience = paced && !active[k]->is_homogeneous() ? kMaxSteps : patience_for(system);
-      if (active[k]->finished(patience) &&
-          (system.low_precision() || !active[k]->go_on_without_zeros(gate))) {
-        active[k]->settle_on_best();
-      } else {
+      if (!active[k]->finished(patience) ||
+          (!system.low_precision() && active[k]->go_on_without_zeros(gate))) {
         active[k]->accelerate(std::move(measurements[k]), depth);
+      } else if (depth == 0 || !active[k]->go_on_without_directions()) {
+        active[k]->settle_on_best();
       }
     }
   });
@@ -170,6 +172,21 @@ bool Refinement<E>::go_on_without_zeros(const Gate<E>& gate) {
   return !std::exchange(gave_up_zeros_, true) || gaining(&Errors::componentwise, 1);
 }
 
+// A direction's image is a difference of residuals, so it is exact only to the rounding of the large rows.
+// Once nothing but small rows are wrong, combining directions can feed that noise back, more at every step.
+// So before such a right-hand side is given up, it takes plain steps from its best iterate. Returns whether
+// it does.
+template <Entry E>
+bool Refinement<E>::go_on_without_directions() {
+  if (!is_rhs() || tolerable() || plain_from_ > 0 || std::ssize(steps_) == kMaxSteps) return false;
+  if (!(best().errors.scaled_normwise <= goal_.tolerable)) return false;
+  probe("numeric.refined_without_directions");
+  plain_from_ = std::ssize(steps_);
+  directions_.clear();
+  start_from(best_y_);
+  return true;
+}
+
 template <Entry E>
 void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gate) {
   // Among iterates that need the gate's guard, the guarded error decides. Among those that do not
@@ -191,12 +208,12 @@ void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
   Direction latest{std::move(correction_), std::move(residual_)};
   residual_ = std::move(measurement.residual);
   for (const Vector<E>& unit : deflated_) add_multiple(residual_, -dot(unit, residual_), unit);
-  const bool minds_noise = !noise_.empty() || !about_to_arrive();
+  const bool minds_noise = !noise_.empty() || plain_from_ > 0 || !about_to_arrive();
   add_multiple(latest.image, 1, std::exchange(noise_, {}));
   add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
   needs_zeros_ |= measurement.needs_zeros;
   if (is_rhs() && !tolerable() && minds_noise) set_noise_aside(measurement.satisfied);
-  if (depth == 0 || steps_.size() == 1) return;
+  if (depth == 0 || steps_.size() == 1 || plain_from_ > 0) return;
 
   const double whole = std::real(dot(latest.image, latest.image));
   while (std::ssize(directions_) >= depth) directions_.pop_front();
@@ -251,9 +268,9 @@ void Refinement<E>::settle_on_best() {
 template <Entry E>
 bool Refinement<E>::gaining(double Errors::*measure, Index span) const {
   const Index count = std::ssize(steps_);
-  if (count <= span) return true;
+  if (count - plain_from_ <= span) return true;
   double before = kInfinity, after = kInfinity;
-  for (Index k = 0; k < count; ++k) {
+  for (Index k = plain_from_; k < count; ++k) {
     double& least = k < count - span ? before : after;
     least = std::min(least, steps_[k].errors.*measure);
   }

@@ -69,6 +69,7 @@ class Refinement {
   void correct(const E* correction);
   void round_to_zeros();
   bool go_on_without_zeros(const Gate<E>& gate);
+  bool go_on_without_directions();
   void record(const Measurement<E>& measurement, const Gate<E>& gate);
   void accelerate(Measurement<E> measurement, Index depth);
   bool about_to_arrive() const;
@@ -88,6 +89,7 @@ class Refinement {
   std::vector<RefinementStep> steps_;
   std::size_t best_ = 0;
   Vector<E> best_y_;
+  Index plain_from_ = 0;  // the first step after directions were given up, if they were
   bool needs_zeros_ = false;
   bool gave_up_zeros_ = false;
   bool stopped_ = false;

@@ -2,7 +2,6 @@
 
 #include "tests/unit/numeric/refinement/rough_system.hpp"
 #include "tests/unit/numeric/refinement/supports.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -70,8 +69,7 @@ TEST(RoughFactors, SolveEveryLoadCaseOfASmallModelThatPenaltiesHold) {
     const Answer<double> answer = find_answer(system, b);
     if (answer.verdict != Verdict::solved) refusals.push_back(answer.reason);
   }
-  EXPECTED_TO_FAIL("bug 47: refinement with low-rank factors stalls on a penalty's row",
-                   EXPECT_EQ(std::ssize(refusals), 0) << refusals.front());
+  EXPECT_EQ(std::ssize(refusals), 0) << refusals.front();
 }
 
 TEST(RoughFactors, RefineAllRightHandSidesInTheSamePassesWithOneSolveEachAndTwoMore) {
