@@ -14,7 +14,7 @@ only such rows are left, refinement waits four steps.
 
 **Cost.** Up to three more passes in an attempt that would have failed or fallen short.
 
-**Not the same.** Seed 701469 of `*ManyRhs` still fails as before. There, refinement with low-rank factors stalls at 5e-11 on `penalty-supports`, which has
-no equation "xⱼ = 0". The job goes on to a second attempt. See [its entry](0647-a-stall-on-a-penalty-row.md).
+**Not the same.** Seed 701469 of `*ManyRhs` had another cause. There, refinement with low-rank factors stalled at 5e-11 on `penalty-supports`, which has
+no equation "xⱼ = 0". See [its entry](0647-a-stall-on-a-penalty-row.md).
 
 **What an independent attack found.** No job failed among 8,000 systems with up to three such equations or penalties. But the rounding also cut true unknowns in another way: see [0725](0725-the-tail-of-a-fading-solution-was-cut.md).

@@ -50,8 +50,8 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 43 | [Years of old jobs](0643-years-of-old-jobs.md) | fixed | `ManyJobs.AWorkerMayStopAlthoughTheJobTableTakesLongToRead` | A worker's first `cluster` or `may-stop` takes as long as that reading, a round trip between sites for every 500 jobs. |
 | 44 | [`delete` freed nothing on full disks](0644-delete-frees-nothing-on-full-disks.md) | fixed in part | `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` | 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. |
 | 45 | [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md) | fixed | `TransposedSystem.MayHoldTheLargestAndTheSmallestNumber` | None. |
-| 46 | [A supported model is called free to move](0646-a-supported-model-is-called-free.md) | open | `test_a_supported_model_is_solved_with_the_sums_of_its_reactions` |  |
-| 47 | [Refinement with low-rank factors stalls on a penalty's row](0647-a-stall-on-a-penalty-row.md) | open | `RoughFactors.SolveEveryLoadCaseOfASmallModelThatPenaltiesHold` |  |
+| 46 | [A supported model was called free to move](0646-a-supported-model-is-called-free.md) | fixed | `test_a_supported_model_is_solved_with_the_sums_of_its_reactions` | A refusal takes some fifteen more passes, and another factorisation if its units are in doubt. |
+| 47 | [Refinement with low-rank factors stalled on a penalty's row](0647-a-stall-on-a-penalty-row.md) | fixed | `RoughFactors.SolveEveryLoadCaseOfASmallModelThatPenaltiesHold` | Some five more passes in an attempt that still fails. |
 | 47 | [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md) | fixed | `RegularSystem.KeepsSettledUnknownsWhileItRoundsAnotherToZero` | Up to three more passes in an attempt that would have failed or fallen short. |
 | 48 | [Growth was called singularity](0648-growth-was-called-singularity.md) | fixed | `Ladder.RetriesAZeroPivotThatGrowthMayHaveCaused` | A large, full, exactly singular matrix may be factored twice more before it is refused. |
 | 49 | [A job failed for good over a passing shortage](0649-failure-over-a-passing-shortage.md) | fixed | `Schedule.AJobWaitsForTheMemoryThatARunningOneHasTakenSinceAFault` | A new field, `PollReply.crowded`. |

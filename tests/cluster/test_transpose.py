@@ -67,8 +67,10 @@ def test_equations_in_mixed_units_fare_as_if_uploaded_as_they_stand(
     again = cluster.ask("solve", stored.b, matrix_of=first["id"], output=system.x, transpose=True,
                         conjugate=True)
     check_report(system, again)
-    if cluster.run("solve", stored.b, matrix_of=first["id"], output=stored.x).code == 0:
-        stored.check()
+    plain = cluster.run("solve", stored.b, matrix_of=first["id"], output=stored.x, json=True)
+    if plain.code == 0:  # now it is the unknowns that have mixed units
+        errors = stored.errors()
+        assert errors.passed_unit_free if plain.json["attempts"][-1]["unit_free"] else errors.passed, errors
 
 
 def test_an_id_is_bound_to_the_transposition(cluster: Cluster, example: Example) -> None:

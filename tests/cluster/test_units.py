@@ -45,7 +45,13 @@ def test_a_constrained_model_is_solved_in_any_units(cluster: Cluster, example: E
     system, units = in_other_units(scratch, a, b, transpose)
     job = cluster.ask("solve", system.a, system.b, "-o", system.x, method=method, transpose=transpose)
     assert "units may be to blame" in " ".join(each["detail"] for each in job["attempts"])
+    assert job["attempts"][-1]["unit_free"]
     check(a, b, np.load(system.x) * units)
+
+    np.save(system.b, 3 * np.load(system.b))
+    again = cluster.ask("solve", system.b, matrix_of=job["id"], transpose=transpose, output=system.x)
+    assert again["attempts"][0]["reused_factors"]
+    check(a, 3 * b, np.load(system.x) * units)
 
 
 @pytest.mark.parametrize("transpose", [False, True])

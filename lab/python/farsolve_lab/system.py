@@ -26,6 +26,12 @@ class Errors:
     bound: float          # 100·n·ε
     guarded: float        # componentwise, without the rows that are rounding noise beside x
     residual: float       # ‖b − Ax‖ / ‖b‖ with each row divided by its largest entry, in the worse norm
+    termwise: float       # the same in the ∞-norm, with each row divided by its (|A||x| + |b|)ᵢ
+
+    @property
+    def passed_unit_free(self) -> bool:
+        """The gate of an attempt that is marked `unit_free`. It excuses no row."""
+        return max(self.normwise, self.componentwise) <= self.bound and self.termwise <= MOST_RESIDUAL
 
     @property
     def passed(self) -> bool:
@@ -73,9 +79,11 @@ def measure_errors(slabs: Iterable[tuple[slice, Array]], b: Array, x: Array, rea
         excused = (r <= noise) & (terms / largest <= 1000 * n * noise)
         shares = [_worst_ratio(r.max(axis=0), c.max(axis=0)),
                   _worst_ratio((r * r).sum(axis=0), (c * c).sum(axis=0)) ** 0.5]
+        sizes = np.where(terms == 0, 1, terms)
+        termwise = _worst_ratio((residual / sizes).max(axis=0), (np.abs(b) / sizes).max(axis=0))
         return Errors(_worst_ratio(residual.max(axis=0), norms), _worst_ratio(residual, terms),
                       100 * n * EPSILON, _worst_ratio(np.where(excused, 0, residual), terms),
-                      float(np.max(shares)))
+                      float(np.max(shares)), termwise)
 
 
 @dataclass(frozen=True)

@@ -40,6 +40,7 @@ Json attempts_of(const pb::Job& job) {
                         {"outcome", attempt.outcome()},
                         {"detail", attempt.detail() + doubt},
                         {"shuffled_columns", attempt.shuffled_columns()},
+                        {"unit_free", attempt.unit_free()},
                         {"reused_factors", attempt.reused_factors()},
                         {"passes", attempt.passes()},
                         {"growth", attempt.growth()}});

@@ -51,9 +51,12 @@ class _Equations:
         r = np.abs(b - (a @ x.real.copy() + 1j * (a @ x.imag.copy()) if in_parts else a @ x))
         terms, largest = self._size @ np.abs(x) + np.abs(b), np.abs(x).max(axis=0)
         noise = (terms <= 2000 * n * EPSILON * rows * largest) & (r <= 2 * EPSILON * rows * largest)  # X16
+        residual = _worst((r / rows).max(axis=0), (np.abs(b) / rows).max(axis=0))
+        if self._mixed_units:  # or with each row divided by its terms, which is the same in any units
+            sizes = np.where(terms == 0, 1, terms)
+            residual = min(residual, _worst((r / sizes).max(axis=0), (np.abs(b) / sizes).max(axis=0)))
         return (_worst(r.max(axis=0), self._norm * largest + np.abs(b).max(axis=0)),
-                _worst(np.where(noise & self._mixed_units, 0, r), terms),
-                _worst((r / rows).max(axis=0), (np.abs(b) / rows).max(axis=0)))
+                _worst(np.where(noise & self._mixed_units, 0, r), terms), residual)
 
 
 def _measure(folder: Path, pairs: Iterable[Pair]) -> None:
