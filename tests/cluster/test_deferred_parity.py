@@ -210,6 +210,26 @@ def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, examp
     wait_until(lambda: cluster.ask("cluster")["protection"]["unacknowledged_jobs"] == 0, "an empty window")
 
 
+def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(new_cluster: NewCluster,
+                                                                         example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    cluster.solve(system, id="owner", **SLOWLY)
+    holders = holders_of_first_row(cluster, system)
+    assert len(holders) == 2
+    cluster.kill(*holders)  # so the commits have to wait
+    with ThreadPoolExecutor() as thread, farsolve.Client(cluster.config) as client:
+        command = cluster.start("submit", system.b, matrix_of="owner", id="command", timeout=240)
+        call = thread.submit(client.attach("owner").submit, np.load(system.b), id="call", timeout=240)
+        wait_until(lambda: all(f"/jobs/{each}/commit: unavailable" in cluster.log_tails(1000)
+                               for each in ("command", "call")), "both commits to be put off")
+        cluster.wipe(*cluster.voters())
+        cluster.restart(*cluster.voters(), *holders)
+        wait_until(lambda: cluster.run("cluster", json=True).json.get("recovering"), "the workers to notice")
+        wait_until(lambda: cluster.run("recover").code == 0, "the recovery")
+        command.wait().checked()
+        assert call.result().status().acknowledged
+
+
 def test_workers_make_ready_for_a_large_job_that_turns_out_dense(new_cluster: NewCluster,
                                                                  example: Example) -> None:
     cluster = new_cluster()

@@ -115,7 +115,8 @@ class Uploader:
                     self._check_parts(self._cluster.ask("GET", path, self._deadline), own_parts)
                 return job
             except (PartsLost, NoSuchJob) as problem:  # an idle upload expires
-                if isinstance(problem, NoSuchJob) and not a:
+                is_lost_load_case = "matrix_of" in options and str(problem).startswith("There is no job")
+                if isinstance(problem, NoSuchJob) and not a and not is_lost_load_case:
                     raise
                 trouble = str(problem)
         raise Unavailable(trouble)

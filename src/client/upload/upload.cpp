@@ -135,6 +135,10 @@ void refuse_if_own_parts_are_lost(Uploader& uploader, const Submission& submissi
                       as_ranges(lost), as_ranges(rows)));
 }
 
+bool is_unknown(const Error& problem) {
+  return problem.code == Code::not_found && problem.message.starts_with("There is no job");
+}
+
 Error cancelled_early(const std::string& id) {
   return error(Code::failed, "job {} was cancelled before it was acknowledged", id);
 }
@@ -296,7 +300,9 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
       return acknowledged;
     });
     if (!job) drop_if_invalid(job.error());
-    const bool expired = !job && job.error().code == Code::not_found && submission.matrix;
+    // Or the voters were rebuilt. If it is the owner of a shared matrix that is gone, the next round says so.
+    const bool expired = !job && job.error().code == Code::not_found &&
+                         (submission.matrix || (!submission.matrix_of.empty() && is_unknown(job.error())));
     if (job || (job.error().code != Code::corrupt && !expired)) return job;
     if (round == kMaxRounds) return Error{Code::unavailable, job.error().message};
     probe("client.sent_parts_again");
@@ -345,8 +351,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     return UploadCounts{std::ssize(parts), uploader.sent()};
   });
   // It has expired, or the voters were rebuilt. A job that was deleted says so.
-  if (opened && !counts && counts.error().code == Code::not_found &&
-      counts.error().message.starts_with("There is no job"))
+  if (opened && !counts && is_unknown(counts.error()))
     return error(Code::unavailable, "the upload of job {} is lost; upload its rows again", upload.id);
   return counts;
 }
