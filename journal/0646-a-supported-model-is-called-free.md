@@ -32,9 +32,10 @@ of 400 times b: a right x, of no use to anybody.
 orders, transposed and not. They take x back to the model's own units and compare it there. Seven floating or singular families stay refused, also beside a supported body.
 `tests/cluster/test_units.py` does the same by both methods, against LAPACK and the old rule in the model's own units, and through a restart. The review's case holds.
 `test_equations_in_mixed_units_fare_as_if_uploaded_as_they_stand` ends with a job that could fail or pass the old rule. Three such matrices are now solved, and are held to the new one.
+The gallery's seventeen singular and softest families were run again at n = 2, 97 and 1,021: 102 jobs, 88 refused, none fell short, and each family is solved at the same sizes as before.
 
 **Cost.** A job that is refused reads A some fifteen times more, and up to seventy if A is a long sparse chain. If its scales differ it is factored once more. A fault during those passes repeats them.
-One task and four fields are new in the protocol and the record. Some matrices of the gallery's `kahan` and `vandermonde`, which are regular, are now solved.
+One task and four fields are new in the protocol and the record. At a few other sizes `kahan` and `vandermonde`, which are regular, are now solved.
 
 **What remains.** Between conditions of 10¹³ and 9·10¹⁵ the verdict can depend on the units, as it does on b ([0790](0790-two-limits-that-no-solver-can-lift.md)). So it can from 10⁸, if an equation whose load is
 mere rounding noise breaks the old rule. The least squares stop after 48 steps, which may be too few for a banded matrix of many thousand rows in wild units.
