@@ -25,3 +25,5 @@ A `contiguous` argument would be right in every case, but would copy each sectio
 **Test.** The last part of `module.f90`. **Cost.** `farsolve_put_cyclic` now takes any rank, like the others, and shares their trouble: gfortran 12 crashes on compiling `z%im` as such an argument. `aimag(z)` works.
 
 A second look tried some 50 further forms (results of intrinsics and functions, allocatable components, remapped pointers). The module misread and refused none.
+
+A third found pointers that it did, and `transpose(p)` [is now refused too](0830-fortran-misread-pointers-to-components.md).

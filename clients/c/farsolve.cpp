@@ -127,8 +127,9 @@ bool is_size(Index size, Index most = kLargestStride) { return size >= 0 && size
 ArrayView view_of(const farsolve_array& array) {
   constexpr int kMiscompiled = -1;  // as farsolve.f90 has it
   check(array.type != kMiscompiled,
-        "a type is FARSOLVE_REAL or FARSOLVE_COMPLEX. If this is Fortran's transpose of a component, such as "
-        "transpose(grid%u) or transpose(z%im), assign it to an array first: gfortran passes it wrongly");
+        "a type is FARSOLVE_REAL or FARSOLVE_COMPLEX. If this is Fortran's pointer to a component, as after "
+        "p => nodes%load, or the transpose of a component, such as transpose(grid%u) or transpose(z%im), "
+        "assign it to an array and pass that: gfortran passes it wrongly");
   const ArrayView view{static_cast<double*>(array.data),
                        dtype_of(array.type),
                        array.rows,

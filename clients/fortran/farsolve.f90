@@ -44,6 +44,16 @@ module farsolve
     end subroutine
   end interface
 
+  ! memcpy, called so that it gets the compiler's own descriptor and not C's.
+  abstract interface
+    type(c_ptr) function descriptor_copier(words, a, bytes)
+      import
+      integer(c_intptr_t), intent(out) :: words(*)
+      type(*), intent(in) :: a(..)
+      integer(c_size_t), value :: bytes
+    end function
+  end interface
+
   interface farsolve_put
     module procedure put_real, put_complex
   end interface
@@ -142,10 +152,9 @@ module farsolve
     type(c_ptr) function c_message() bind(c, name="farsolve_message")
       import
     end function
-    type(c_ptr) function copy_descriptor(words, a, bytes) bind(c, name="memcpy")
+    type(c_ptr) function memcpy(to, from, bytes) bind(c)
       import
-      integer(c_intptr_t), intent(out) :: words(*)
-      type(*), intent(in) :: a(..)
+      type(c_ptr), value :: to, from
       integer(c_size_t), value :: bytes
     end function
     integer(c_size_t) function strlen(text) bind(c)
@@ -382,7 +391,7 @@ contains
       call locate(described, c_loc(a(i, j)), c_loc(a(min(i + 1, ubound(a, 1, long)), j)), &
                   c_loc(a(i, min(j + 1, ubound(a, 2, long)))))
     end select
-    call mend_transposed_component(described, a)
+    if (is_miscompiled(a, described%type)) described%type = MISCOMPILED
   end function
 
   type(array) function array_of_complex(a) result(described)
@@ -402,25 +411,25 @@ contains
       call locate(described, c_loc(a(i, j)), c_loc(a(min(i + 1, ubound(a, 1, long)), j)), &
                   c_loc(a(i, min(j + 1, ubound(a, 2, long)))))
     end select
-    call mend_transposed_component(described, a)
+    if (is_miscompiled(a, described%type)) described%type = MISCOMPILED
   end function
 
-  ! gfortran 12 passes the transpose of a component without a copy, and a callee then takes its entries to be
-  ! adjacent. The C descriptor has their true distances. But unless the component was reached through a pointer,
-  ! it describes the whole records, and which component was meant is lost.
-  subroutine mend_transposed_component(described, a)
-    type(array), intent(inout) :: described
+  ! gfortran 12 passes a pointer to a component, or the transpose of a component, without a copy. Only the span in
+  ! its own descriptor, the size of a record, then shows that the entries are not adjacent. Nor can they be found:
+  ! a section's first address is computed as if they were, and a section looks like a whole array.
+  logical function is_miscompiled(a, type)
     type(*), intent(in) :: a(..)
-    integer, parameter :: ENTRY_BYTES = 2, STEPS(2) = [6, 9]  ! in gfortran's CFI_cdesc_t
-    integer(c_intptr_t) :: words(9), each
+    integer(c_int), intent(in) :: type
+    integer, parameter :: ENTRY_BYTES = 3, SPAN = 5
+    integer(c_intptr_t) :: words(SPAN)
+    procedure(descriptor_copier), pointer :: copy_descriptor
     type(c_ptr) :: ignored
-    if (rank(a) /= 2 .or. index(compiler_version(), "GCC") /= 1) return
+    is_miscompiled = .false.
+    if (rank(a) == 0 .or. index(compiler_version(), "GCC") /= 1) return
+    call c_f_procpointer(c_funloc(memcpy), copy_descriptor)
     ignored = copy_descriptor(words, a, c_sizeof(words))
-    each = merge(8, 16, described%type == FARSOLVE_REAL)
-    described%row_stride = words(STEPS(1))/each
-    described%col_stride = words(STEPS(2))/each
-    if (words(ENTRY_BYTES) /= each .or. any(mod(words(STEPS), each) /= 0)) described%type = MISCOMPILED
-  end subroutine
+    is_miscompiled = any(words([ENTRY_BYTES, SPAN]) /= merge(8, 16, type == FARSOLVE_REAL))
+  end function
 
   ! An array of a higher rank gets a size that the library refuses.
   type(array) function shaped(type, extents)

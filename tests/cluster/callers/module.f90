@@ -3,7 +3,51 @@ module system
   implicit none
   integer, parameter :: n = 70, dp = kind(1d0)
   complex(dp) :: a(n, n)
+  type node
+    real(dp) :: load, u
+  end type
 contains
+  function loads_of(nodes) result(loads)
+    type(node), target :: nodes(:)
+    real(dp), pointer :: loads(:)
+    loads => nodes%load
+  end function
+
+  ! gfortran 12 passes these wrongly too. A is the identity, and both pointers lead into the first column of `grid`.
+  subroutine try_pointers(grid, loads, u)
+    use farsolve
+    type(node), target :: grid(n, n)
+    real(dp), pointer :: loads(:), u(:, :)
+    type(farsolve_job) :: job
+    real(dp) :: eye(n, n), b(n), x(n)
+    integer :: form, i, info
+    b = grid(:, 1)%load
+    do form = 1, 6
+      eye = reshape([(merge(1, 0, mod(i, n + 1) == 0), i=0, n*n - 1)], [n, n])
+      call farsolve_open(job, "", n, FARSOLVE_REAL)
+      info = FARSOLVE_OK
+      if (form == 1) call farsolve_put(job, 1, 1, loads(2:2), info)
+      if (form == 1) eye(1, 1) = b(2)
+      if (info == FARSOLVE_OK) call farsolve_put(job, 1, 1, eye)
+      if (form == 2) call farsolve_commit(job, loads, info)
+      if (form == 3) call farsolve_commit(job, loads(n:1:-1), info)
+      if (form == 4) call farsolve_commit(job, loads_of(grid(:, 1)), info)
+      if (info == FARSOLVE_OK .and. (form == 1 .or. form > 4)) call farsolve_commit(job, b)
+      if (form == 5) call farsolve_result(job, u(:, 1), info)
+      if (form == 6) call farsolve_result(job, u(:, 1:1), info)
+      if (info == FARSOLVE_OK) then
+        call farsolve_result(job, x)
+        if (form == 3) x = x(n:1:-1)
+        if (form > 4) x = grid(:, 1)%u
+        if (maxval(abs(matmul(eye, x) - b)) > 1d-10) error stop "a wrong x for a pointer to a component"
+      else if (index(farsolve_message(), "assign it to an array") == 0) then
+        error stop "a pointer to a component is refused for no good reason"
+      end if
+      if (any(grid(:, 1)%load /= b)) error stop "x has overwritten another component"
+      call farsolve_close(job)
+    end do
+  end subroutine
+
   subroutine complex_entries(first_row, first_col, block)
     integer, intent(in) :: first_row, first_col
     complex(dp), intent(out) :: block(:, :)
@@ -21,12 +65,9 @@ program caller
   use farsolve
   use system
   implicit none
-  type node
-    real(dp) :: load, u
-  end type
   type(node) :: nodes(n)
   type(node), target :: grid(n, n)
-  real(dp), pointer :: field(:, :)
+  real(dp), pointer :: field(:, :), loads(:)
   type(farsolve_job) :: job, adjoint
   complex(dp) :: b(n, 2), x(n + 5, 2), parts(n, n)
   integer :: form
@@ -109,11 +150,13 @@ program caller
       call farsolve_commit(job, im(:, 1))
       call farsolve_result(job, y)
       if (maxval(abs(matmul(re, y) - im(:, 1))) > 1d-10) error stop "a wrong x for a transposed component"
-    else if (form <= 2 .or. index(farsolve_message(), "assign it to an array") == 0) then
+    else if (index(farsolve_message(), "assign it to an array") == 0) then
       error stop "a transposed component is refused for no good reason"
     end if
     call farsolve_close(job)
   end do
+  loads => grid(:, 1)%load
+  call try_pointers(grid, loads, field)
   print "(a)", "all is well"
   call farsolve_flush(job)  ! stops the program
 end program
