@@ -1,6 +1,7 @@
 #include "hdf5/dataset.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 namespace farsolve::hdf5 {
@@ -92,6 +93,24 @@ Pair grain_of(hid_t dataset, const Description& description, const std::string& 
       name, bytes / 1e6);
 }
 
+// Without a fill value, the library leaves the reader's memory as it is where nothing was written.
+bool has_undefined_entries(hid_t dataset, const std::vector<Index>& size) {
+  const Handle creation(H5Dget_create_plist(dataset));
+  H5D_fill_time_t time{};
+  H5D_fill_value_t value{};
+  checked(H5Pget_fill_time(creation, &time));
+  checked(H5Pfill_value_defined(creation, &value));
+  if (time != H5D_FILL_TIME_NEVER && value != H5D_FILL_VALUE_UNDEFINED) return false;
+  if (H5Pget_layout(creation) != H5D_CHUNKED) return H5Dget_storage_size(dataset) == 0;
+  Sizes chunk{1, 1};
+  checked(H5Pget_chunk(creation, int(size.size()), chunk.data()));
+  hsize_t written = 0;
+  checked(H5Dget_num_chunks(dataset, Handle(H5Dget_space(dataset)), &written));
+  double due = 1;
+  for (std::size_t i = 0; i < size.size(); ++i) due *= std::ceil(double(size[i]) / double(chunk[i]));
+  return double(written) < due;
+}
+
 Description describe(hid_t dataset, const std::string& name, bool by_columns) {
   const std::vector<Index> size = size_of(dataset);
   if (H5Aexists(dataset, "MATLAB_empty") > 0 || std::ranges::count(size, 0) > 0)
@@ -106,6 +125,8 @@ Description describe(hid_t dataset, const std::string& name, bool by_columns) {
         "compound of r and i, or of real and imag",
         name);
   }
+  if (has_undefined_entries(dataset, size))
+    refuse("has '{}' with entries that were never written, and no fill value for them", name);
   Description description{
       .rank = std::ssize(size), .element = *element_of(dataset), .by_columns = by_columns};
   std::ranges::copy(size, description.size.begin());

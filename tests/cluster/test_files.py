@@ -327,6 +327,34 @@ def test_an_hdf5_file_cannot_make_the_client_read_another_file(cluster: Cluster)
         file.create_virtual_dataset("virtual", layout)
     for name in ("link/K", "soft", "stored", "virtual"):
         assert "other file" in refusal(cluster, f"m.h5:{name}")
+    with h5py.File("m.h5") as file:
+        for given in ("m.h5:stored", "m.h5:virtual", file["stored"], file["virtual"]):
+            with pytest.raises(farsolve.InvalidInput, match="other files"):
+                farsolve.Client(cluster.config).submit(given, B)
+
+
+@pytest.mark.parametrize("chunked", [False, True])
+def test_entries_that_were_never_written_count_only_if_they_have_a_fill_value(
+        cluster: Cluster, chunked: bool) -> None:
+    a = np.triu(REAL) + np.diag(np.abs(REAL).sum(axis=1))
+    creation = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    creation.set_fill_time(h5py.h5d.FILL_TIME_NEVER)
+    if chunked:
+        creation.set_chunk((16, 16))
+        creation.set_deflate(1)
+    with h5py.File("m.h5", "w") as file:
+        for name in (b"whole", b"undefined"):
+            h5py.h5d.create(file.id, name, h5py.h5t.IEEE_F64LE, h5py.h5s.create_simple(a.shape), creation)
+        file["whole"][:] = a
+        filled = file.create_dataset("filled", a.shape, "f8", chunks=(16, 16))
+        for dataset in (filled, file["undefined"]) if chunked else (filled,):
+            for row in range(0, N, 16):
+                dataset[row:row + 16, row:] = a[row:row + 16, row:]
+    assert_solves(cluster, "m.h5:whole", a)
+    assert_solves(cluster, "m.h5:filled", a)
+    assert "never written" in refusal(cluster, "m.h5:undefined")
+    with pytest.raises(farsolve.InvalidInput, match="never written"):
+        farsolve.Client(cluster.config).submit("m.h5:undefined", B)
 
 
 def test_a_damaged_hdf5_file_is_bad_input(cluster: Cluster) -> None:

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ import scipy.io
 from common import new_id
 
 import farsolve
+from farsolve.files import open_file
 from farsolve.upload import Uploader
 from farsolve_lab.system import Array
 
@@ -124,6 +126,64 @@ def test_rows_that_change_unseen_by_the_files_times_are_never_sent(
         farsolve.Client().upload(scratch / "a", id=job_id, n=N, rows=range(N))
     with pytest.raises(farsolve.InvalidInput, match="missing"):
         farsolve.Client().commit(job_id, B)
+
+
+def model(file: Path, factor: int) -> Path:
+    with h5py.File(file, "w") as root:
+        root.create_dataset("K", data=factor * A, chunks=(50, 50))
+        root["f"] = factor**2 * B
+    return file
+
+
+def assert_is_of_model(x: Array, factor: int) -> None:
+    np.testing.assert_allclose(A @ x, factor * B, rtol=0, atol=1e-6)
+
+
+def test_an_hdf5_file_that_is_overwritten_after_an_error_is_read_anew(scratch: Path) -> None:
+    file = model(scratch / "model.h5", 0)
+    with pytest.raises(farsolve.SingularMatrix) as kept:
+        farsolve.solve(file, file)
+    assert_is_of_model(farsolve.solve(model(file, 2), file), 2)
+    assert kept.traceback
+
+
+@pytest.mark.parametrize("mode, linked", [("r", False), ("r", True), ("r+", False)])
+def test_and_so_is_one_that_the_caller_holds_open(scratch: Path, mode: str, linked: bool) -> None:
+    file = named = model(scratch / "model.h5", 1)
+    if linked:
+        with h5py.File(named := scratch / "links.h5", "w") as root:
+            root["K"], root["f"] = (h5py.ExternalLink(file.name, name) for name in "Kf")
+    with h5py.File(file, mode) as root:
+        held = root["K"], root["f"]
+        assert_is_of_model(np.linalg.solve(held[0][:], held[1][:]), 1)
+        assert_is_of_model(farsolve.solve(f"{named}:K", f"{named}:f"), 1)
+        file.write_bytes(model(scratch / "corrected.h5", 2).read_bytes())
+        if mode == "r":
+            assert_is_of_model(farsolve.solve(f"{named}:K", f"{named}:f"), 2)
+        else:
+            with pytest.raises(farsolve.InvalidInput, match="open for writing"):
+                farsolve.solve(file, file)
+
+
+def test_what_the_caller_has_not_flushed_is_not_missed(scratch: Path) -> None:
+    with h5py.File(file := model(scratch / "model.h5", 1), "r+") as root:
+        held = root["K"]
+        held[:] = A / 2
+        with pytest.raises(farsolve.InvalidInput, match="open for writing"):
+            farsolve.solve(file, file)
+        root.flush()
+        assert_is_of_model(farsolve.solve(file, file), 2)
+
+
+def test_a_call_does_not_share_the_cache_of_one_that_has_the_earlier_file_open(scratch: Path) -> None:
+    file = model(scratch / "model.h5", 1)
+    os.utime(file, (0, 0))
+    with ExitStack() as first_call:
+        next(open_file(file, first_call, square=True).blocks(N))
+        file.write_bytes(model(scratch / "corrected.h5", 2).read_bytes())
+        with pytest.raises(farsolve.InvalidInput, match="no other call"):
+            farsolve.solve(file, file)
+    assert_is_of_model(farsolve.solve(file, file), 2)
 
 
 def shortened(file: Path) -> Path:

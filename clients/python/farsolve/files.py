@@ -76,7 +76,7 @@ def _by_first_bytes(data: IO[bytes], name: _FileName, open_files: ExitStack, squ
     if hdf5.has_signature(name.path):
         if start.startswith(JULIA_BANNERS) and "order" not in name.options:
             raise InvalidInput(f"{name.path} was written by Julia; add order=F to its name")
-        dataset = hdf5.find_dataset(name.path, name.dataset, square)
+        dataset = hdf5.open_dataset(name.path, name.dataset, square, open_files)
         return hdf5.rows_of_dataset(dataset, f"{name.path}:{dataset.name}", name.options.get("order"))
     if start.startswith(b"MATLAB 5.0"):
         raise InvalidInput(f"{name.path} is in MATLAB's older format; save it with -v7.3")

@@ -1,6 +1,8 @@
 """Datasets of HDF5 files, which include MATLAB's v7.3 files."""
 
+import math
 import sys
+from contextlib import ExitStack, suppress
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -8,8 +10,14 @@ import numpy as np
 
 from .errors import InvalidInput
 from .rows import COMPLEX, Array, ReadRows, Rows, travels_as
+from .steady import FIRST_PASS_BYTES, FileWatch
 
 SIGNATURE = b"\x89HDF\r\n\x1a\n"
+
+# The HDF5 library keeps one cache for all who have a file open through the same driver, and never learns that
+# the file was overwritten. So we use a driver that others do not, and note which files our calls have open.
+DRIVER = "stdio"
+_being_read: list[FileWatch] = []
 
 
 def is_dataset(given: object) -> bool:
@@ -47,21 +55,80 @@ def rows_of_dataset(dataset: Any, name: str, order: str | None = None) -> Rows:
         raise InvalidInput(f"{name} is empty")
     if _holds_text(dataset):
         raise InvalidInput(f"{name} must be a dense array of numbers, and holds text or objects")
+    if dataset.is_virtual or dataset.external:  # what cannot be read there would be taken for zeros
+        raise InvalidInput(f"{name} keeps its numbers in other files, which are not followed; "
+                           "name such a file itself, or copy the numbers into a plain dataset")
+    if _has_undefined_entries(dataset):
+        raise InvalidInput(f"{name} has entries that were never written, and no fill value for them")
     dtype = COMPLEX if _is_pair(dataset.dtype) else travels_as(dataset.dtype, name)
     if order == "C" or not (order or "MATLAB_class" in dataset.attrs or _is_octaves(dataset)):
         return ReadRows(dataset.shape, dtype, lambda first, end: _numbers(dataset[first:end]))
     return ReadRows(dataset.shape[::-1], dtype, lambda first, end: _numbers(dataset[..., first:end]).T)
 
 
-def find_dataset(file: Path, name: str | None, square: bool) -> Any:
-    """Without a name, the only one that can be meant. The file stays open as long as the dataset is held."""
+def _has_undefined_entries(dataset: Any) -> bool:
+    h5d, creation = sys.modules["h5py"].h5d, dataset.id.get_create_plist()
+    if dataset.size == 0 or (creation.get_fill_time() != h5d.FILL_TIME_NEVER
+                             and creation.fill_value_defined() != h5d.FILL_VALUE_UNDEFINED):
+        return False
+    if not dataset.chunks:
+        return bool(dataset.id.get_storage_size() == 0)
+    due = math.prod(-(-extent // chunk) for extent, chunk in zip(dataset.shape, dataset.chunks, strict=True))
+    return bool(dataset.id.get_num_chunks() < due)
+
+
+def open_dataset(file: Path, name: str | None, square: bool, open_files: ExitStack) -> Any:
+    """As it is on disk now. A traceback that somebody keeps must not hold it open."""
     try:
         import h5py
     except ImportError:
         raise InvalidInput(f"reading {file} needs h5py: install farsolve[hdf5]") from None
-    root = h5py.File(file, "r")
+    _note_as_being_read(file, open_files)
+    common = open_files.enter_context(h5py.File(file, "r"))
+    if common.mode == "r":
+        dataset = _find_dataset(open_files.enter_context(h5py.File(file, "r", DRIVER)), file, name, square)
+    else:
+        dataset = _find_flushed(common, file, name, square, open_files)
+    open_files.callback(dataset.id.close)  # a link may have led to another file
+    _note_as_being_read(Path(dataset.file.filename), open_files)
+    return dataset
+
+
+def _note_as_being_read(file: Path, open_files: ExitStack) -> None:
+    with file.open("rb") as data:
+        watch = FileWatch(data, file)
+    _being_read.append(watch)
+    open_files.callback(_being_read.remove, watch)
+    if any(watch.is_of_another_version(other) for other in list(_being_read)):
+        raise InvalidInput(f"{file} changed while it was read; repeat this once no other call reads it")
+
+
+def _find_flushed(common: Any, file: Path, name: str | None, square: bool, open_files: ExitStack) -> Any:
+    """This process is writing to the file. If its cache and the disk differ, either may be the newer."""
+    with suppress(OSError, KeyError, RuntimeError, InvalidInput):
+        root = open_files.enter_context(sys.modules["h5py"].File(file, "r", DRIVER, locking=False))
+        stored, cached = (_find_dataset(each, file, name, square) for each in (root, common))
+        open_files.callback(cached.id.close)
+        if _are_equal(stored, cached):
+            return stored
+    raise InvalidInput(f"this program has {file} open for writing, and the disk does not have the dataset as "
+                       "h5py shows it; close the file first, or pass the dataset itself")
+
+
+def _are_equal(one: Any, other: Any) -> bool:
+    if (one.name, one.shape, one.dtype) != (other.name, other.shape, other.dtype):
+        return False
+    if not one.shape or one.size == 0:
+        return True  # and no system
+    height = max(1, FIRST_PASS_BYTES * len(one) // one.nbytes, (one.chunks or [1])[0])
+    return all(one[first:first + height].tobytes() == other[first:first + height].tobytes()
+               for first in range(0, len(one), height))
+
+
+def _find_dataset(root: Any, file: Path, name: str | None, square: bool) -> Any:
+    """Without a name, the only one that can be meant."""
     if name and is_dataset(root.get(name)):
-        return root[name]
+        return _follow(root, name)
 
     contents = _contents(root)
     listing = ", ".join(f"/{path} {getattr(found, 'shape', '')}".strip()
@@ -77,7 +144,17 @@ def find_dataset(file: Path, name: str | None, square: bool) -> Any:
         raise InvalidInput(f"{file}:{candidates[0]} is sparse, and farsolve solves dense systems")
     if not is_dataset(found):
         raise InvalidInput(f"{file} has no dataset {candidates[0]}; it has {listing}")
-    return found
+    return _follow(root, candidates[0])
+
+
+def _follow(root: Any, path: str) -> Any:
+    """h5py would open a linked file with its usual driver, whatever the root's."""
+    h5py, holder = sys.modules["h5py"], root[path].file
+    if holder == root:
+        return root[path]
+    if holder.mode != "r":
+        raise InvalidInput(f"this program has {holder.filename} open for writing; close it first")
+    return h5py.Dataset(h5py.h5o.open(root.id, path.encode(errors="surrogateescape")))
 
 
 def _links(root: Any) -> list[str]:

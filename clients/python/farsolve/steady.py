@@ -27,6 +27,10 @@ class FileWatch:
         self._path = path.absolute()
         self._stamp = _stamp(os.fstat(data.fileno()))
 
+    def is_of_another_version(self, other: "FileWatch") -> bool:
+        """Of the same file."""
+        return self._stamp[:2] == other._stamp[:2] and self._stamp != other._stamp
+
     def check(self) -> None:
         try:
             if _stamp(self._path.stat()) == self._stamp:
