@@ -17,6 +17,7 @@ import scipy.sparse
 from common import Example, new_id
 
 import farsolve
+from farsolve.upload import Uploader
 from farsolve_lab import Cluster, System
 from farsolve_lab.system import Array
 
@@ -309,6 +310,20 @@ def test_bad_input_without_an_id_leaves_nothing_to_fill_a_quota(cluster: Cluster
     with pytest.raises(ValueError):
         client.solve(a * np.nan, b, id="named")
     assert_solves(client.solve(a, b, id="named"), a, b)
+
+
+def test_an_alarm_after_the_commit_does_not_delete_the_job(monkeypatch: pytest.MonkeyPatch) -> None:
+    def interrupted(uploader: Uploader, options: Any) -> None:
+        ids.append(commit(uploader, options)["id"])
+        raise RuntimeError("time is up")
+
+    (a, b), commit = random_system(), Uploader._commit
+    ids: list[str] = []
+    monkeypatch.setattr(Uploader, "_commit", interrupted)
+    with pytest.raises(RuntimeError) as raised:
+        farsolve.solve(a, b)
+    assert_solves(farsolve.attach(ids[0]).result(), a, b)
+    assert ids[0] in raised.value.__notes__[0]
 
 
 def test_help_shows_a_signature_that_fits_a_few_lines() -> None:

@@ -246,13 +246,13 @@ def acknowledge(session: Session, id: str | None, system: System, options: Json,
                 own_parts: dict[int, str] | None = None) -> Job:
     if system.b.size == 0:
         raise InvalidInput(f"b is empty: its shape is {system.b.shape}")
-    tidily: AbstractContextManager[None] = nullcontext()
+    is_generated = id is None
     if id is None:
         id = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(4)}"
-        tidily = _dropped_if_bad(Job(session, id))
     with concerning(id, f"Repeat the call with id={id!r}, and it sends only what is missing."):
-        with tidily, ProgressBar(session.progress) as bar:
-            uploader = Uploader(session.cluster, id, deadline, bar)
+        bar = ProgressBar(session.progress)
+        uploader = Uploader(session.cluster, id, deadline, bar)
+        with _dropped_if_bad(Job(session, id), uploader) if is_generated else nullcontext(), bar:
             queued = uploader.submit(system, options, lambda job: _show(Status.of(job), bar), own_parts or {})
             if options["transpose"] and "transpose" not in queued:
                 raise InvalidInput("this cluster cannot solve transposed systems; upgrade it")
@@ -260,12 +260,15 @@ def acknowledge(session: Session, id: str | None, system: System, options: Json,
 
 
 @contextmanager
-def _dropped_if_bad(upload: Job) -> Iterator[None]:
+def _dropped_if_bad(upload: Job, uploader: Uploader) -> Iterator[None]:
     """The corrected call will get another id. Until it expired, this upload would hold disk and quota."""
     try:
         yield
     except Exception as problem:
-        if isinstance(problem, InvalidInput) or not isinstance(problem, Error):  # or the caller's function's
+        is_callers = not isinstance(problem, Error)  # from the function for A, or from a signal's handler
+        if is_callers and uploader.may_have_committed:
+            problem.add_note(f"The job may have been acknowledged, and is kept: attach({upload.id!r}).")
+        elif is_callers or isinstance(problem, InvalidInput):
             with suppress(Error):
                 upload.delete()
         raise

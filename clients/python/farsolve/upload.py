@@ -69,6 +69,7 @@ class Uploader:
         self._plan: Json = {}
         self._shape: Json = {}
         self._closed = False  # the job takes no more parts
+        self.may_have_committed = False
         self._waiting_for = ""
         self._stored: dict[tuple[str, int], set[str]] = defaultdict(set)
         self._digests: dict[tuple[str, int], str] = {}
@@ -105,6 +106,7 @@ class Uploader:
                     raise IdTaken(f"the id {self._plan['job']['id']} is taken by an upload of other numbers")
                 document = {**options, **committed, "rhs_is_vector": b.ndim == 1}
                 system.check_unchanged()
+                self.may_have_committed = True
                 job = self._commit(document | {"rereadable": rereadable})
                 own_input = own_input or job.get("input_sha256")
                 if job.get("input_sha256") != own_input:
