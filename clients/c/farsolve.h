@@ -99,7 +99,8 @@ int farsolve_commit(farsolve_job job, farsolve_array b);
 /* Waits until the job has ended, through any outage, and returns FARSOLVE_OK if it is solved. After about
  * `seconds`, unless that is negative, it gives up with FARSOLVE_UNAVAILABLE. */
 int farsolve_wait(farsolve_job job, double seconds);
-/* Waits, and writes x, which has b's shape and is complex if A or b is. x may be b's memory. */
+/* Waits, and writes x, which has b's shape and is complex if A or b is. x may be b's memory.
+ * After a commit that has failed, in an outage too, the handle gets x only once a commit has succeeded. */
 int farsolve_result(farsolve_job job, farsolve_array x);
 
 /* Copies a field of the job's status, such as id, state or backward_error, as text. Without a field (NULL or

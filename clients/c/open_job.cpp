@@ -42,7 +42,7 @@ std::shared_ptr<OpenJob> OpenJob::for_upload(const std::string& id, MatrixParts 
 
 std::shared_ptr<OpenJob> OpenJob::on_matrix_of(const std::string& id, const std::string& owner) {
   const auto job = std::make_shared<OpenJob>(id);
-  client::status(job->cluster_, owner).value();
+  job->lender_ = client::status(job->cluster_, owner)->at("id");
   job->submission_.matrix_of = owner;
   return job;
 }
@@ -151,6 +151,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     if (value != "N" && value != "T" && value != "C") refuse("transpose is N, T or C, and not '{}'", value);
     submission_.transpose = value != "N";
     submission_.conjugate = value == "C";
+    has_set_transpose_ = true;
   } else if (option == "label") {
     check_label(value).value();
     submission_.label = value;
@@ -162,9 +163,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
 void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
   const Status outcome = capture([&] { try_to_commit(checked_b()); });
   if (outcome) committed_ = true;
-  if (outcome || outcome.error().code == Code::conflict ||
-      (outcome.error().code == Code::invalid && !committed_))
-    commit_refused_ = !outcome;
+  if (outcome || outcome.error().code != Code::invalid || !committed_) commit_failed_ = !outcome;
   outcome.value();
 }
 
@@ -173,6 +172,8 @@ void OpenJob::try_to_commit(const ArrayView& b) {
   const client::ViewedRows rhs(b);
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   submission.rhs = &rhs;
+  // The caller means a block that came too late.
+  if (blocks_ && committed_ && broken_off_) throw Failure(client::takes_no_more(id_));
   broken_off_ = false;
   std::string missing;
   for (int refills = 0;; ++refills, fill_again()) {
@@ -180,6 +181,7 @@ void OpenJob::try_to_commit(const ArrayView& b) {
     if (takes_blocks_) blocks_->stand_by_pieces();
     const auto job = capture([&] { return submit(submission); });
     if (job) break;
+    if (takes_blocks_ && job.error().code == Code::incomplete) blocks_->send_again_what_is_put();
     const bool worth_asking = job.error().code == Code::incomplete && refills < kMostRefills &&
                               std::exchange(missing, job.error().message) != job.error().message &&
                               (std::lock_guard(mutex_), !fills_.empty());
@@ -213,6 +215,27 @@ Json OpenJob::wait(std::optional<Seconds> timeout) {
   return client::wait_until_ended(cluster_, id_, kPollInterval, refuse_own_upload, deadline).value();
 }
 
+// Only a commit that succeeds compares the whole system with the job's.
+void OpenJob::check_meant(const Json& solved) {
+  const auto doubt = [&](const char* why) {
+    throw Failure(error(
+        Code::conflict,
+        "the x of job {} may be that of other numbers: {}; farsolve_attach gets it all the same", id_, why));
+  };
+  if (commit_failed_) doubt("the latest commit of this handle has failed, and must be repeated");
+  if (committed_) return;
+  if (blocks_ && broken_off_) doubt("the latest block of this handle was refused");
+  if (!lender_.empty() && solved.at("matrix_of") != lender_ && solved.at("id") != lender_)
+    doubt("it was not committed on the matrix that this handle was opened on");
+  if (const std::lock_guard lock(mutex_); has_set_transpose_) {
+    const bool is_complex = client::matrix_dtype_in(solved) == pb::COMPLEX128;
+    if (solved.value("transpose", false) != submission_.transpose ||
+        (is_complex && solved.value("conjugate", false) != submission_.conjugate))
+      doubt("it was committed with another transpose than this handle has set");
+  }
+  if (blocks_) blocks_->confirm();
+}
+
 void OpenJob::download(const Json& solved, const ArrayView& x) {
   const std::vector<Index> shape = client::result_shape(solved);
   const Index cols = shape.size() == 2 ? shape[1] : 1;
@@ -221,13 +244,7 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
     refuse("x is {} and {} x {}, and the array for it is {} and {} x {}", kind_of(dtype), shape[0], cols,
            kind_of(x.dtype), x.rows, x.cols);
   }
-  if (commit_refused_) {
-    throw Failure(error(Code::conflict,
-                        "the latest commit of this handle was refused, so the x of job {} is that of other "
-                        "numbers; farsolve_attach gets it all the same",
-                        id_));
-  }
-  if (blocks_ && !committed_) blocks_->confirm();
+  check_meant(solved);
   const Bytes each = entry_bytes(x.dtype);
   client::stream_result(cluster_, solved, [&](Bytes offset, std::string_view bytes) {
     if (offset + std::ssize(bytes) > x.size()) throw Failure(client::unexpected_reply());

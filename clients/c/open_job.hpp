@@ -50,18 +50,21 @@ class OpenJob {
   void fill_again();
   void try_to_commit(const ArrayView& b);
   Json submit(client::Submission submission);
+  void check_meant(const Json& solved);
 
   const std::string id_;
+  std::string lender_;  // of the matrix, as the service spells its id
   client::Failover cluster_;
   std::optional<client::BlockUpload> blocks_;
   std::optional<std::counting_semaphore<>> fill_buffers_;
   std::atomic<bool> takes_blocks_ = false;
   std::atomic<bool> broken_off_ = false;  // the latest block has failed, so the others are no finished share
   std::atomic<bool> committed_ = false;
-  std::atomic<bool> commit_refused_ = false;  // so the job, if there is one, has other numbers
+  std::atomic<bool> commit_failed_ = false;  // so the job, if there is one, may have other numbers
 
   std::mutex mutex_;
   client::Submission submission_;
+  bool has_set_transpose_ = false;
   std::vector<Fill> fills_;
 };
 

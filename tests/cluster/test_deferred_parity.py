@@ -93,6 +93,22 @@ def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
     cluster.finish("job", system)
 
 
+def test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost(
+        new_cluster: NewCluster, example: Example, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    first_run = cluster.start("submit", system.a, system.b, id="job", **SLOWLY)
+    await_window(cluster, "job")
+    first_run.kill()
+    job = c.Job("job", N, c.REAL)
+    wipe_both_copies(cluster, system)
+    job.fill_from(np.load(system.a))
+    for option, value in SLOWLY.items():
+        job.set(option, str(value))
+    job.commit(np.load(system.b))
+    cluster.finish("job", system)
+
+
 @pytest.mark.essential
 def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300})

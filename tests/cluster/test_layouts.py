@@ -402,6 +402,45 @@ def test_nor_after_it_has_cancelled_or_its_own_commit_was_refused() -> None:
     assert_solves(again.solve(b), a, b)
 
 
+def test_nor_if_it_means_another_matrix_or_transpose_and_has_not_committed() -> None:
+    (a, b), (job_id, own, other), x = random_system(), (new_id() for _ in range(3)), np.empty((N, 2))
+    farsolve.solve(a, b, id=own)
+    farsolve.solve(2 * a, b, id=other)
+    c.Job(job_id, own, how="open_on").solve(b)
+    transposed, spoilt = c.Job(job_id, own, how="open_on"), c.Job(own, N, c.REAL)
+    transposed.set("transpose", "T")
+    with refused(c.INVALID, "NaN"):
+        spoilt.put(0, 0, np.nan * a)
+    for job in (c.Job(job_id, other, how="open_on"), transposed, spoilt):
+        with refused(c.CONFLICT, "other numbers"):
+            job.result(x)
+    transposed.set("transpose", "N")
+    transposed.result(x)
+    assert_solves(x, a, b)
+
+
+def test_a_commit_does_not_pass_over_a_block_that_came_too_late() -> None:
+    (a, b), job = random_system(), c.Job(new_id(), N, c.REAL)
+    job.put(0, 0, a)
+    x = job.solve(b)
+    with refused(c.CONFLICT, "no more rows"):
+        job.put(0, 0, 2 * a)
+    with refused(c.CONFLICT, "no more rows"):
+        job.commit(b)
+    with refused(c.CONFLICT, "other numbers"):
+        job.result(x)
+
+
+def test_a_handle_whose_commit_has_failed_in_any_way_gets_no_x_of_another_b() -> None:
+    (a, b), job_id = random_system(), new_id()
+    job = c.Job(job_id, N, c.REAL)
+    with refused(c.INCOMPLETE, ""):
+        job.commit(2 * b)
+    x = farsolve.solve(a, b, id=job_id)
+    with refused(c.CONFLICT, "must be repeated"):
+        job.result(x)
+
+
 @pytest.mark.parametrize("then_an_empty_one", [False, True])
 def test_a_share_whose_last_block_did_not_fit_fills_no_gap(then_an_empty_one: bool) -> None:
     (a, b), job_id = random_system(), new_id()

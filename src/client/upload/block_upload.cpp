@@ -256,6 +256,12 @@ void BlockUpload::stand_by_pieces() {
   if (uploader_.closed()) throw Failure(takes_no_more(id_));
 }
 
+// Only a commit that names all parts can do without the refusal of what was dropped meanwhile.
+void BlockUpload::send_again_what_is_put() {
+  const std::lock_guard lock(taking_);
+  if (has_whole_matrix()) uploader_.reopen();
+}
+
 void BlockUpload::confirm() {
   const std::lock_guard lock(taking_);
   send_everything();

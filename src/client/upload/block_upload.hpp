@@ -30,6 +30,8 @@ class BlockUpload {
   void flush(bool unfinished = false);
   // For a commit from here: if the upload has expired and been begun again, its pieces are declared anew.
   void stand_by_pieces();
+  // For a job that lacks rows. It may have taken none for a while, being committed and not yet acknowledged.
+  void send_again_what_is_put();
   // Fails with conflict unless the job, which somebody else has committed, has all that was put.
   void confirm();
   // Which parts the cluster has whole, in a version that a commit from here would take. It sends all first.

@@ -41,6 +41,8 @@ class Uploader {
   void open(const Json& shape, const std::function<void()>& first_pass);
   // From now on, the cluster is asked before it is sent what it may have.
   void resume() { resumed_ = true; }
+  // It tries to send again, until it next finds the job closed.
+  void reopen() { closed_ = false; }
   // With `if_begun`, it learns nothing unless that part of A was sent before. Nobody may be sending.
   void learn_what_is_stored(std::optional<Index> if_begun = {});
   // The same, and which parts of A have been declared too.
