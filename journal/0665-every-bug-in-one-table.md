@@ -48,7 +48,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 41 | [Every worker that was asked wrote a job's record](0641-every-worker-writes-the-record.md) | its likely cause is fixed | `ManyClients` | A client that asks in the moment after an ending waits one more round trip, or two seconds more if the coordinator has just fallen silent. |
 | 42 | [A drain slowed `farsolve cluster`](0642-a-drain-slows-farsolve-cluster.md) | fixed | `ManyJobs.TheClusterIsShownPromptlyAfterADrain` | After any change of members, a drained worker shows as `draining` until the scanners have been through their buckets again. |
 | 43 | [Years of old jobs](0643-years-of-old-jobs.md) | fixed | `ManyJobs.AWorkerMayStopAlthoughTheJobTableTakesLongToRead` | A worker's first `cluster` or `may-stop` takes as long as that reading, a round trip between sites for every 500 jobs. |
-| 44 | [`delete` freed nothing on full disks](0644-delete-frees-nothing-on-full-disks.md) | fixed in part | `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` | 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. |
+| 44 | [`delete` freed nothing on full disks](0644-delete-frees-nothing-on-full-disks.md) | fixed | `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` | 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. |
 | 45 | [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md) | fixed | `TransposedSystem.MayHoldTheLargestAndTheSmallestNumber` | None. |
 | 46 | [A supported model is called free to move](0646-a-supported-model-is-called-free.md) | open | `test_a_supported_model_is_solved_with_the_sums_of_its_reactions` |  |
 | 47 | [Refinement with low-rank factors stalls on a penalty's row](0647-a-stall-on-a-penalty-row.md) | open | `RoughFactors.SolveEveryLoadCaseOfASmallModelThatPenaltiesHold` |  |
@@ -94,13 +94,13 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 761 | [With two workers, `may-stop` let the only copy go](0761-may-stop-with-two-workers.md) | fixed | `test_of_two_workers_the_second_may_stop_only_once_the_first_has_its_copies_again` | Such a restart waits for repair. |
 | 762 | [Python could not repeat a commit once the matrix had left the cache](0762-a-repeated-commit-from-python.md) | fixed | `test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_the_matrix` | None. |
 | 763 | [Zero bytes in a Matrix Market file were read as spaces](0763-zero-bytes-in-matrix-market.md) | fixed | `MatrixMarket.AFileWhoseTailACrashHasZeroedIsRefused` | None. |
-| 764 | [A cached matrix is neither moved nor repaired](0764-a-cached-matrix-is-not-moved.md) | open | `ACachedMatrix.OutlivesDisksThatAreReplacedOneByOne` |  |
+| 764 | [A cached matrix was neither moved nor repaired](0764-a-cached-matrix-is-not-moved.md) | fixed | `ACachedMatrix.OutlivesDisksThatAreReplacedOneByOne` | Drains and the replacement of disks take longer by the copying of caches. |
 | 765 | [A matrix was shared before its job was on record](0765-a-lender-that-was-not-on-record.md) | fixed | `ALoadCase.IsOpenedOnlyOnceTheJobWhoseMatrixItSharesIsOnRecord` | None, unless the record is still to be written. |
 | 766 | [`local up` returned before the cluster was founded](0766-up-returned-before-the-founding.md) | fixed | `test_a_cluster_with_long_links_takes_work_as_soon_as_it_is_up` | Up to two seconds of the start. |
 | 767 | [Voters without a leader were asked too often](0767-calls-to-voters-without-a-leader.md) | fixed | `Members.VotersWithoutALeaderAreNotStormed` | Up to a tenth of a second more to notice the end of an outage that has lasted two seconds. |
 | 768 | [Pieces that nobody had compared were confirmed](0768-pieces-that-nobody-compared.md) | fixed in part | `UncomparedPieces.AreComparedWhenTheirSenderAsks` | A worker reads all the job's declarations for each such sender that asks for x. |
 | 769 | [The dashboard did not repeat a dropped request for the timeline](0769-a-dropped-request-for-the-timeline.md) | fixed | `test_each_workers_memory_and_the_links_between_sites_are_shown_as_they_are` | None. |
-| 770 | [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md) | fixed in part | `LostVotersAfterGrowth.*` | A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. |
+| 770 | [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md) | fixed | `LostVotersAfterGrowth.*` | A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. |
 | 771 | [Tombstones were not counted](0771-tombstones-were-not-counted.md) | fixed | `SpentIds.*` | `cluster` counts a block for each deleted job. |
 | 772 | [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md) | fixed | `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` | None. |
 | 773 | [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md) | fixed | `test_all_keys_are_renewed_while_jobs_run_and_then_the_authority_is_replaced` | None. |

@@ -19,7 +19,7 @@ struct BucketName {
 enum class Retention {
   keep,         // irreplaceable: repaired, never evicted
   keep_copies,  // the same, but repair makes no parity: its sender is still there
-  cache,        // needs no parity or repair; evicted, oldest first, when disks are short
+  cache,        // gets only its copies back; evicted, oldest first, when disks are short
   drop,
 };
 
