@@ -2,6 +2,7 @@
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
 
+#include <chrono>
 #include <cstdlib>
 #include <map>
 #include <mutex>
@@ -22,13 +23,20 @@ namespace {
 // and when DNS refuses, it can spin for ever on a socket that it has closed. Set before any thread starts.
 [[maybe_unused]] const int kUsesSystemResolver = setenv("GRPC_DNS_RESOLVER", "native", 1);
 
+using Clock = std::chrono::steady_clock;
+constexpr std::chrono::milliseconds kTendEvery{1000};
+
+gpr_timespec in(std::chrono::milliseconds delay) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(delay.count(), GPR_TIMESPAN));
+}
+
 std::shared_ptr<grpc::ChannelCredentials> for_grpc(const Credentials& own) {
   if (own.ca.empty()) return grpc::InsecureChannelCredentials();
   return grpc::SslCredentials(
       {.pem_root_certs = own.ca, .pem_private_key = own.key, .pem_cert_chain = own.certificate});
 }
 
-std::shared_ptr<grpc::GenericStub> dial(const Address& address, const Credentials& own) {
+std::shared_ptr<grpc::Channel> dial(const Address& address, const Credentials& own) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(256 * kMiB);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -42,8 +50,7 @@ std::shared_ptr<grpc::GenericStub> dial(const Address& address, const Credential
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 4000);  // despite its name, the time to connect
-  return std::make_shared<grpc::GenericStub>(
-      grpc::CreateCustomChannel("dns:///" + address, for_grpc(own), arguments));
+  return grpc::CreateCustomChannel("dns:///" + address, for_grpc(own), arguments);
 }
 
 Result<std::string> reply_of(const grpc::Status& status, const grpc::ByteBuffer& bytes) {
@@ -73,18 +80,18 @@ class GrpcTransport final : public EtcdTransport {
 
   void start(const EtcdCall& call, Done done) override {
     const std::lock_guard lock(mutex_);
-    auto& stub = stubs_[call.to];
-    if (!stub) stub = dial(call.to, own_);
+    auto& channel = channels_[call.to];
+    if (!channel) channel = dial(call.to, own_);
 
-    auto* pending = new PendingCall{.to = call.to, .stub = stub, .done = std::move(done)};
+    const auto timeout = std::chrono::duration_cast<std::chrono::milliseconds>(call.timeout);
+    auto* pending = new PendingCall{
+        .to = call.to, .channel = channel, .deadline = Clock::now() + timeout, .done = std::move(done)};
     pending_calls_.insert(pending);
-    const auto timeout_ms = std::int64_t(call.timeout.count() * 1000);
-    pending->context.set_deadline(
-        gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(timeout_ms, GPR_TIMESPAN)));
+    pending->context.set_deadline(in(timeout));
     if (call.needs_leader) pending->context.AddMetadata("hasleader", "true");
     const grpc::Slice request(call.request);
-    pending->reader =
-        stub->PrepareUnaryCall(&pending->context, call.method, grpc::ByteBuffer(&request, 1), &completions_);
+    pending->reader = grpc::GenericStub(channel).PrepareUnaryCall(
+        &pending->context, call.method, grpc::ByteBuffer(&request, 1), &completions_);
     pending->reader->StartCall();
     pending->reader->Finish(&pending->reply, &pending->status, pending);
   }
@@ -92,7 +99,8 @@ class GrpcTransport final : public EtcdTransport {
  private:
   struct PendingCall {
     Address to;
-    std::shared_ptr<grpc::GenericStub> stub;
+    std::shared_ptr<grpc::Channel> channel;
+    Clock::time_point deadline;
     Done done;
     grpc::ClientContext context{};
     std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader{};
@@ -103,7 +111,12 @@ class GrpcTransport final : public EtcdTransport {
   void complete_calls() {
     void* tag = nullptr;
     bool ok = false;
-    while (completions_.Next(&tag, &ok)) {
+    for (Clock::time_point tend_at = Clock::now() + kTendEvery;;) {
+      const auto event = completions_.AsyncNext(
+          &tag, &ok, in(std::chrono::ceil<std::chrono::milliseconds>(tend_at - Clock::now())));
+      if (event == grpc::CompletionQueue::SHUTDOWN) return;
+      if (Clock::now() >= tend_at) tend(), tend_at = Clock::now() + kTendEvery;
+      if (event == grpc::CompletionQueue::TIMEOUT) continue;
       const std::unique_ptr<PendingCall> pending(static_cast<PendingCall*>(tag));
       retire(*pending);
       runtime_.post([done = std::move(pending->done), reply = reply_of(pending->status, pending->reply)] {
@@ -112,18 +125,33 @@ class GrpcTransport final : public EtcdTransport {
     }
   }
 
+  // gRPC's timers sleep by the wall clock, and are late by as much as that is set back. This does their work.
+  void tend() {
+    const std::lock_guard lock(mutex_);
+    for (PendingCall* pending : pending_calls_) {
+      if (Clock::now() > pending->deadline) pending->context.TryCancel();
+    }
+    for (const auto& [address, channel] : channels_) {
+      if (channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE)
+        grpc::experimental::ChannelResetConnectionBackoff(channel.get());
+    }
+  }
+
   // After a partition, TCP's back-off can keep a connection silent for minutes. So a silent one is dropped.
   void retire(PendingCall& pending) {
     const std::lock_guard lock(mutex_);
     pending_calls_.erase(&pending);
-    const bool silent = pending.status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
-    if (silent && stubs_[pending.to] == pending.stub) stubs_.erase(pending.to);
+    const bool silent =
+        pending.status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED ||
+        (pending.status.error_code() == grpc::StatusCode::CANCELLED && Clock::now() > pending.deadline);
+    const auto current = channels_.find(pending.to);
+    if (silent && current != channels_.end() && current->second == pending.channel) channels_.erase(current);
   }
 
   Runtime& runtime_;
   const Credentials own_;
   std::mutex mutex_;
-  std::map<Address, std::shared_ptr<grpc::GenericStub>> stubs_;
+  std::map<Address, std::shared_ptr<grpc::Channel>> channels_;
   std::set<PendingCall*> pending_calls_;
   grpc::CompletionQueue completions_;
   std::thread thread_{[this] { complete_calls(); }};

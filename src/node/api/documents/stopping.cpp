@@ -13,6 +13,7 @@ using Names = std::set<std::string>;
 
 constexpr Index kPingsAtOnce = 64;
 constexpr Seconds kPingTimeout{2};
+constexpr Seconds kTimeToHearOfVoter{3}, kAskAgainAfter{0.25};
 constexpr std::size_t kMostNamed = 8;
 
 void check_names(const Names& names, const control::MemberSnapshot& member_snapshot,
@@ -25,9 +26,23 @@ void check_names(const Names& names, const control::MemberSnapshot& member_snaps
   }
 }
 
+// The workers hear of a voter's return one after another, and none should take back another's yes.
+std::vector<std::string> absent_voters(const Names& stopping, Worker& worker) {
+  for (const Instant deadline = now() + kTimeToHearOfVoter;; sleep_for(kAskAgainAfter)) {
+    std::vector<std::string> absent;
+    const std::vector<std::string> voting = worker.etcd().reachable_voters();
+    for (const control::VoterStatus& voter : worker.members().quorum().voters) {
+      if (!stopping.contains(voter.name) && (!voter.live || std::ranges::count(voting, voter.name) == 0))
+        absent.push_back(voter.name);
+    }
+    if (absent.empty() || now() >= deadline) return absent;
+  }
+}
+
 // A worker answers once it has read its disk, and a voter once it has caught up with the log.
 std::vector<std::string> absent_nodes(const Names& stopping, const control::MemberSnapshot& member_snapshot,
                                       Worker& worker) {
+  const std::vector<std::string> voters = absent_voters(stopping, worker);
   std::vector<std::string> absent;
   const Seconds timeout = kPingTimeout + first_contact(std::ssize(member_snapshot.workers));
   for_each_index(std::ssize(member_snapshot.workers), kPingsAtOnce, [&](Index i) {
@@ -36,11 +51,7 @@ std::vector<std::string> absent_nodes(const Names& stopping, const control::Memb
     if (!other.live || !worker.services().rpc.call<pb::StoreDone>(other.address, pb::StorePing(), timeout))
       absent.push_back(other.name);
   }).value();
-  const std::vector<std::string> voting = worker.etcd().reachable_voters();
-  for (const control::VoterStatus& voter : worker.members().quorum().voters) {
-    if (!stopping.contains(voter.name) && (!voter.live || std::ranges::count(voting, voter.name) == 0))
-      absent.push_back(voter.name);
-  }
+  absent.insert(absent.end(), voters.begin(), voters.end());
   std::ranges::sort(absent);
   return absent;
 }
