@@ -66,8 +66,9 @@ void UnfinishedJobs::refresh() {
   std::set<std::string> changed;
   for (const auto& [id, job] : jobs_) changed.insert(id);
   for (const control::QueuePlace& place : queue.value()) {
+    // A job is announced before it is on record, and is shown as acknowledged only once it is.
     const bool still_queued = !place.running && changed.erase(place.id) > 0;
-    if (!still_queued) changed.insert(place.id);
+    if (!still_queued || jobs_.at(place.id).recorded_state() == pb::UPLOADING) changed.insert(place.id);
   }
   for (const std::string& id : changed) {
     if (const auto hint = table_.peek(id)) note(hint.value());
