@@ -11,7 +11,7 @@ that: these five look exactly like five sound ones with three down, which must s
 **Fix.** The workers bear witness (`HistoryGuard`).
 - Before a decision is shown or put on record, a *bookmark* is written to etcd and saved by more workers than one covered fault can take. It is a key with
   a random name, since a revision would be passed by other writes, and would be known only to whoever saw it.
-- etcd loses history only in an election. Every read and write of the job table, and so every collection of blocks, also reads an *endorsement*, and counts only
+- etcd loses history only in an election ([0841](0841-a-frozen-leader-led-old-disks.md) makes sure of one). Every read and write of the job table, and so every collection of blocks, also reads an *endorsement*, and counts only
   if that names the term of the reply. A few workers write it once all but a minority, or a site, have shown their bookmarks. An empty disk counts as silent.
 - A missing bookmark, whenever it turns up, makes etcd await `farsolve recover`. That now overrules what the table holds, ends all shares, and skips epochs.
 - What no bookmark follows may still be lost unnoticed, and no client has seen it. So an endorsement skips 1,000 epochs, a job's log refuses a gap, and workers read

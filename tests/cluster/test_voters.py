@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 from common import NO_SUCH_JOB, TAKEN, UNAVAILABLE, WIDTH, Example, NewCluster
+from preloading import BUILT, preload
 
 import farsolve
 from farsolve_lab import Cluster, Json, System, wait_until
@@ -384,6 +385,76 @@ def test_old_disks_and_absent_voters_do_not_outvote_the_truth(new_cluster: NewCl
     assert cluster.run("status", "deleted").code == NO_SUCH_JOB
     member_ids(cluster)  # those that held the lost history too
     cluster.solve(other)
+
+
+def test_a_frozen_leader_does_not_lead_old_disks_and_late_voters_do_not_depose_the_next(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster = new_cluster(workers=4)
+    solved, deleted = (example("random", 200, seed=seed) for seed in (1, 2))
+    cluster.solve(deleted, id="deleted")
+    site = cluster.node(leader(cluster)).site
+    frozen = cluster.voters(site) + cluster.workers(site)
+    voters = [voter for voter in cluster.voters() if voter not in frozen]
+    workers = [worker for worker in cluster.workers() if worker not in frozen]
+    old, late = voters[::2], voters[1::2]
+    cluster.pause(*frozen, *old)
+    subprocess.run(["cp", "-a", "--sparse=always", *(cluster.node(voter).data_dir for voter in old), scratch],
+                   check=True)
+    cluster.cut(site, keep_clients=True)
+    cluster.resume(*old)
+
+    def term_of(voter: str) -> int:
+        return int(voting(cluster, voter)["header"]["raft_term"])
+
+    def pass_the_lead_on() -> bool:
+        """Only the leader can. Returns whether the history to be lost is well ahead in its terms."""
+        for voter, successor in zip(voters, voters[1:] + voters[:1]):
+            node, member = cluster.node(voter), voting(cluster, successor)["header"]["member_id"]
+            subprocess.run(cluster.inside(node.site, node.etcdctl("move-leader", f"{member:x}")),
+                           capture_output=True)
+        return all(term_of(voter) >= first_term + 10 for voter in late)
+
+    first_term = term_of(old[0])
+    wait_until(pass_the_lead_on, "ten elections")
+    wait_until(lambda: cluster.run("status", "deleted", via=workers[0]).code == 0, "the workers to go on")
+    result = cluster.solve(solved, id="solved", via=workers[0])["result_sha256"]
+    cluster.run("delete", "deleted", via=workers[0]).checked()
+
+    cluster.kill(*voters, *workers)
+    for voter in old:
+        folder = Path(cluster.node(voter).data_dir)
+        shutil.rmtree(folder)
+        shutil.move(scratch / folder.name, folder)
+    cluster.restart(*old)
+    cluster.heal()
+    cluster.resume(*frozen)
+
+    def has_stopped() -> bool:
+        via = cluster.workers(site)[0]
+        for job_id in ("solved", "deleted"):
+            assert cluster.run("status", job_id, via=via, timeout=1).code == UNAVAILABLE
+        return "gone back in time" in cluster.run("may-stop", via, via=via, timeout=1).stderr
+
+    wait_until(has_stopped, "the frozen site's worker to doubt")
+    cluster.restart(*late, *workers)
+    wait_until(lambda: all(Path(cluster.node(voter).data_dir, "damaged-etcd/1").exists() for voter in late),
+               "the late voters to give up their history")
+    member_ids(cluster)
+    wait_until(lambda: cluster.run("recover").code == 0, "the recovery")
+    assert cluster.finish("solved", solved)["result_sha256"] == result
+    assert cluster.run("status", "deleted").code == NO_SUCH_JOB
+
+
+def test_workers_reach_a_restarted_voter_while_the_clock_is_set_back(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4)
+    for worker in cluster.workers():
+        preload(cluster, worker, BUILT / "clock_set_back.so")
+    cluster.ask("may-stop", "voter1", wait=True, timeout=120)
+    cluster.kill("voter3")
+    wait_until(lambda: "no word from voter3" in cluster.run("may-stop", "voter1", via="worker1").stderr,
+               "a failed call to the voter")
+    cluster.restart("voter3")
+    cluster.ask("may-stop", "voter1", via="worker1", wait=True, timeout=120)
 
 
 def test_a_voter_whose_log_has_lost_its_tail_is_replaced(new_cluster: NewCluster, example: Example) -> None:

@@ -67,6 +67,7 @@ void VoterSupervisor::run() {
   for (;; sleep_for(kRetry)) {
     const Status outcome = capture([&] { take_turn(); });
     etcd_.reset();
+    witness_.note_exit();
     if (outcome || now() < next_complaint) continue;
     spdlog::warn("{} does not vote yet: {}", self_.name, outcome.error().message);
     next_complaint = now() + kComplainEvery;
@@ -78,7 +79,7 @@ void VoterSupervisor::stop() {
 }
 
 void VoterSupervisor::take_turn() {
-  switch (witness_.before_starting(log_mark_.log_is_whole())) {
+  switch (witness_.before_starting(log_mark_.log_is_whole(), [&] { return commit_through_others(); })) {
     case VoterWitness::Verdict::wait:
       throw Failure(error(Code::unavailable,
                           "Too few voters can vouch for this disk. A new cluster needs all of them, and a "
@@ -89,6 +90,10 @@ void VoterSupervisor::take_turn() {
     case VoterWitness::Verdict::replace:
       replace();
       break;
+    case VoterWitness::Verdict::diverged:
+      spdlog::warn("{} holds a history that the other voters have lost, and have gone on without",
+                   self_.name);
+      return set_database_aside();
   }
   watch_etcd();
 }
@@ -101,6 +106,7 @@ void VoterSupervisor::watch_etcd() {
     wait_for_damage_and_turn();
     damaged = true;
   });
+  beside.spawn([&] { report_status(); });
   beside.spawn([&] {
     if (is_stuck_at_start()) damaged = true;
   });
@@ -115,6 +121,41 @@ void VoterSupervisor::watch_etcd() {
   spdlog::warn("{}: etcd has exited", self_.name);
   early_exits_ = now() - started < kEarlyExit ? early_exits_ + 1 : 0;
   if (early_exits_ >= kEarlyExitsThatCondemn) give_up_on_disk();
+}
+
+void VoterSupervisor::report_status() {
+  for (;; sleep_for(kTick)) {
+    const Instant asked_at = now();
+    const auto reply = call_voter(
+        transport_, {.to = self_.client_address, .method = kStatusMethod, .timeout = kTimeToCommit});
+    pb::etcd::StatusReply status;
+    if (!reply || !status.ParseFromString(reply.value())) continue;
+    witness_.note_status(status.header().term(), status.leader() == status.header().member_id(), asked_at);
+  }
+}
+
+std::optional<std::uint64_t> VoterSupervisor::commit_through_others() {
+  std::optional<std::uint64_t> term;
+  Index calling = 0;
+  Signal answered;
+  Scope calls;
+  for (const VoterConfig& voter : config_.voters) {
+    if (voter.name == self_.name) continue;
+    ++calling;
+    calls.spawn([&] {
+      const auto outcome =
+          outcome_of(call_voter(transport_, {.to = voter.client_address,
+                                             .method = kTxnMethod,
+                                             .request = commit_request({}).SerializeAsString(),
+                                             .timeout = kTimeToAnswer,
+                                             .needs_leader = true}));
+      if (outcome) term = outcome->term;
+      --calling;
+      answered.notify();
+    });
+  }
+  answered.wait([&] { return term || calling == 0; });
+  return term;
 }
 
 // etcd keeps exiting when its data is damaged, or is older than the leader remembers. But it might also

@@ -22,6 +22,8 @@ class VoterSupervisor {
  private:
   void take_turn();
   void watch_etcd();
+  [[noreturn]] void report_status();
+  std::optional<std::uint64_t> commit_through_others();
   void give_up_on_disk();
   bool outlives_objection();
   bool is_stuck_at_start();

@@ -18,6 +18,7 @@ using State = pb::VoterState;
 constexpr char kFile[] = "voter-state";
 constexpr int kSupervisorPortOffset = 1000;
 constexpr Seconds kTimeout{0.5};
+constexpr Seconds kStatusLasts{2};  // less than an election takes
 // A replaced voter leaps ahead, past any tick of its predecessor that only an absent voter knows.
 constexpr Index kLeap = 1'000'000;
 
@@ -71,11 +72,13 @@ VoterWitness::VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::v
   }
   service_ = rpc_.serve<State, State>([this](const State& other, Buffer) {
     learn_from(other);
-    return With<State>{state_};
+    With<State> reply{state_};
+    reply.message.set_may_lead(now() >= known_to_follow_until_);
+    return reply;
   });
 }
 
-VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log) {
+VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Trial& trial) {
   const Census census = exchange();
   find_cluster(census);
   if (state_.standing() == State::BLANK) return Verdict::wait;
@@ -88,11 +91,31 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log) {
 
   // Any majority has a voter that is neither wiped nor rolled back, and that would have objected.
   if (witnesses_of(state_, census) + 1 < majority_) return Verdict::wait;
+
+  // A leader that was frozen may have been succeeded. Old disks must not give it back its majority, since the
+  // workers look for lost history only after an election. So one that cannot commit has to step down first.
+  Census followers = census;
+  std::erase_if(followers, [](const State& other) { return other.may_lead(); });
+  const bool needs_leader = witnesses_of(state_, followers) + 1 < majority_;
+  const auto leads_earlier_term = [&](const State& other) {
+    return other.may_lead() && other.term() < state_.term();
+  };
+  if (needs_leader || std::ranges::any_of(census, leads_earlier_term)) {
+    const auto term = trial();
+    // This log would win an election, and the others could never follow it.
+    if (term && *term < state_.term()) return Verdict::diverged;
+    if (!term && needs_leader) return Verdict::wait;
+  }
   if (state_.standing() == State::FOUNDING && std::ranges::any_of(census, is_first_and_unstarted))
     return Verdict::wait;
   if (!tick(state_.ticks(me_) + 1, state_.standing())) return Verdict::wait;
   exchange();
   return Verdict::vote;
+}
+
+void VoterWitness::note_status(std::uint64_t term, bool leads, Instant asked_at) {
+  state_.set_term(term);
+  known_to_follow_until_ = leads ? Instant::min() : Instant(asked_at + kStatusLasts);
 }
 
 bool VoterWitness::while_running(bool has_etcd_log) {
@@ -153,6 +176,7 @@ void VoterWitness::find_cluster(const Census& census) {
 void VoterWitness::join_cluster_of(const State& other, State::Standing standing) {
   State joined = state_;
   joined.set_standing(standing);
+  joined.clear_term();
   *joined.mutable_founders() = other.founders();
   std::ranges::fill(*joined.mutable_ticks(), 0);
   if (!save(joined)) return;
@@ -179,6 +203,7 @@ Status VoterWitness::tick(Index to, State::Standing standing) {
 
 Status VoterWitness::condemn() {
   state_.set_standing(State::STALE);
+  state_.clear_term();
   return save(state_);
 }
 

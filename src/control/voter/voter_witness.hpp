@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,10 +22,13 @@ Address supervisor_address(const VoterConfig& voter);
 class VoterWitness {
  public:
   enum class Verdict {
-    wait,     // too few of the others answer
-    vote,     // start etcd on this disk
-    replace,  // leave the cluster and join it anew
+    wait,      // too few of the others answer
+    vote,      // start etcd on this disk
+    replace,   // leave the cluster and join it anew
+    diverged,  // it holds a history that the others have lost, and have gone on without
   };
+  // Has the other voters commit something, and returns the term in which they did.
+  using Trial = std::function<std::optional<std::uint64_t>()>;
   struct Peer {
     std::string name;
     Address address;
@@ -33,7 +38,11 @@ class VoterWitness {
   VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::vector<Peer> voters, bool has_etcd_log);
 
   // Asks the others. Its vote has been announced to them with a fresh tick.
-  Verdict before_starting(bool has_etcd_log);
+  Verdict before_starting(
+      bool has_etcd_log, const Trial& trial = [] { return std::nullopt; });
+  // What its running etcd has answered. These two never wait.
+  void note_status(std::uint64_t term, bool leads, Instant asked_at);
+  void note_exit() { known_to_follow_until_ = Instant::max(); }
   // Ticks, and returns false if the disk turns out to be old after all.
   bool while_running(bool has_etcd_log);
   Status condemn();
@@ -60,6 +69,7 @@ class VoterWitness {
   Index majority_ = 0;
   pb::VoterState state_;
   Index my_tick_elsewhere_ = 0;
+  Instant known_to_follow_until_ = Instant::max();  // an etcd starts as a follower
   Rpc::Registration service_;
 };
 

@@ -24,14 +24,17 @@ class Witnesses : public testing::Test {
     voter(i).boot([this, i] {
       const auto has_log = [&] { return voter(i).drive().files().contains("log"); };
       VoterWitness witness(voter(i).rpc(), voter(i).disk(), voter(i).name(), peers, has_log());
-      while ((verdicts[i] = witness.before_starting(has_log())) != Verdict::vote) {
+      while ((verdicts[i] = witness.before_starting(has_log(), [&] { return committing_in; })) !=
+             Verdict::vote) {
         if (verdicts[i] == Verdict::replace && may_rejoin && witness.readmit()) break;
         sleep_for(Seconds(0.1));
       }
       verdicts[i] = Verdict::vote;
       voter(i).disk().write("log", 0, {Buffer::copy_of("log")}, Reuse::soon).value();
       voter(i).disk().sync("log").value();
-      while (witness.while_running(true)) sleep_for(Seconds(0.5));
+      for (; witness.while_running(true); sleep_for(Seconds(0.5))) {
+        if (i != hung) witness.note_status(term, i == leader, now());
+      }
       verdicts[i] = Verdict::replace;
       world::sleep_forever();
     });
@@ -48,7 +51,7 @@ class Witnesses : public testing::Test {
   std::string verdicts_later() {
     sleep_for(Seconds(20));
     std::string letters;
-    for (int i = 0; i < 8; ++i) letters += voter(i).up() ? "wvr"[int(verdicts[i])] : '-';
+    for (int i = 0; i < 8; ++i) letters += voter(i).up() ? "wvrd"[int(verdicts[i])] : '-';
     return letters;
   }
 
@@ -63,6 +66,9 @@ class Witnesses : public testing::Test {
   std::vector<VoterWitness::Peer> peers;
   std::array<Verdict, 8> verdicts{};
   bool may_rejoin = false;
+  int leader = -1, hung = -1;  // whose etcd leads, and whose does not answer
+  std::uint64_t term = 1;
+  std::optional<std::uint64_t> committing_in;
   world::World world;
 };
 
@@ -97,6 +103,48 @@ TEST_F(Witnesses, AMajorityRestartsAfterPowerIsLostEverywhere) {
       restart({7});
       ASSERT_EQ(verdicts_later(), "-vvv-v-v");
     }
+  });
+}
+
+TEST_F(Witnesses, NoStartGivesALeaderBackItsMajority) {
+  with_cluster([&] {
+    for (int* suspect : {&leader, &hung}) {
+      *suspect = 7;
+      sleep_for(Seconds(3));
+      for (int i = 0; i < 6; ++i) voter(i).lose_power();
+      restart({0, 2, 4});
+      EXPECT_EQ(verdicts_later(), "w-w-w-vv");
+      *suspect = -1;
+      EXPECT_EQ(verdicts_later(), "v-v-v-vv");
+    }
+  });
+}
+
+TEST_F(Witnesses, ALeaderHoldsUpNoStartIfItCommitsOrIsNotNeeded) {
+  leader = 7;
+  with_cluster([&] {
+    for (int i = 0; i < 6; ++i) voter(i).lose_power();
+    restart({0, 1, 2, 4});
+    EXPECT_EQ(verdicts_later(), "vvv-v-vv");
+    voter(1).crash();
+    committing_in = term;
+    restart({0});
+    EXPECT_EQ(verdicts_later(), "v-v-v-vv");
+  });
+}
+
+TEST_F(Witnesses, ADiskFromALaterTermThanTheOthersCommitInDoesNotVote) {
+  term = 5, leader = 7;
+  with_cluster([&] {
+    voter(1).lose_power(), voter(3).lose_power();
+    term = 3;
+    sleep_for(Seconds(1));
+    committing_in = 5;  // so the leader's word was only old
+    restart({1});
+    EXPECT_EQ(verdicts_later(), "vvv-vvvv");
+    committing_in = 3;
+    restart({3});
+    EXPECT_EQ(verdicts_later(), "vvvdvvvv");
   });
 }
 
