@@ -32,4 +32,4 @@ So it did if a file was left out, or given twice.
 
 **Tests.** `test_shares_of_b_that_leave_a_gap_give_no_x`, which is the tester's case, and `test_the_shares_of_b_must_have_each_row_of_one_example_once`.
 
-**Cost.** The numbers of such a file may begin at byte 256. With `--share home`, `--rhs-out` takes only .npy. Shares cannot be completed by files of another origin, unless they are added up beforehand.
+**Cost.** The numbers of such a file may begin at byte 256. With `--share`, `--rhs-out` takes only .npy: a fourth tester showed the gap again with `--share I/N` and Matrix Market files. Shares cannot be completed by files of another origin, unless they are added up beforehand.

@@ -14,6 +14,9 @@ and so is one that has sent some part both whole and in pieces.
 
 **Cost.** None without a conflict. With one, the workers read the parts once more, and keep the pieces until the commit. One field in `AssemblePart`, and an optional body for `assemble`.
 
+A tester of this fix found that an abandoned `upload --stay` still blocked such a handle, whose commit was then incomplete and no conflict. It now assembles its own parts in that case too:
+`test_also_from_a_sender_that_had_promised_to_stay`.
+
 ## Why several senders are still refused
 
 Take an upload of one matrix that breaks off, a finished upload of another, and a `commit`. That may be a second run after an abandoned one. It may as well be the first run,

@@ -199,9 +199,12 @@ Json OpenJob::submit(client::Submission submission) {
     return client::submit(cluster_, submission, {});
   };
   const auto job = try_once();
-  const bool met_others =
-      !job && job.error().code == Code::conflict && takes_blocks_ && !submission.owns_all_parts;
-  return met_others && blocks_->assemble_own_matrix() ? try_once().value() : job.value();
+  if (job || !takes_blocks_ || submission.owns_all_parts) return job.value();
+  if (job.error().code == Code::conflict) return (blocks_->assemble_own_matrix() ? try_once() : job).value();
+  if (job.error().code != Code::incomplete) return job.value();
+  // An abandoned upload's senders may have promised to stay. If pieces are lost instead, that error stands.
+  const auto assembled = capture([&] { return blocks_->assemble_own_matrix(); });
+  return (assembled && assembled.value() ? try_once() : job).value();
 }
 
 Json OpenJob::status() { return client::status(cluster_, id_).value(); }

@@ -209,12 +209,12 @@ client::RowRange choose_file_rows(const Options& options, client::RowUpload& upl
 
 // A generator's share need not be consecutive, so it can follow the way that parts are dealt to workers.
 void choose_generated_rows(const Invocation& invocation, const Options& options, client::RowUpload& upload) {
+  if (!options.share.empty() && !options.output.empty() && !can_name_its_rows(options.output))
+    misuse("with --share, --rhs-out must be a .npy file, since no other can say which rows it has");
   if (options.share == "home") {
     if (invocation.via.empty()) misuse("--share home needs --via, to name this machine's worker");
     upload.wanted = [via = invocation.via](Index, const client::Endpoint& home) { return home.name == via; };
     upload.by_homes = !options.output.empty();
-    if (upload.by_homes && !can_name_its_rows(options.output))
-      misuse("with --share home, --rhs-out must be a .npy file, since no other can say which rows it has");
   } else {
     upload.wanted = [share = Share::parse(options.share).value()](Index part, const client::Endpoint&) {
       return part % share.count == share.index;

@@ -490,6 +490,17 @@ def test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id(cluster: Clus
     assert_solves(farsolve.attach(job_id).result(), a, b)
 
 
+@pytest.mark.parametrize("order", [N, 200])
+def test_also_from_a_sender_that_had_promised_to_stay(cluster: Cluster, scratch: Path, order: int) -> None:
+    (a, b), job_id = random_system(), new_id()
+    np.save(scratch / "old.npy", a[:order, :order])
+    sender = cluster.start("upload", scratch / "old.npy", id=job_id, n=order, stay=True)
+    wait_until(lambda: cluster.request("GET", f"/v1/jobs/{job_id}/parts").json.get("matrix"), "some rows")
+    sender.kill()
+    assert hand_over(cluster, scratch, "C by columns", job_id, a, b)()
+    assert_solves(farsolve.attach(job_id).result(), a, b)
+
+
 @pytest.mark.parametrize("left", [slice(0, 100), slice(50, 200), slice(100, N), slice(0, N)], ids=str)
 def test_so_does_one_whose_pieces_have_met_those_of_the_abandoned_upload(cluster: Cluster, scratch: Path,
                                                                          left: slice) -> None:
@@ -809,6 +820,12 @@ def test_any_runs_of_rows_come_from_files_pipes_and_python(cluster: Cluster, scr
     from_pipe("/dev/stdin:dtype=float64,order=C", a[222:].tobytes(), job_id, 222).check_returncode()
     cluster.ask("commit", job_id, system.b)
     cluster.finish(job_id, system)
+
+
+def test_a_whole_matrix_from_a_pipe_is_refused_under_a_taken_id(cluster: Cluster, scratch: Path) -> None:
+    (a, b), job_id = random_system(), new_id()
+    cluster.submit(System.of(scratch, 2 * a, b), id=job_id)
+    assert from_pipe("-", npy(a), job_id, 0).returncode == TAKEN
 
 
 def test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload(new_cluster: NewCluster,

@@ -275,6 +275,8 @@ def test_the_shares_of_b_must_have_each_row_of_one_example_once(cluster: Cluster
     unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="home", via="worker1",
                           rhs_out=scratch / "b.mtx")
     assert unnamed.code == 2 and ".npy" in unnamed.stderr
+    unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="0/3", rhs_out=scratch / "b.h5")
+    assert unnamed.code == 2 and ".npy" in unnamed.stderr
     cluster.ask("commit", job_id, odd, even)
     cluster.ask("commit", job_id, top / "b.npy", bottom / "b.npy")
     cluster.finish(job_id, system)

@@ -239,6 +239,10 @@ void BlockUpload::flush(bool unfinished) {
   if (uploader_.closed() && !has_whole_matrix()) throw Failure(takes_no_more(id_));
 }
 
+void BlockUpload::check_taken() const {
+  if (uploader_.closed()) throw Failure(takes_no_more(id_));
+}
+
 void BlockUpload::stand_by_pieces() {
   const std::lock_guard lock(taking_);
   if (offered_ == 0) return;

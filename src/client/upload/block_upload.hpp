@@ -28,6 +28,8 @@ class BlockUpload {
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
   // Returns once the cluster has all that was put. Unless the share is `unfinished`, any commit may take it.
   void flush(bool unfinished = false);
+  // For a sender that will not commit, and so would not learn that the job has refused its whole matrix.
+  void check_taken() const;
   // For a commit from here: if the upload has expired and been begun again, its pieces are declared anew.
   void stand_by_pieces();
   // For a job that lacks rows. It may have taken none for a while, being committed and not yet acknowledged.

@@ -42,6 +42,7 @@ class PipeReader {
     if (!blocks_) refuse("is empty");
     blocks_->flush();
     check_unchanged();
+    blocks_->check_taken();
     return blocks_->counts();
   }
 
