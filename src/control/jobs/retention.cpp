@@ -36,10 +36,13 @@ Retention for_borrowers(const BucketName& bucket, const std::vector<Entry>& list
   return most;
 }
 
-// Clocks of two nodes meet here, but their skew can only change how long a cache lasts.
+// Clocks of two nodes meet here, but their skew can only change how long a cache lasts. The cluster's time
+// may have come from one machine that started with a wrong clock, so this machine's must agree that it is
+// over.
 Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
   if (job.state() == pb::DELETED || job.matrix().manifest().digests().empty()) return Retention::drop;
-  const double age_s = this_runtime().cluster_time_s() - job.timing().ended_at_s();
+  const double time_s = std::min(this_runtime().cluster_time_s(), this_runtime().unix_time_s());
+  const double age_s = time_s - job.timing().ended_at_s();
   return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
 }
 

@@ -69,6 +69,25 @@ TEST_F(RetentionPolicy, KeepsACachedMatrixAlthoughTheCoordinatorsClockJumpsAhead
   });
 }
 
+TEST_F(RetentionPolicy, KeepsACachedMatrixAlthoughTheCoordinatorStartedWithItsClockAhead) {
+  cluster.run([&] {
+    solve("j");
+    const std::string first = cluster.coordinator(), other = cluster.far_from(first);
+    for (const std::string& name : cluster.names) cluster.world.node(name).crash();
+    cluster.world.node(first).skew_clock(Seconds(2 * 86'400));
+    cluster.world.node(first).restart();
+    sleep_for(Seconds(15));
+    for (const std::string& name : cluster.names) {
+      if (name != first) cluster.world.node(name).restart();
+    }
+    sleep_for(Seconds(30));
+    ASSERT_EQ(cluster.coordinator(), first);
+    EXPECT_EQ(of("matrix", "j", other), Retention::cache);
+    sleep_for(Seconds(60));
+    EXPECT_EQ(of("matrix", "j", other), Retention::drop);
+  });
+}
+
 TEST_F(RetentionPolicy, KeepsABorrowedMatrixEvenIfItsOwnerIsDeleted) {
   cluster.run([&] {
     solve("owner");
