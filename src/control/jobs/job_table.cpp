@@ -376,9 +376,11 @@ Status JobTable::touch(const std::string& id, Seconds leeway) {
   });
 }
 
-Result<std::vector<Upload>> JobTable::uploads() {
+Result<std::vector<Upload>> JobTable::uploads(Freshness freshness) {
   return capture([&] {
-    const Outcome seen = etcd_.peek({{kUploads.all()}}).value();
+    const std::vector<Read> reads{{kUploads.all()}};
+    const Outcome seen =
+        (freshness == Freshness::hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
     std::vector<Upload> uploads;
     for (const Entry& entry : seen.reads[0])
       uploads.push_back({kUploads.name(entry), entry.modified, decode<pb::JobSummary>(entry).claim()});

@@ -159,7 +159,7 @@ class JobTable {
   // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading, or to one that
   // others are known to have touched within `leeway`: hundreds of workers may be taking its parts.
   Status touch(const std::string& id, Seconds leeway = {});
-  Result<std::vector<Upload>> uploads();
+  Result<std::vector<Upload>> uploads(Freshness freshness = Freshness::hint);
   Result<DiskDemand> disk_demand(Freshness freshness = Freshness::confirmed);
   Result<pb::Charge> usage(const std::string& user);
   // Of a job, with the quota. Never waits.

@@ -190,7 +190,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
-    earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id);
+    earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id, false);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
@@ -226,12 +226,20 @@ void Uploads::hold_to_first_homes(const UploadPlan& plan) {
   table_.update(plan.job.id(), note).value();
 }
 
-// Every upload that asks for room reads the list of all. A hint will do, since a few too many harm nothing.
-void Uploads::limit_open_uploads(const std::string& id) {
+// Every upload that asks for room reads the list of all. A hint refuses most that are too many. Those that
+// are opened at the same moment count again once they are listed, so the last of them sees all the others.
+void Uploads::limit_open_uploads(const std::string& id, bool opened) {
   const pb::User owner = table_.owner(id);
   if (owner.admin() || owner.max_unfinished_jobs() > 0) return;
   const auto owner_of_upload = [](const control::Upload& upload) { return owner_of(upload.id); };
-  if (std::ranges::count(table_.uploads().value(), owner_of(id), owner_of_upload) < kMostOpenUploads) return;
+  const std::vector<control::Upload> uploads =
+      table_.uploads(opened ? control::Freshness::confirmed : control::Freshness::hint).value();
+  if (std::ranges::count(uploads, owner_of(id), owner_of_upload) < kMostOpenUploads + opened) return;
+  if (opened) {
+    const auto own = std::ranges::find(uploads, id, &control::Upload::id);
+    if (own == uploads.end()) return;
+    table_.expire(*own).value();
+  }
   probe("node.too_many_uploads");
   throw Failure(
       error(Code::over_quota,
@@ -278,6 +286,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
                        shape_of(holder) == shape && holder.matrix_of() == matrix_of &&
                        holder.rereadable() == sender.rereadable && holder.senders_stay() == sender.stays;
+  if (holder.state() == pb::UPLOADING && is_ours) limit_open_uploads(id, true);
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
   touch_now_and_then(id);
   pb::Claim wanted = fresh.claim();

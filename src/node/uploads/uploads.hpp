@@ -96,7 +96,7 @@ class Uploads {
   Result<pb::Job> commit(const Submission& submission);
 
  private:
-  void limit_open_uploads(const std::string& id);
+  void limit_open_uploads(const std::string& id, bool opened);
   pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
                const std::string& label, Sender sender);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);

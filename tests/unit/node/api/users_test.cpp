@@ -274,6 +274,24 @@ TEST(Uploads, ThatAreOpenAtOnceAreBoundedEvenWithoutAQuota) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Users, testing::Range(1, 6));
 
+TEST(Uploads, ThatAreOpenedAtTheSameMomentKeepTheBound) {
+  Cluster cluster(1, 1);
+  const auto open = [&](Index i) {
+    return cluster.at(
+        "a1", [&](Worker& worker) { return worker.uploads().create(fmt::format("ann/{}", i), {10}); });
+  };
+  cluster.run([&] {
+    Index opened = 0;
+    for (; opened < Uploads::kMostOpenUploads - 2; ++opened) open(opened).value();
+    for_each_index(12, 12, [&](Index i) {
+      if (open(1000 + i)) ++opened;
+    }).value();
+    EXPECT_LE(opened, Uploads::kMostOpenUploads);
+    const auto listed = [](Worker& worker) { return worker.table().uploads(control::Freshness::confirmed); };
+    EXPECT_EQ(std::ssize(cluster.at("a1", listed).value()), opened);
+  });
+}
+
 TEST(AuditLog, ShowsNoLineAlteredWhicheverBitFlips) {
   Cluster cluster(1, 1);
   cluster.run([&] {
