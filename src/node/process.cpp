@@ -108,6 +108,11 @@ class RealWorker {
     server_.reset();
     worker_.leave();
   }
+  // Leaves with its disk in order.
+  void stop() {
+    leave();
+    api_.settle_logs();
+  }
   void wait_until_disk_is_dead() { worker_.wait_until_disk_is_dead(); }
 
  private:
@@ -164,7 +169,7 @@ void run_worker(const NodeConfig& config) {
   spdlog::info("Stopping");
   block_on(loop, [&] {
     keeper.reset();
-    if (worker) worker->leave();
+    if (worker) worker->stop();
     worker.reset();
   });
   outcome.value();

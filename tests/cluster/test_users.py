@@ -275,6 +275,19 @@ def test_the_audit_log_says_who_did_what_at_any_worker(cluster: Cluster, example
     assert f"DELETE /v1/users/{name}" in cluster.run("audit", user="admin").checked().stdout
 
 
+def test_the_audit_log_outlasts_a_clean_stop_and_keeps_no_token(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4)
+    name, user = new_user(cluster)
+    user.request("DELETE", f"/v1/users/{name}/tokens/{user.token}")
+    cluster.ask("user", "set", name, admin=True, via="worker2")
+    cluster.stop("worker2")
+    cluster.restart("worker2")
+    cluster.run("may-stop", "worker3", wait=True, timeout=60).checked()
+    entries = cluster.ask("audit", limit=1000)["entries"]
+    assert any('"admin":true' in each["detail"] for each in entries)
+    assert f"DELETE /v1/users/{name}/tokens/fs_(hidden)" in [each["request"] for each in entries]
+
+
 @pytest.mark.wan
 def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: NewCluster,
                                                                  example: Example) -> None:

@@ -20,6 +20,8 @@ class Api {
 
   // Waits in a fiber, and throws Failure.
   HttpReply handle(HttpRequest request);
+  // After the last request, before a clean stop.
+  void settle_logs() { log_.settle(); }
 
  private:
   enum class Access { anyone, user, admin };

@@ -20,8 +20,21 @@ std::string ring_of(const AuditLog::Event& event) {
   return event.user.empty() ? ClusterLog::kStrangers : event.user + (event.changes ? "+changes" : "+others");
 }
 
-// Safe to show on a terminal, whatever a client sent.
+// Wherever a client has put one, and also if it was cut short.
+void hide_tokens(std::string& text) {
+  constexpr std::string_view kPrefix = "fs_";
+  constexpr std::size_t kFewestDigits = 40;
+  for (std::size_t at = 0; (at = text.find(kPrefix, at)) != text.npos;) {
+    at += kPrefix.size();
+    const std::size_t digits =
+        std::min(text.find_first_not_of("0123456789abcdefABCDEF", at), text.size()) - at;
+    if (digits >= kFewestDigits) text.replace(at, digits, "(hidden)");
+  }
+}
+
+// Safe to keep, and to show on a terminal, whatever a client sent.
 std::string printable(std::string text) {
+  hide_tokens(text);
   text.resize(std::min(text.size(), kMaxTextLength));
   std::ranges::replace_if(
       text, [](char c) { return c < ' ' || c > '~'; }, '?');

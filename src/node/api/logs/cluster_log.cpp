@@ -19,6 +19,7 @@ constexpr char kOlder[] = ".older";
 constexpr Bytes kFileSize = 512 * kKiB;
 constexpr Seconds kFlushInterval{0.5};
 constexpr Seconds kTimeoutWithWorker{5};
+constexpr Seconds kTimeoutToSettle{1};
 constexpr Index kRingsAtOnce = 16;
 // Any worker may have much of the audit log. Most have only a few lines about a job, so all are asked at
 // once, and a site that has just been cut off costs one wait.
@@ -148,6 +149,11 @@ void ClusterLog::wake() {
   woken_.notify();
 }
 
+void ClusterLog::settle() {
+  flush();
+  woken_.wait_for(kTimeoutToSettle, [this] { return copies_under_way_ == 0; });
+}
+
 void ClusterLog::flush() {
   const auto turn = flushing_.acquire();
   has_news_ = false;
@@ -187,8 +193,11 @@ void ClusterLog::send_copy(const std::string& ring, const std::string& lines) {
   pb::KeepAudit copy;
   copy.set_ring(ring);
   copy.set_lines(lines);
+  ++copies_under_way_;
   scope_.spawn([this, copy, keeper = keepers[checksum(self.name) % keepers.size()].address] {
     std::ignore = rpc_.call<pb::AuditKept>(keeper, copy, kTimeoutWithWorker);
+    --copies_under_way_;
+    woken_.notify();
   });
 }
 

@@ -36,6 +36,8 @@ class ClusterLog {
   [[nodiscard]] std::shared_ptr<void> add_source(std::function<Batch()> drain);
   // Never waits. The sources' entries are on disk about half a second later.
   void wake();
+  // Before a clean stop. Writes what is pending, and waits briefly for its copies.
+  void settle();
   // Of the whole cluster. Waits in a fiber, but not for workers that are listed as down.
   Extract read(const pb::ReadAudit& query);
 
@@ -53,6 +55,7 @@ class ClusterLog {
   std::vector<std::weak_ptr<std::function<Batch()>>> sources_;
   std::map<std::string, Bytes> sizes_;  // of the files
   bool has_news_ = false;
+  Index copies_under_way_ = 0;
   Signal woken_;
   Semaphore flushing_{1};
   Semaphore files_{1};
