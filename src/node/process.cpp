@@ -1,9 +1,11 @@
 #include "node/process.hpp"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "control/etcd/etcd_client.hpp"
 #include "control/voter/voter.hpp"
@@ -14,6 +16,7 @@
 #include "core/runtime/log.hpp"
 #include "core/runtime/watchdog.hpp"
 #include "diagnostics/examiner.hpp"
+#include "job/worker/session/process_memory.hpp"
 #include "net/hello.hpp"
 #include "net/tcp_network.hpp"
 #include "net/tls/authority.hpp"
@@ -63,6 +66,19 @@ Bytes spendable_memory(const Settings& settings) {
   if (settings.memory_mb > 0) return settings.memory_mb * kMiB;
   const Bytes machine = Bytes(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
   return std::min(memory_limit(), machine - std::min(machine / 6, 2 * kGiB));
+}
+
+// Without the pages of files, such as its code and the tiles that it has spilled.
+Bytes anonymous_memory() {
+  Index size = 0, resident = 0, of_files = 0;
+  std::ifstream("/proc/self/statm") >> size >> resident >> of_files;
+  return (resident - of_files) * ::sysconf(_SC_PAGESIZE);
+}
+
+bool outgrows(Bytes limit) {
+  if (anonymous_memory() <= limit) return false;
+  ::malloc_trim(0);
+  return anonymous_memory() > limit;
 }
 
 // Returns the kernels' speed.
@@ -151,6 +167,7 @@ void keep_worker(std::unique_ptr<RealWorker>& worker, EventLoop& loop, const Nod
 
 void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
+  job::process_outgrows = outgrows;
   const scheduler::Speed speed = set_up_kernels(config.settings);
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
   feed_watchdog(loop);

@@ -101,7 +101,12 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
     if (last.outcome() != "too_rough" || tighter != kAccuracies.begin() + 1) return std::nullopt;
     return low_rank_rung(job, last.panel_width(), *tighter);
   }
-  if (last.outcome() == "out_of_memory") return std::nullopt;
+  if (last.outcome() == "out_of_memory") {
+    // A fault leaves the shares uneven, even once the workers are back.
+    const bool again = !job.recoveries().empty() &&
+                       std::ranges::count(job.attempts(), last.outcome(), &pb::Attempt::outcome) == 1;
+    return again ? std::optional(low_rank_rung(job, last.panel_width(), same)) : std::nullopt;
+  }
   const Index narrower = std::max({last.panel_width() / 4, narrowest_tile(job), kNarrowestRetry});
   const bool may_narrow = narrower < last.panel_width() && last.panel_width() * 16 > first_tile(job);
   if (may_narrow && last.outcome() == "growth") return low_rank_rung(job, narrower, same);

@@ -203,6 +203,20 @@ TEST(LowRankLadder, NeverNarrowsItsTilesToAFewColumns) {
               ElementsAre("0.0003 20", "0.0003 8", "3e-05 8"));
 }
 
+TEST(LowRankLadder, BeginsOnceMoreIfAFaultMayBeWhyTheFactorsOutgrewTheMemory) {
+  pb::Job job = only_low_rank(job_of(4000, 256));
+  const auto runs_out = [&] {
+    auto next = scheduler::next_attempt(job);
+    if (next) next->set_outcome("out_of_memory"), *job.add_attempts() = *next;
+    return next.has_value();
+  };
+  EXPECT_TRUE(runs_out());
+  EXPECT_FALSE(runs_out());
+  job.add_recoveries();
+  EXPECT_TRUE(runs_out());
+  EXPECT_FALSE(runs_out());
+}
+
 TEST(LowRankLadder, EndsSoonAndNeverGoesDenseIfThatIsForbidden) {
   const std::array outcomes{"too_rough", "growth", "inaccurate", "ill_conditioned", "out_of_memory"};
   std::mt19937 random(1);

@@ -144,7 +144,11 @@ void Run::begin_activity(const char* activity) {
 EpochRun::Ending Run::solve() {
   if (auto attempt_failure = obtain_analysis())
     return *attempt_failure;  // P·A·Q, so that most tiles have low rank
-  if (auto attempt_failure = compress()) return *attempt_failure;  // A_ij ≈ X_ij·Y_ij
+  std::optional<AttemptFailure> given_up;
+  race({[&] { given_up = compress(); },  // A_ij ≈ X_ij·Y_ij
+        [&] { changed_.wait([this] { return attempt_failure_.has_value(); }), given_up = attempt_failure_; }})
+      .value();
+  if (given_up) return *given_up;
   job_journal_.job().clear_reason();
 
   enter_phase("factoring");
@@ -361,18 +365,34 @@ void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
     attempt_failure_ =
         poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, worker_group_, attempt));
   if (poll_reply.has_disagreement_at()) disagreement_at_ = poll_reply.disagreement_at();
-  if (poll_reply.crowded() && !scheduler::may_go_dense(job_journal_.job())) {
-    if (!attempt_failure_)
-      attempt_failure_ = {.detail = fmt::format("other jobs have taken the memory of {}", name),
-                          .passes = true};
-  } else if (poll_reply.out_of_memory()) {
-    attempt_failure_ = {"out_of_memory", fmt::format("the factors outgrew the memory of {}", name)};
-  }
+  if (poll_reply.out_of_memory()) note_shortage(name, poll_reply.crowded());
   if (poll_reply.checkpoint_lost()) attempt_failure_ = lost_checkpoint();
   services_.utilisations.on_poll_reply(job_journal_.attempt().factors(), job_journal_.epoch(),
                                        worker_group_.size(), worker_group_.members()[worker], poll_reply);
   poll_replies_[worker] = poll_reply;
   changed_.notify();
+}
+
+// Those that are down or drain may come back, and so may those that did not answer.
+bool Run::lacks_workers() const {
+  const auto& allocation = job_journal_.job().allocation();
+  return std::ranges::any_of(services_.directory.workers(), [&](const Member& worker) {
+    return !worker.live || worker.draining ||
+           (std::ranges::count(allocation, worker.name) > 0 &&
+            std::ranges::count(worker_group_.responders(), worker.name) == 0);
+  });
+}
+
+// A job that has no other method waits for a shortage to pass.
+void Run::note_shortage(const std::string& worker, bool crowded) {
+  const std::string outgrew = fmt::format("the factors outgrew the memory of {}", worker);
+  if (scheduler::may_go_dense(job_journal_.job()) || (!crowded && !began_short_of_workers_)) {
+    attempt_failure_ = {"out_of_memory", outgrew};
+  } else if (!attempt_failure_) {
+    attempt_failure_ = {.detail = crowded ? fmt::format("other jobs have taken the memory of {}", worker)
+                                          : outgrew + " while other workers were down or draining",
+                        .passes = true};
+  }
 }
 
 // A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.

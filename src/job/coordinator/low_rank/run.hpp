@@ -38,6 +38,8 @@ class Run final : public EpochRun {
   AttemptFailure await_attempt_failure();
   void record(const wire::PanelReport& report);
   [[noreturn]] void settle_disagreement(const std::string& what);
+  bool lacks_workers() const;
+  void note_shortage(const std::string& worker, bool crowded);
   const Tiling& tiling() const { return carried_.analysis->tiling; }
   bool finished() const { return team_ && history_.steps() == tiling().blocks(); }
 
@@ -52,6 +54,7 @@ class Run final : public EpochRun {
 
   const pb::Traffic traffic_before_;
   const Instant began_ = now();
+  const bool began_short_of_workers_ = lacks_workers();
   std::vector<wire::PollReply> poll_replies_;
   std::vector<Index> known_panels_;  // by worker
   lu::Growth growth_;

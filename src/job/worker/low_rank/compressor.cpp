@@ -102,10 +102,16 @@ std::vector<Index> Compressor::begin_gathering(const wire::Compress& request) {
       --gathering.missing;
     }
   }
+  std::vector<Bytes> row_sizes;
   for (Index strip = 0; strip < tiling.blocks(); ++strip) {
-    row_sizes_.push_back(packed_row_size(tiling, strip, numbers_per_entry(rows_.shape().dtype),
-                                         accuracy_of(factors_.attempt)));
+    row_sizes.push_back(packed_row_size(tiling, strip, numbers_per_entry(rows_.shape().dtype),
+                                        accuracy_of(factors_.attempt)));
   }
+  Bytes coming = 0;
+  for (const auto& [strip, gathering] : factors_.gathering) coming += gathering.missing * row_sizes[strip];
+  // Without room it takes no rows. The coordinator hears of that, and ends the epoch.
+  if (!factors_.has_room(coming, services_.directory.self().memory)) changed_.wait([] { return false; });
+  row_sizes_ = std::move(row_sizes);
   changed_.notify();
   return own;
 }

@@ -1,12 +1,19 @@
 #include "job/worker/low_rank/factors.hpp"
 
 #include "core/probe.hpp"
+#include "job/worker/session/process_memory.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
 
 // For multipliers that wait to be used. Unpacked, and with those whose updates are put off, they take more.
 constexpr Index kMemoryPerWindow = 32;
+// Of a worker's memory, for the factors of all its jobs.
+constexpr double kMostMemory = 0.75;
+// For the code, the sockets, and the tasks and messages that are under way.
+constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 192 * kMiB, kMemoryPerReserve = 10;
+constexpr Bytes kBlameless = 16 * kMiB;
 
 }  // namespace
 
@@ -51,6 +58,19 @@ Bytes Factors::memory_at_rest() const {
     for (const PackedTiles& tile : tiles) size += tile.bytes().size();
   }
   return size;
+}
+
+bool Factors::has_room(Bytes more, Bytes memory) {
+  if (shortage != Shortage::none) return false;
+  const Bytes own = memory_at_rest() + more, all = own + others_bytes;
+  // Gathered rows do not grow, so they need no margin.
+  Bytes most = gathering.empty() ? Bytes(kMostMemory * double(memory)) : memory;
+  // The process takes more than is counted here, by up to as much again. Small factors are not to blame.
+  const Bytes blameless = std::max(kBlameless, (memory - scheduler::working_memory(0)) / 2);
+  const Bytes reserve = std::clamp(memory / kMemoryPerReserve, kLeastReserve, kMostReserve);
+  if (all > blameless && process_outgrows(memory - reserve - more)) most = std::min(most, blameless);
+  if (all > most) shortage = own > most ? Shortage::own : Shortage::crowded;
+  return shortage == Shortage::none;
 }
 
 void Factors::describe(wire::FoundFactors& found) const {

@@ -24,6 +24,9 @@ struct Factors final : HeldFactors {
   void adopt(Buffer encoded, Analysis decoded, PanelDigest digest, Bytes memory);
   const Tiling& tiling() const;  // throws Failure before there is an analysis
 
+  // Whether `more` fits beside what it has, in a worker's `memory`. If not, the shortage lasts for the epoch.
+  bool has_room(Bytes more, Bytes memory);
+
   bool complete() const override { return solved; }
   Bytes memory_at_rest() const override;
   Bytes memory_while_factoring() const override { return std::max(expected_bytes, memory_at_rest()); }
@@ -41,6 +44,7 @@ struct Factors final : HeldFactors {
   KeptIterates iterates;
   Bytes expected_bytes = 0;  // at the most, while the strips are gathered
   bool solved = false;       // with these factors, of which only the slabs remain
+  enum class Shortage { none, crowded, own } shortage = Shortage::none;
 };
 
 }  // namespace farsolve::job::low_rank

@@ -23,6 +23,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
   validate(is_below(plan.attempt().samples(), kSketchSamples + 1), "a sketch has few samples");
   validate(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
   factors_->keep_to(History(plan.origin(), {plan.history().data(), std::size_t(plan.history_size())}));
+  factors_->shortage = Factors::Shortage::none;
 }
 
 Session::~Session() {
@@ -112,6 +113,8 @@ wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   const Instant due = now() + interval;
   if (started_.wait_for(interval, [this] { return member_.has_value(); }))
     member_->report(request, std::max<Seconds>(due - now(), {}), poll_reply);
+  poll_reply.set_out_of_memory(factors_->shortage != Factors::Shortage::none);
+  poll_reply.set_crowded(factors_->shortage == Factors::Shortage::crowded);
   return poll_reply;
 }
 

@@ -9,8 +9,6 @@ namespace {
 // The epoch ends when no source is left, so a call that fails is simply made again until then.
 constexpr Seconds kRetryInterval{0.2};
 constexpr Index kPanelsInFlight = 4;
-// Of a worker's memory, for the factors of all its jobs.
-constexpr double kMostMemory = 0.75;
 
 }  // namespace
 
@@ -64,9 +62,21 @@ void TeamMember::spawn(std::function<void()> body) {
   });
 }
 
+bool TeamMember::has_room(Bytes more) { return factors_.has_room(more, services_.directory.self().memory); }
+
+// Without it, this waits until the coordinator has heard and ends the epoch. Polls can be seconds apart.
+void TeamMember::await_room(Bytes more) {
+  if (has_room(more)) return;
+  changed_.notify();
+  changed_.wait([] { return false; });
+}
+
 void TeamMember::fetch_tiles(const std::vector<Index>& columns) {
   validate(plan_.compressors_size() == tiling_.blocks() && all_below(plan_.compressors(), peers_.size()),
            "a new column's tiles are with peers");
+  // They stay as they came until the last is unpacked.
+  const double packed = double(plan_.compressed_bytes()) * double(columns.size()) / double(tiling_.blocks());
+  await_room(Bytes(std::clamp(packed * (1 + 32.0 / factors_.attempt.bits()), 0.0, 0x1p60)));
   std::vector<wire::GetStripTiles> requests(peers_.size());
   for (Index strip = 0; strip < tiling_.blocks(); ++strip)
     requests[plan_.compressors(strip)].add_strips(strip);
@@ -111,6 +121,7 @@ void TeamMember::compute() {
     std::optional<Task> task;
     // Between two tasks the columns are at rest, so the next epoch can go on from there.
     throw_if_cancelled();
+    await_room();
     while (!(task = engine_.next_task(factor_below_)))
       changed_.wait([first = true]() mutable { return !std::exchange(first, false); });
     const Shield shield;
@@ -136,6 +147,7 @@ void TeamMember::keep(Panel panel) {
 
 void TeamMember::fill(const Slab& slab) {
   for_each_index(slab.end - slab.first, kPanelsInFlight, [&](Index i) {
+    if (!factors_.panels.contains(slab.first + i)) await_room();
     keep(get_panel(slab.first + i));
   }).value();
 }
@@ -253,16 +265,15 @@ void TeamMember::report(const wire::Poll& request, Seconds interval, wire::PollR
   fetcher_.avoid({request.lost().begin(), request.lost().end()});
   const Index known = std::clamp<Index>(request.known_panels(), 0, std::ssize(reports_));
   // The coordinator waits for the last panels, and for all before them.
-  changed_.wait_for(interval,
-                    [&] { return !status_ || (known < std::ssize(reports_) && engine_.columns().empty()); });
+  changed_.wait_for(interval, [&] {
+    return !status_ || (!told_of_shortage_ && factors_.shortage != Factors::Shortage::none) ||
+           (known < std::ssize(reports_) && engine_.columns().empty());
+  });
   status_.value();
+  told_of_shortage_ = !has_room();
   for (const wire::PanelReport& report : std::span(reports_).subspan(known))
     *poll_reply.add_panels() = report;
   if (const auto step = engine_.disagreement()) poll_reply.set_disagreement_at(*step);
-  const Bytes own = factors_.memory_at_rest(),
-              most = Bytes(kMostMemory * double(services_.directory.self().memory));
-  poll_reply.set_out_of_memory(own + factors_.others_bytes > most);
-  poll_reply.set_crowded(poll_reply.out_of_memory() && own <= most);
   poll_reply.set_has_tiles(has_tiles_);
   poll_reply.set_checkpoint_lost(checkpoint_lost_);
   poll_reply.set_timed_s(computed_.count());

@@ -26,6 +26,8 @@ class TeamMember {
  private:
   void check_holdings() const;
   void spawn(std::function<void()> body);
+  bool has_room(Bytes more = 0);
+  void await_room(Bytes more = 0);
   void fetch_tiles(const std::vector<Index>& columns);
   void fetch_multipliers();
   void compute();
@@ -53,6 +55,7 @@ class TeamMember {
   Index factor_below_ = tiling_.blocks();
   bool has_tiles_ = false;
   bool checkpoint_lost_ = false;
+  bool told_of_shortage_ = false;
   Status status_;
   Signal changed_;
   Scope scope_{services_.runtime};

@@ -4,6 +4,7 @@
 #include "core/api/buckets.hpp"
 #include "farsolve/control.pb.h"
 #include "job/worker/dense/factors.hpp"
+#include "job/worker/session/process_memory.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "scheduler/memory_model.hpp"
@@ -342,6 +343,28 @@ TEST_F(TightCluster, AJobThatCameDuringADrainIsSolvedOnceTheDrainIsUndone) {
 
 // The workers' own count decides, whatever the queue had reserved. Here that is a large job's tiles, of which
 // the record says nothing.
+TEST_F(TightCluster, LowRankFactorsThatFillTheProcessWhileAMinorityIsDownWaitForIt) {
+  System system("job", 3072, 1);
+  system.submission.options.set_method(pb::LOW_RANK);
+  system.submission.options.set_panel_width(128);
+  cluster.memory = scheduler::working_memory(0) + 24 * kMiB;
+  const auto measure = std::exchange(job::process_outgrows, [](Bytes) { return true; });
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    for (const char* name : {"b2", "c2", "d2"}) cluster.world.node(name).crash();
+    sleep_for(Seconds(15));
+    cluster.commit("a1", system).value();
+    ASSERT_TRUE(
+        eventually([&] { return job().has_pause() || control::has_ended(job().state()); }, Seconds(200)));
+    ASSERT_EQ(job().state(), pb::QUEUED) << job().reason();
+    EXPECT_NE(job().reason().find("outgrew the memory"), std::string::npos) << job().reason();
+    for (const char* name : {"b2", "c2", "d2"}) cluster.world.node(name).restart();
+    job::process_outgrows = measure;
+    EXPECT_TRUE(gets_solved());
+  });
+  job::process_outgrows = measure;
+}
+
 TEST_F(TightCluster, ALowRankJobThatAnotherCrowdsOutIsSolvedAfterIt) {
   System system("small", 512, 1, "dam");
   system.submission.options.set_method(pb::LOW_RANK);

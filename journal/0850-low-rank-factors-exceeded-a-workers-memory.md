@@ -1,0 +1,21 @@
+# Low-rank factors exceeded a worker's memory
+
+Found by an independent tester.
+
+**How it showed.** With no fault, an admitted job with `--method low-rank` (n = 14,000, tiles of rank 240) got five of seven workers of 625 MiB killed for memory.
+By reading, a job that cannot go dense also failed for good if its factors overflowed only because a minority was down.
+
+**Cause.** A worker compared only the factors that it had counted with three quarters of its memory, and only when it was polled. The process takes 130 to 360 MiB more.
+Rows that were being gathered and tiles that were being fetched were not checked at all.
+
+**Fix.** A worker asks for room before it gathers rows, fetches tiles or panels, or begins a task, and does none of these once it has none. Beside the count, it measures its process:
+a tenth of the memory, from 40 to 192 MiB, stays free. Subtracting the fixed working memory instead refused jobs that fit.
+A job that cannot go dense is set aside if workers were down or draining. Faults leave the shares uneven, so after any it also gets a second attempt.
+
+**Tests.** `TightCluster.LowRankFactorsThatFillTheProcessWhileAMinorityIsDownWaitForIt` and `LowRankLadder.BeginsOnceMoreIfAFaultMayBeWhyTheFactorsOutgrewTheMemory`.
+In the tester's case no worker dies, and the job fails with `out_of_memory`.
+
+**Cost.** A job that is too large even for all workers waits, and does not fail, until those that are down are back or removed.
+
+**Still open.** With `auto` at n = 17,000 on seven workers of 752 MiB, three of them down, the low-rank attempt now ends in time and its memory is given back (80 MiB are left).
+But the dense attempt that follows gets one or two workers killed, in three runs of three, although `--method dense` alone peaked at 613 MiB. The cause is not known.
