@@ -288,25 +288,25 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0637 [One dead disk stopped a job](0637-one-dead-disk-stopped-a-job.md)
 - 0638 [A harmless job was paused for good](0638-a-harmless-job-is-paused-for-good.md)
 - 0639 [A relay that never answered](0639-a-relay-that-never-answered.md)
-- 0640 [The largest site is cut off (open)](0640-the-largest-site-is-cut-off.md)
+- 0640 [The largest site is cut off](0640-the-largest-site-is-cut-off.md)
 - 0641 [Every worker that was asked wrote a job's record](0641-every-worker-writes-the-record.md)
 - 0642 [A drain slowed `farsolve cluster`](0642-a-drain-slows-farsolve-cluster.md)
 - 0643 [Years of old jobs](0643-years-of-old-jobs.md)
 - 0644 [`delete` freed nothing on full disks](0644-delete-frees-nothing-on-full-disks.md)
 - 0645 [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md)
-- 0646 [A supported model is called free to move (open)](0646-a-supported-model-is-called-free.md)
-- 0647 [Refinement with low-rank factors stalls on a penalty's row (open)](0647-a-stall-on-a-penalty-row.md)
+- 0646 [A supported model was called free to move](0646-a-supported-model-is-called-free.md)
+- 0647 [Refinement with low-rank factors stalled on a penalty's row](0647-a-stall-on-a-penalty-row.md)
 - 0647 [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md)
 - 0648 [Growth was called singularity](0648-growth-was-called-singularity.md)
 - 0649 [A job failed for good over a passing shortage](0649-failure-over-a-passing-shortage.md)
-- 0650 [Solved right-hand sides start again (open)](0650-solved-right-hand-sides-start-again.md)
-- 0651 [A job that was set aside dropped all its tiles (partly open)](0651-a-job-set-aside-drops-all-tiles.md)
-- 0652 [Other rounding starts a job again (open)](0652-other-rounding-starts-a-job-again.md)
+- 0650 [Solved right-hand sides started again](0650-solved-right-hand-sides-start-again.md)
+- 0651 [A job that was set aside dropped all its tiles](0651-a-job-set-aside-drops-all-tiles.md)
+- 0652 [Other rounding started a job again (partly open)](0652-other-rounding-starts-a-job-again.md)
 - 0653 [A zero pivot may interrupt a pass](0653-a-zero-pivot-may-interrupt-a-pass.md)
 - 0654 [A flipped bit in one audit log](0654-a-flipped-bit-in-the-audit-log.md)
 - 0655 [A refused load case stayed open](0655-a-refused-load-case-stays-open.md)
 - 0655 [Octave's cache with a space in its path, and Python after the main thread](0655-octaves-cache-and-late-threads.md)
-- 0655 [Two workers with one name (open)](0655-two-workers-with-one-name.md)
+- 0655 [Two workers with one name](0655-two-workers-with-one-name.md)
 - 0656 [Bug 56: mpiexec crashed when many clusters were up](0656-mpiexec-and-many-addresses.md)
 - 0657 [The watchdog's socket held up the loop](0657-the-watchdogs-socket-held-up-the-loop.md)
 - 0658 [Draining lowered the protection](0658-draining-lowered-the-protection.md)
@@ -341,13 +341,39 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0761 [With two workers, `may-stop` let the only copy go](0761-may-stop-with-two-workers.md)
 - 0762 [Python could not repeat a commit once the matrix had left the cache](0762-a-repeated-commit-from-python.md)
 - 0763 [Zero bytes in a Matrix Market file were read as spaces](0763-zero-bytes-in-matrix-market.md)
-- 0764 [A cached matrix is neither moved nor repaired (open)](0764-a-cached-matrix-is-not-moved.md)
+- 0764 [A cached matrix was neither moved nor repaired](0764-a-cached-matrix-is-not-moved.md)
 - 0765 [A matrix was shared before its job was on record](0765-a-lender-that-was-not-on-record.md)
 - 0766 [`local up` returned before the cluster was founded](0766-up-returned-before-the-founding.md)
 - 0767 [Voters without a leader were asked too often](0767-calls-to-voters-without-a-leader.md)
-- 0768 [Pieces that nobody had compared were confirmed (partly open)](0768-pieces-that-nobody-compared.md)
+- 0768 [Pieces that nobody had compared were confirmed](0768-pieces-that-nobody-compared.md)
 - 0769 [The dashboard did not repeat a dropped request for the timeline](0769-a-dropped-request-for-the-timeline.md)
 - 0770 [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md)
 - 0771 [Tombstones were not counted](0771-tombstones-were-not-counted.md)
 - 0772 [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md)
 - 0773 [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md)
+- 0774 [The audit took a jump of the clock for a delay](0774-the-audit-took-a-clock-jump-for-a-delay.md)
+- 0780 [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md)
+- 0781 [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md)
+- 0782 [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md)
+- 0783 [A whole matrix from a pipe was refused, and `upload` exited 0](0783-a-refused-pipe-exited-0.md)
+- 0790 [Two limits of "free to move" that no solver can lift](0790-two-limits-that-no-solver-can-lift.md)
+- 0803 [The exceptions to the ten minutes (one open)](0803-the-exceptions-to-the-ten-minutes.md)
+- 0820 [A recovery forgot that an id was contested](0820-a-recovery-forgot-that-an-id-was-contested.md)
+- 0821 [A worker took pieces that it could not read](0821-a-worker-took-pieces-that-it-could-not-read.md)
+- 0822 [A load case exited with 5 across rebuilt voters](0822-a-load-case-across-rebuilt-voters.md)
+- 0823 [A deleted job's timeline was served](0823-a-deleted-jobs-timeline.md)
+- 0824 [A result was "not in the store" for six seconds](0824-a-result-that-was-not-in-the-store.md)
+- 0825 [X6 and X7 take nothing back](0825-acknowledging-by-the-outcome.md)
+- 0830 [Fortran misread pointers to components](0830-fortran-misread-pointers-to-components.md)
+- 0831 [Python read an overwritten HDF5 file from a cache](0831-python-read-an-overwritten-hdf5-file-from-a-cache.md)
+- 0832 [HDF5 entries that were not there were read as numbers](0832-hdf5-entries-that-were-not-there-were-read-as-numbers.md)
+- 0833 [A handle without a commit got another system's x](0833-a-handle-without-a-commit-got-another-systems-x.md)
+- 0834 [Python deleted an acknowledged job on an alarm](0834-python-deleted-an-acknowledged-job-on-an-alarm.md)
+- 0835 [A handle that was opened on a provisional job sent nothing](0835-a-handle-opened-on-a-provisional-job-sent-nothing.md)
+- 0840 [gRPC's timers slept by the wall clock](0840-grpc-slept-by-the-wall-clock.md)
+- 0841 [A frozen leader led old disks, and late voters stopped etcd](0841-a-frozen-leader-led-old-disks.md)
+- 0842 [A queued job was shown as not acknowledged](0842-a-queued-job-was-not-acknowledged.md)
+- 0850 [Low-rank factors exceeded a worker's memory](0850-low-rank-factors-exceeded-a-workers-memory.md)
+- 0851 [A token in the audit log, and entries lost at a clean stop](0851-a-token-in-the-audit-log.md)
+- 0852 [More than 256 open uploads](0852-more-than-256-open-uploads.md)
+- 0853 [A coordinator that started with its clock ahead evicted the cache](0853-a-coordinator-that-started-with-a-wrong-clock.md)
