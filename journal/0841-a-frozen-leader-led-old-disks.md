@@ -17,5 +17,9 @@ The late voters' logs ended in a later term than the others', so they won the ne
 
 **Cost.** A voter that restarts while just four others are up waits for their leader to step down, up to 6 s, and for an election. Two status calls a second on each voter. Two more fields in `VoterState`.
 
-**What is left,** by reading. The second rule needs the others to be committing, in an earlier term, when the late voter starts. If both histories end in the same term, or the others have no leader just then,
-a late voter can still win an election before it is replaced. etcd would then stop again, and the voters would have to be rebuilt as in docs/control.md.
+A second tester showed that one slow answer, or an election among the others, let a late voter start. A voter that is ahead of most others now waits up to 10 s for them to commit:
+`ADiskFromALaterTermWaitsOutTheOthersElection`. A start can cost that much more.
+
+**What is left.** If both histories end in the same term, or the others have no leader for those 10 s, as when all restart together,
+a late voter can still win an election before it is replaced. etcd then stops again, and the voters have to be rebuilt as in docs/control.md. No job is lost.
+Waiting for ever is no cure: an honest voter that is ahead looks the same, and the others may need its vote. `ADiskWithALostHistoryDoesNotVoteWhileTheOthersHaveNoLeader` is expected to fail.

@@ -18,6 +18,7 @@ using State = pb::VoterState;
 constexpr char kFile[] = "voter-state";
 constexpr int kSupervisorPortOffset = 1000;
 constexpr Seconds kTimeout{0.5};
+constexpr Seconds kTimeToShowProgress{10};
 constexpr Seconds kStatusLasts{2};  // less than an election takes
 // A replaced voter leaps ahead, past any tick of its predecessor that only an absent voter knows.
 constexpr Index kLeap = 1'000'000;
@@ -100,11 +101,17 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Tri
   const auto leads_earlier_term = [&](const State& other) {
     return other.may_lead() && other.term() < state_.term();
   };
-  if (needs_leader || std::ranges::any_of(census, leads_earlier_term)) {
+  const auto is_behind = [&](const State& other) { return other.term() > 0 && other.term() < state_.term(); };
+  const bool is_ahead = std::ranges::any_of(census, leads_earlier_term) ||
+                        std::ranges::count_if(census, is_behind) + 1 >= majority_;
+  if (needs_leader || is_ahead) {
     const auto term = trial();
     // This log would win an election, and the others could never follow it.
     if (term && *term < state_.term()) return Verdict::diverged;
     if (!term && needs_leader) return Verdict::wait;
+    // The others may be slow, or in an election. But they may also need this vote, so not for ever.
+    if (!term && !ahead_since_) ahead_since_ = now();
+    if (!term && now() - *ahead_since_ < kTimeToShowProgress) return Verdict::wait;
   }
   if (state_.standing() == State::FOUNDING && std::ranges::any_of(census, is_first_and_unstarted))
     return Verdict::wait;
@@ -115,6 +122,7 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Tri
 
 void VoterWitness::note_status(std::uint64_t term, bool leads, Instant asked_at) {
   state_.set_term(term);
+  ahead_since_.reset();
   known_to_follow_until_ = leads ? Instant::min() : Instant(asked_at + kStatusLasts);
 }
 

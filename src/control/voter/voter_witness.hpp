@@ -70,6 +70,7 @@ class VoterWitness {
   pb::VoterState state_;
   Index my_tick_elsewhere_ = 0;
   Instant known_to_follow_until_ = Instant::max();  // an etcd starts as a follower
+  std::optional<Instant> ahead_since_;              // of voters that have not shown that they commit
   Rpc::Registration service_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/world/expected_failure.hpp"
 #include "tests/world/world.hpp"
 
 namespace farsolve::control {
@@ -145,6 +146,35 @@ TEST_F(Witnesses, ADiskFromALaterTermThanTheOthersCommitInDoesNotVote) {
     committing_in = 3;
     restart({3});
     EXPECT_EQ(verdicts_later(), "vvvdvvvv");
+  });
+}
+
+TEST_F(Witnesses, ADiskFromALaterTermWaitsOutTheOthersElection) {
+  term = 5, leader = 7;
+  with_cluster([&] {
+    for (const int i : {1, 3, 5}) voter(i).lose_power();
+    term = 3, leader = -1;
+    sleep_for(Seconds(1));
+    restart({1});
+    sleep_for(Seconds(6));
+    committing_in = term = 4;
+    EXPECT_EQ(verdicts_later(), "vdv-v-vv");
+  });
+}
+
+TEST_F(Witnesses, ADiskWithALostHistoryDoesNotVoteWhileTheOthersHaveNoLeader) {
+  term = 5, leader = 7;
+  with_cluster([&] {
+    for (const int i : {1, 3, 5}) voter(i).lose_power();
+    committing_in = term = 3;  // the other five have gone back, and go on from there
+    ASSERT_EQ(verdicts_later(), "v-v-v-vv");
+    leader = -1, committing_in.reset();
+    sleep_for(Seconds(1));
+    restart({1});
+    const std::string letters = verdicts_later();
+    ASSERT_EQ(letters.substr(2), "v-v-vv");
+    EXPECTED_TO_FAIL("bug 841: a lost history can win the election, and then nothing is committed",
+                     EXPECT_NE(letters[1], 'v'));
   });
 }
 
