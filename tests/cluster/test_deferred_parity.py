@@ -291,3 +291,15 @@ def test_a_burst_on_short_disks_outlives_a_site(new_cluster: NewCluster, example
         client.wait(400).checked()
     for job_id, system in systems.items():
         cluster.finish(job_id, system)
+
+
+def test_on_tight_workers_a_job_that_goes_dense_later_waits_for_its_parity(new_cluster: NewCluster,
+                                                                           example: Example) -> None:
+    cluster = new_cluster(workers=4, settings=DEFERRING | {"memory_mb": 600})
+    system = example("springs-1e-10", 4000)
+    sender = cluster.start("submit", system.a, system.b, id="later")
+    job = cluster.watch("later", lambda job: len(job["attempts"]) > 1, timeout_s=300)
+    assert [attempt["method"] for attempt in job["attempts"]] == ["low-rank", "dense"]
+    assert job["rereadable"] and job["acknowledged"]
+    sender.wait().checked()
+    cluster.finish("later", system)

@@ -96,7 +96,8 @@ class Coordinator {
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
     if (fresh && fresh->method() == pb::DENSE && job.too_large_for_dense())
       return end(job_journal, pb::FAILED, scheduler::too_large_reason(job));
-    if (job.has_provisional() && job.attempts().empty() && fresh->method() == pb::DENSE)
+    if (job.has_provisional() && fresh && fresh->method() == pb::DENSE &&
+        (job.attempts().empty() || !fits_beside_parity(job, worker_group)))
       return put_parity_first(job);
     if (!reserve_for((fresh ? *fresh : job_journal.attempt()).method(), job_journal)) return;
     worker_group.confine_to({job.allocation().begin(), job.allocation().end()});
@@ -131,6 +132,16 @@ class Coordinator {
     for (const Member& worker : workers) memory += worker.memory;
     const Bytes size = job.n() * job.n() * entry_bytes(job.matrix().dtype());
     return !workers.empty() && scheduler::memory_needed(size, std::ssize(workers)) <= memory;
+  }
+
+  // Making the parity of a whole matrix takes about as much again as the fixed working memory.
+  bool fits_beside_parity(const pb::Job& job, const WorkerGroup& worker_group) const {
+    Bytes memory = 0;
+    for (const Member& worker : services_.directory.workers()) {
+      if (worker_group.find(worker.name)) memory += worker.memory - scheduler::kFixedWorkingMemory;
+    }
+    const Bytes size = job.n() * job.n() * entry_bytes(job.matrix().dtype());
+    return scheduler::memory_needed(size, worker_group.size()) <= memory;
   }
 
   pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
@@ -168,7 +179,12 @@ class Coordinator {
     probe("solve.dense_job_waits_for_parity");
     const auto step_back = [](pb::Job& stored) -> Status {
       if (!stored.has_provisional()) return {};
+      const double started_at_s = stored.timing().started_at_s();
       control::put_parity_first(stored);
+      if (!stored.attempts().empty()) {
+        stored.mutable_timing()->set_started_at_s(started_at_s);
+        stored.clear_progress();
+      }
       stored.set_reserved_for(pb::DENSE);
       return {};
     };

@@ -1,0 +1,16 @@
+# A dense attempt ran beside its parity
+
+Found by an independent tester, and left open by [0850](0850-low-rank-factors-exceeded-a-workers-memory.md).
+
+**How it showed.** With `auto` at n = 17,000 on seven workers of 752 MiB, three of them down, the dense attempt after a low-rank one got workers killed for memory. `--method dense` alone peaked at 613 MiB.
+
+**Cause.** A dense job waited for its deferred parity only if it had made no attempt yet. After a low-rank attempt, the parity of the whole matrix was made while the tiles were loaded and factored.
+Between the two attempts the workers went from 80 to as much as 296 MiB, and during the load one had 680 MiB of live buffers for 275 MiB of tiles. Nothing had reserved that.
+
+**Fix.** A later dense attempt waits for the parity too, unless each of its workers has 350 MiB beyond what the job needs. The job keeps its time of start.
+
+**Test.** `test_on_tight_workers_a_job_that_goes_dense_later_waits_for_its_parity`. The one rerun of the tester's case, on an overloaded machine, ran out of time before the dense attempt, and so proves nothing.
+
+**Cost.** On tight workers such a job starts its dense attempt later, and waits for room on the disks like one that is dense from the start.
+
+**Not covered.** Parity that is overdue (`defer_parity_s`), and that of other jobs, is still made beside a running attempt.
