@@ -17,5 +17,4 @@ In the tester's case no worker dies, and the job fails with `out_of_memory`.
 
 **Cost.** A job that is too large even for all workers waits, and does not fail, until those that are down are back or removed.
 
-**Still open.** With `auto` at n = 17,000 on seven workers of 752 MiB, three of them down, the low-rank attempt now ends in time and its memory is given back (80 MiB are left).
-But the dense attempt that follows gets one or two workers killed, in three runs of three, although `--method dense` alone peaked at 613 MiB. The cause is not known.
+**What it left.** With `auto`, the dense attempt that followed still got workers killed: see [0854](0854-a-dense-attempt-ran-beside-its-parity.md). [0855](0855-freed-buffers-counted-as-used.md) refines the measure.

@@ -14,6 +14,7 @@
 
 #include "core/error.hpp"
 #include "core/fork_guard.hpp"
+#include "core/idle_buffers.hpp"
 
 namespace farsolve {
 namespace {
@@ -87,6 +88,18 @@ class Pool {
       }
     }
     std::ranges::for_each(evicted, unmap);
+  }
+
+  void release_idle() {
+    const ForkGuard guard;
+    std::map<std::byte*, Bytes> evicted;
+    {
+      const std::lock_guard lock(mutex_);
+      evicted.swap(by_start_);
+      by_size_.clear();
+      idle_ = 0;
+    }
+    for (const auto& [start, size] : evicted) unmap({start, size});
   }
 
  private:
@@ -170,6 +183,8 @@ Buffer Buffer::slice(Bytes offset, Bytes size) const {
   require(offset >= 0 && size >= 0 && offset <= size_ - size, "a slice lies inside its buffer");
   return {{data_, data() + offset}, size};
 }
+
+void release_idle_buffers() { pool().release_idle(); }
 
 void discard(const Buffer& slice) { advise(slice, MADV_DONTNEED); }
 void populate(const Buffer& slice) { advise(slice, MADV_POPULATE_WRITE); }

@@ -11,6 +11,7 @@
 #include "control/voter/voter.hpp"
 #include "core/data_format.hpp"
 #include "core/disk/folder_disk.hpp"
+#include "core/idle_buffers.hpp"
 #include "core/memory_limit.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "core/runtime/log.hpp"
@@ -77,6 +78,7 @@ Bytes anonymous_memory() {
 
 bool outgrows(Bytes limit) {
   if (anonymous_memory() <= limit) return false;
+  release_idle_buffers();
   ::malloc_trim(0);
   return anonymous_memory() > limit;
 }

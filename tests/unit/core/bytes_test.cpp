@@ -6,6 +6,7 @@
 
 #include "core/buffer.hpp"
 #include "core/digest.hpp"
+#include "core/idle_buffers.hpp"
 
 namespace farsolve {
 namespace {
@@ -39,6 +40,14 @@ TEST(Buffer, OnlyABoundedAmountIsKeptForRecycling) {
   std::vector<Buffer> buffers(32);
   for (Buffer& buffer : buffers) buffer = Buffer::allocate(8 * kMiB);
   EXPECT_EQ(std::ranges::count_if(buffers, is_recycled), 8);
+}
+
+TEST(Buffer, IdlePagesCanBeGivenBackWhileLiveOnesStay) {
+  leave_marked_pages(100 * kMiB);
+  const Buffer live = Buffer::allocate(8 * kMiB);
+  release_idle_buffers();
+  EXPECT_TRUE(is_recycled(live));
+  EXPECT_FALSE(is_recycled(Buffer::allocate(8 * kMiB)));
 }
 
 TEST(Buffer, LiveOnesNeverOverlap) {

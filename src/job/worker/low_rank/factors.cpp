@@ -13,6 +13,8 @@ constexpr Index kMemoryPerWindow = 32;
 constexpr double kMostMemory = 0.75;
 // For the code, the sockets, and the tasks and messages that are under way.
 constexpr Bytes kLeastReserve = 40 * kMiB, kMostReserve = 192 * kMiB, kMemoryPerReserve = 10;
+// A step is unpacked, relayed, encoded and given parity without asking for room.
+constexpr Bytes kPanelsUnderWay = 6, kMemoryPerPanelsUnderWay = 6;
 constexpr Bytes kBlameless = 16 * kMiB;
 
 }  // namespace
@@ -67,7 +69,10 @@ bool Factors::has_room(Bytes more, Bytes memory) {
   Bytes most = gathering.empty() ? Bytes(kMostMemory * double(memory)) : memory;
   // The process takes more than is counted here, by up to as much again. Small factors are not to blame.
   const Bytes blameless = std::max(kBlameless, (memory - scheduler::working_memory(0)) / 2);
-  const Bytes reserve = std::clamp(memory / kMemoryPerReserve, kLeastReserve, kMostReserve);
+  Bytes largest_panel = 0;
+  for (const auto& [step, panel] : panels) largest_panel = std::max(largest_panel, panel.size());
+  const Bytes reserve = std::clamp(memory / kMemoryPerReserve, kLeastReserve, kMostReserve) +
+                        std::min(kPanelsUnderWay * largest_panel, memory / kMemoryPerPanelsUnderWay);
   if (all > blameless && process_outgrows(memory - reserve - more)) most = std::min(most, blameless);
   if (all > most) shortage = own > most ? Shortage::own : Shortage::crowded;
   return shortage == Shortage::none;
