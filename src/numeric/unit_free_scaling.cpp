@@ -20,6 +20,10 @@ constexpr double kSettledExcess = kOneBit / 64.0;
 constexpr Logarithm kSettledSweep = kOneBit / 2;
 // Ordinary scales of a model without constraints are within about 2⁵ of these.
 constexpr int kSlightSpread = 6;
+// Unknowns whose ordinary scales lie within this many bits show no sign of units that could spoil a verdict.
+constexpr int kLikeUnitsSpread = 20;
+// A sparse matrix has no column that is over half full, with these limits on the number of entries.
+constexpr Index kFewEntries = 6, kManyEntries = 32;
 
 using Logarithms = std::vector<Logarithm>;
 
@@ -146,6 +150,17 @@ int spread(const std::vector<int>& exponents, const std::vector<int>& others) {
   return std::ranges::max(differences) - std::ranges::min(differences);
 }
 
+// A unit shows in a whole column. Where columns have few entries, rounding noise in place of a zero looks the
+// same, and scales that lift it make a floating body look held. So a sparse matrix needs another sign of
+// units.
+bool may_blame_units(const ColumnTally& tally, const Scaling& ordinary) {
+  const Index n = std::ssize(ordinary.col_exponents);
+  Index fullest = 0;
+  for (Index j = 0; j < n; ++j) fullest = std::max<Index>(fullest, tally[j].count);
+  const auto [least, most] = std::ranges::minmax(ordinary.col_exponents);
+  return fullest > std::clamp(n / 2, kFewEntries, kManyEntries) || most - least > kLikeUnitsSpread;
+}
+
 }  // namespace
 
 template <Entry E>
@@ -252,7 +267,7 @@ UnitFreeScaling unit_free_scaling(const ScalingPasses& passes, const Scaling* of
   equations.stated_row_exponents = ordinary.row_exponents;
   const bool differs = std::max(spread(equations.row_exponents, ordinary.row_exponents),
                                 spread(equations.col_exponents, ordinary.col_exponents)) > kSlightSpread;
-  return {std::move(scales), differs};
+  return {std::move(scales), differs && may_blame_units(unscaled, ordinary)};
 }
 
 #define INSTANTIATE(E)                                                     \

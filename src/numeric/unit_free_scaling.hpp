@@ -53,7 +53,7 @@ struct ScalingPasses {
 struct UnitFreeScaling {
   // The equations' Scaling, which is `of_transpose` or else `of_stored`, has their stated_row_exponents.
   TransposedScaling scales;
-  // From the ordinary ones, by enough to change a verdict.
+  // From the ordinary ones, by enough to change a verdict, and units are a likelier cause of that than noise.
   bool differs;
 };
 

@@ -27,11 +27,13 @@ class Errors:
     guarded: float        # componentwise, without the rows that are rounding noise beside x
     residual: float       # ‖b − Ax‖ / ‖b‖ with each row divided by its largest entry, in the worse norm
     termwise: float       # the same in the ∞-norm, with each row divided by its (|A||x| + |b|)ᵢ
+    loaded: float         # `residual`, without the rows whose b is zero
 
     @property
     def passed_unit_free(self) -> bool:
         """The gate of an attempt that is marked `unit_free`. It excuses no row."""
-        return max(self.normwise, self.componentwise) <= self.bound and self.termwise <= MOST_RESIDUAL
+        return (max(self.normwise, self.componentwise) <= self.bound
+                and max(self.termwise, self.loaded) <= MOST_RESIDUAL)
 
     @property
     def passed(self) -> bool:
@@ -51,6 +53,12 @@ def _worst_ratio(residual: Array, scale: Array) -> float:
     """An exact zero residual is no error even at scale zero. NaN stays NaN."""
     with np.errstate(divide="ignore", invalid="ignore"):
         return float(np.max(np.where(residual == 0, 0.0, residual / scale)))
+
+
+def _worse_share(r: Array, c: Array) -> float:
+    """‖r‖ / ‖c‖ in the ∞-norm or the 2-norm."""
+    return float(np.max([_worst_ratio(r.max(axis=0), c.max(axis=0)),
+                         _worst_ratio((r * r).sum(axis=0), (c * c).sum(axis=0)) ** 0.5]))
 
 
 def measure_errors(slabs: Iterable[tuple[slice, Array]], b: Array, x: Array, real: type[Any]) -> Errors:
@@ -77,13 +85,11 @@ def measure_errors(slabs: Iterable[tuple[slice, Array]], b: Array, x: Array, rea
         # powers of two, which may put its limits of ε and 1000·n·ε up to four times higher.
         noise = 4 * EPSILON * (column_sizes * np.abs(x)).max(axis=0)
         excused = (r <= noise) & (terms / largest <= 1000 * n * noise)
-        shares = [_worst_ratio(r.max(axis=0), c.max(axis=0)),
-                  _worst_ratio((r * r).sum(axis=0), (c * c).sum(axis=0)) ** 0.5]
         sizes = np.where(terms == 0, 1, terms)
         termwise = _worst_ratio((residual / sizes).max(axis=0), (np.abs(b) / sizes).max(axis=0))
         return Errors(_worst_ratio(residual.max(axis=0), norms), _worst_ratio(residual, terms),
                       100 * n * EPSILON, _worst_ratio(np.where(excused, 0, residual), terms),
-                      float(np.max(shares)), termwise)
+                      _worse_share(r, c), termwise, _worse_share(np.where(b == 0, 0, r), c))
 
 
 @dataclass(frozen=True)

@@ -15,8 +15,6 @@ constexpr double kSingularCondition = 2 / kEpsilon;
 // Unit-free scales only get a matrix that was refused in its own. They must show it to be well clear of the
 // conditions at which the verdict depends on b, or a floating body would just have a second chance.
 constexpr double kUnitFreeCondition = 1e13;
-// Above this, an equation that has a load must also keep the rule of 1% in the units that it was stated in.
-constexpr double kHarmlessCondition = 1e8;
 // From here on, a small backward error is not taken to mean that x has a digit: its error is measured.
 constexpr double kDoubtfulCondition = 1e11;
 constexpr double kNoDigitError = 0.1;
@@ -64,6 +62,7 @@ class Search {
     if (solved() && !(certified && rhs_.empty())) solve_batch(rhs_, !certified);
     answer_.log2_inverse_norm = double(std::log2(inverse_.unscaled));
     if (solved()) warn_of_few_digits();
+    if (solved() && system_.scaling.is_unit_free()) warn_of_tiny_entries();
     return answer_;
   }
 
@@ -205,12 +204,10 @@ class Search {
     const Errors& errors = rhs.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
     if (gate_.backward_stable(errors) && (best_possible || rhs.tolerable())) {
-      const double loaded = answer_.condition_estimate < kHarmlessCondition ? 0 : errors.loaded_residual;
-      if (gate_.passes(errors) && loaded <= gate_.most_residual()) return;
+      if (gate_.passes(errors)) return;
       return refuse_as_singular(
           fmt::format("in FP64, x leaves a residual of about {:.1f}% of right-hand side {}",
-                      100 * std::max({errors.relative_residual, errors.termwise_residual, loaded}),
-                      system_.rhs_of(column)));
+                      100 * errors.judged_residual(), system_.rhs_of(column)));
     }
     refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
@@ -289,6 +286,16 @@ class Search {
     answer_.warning = fmt::format(
         "{} of x's largest entries can be trusted, although x fits the equations: {}.", trust, cause);
     if (ill_conditioned) answer_.warning = followed_by(answer_.warning, null_vector_);
+  }
+
+  // Noise in place of a zero is, number for number, a true entry in other units. Only the user can tell.
+  void warn_of_tiny_entries() {
+    answer_.warning = followed_by(
+        "The matrix could be solved only in other scales, in which its tiny entries count as much as its "
+        "large "
+        "ones. That is right if they are tiny for their units. If they are rounding noise in place of zeros, "
+        "a support may be missing, and x means nothing.",
+        answer_.warning);
   }
 
   const RemoteSystem<E>& system_;

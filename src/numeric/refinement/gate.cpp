@@ -149,7 +149,8 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
 }
 
 // Nobody else knows these scales, so x must also pass by measures that need none: no row is excused as noise,
-// and the residual is small beside b once each row is divided by its terms.
+// and the residual is small beside b once each row is divided by its terms. Only rows whose b is zero are
+// let off the rule of 1% in the units that they were stated in.
 template <Entry E>
 void Gate<E>::judge_without_units(const Trial<E>& trial, const double* magnitude, Wide unit,
                                   Measurement<E>& measurement) const {

@@ -46,6 +46,9 @@ struct Errors {
   double stiffness = kInfinity;
   // Times ‖C·S⁻¹‖∞, it estimates ‖δx‖∞ / ‖x‖∞.
   Wide perturbation = kInfinity;
+
+  // What the rule of 1% is applied to.
+  double judged_residual() const { return std::max({relative_residual, termwise_residual, loaded_residual}); }
 };
 
 template <Entry E>
@@ -71,8 +74,7 @@ class Gate {
   // powers of two may hide a factor of two. Complex numbers, which count by their parts, hide √2 more.
   double most_residual() const { return 0.005 / std::sqrt(system_.columns_per_rhs * kRealsIn<E>); }
   bool passes(const Errors& errors) const {
-    return backward_stable(errors) && errors.relative_residual <= most_residual() &&
-           errors.termwise_residual <= most_residual();
+    return backward_stable(errors) && errors.judged_residual() <= most_residual();
   }
 
   // With y = 0. `b` must be finite and not all zero.

@@ -54,7 +54,9 @@ class _Equations:
         residual = _worst((r / rows).max(axis=0), (np.abs(b) / rows).max(axis=0))
         if self._mixed_units:  # or with each row divided by its terms, which is the same in any units
             sizes = np.where(terms == 0, 1, terms)
-            residual = min(residual, _worst((r / sizes).max(axis=0), (np.abs(b) / sizes).max(axis=0)))
+            termwise = _worst((r / sizes).max(axis=0), (np.abs(b) / sizes).max(axis=0))
+            loaded = _worst((np.where(b == 0, 0, r) / rows).max(axis=0), (np.abs(b) / rows).max(axis=0))
+            residual = min(residual, max(termwise, loaded))  # only rows without a load are let off
         return (_worst(r.max(axis=0), self._norm * largest + np.abs(b).max(axis=0)),
                 _worst(np.where(noise & self._mixed_units, 0, r), terms), residual)
 

@@ -4,6 +4,7 @@
 #include "numeric/refinement/transposed_system.hpp"
 #include "numeric/unit_free_scaling.hpp"
 #include "tests/unit/numeric/refinement/supports.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -172,6 +173,62 @@ TEST(Units, DoNotExcuseALargeResidualInALoadedEquationOfAnIllConditionedMatrix) 
     problem.b = gaussian(problem.n, 1, 1);
     EXPECT_EQ(climb_ladder(problem, false).verdict, Verdict::singular);
   }
+}
+
+// The equilibrium of a beam on three vertical rollers, whose normals have cos 90° in place of zero.
+// The unknowns are each segment's two forces and moment, and the reactions.
+Problem beam_on_rollers(Index nodes, double sideways, double down) {
+  const Problem beam(3 * nodes);
+  std::fill_n(beam.stored.data, beam.n * beam.n, 0);
+  for (Index j = 0; j < beam.n - 3; ++j) {
+    beam.a(j, j) = 1, beam.a(j + 3, j) = -1;
+    if (j % 3 == 1) beam.a(j + 1, j) = beam.a(j + 4, j) = 0.5;
+  }
+  for (Index j = beam.n - 3; const Index node : {Index(0), nodes / 2, nodes - 1}) {
+    const double angle = (node == nodes / 2 ? 1.5 : 0.5) * std::numbers::pi;
+    beam.a(3 * node, j) = std::cos(angle), beam.a(3 * node + 1, j) = std::sin(angle);
+    ++j;
+  }
+  for (Index i = 0; i < beam.n; ++i)
+    beam.b(i, 0) = std::array{sideways, -down, 0.0}[i % 3] * (1 + std::sin(i) / 2);
+  return beam;
+}
+
+TEST(Units, AreNotBlamedForRoundingNoiseInPlaceOfZeros) {
+  for (const Index nodes : {3, 5, 40}) {
+    for (const auto& [sideways, down] : {std::pair(1e3, 1e3), {1e3, 0}, {1e-3, 1e3}, {0, 1e3}}) {
+      for (const double orders : {0, 40}) {
+        for (const bool transpose : {false, true}) {
+          const Problem beam = Units(3 * nodes, orders, 0, 1).of(beam_on_rollers(nodes, sideways, down));
+          EXPECT_NE(climb_ladder(beam, transpose).verdict, Verdict::solved)
+              << nodes << " nodes, loads " << sideways << " and " << down << ", " << orders << " orders";
+        }
+      }
+    }
+  }
+}
+
+// Beside a full matrix, the beam does get unit-free scales, in which it is well conditioned.
+Answer<double> answer_for_beam_beside_a_body(double sideways, double down) {
+  return climb_ladder(side_by_side(Problem("dam", 90), beam_on_rollers(5, sideways, down)), false);
+}
+
+TEST(Units, DoNotExcuseALargeResidualInALoadedEquationOfAWellConditionedMatrix) {
+  EXPECT_EQ(answer_for_beam_beside_a_body(1e3, 1e3).verdict, Verdict::singular);
+}
+
+TEST(Units, AnAnswerThatNeedsOtherScalesHasAWarning) {
+  const Problem model = constrained(Problem("dam", 150), Constraints::ties);
+  EXPECT_EQ(climb_ladder(model, false).warning, "");
+  EXPECT_THAT(climb_ladder(Units(model.n, 40, 40, 1).of(model), false).warning,
+              testing::HasSubstr("rounding noise"));
+}
+
+TEST(Units, AreNotBlamedForRoundingNoiseBesideAFullMatrix) {
+  const Answer<double> answer = answer_for_beam_beside_a_body(1e3, 0);
+  EXPECT_TRUE(answer.verdict != Verdict::solved || !answer.warning.empty());
+  EXPECTED_TO_FAIL("bug 792: noise that holds a body is taken for a support in small units",
+                   EXPECT_NE(answer.verdict, Verdict::solved));
 }
 
 TEST(UnitFreeScaling, IsTheSameHoweverTheRowsAreSharedOutAndHasTheNormsOfItsMatrix) {
