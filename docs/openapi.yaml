@@ -890,7 +890,7 @@ components:
         growth: {$ref: "#/components/schemas/Measure"}
         max_multiplier: {$ref: "#/components/schemas/Measure"}
         refinement_steps: {type: integer}
-        warning: {type: string, description: "Of a solved job: that few digits can be trusted. Before that: that the model may be free to move."}
+        warning: {type: string, description: "Of a solved job: that few digits can be trusted, or that x rests on tiny entries. Before that: that the model may be free to move."}
         result_sha256: {type: string, nullable: true}
         created_at_s: {type: number, description: Unix time.}
         seconds:

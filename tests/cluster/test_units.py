@@ -45,7 +45,7 @@ def test_a_constrained_model_is_solved_in_any_units(cluster: Cluster, example: E
     system, units = in_other_units(scratch, a, b, transpose)
     job = cluster.ask("solve", system.a, system.b, "-o", system.x, method=method, transpose=transpose)
     assert "units may be to blame" in " ".join(each["detail"] for each in job["attempts"])
-    assert job["attempts"][-1]["unit_free"]
+    assert job["attempts"][-1]["unit_free"] and "rounding noise" in job["warning"]
     check(a, b, np.load(system.x) * units)
 
     np.save(system.b, 3 * np.load(system.b))
@@ -70,11 +70,16 @@ def test_unit_free_scales_are_found_again_after_everything_restarts(new_cluster:
                                                                     scratch: Path) -> None:
     cluster = new_cluster(rtt_ms=30)
     a, b = with_ties(example("bridge", N))
-    system, units = in_other_units(scratch, a, b, transpose=False)
-    cluster.submit(system, id="job", precision="fp64", panel_width=8)
-    job = cluster.watch("job", lambda job: len(job["attempts"]) > 1 and job["step"] > 0)
+    for slower in (1, 4, 16):  # if a job ends between two polls, the fault needs a longer one
+        cluster.shape(rtt_ms=30 * slower)
+        system, units = in_other_units(scratch, slower * a, slower * b, transpose=False)
+        job_id = f"job{slower}"
+        cluster.submit(system, id=job_id, precision="fp64", panel_width=8)
+        job = cluster.watch(job_id, lambda job: len(job["attempts"]) > 1 and job["step"] > 0)
+        if job["state"] != "solved":
+            break
     assert job["state"] == "running", "the job ended before the fault"
     cluster.restart(*(node.name for node in cluster.nodes()))
-    assert [each["outcome"] for each in cluster.ask("wait", "job")["attempts"]] == ["singular", "solved"]
-    cluster.ask("result", "job", "-o", system.x)
+    assert [each["outcome"] for each in cluster.ask("wait", job_id)["attempts"]] == ["singular", "solved"]
+    cluster.ask("result", job_id, "-o", system.x)
     check(a, b, np.load(system.x) * units)

@@ -231,6 +231,17 @@ TEST(Units, AreNotBlamedForRoundingNoiseBesideAFullMatrix) {
                    EXPECT_NE(answer.verdict, Verdict::solved));
 }
 
+TEST(Units, AFloatingBodyWithInexactEntriesIsRefusedOrHasAWarning) {
+  const Problem body("unsupported-balanced", 300);
+  const Matrix<double> noise = gaussian(body.n, body.n, 1);
+  for (Index i = 0; i < body.n; ++i) {
+    for (Index j = 0; j < body.n; ++j) body.a(i, j) *= 1 + 1e-6 * noise(i, j);
+  }
+  const Answer<double> answer = climb_ladder(body, false);
+  EXPECTED_TO_FAIL("bug 790: errors in the entries hold a floating body, and no warning tells",
+                   EXPECT_TRUE(answer.verdict != Verdict::solved || !answer.warning.empty()));
+}
+
 TEST(UnitFreeScaling, IsTheSameHoweverTheRowsAreSharedOutAndHasTheNormsOfItsMatrix) {
   const ComplexProblem problem =
       Units(103, 560, 20, 1).of(with_phases(constrained(Problem("dam", 100), Constraints::sums)));
