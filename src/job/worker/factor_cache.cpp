@@ -90,10 +90,27 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
                               plan.worker_group_size() * std::clamp<Index>(plan.attempt().bits() / 8, 0, 4);
     return factors;
   };
-  return take<low_rank::Factors>(plan, running, memory, make, [](const low_rank::Factors& factors) {
+  const auto need = [](const low_rank::Factors& factors) {
     const Bytes size = factors.memory_while_factoring();
     return Need{size, scheduler::working_memory(size)};
-  });
+  };
+  const auto taken = take<low_rank::Factors>(plan, running, memory, make, need);
+  // Ranks are not known beforehand, so the caches that seemed to fit may have to go after all.
+  taken->drop_a_cache = [this, running, since = now()] { return drop_oldest_cache(running, since); };
+  taken->has_neighbours = [this] {
+    return std::ranges::count_if(factors_, [](const auto& entry) { return entry.second->in_use; }) > 1;
+  };
+  return taken;
+}
+
+// Factors that have been used `since` may be those of a job that has started meanwhile.
+bool FactorCache::drop_oldest_cache(const std::set<FactorsId>& running, Instant since) {
+  const HeldFactors* oldest = nullptr;
+  for (const auto& [id, factors] : factors_) {
+    if (factors->in_use || factors->set_aside || running.contains(id) || factors->last_used > since) continue;
+    if (factors->complete() && (!oldest || factors->last_used < oldest->last_used)) oldest = factors.get();
+  }
+  return oldest && factors_.erase(FactorsId(oldest->attempt.factors())) > 0;
 }
 
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.

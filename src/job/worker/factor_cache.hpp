@@ -44,6 +44,7 @@ class FactorCache {
                              const std::function<std::shared_ptr<Kind>()>& make,
                              const std::function<Need(const Kind&)>& size_of);
   bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
+  bool drop_oldest_cache(const std::set<FactorsId>& running, Instant since);
   void make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running, Bytes memory);
 
   std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;

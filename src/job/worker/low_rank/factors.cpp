@@ -66,15 +66,20 @@ bool Factors::has_room(Bytes more, Bytes memory) {
   if (shortage != Shortage::none) return false;
   const Bytes own = memory_at_rest() + more, all = own + others_bytes;
   // Gathered rows do not grow, so they need no margin.
-  Bytes most = gathering.empty() ? Bytes(kMostMemory * double(memory)) : memory;
+  const Bytes most = gathering.empty() ? Bytes(kMostMemory * double(memory)) : memory;
   // The process takes more than is counted here, by up to as much again. Small factors are not to blame.
   const Bytes blameless = std::max(kBlameless, (memory - scheduler::working_memory(0)) / 2);
   Bytes largest_panel = 0;
   for (const auto& [step, panel] : panels) largest_panel = std::max(largest_panel, panel.size());
   const Bytes reserve = std::clamp(memory / kMemoryPerReserve, kLeastReserve, kMostReserve) +
                         std::min(kPanelsUnderWay * largest_panel, memory / kMemoryPerPanelsUnderWay);
-  if (all > blameless && process_outgrows(memory - reserve - more)) most = std::min(most, blameless);
-  if (all > most) shortage = own > most ? Shortage::own : Shortage::crowded;
+  const auto is_full = [&] { return all > blameless && process_outgrows(memory - reserve - more); };
+  bool full = is_full();
+  while (full && drop_a_cache()) full = is_full();
+  if (own > most || (full && own > blameless && !has_neighbours()))
+    shortage = Shortage::own;
+  else if (all > most || full)
+    shortage = Shortage::crowded;
   return shortage == Shortage::none;
 }
 

@@ -44,6 +44,8 @@ struct Factors final : HeldFactors {
   KeptIterates iterates;
   Bytes expected_bytes = 0;  // at the most, while the strips are gathered
   bool solved = false;       // with these factors, of which only the slabs remain
+  // Of its worker: drops some ended job's factors, if there are any; and whether other jobs are running.
+  std::function<bool()> drop_a_cache = [] { return false; }, has_neighbours = [] { return false; };
   enum class Shortage { none, crowded, own } shortage = Shortage::none;
 };
 

@@ -5,9 +5,11 @@
 #include <numeric>
 
 #include "job/worker/factor_cache.hpp"
+#include "job/worker/session/process_memory.hpp"
 #include "lu/dense/engine.hpp"
 #include "scheduler/cost_model.hpp"
 #include "scheduler/memory_model.hpp"
+#include "tests/world/world.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -200,6 +202,49 @@ TEST(FactorCache, EarlierFactorsMakeWayForTheSlabsOfSinglePrecision) {
   const Bytes with_slabs = (kSmall * kSmall + 2 * kLarge * kLarge) * 4 + scheduler::working_memory(0);
   EXPECT_TRUE(are_kept(with_slabs));
   EXPECT_FALSE(are_kept(with_slabs - 1));
+}
+
+// The process is full for as long as it has more than one job's factors.
+class FullProcess : public testing::Test {
+ protected:
+  static constexpr Bytes kMemory = 600 * kMiB, kMore = 200 * kMiB;
+  using Shortage = low_rank::Factors::Shortage;
+
+  FullProcess() { measured = &cache; }
+  ~FullProcess() override { process_outgrows = measure; }
+
+  std::shared_ptr<low_rank::Factors> take(FactorsId id) {
+    wire::PrepareLowRank plan;
+    plan.set_n(8), plan.set_worker_group_size(1), plan.set_matrix(std::to_string(id));
+    plan.mutable_attempt()->set_method(pb::LOW_RANK), plan.mutable_attempt()->set_factors(id);
+    return cache.take(plan, {}, kMemory);
+  }
+
+  static inline const FactorCache* measured = nullptr;
+  FactorCache cache;
+  bool (*const measure)(Bytes) = std::exchange(process_outgrows,
+                                               [](Bytes) { return measured->all().size() > 1; });
+  world::World world;
+};
+
+TEST_F(FullProcess, DropsEndedJobsFactorsBeforeItBlamesARunningJob) {
+  world.run([&] {
+    take(1)->solved = true;
+    const auto factors = take(2);
+    ASSERT_EQ(cache.all().size(), 2);
+    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+    EXPECT_FALSE(cache.all().contains(1));
+  });
+}
+
+TEST_F(FullProcess, HasAJobWaitForANeighbourThatCameAfterIt) {
+  world.run([&] {
+    const auto factors = take(1), neighbour = take(2);
+    neighbour->solved = true;
+    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_EQ(factors->shortage, Shortage::crowded);
+    EXPECT_TRUE(cache.all().contains(2));
+  });
 }
 
 }  // namespace
