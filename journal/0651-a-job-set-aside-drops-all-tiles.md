@@ -21,3 +21,4 @@ The snapshots take as much disk as a second input, if there is room beside what 
 ([0803](0803-the-exceptions-to-the-ten-minutes.md)).
 
 **Attacked** by a tester, before tiles were saved: x was right after three jobs had run beside the kept tiles.
+A later attack showed that a load case undid the fix: [0804](0804-a-load-case-unprotects-tiles-set-aside.md).

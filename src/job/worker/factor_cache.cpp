@@ -27,6 +27,12 @@ FactorCache::Need need_of(const Factors& factors, const wire::Prepare& plan) {
                           scheduler::working_memory(0) + slabs)};
 }
 
+// A load case may borrow the tiles of a job that is set aside. They are still that job's work.
+bool is_kept_for_another(const HeldFactors& factors, const std::string& job_id) {
+  const auto* const dense = dynamic_cast<const Factors*>(&factors);
+  return dense && dense->set_aside && dense->job_id != job_id;
+}
+
 }  // namespace
 
 wire::FoundFactors FactorCache::find_finished(const std::string& matrix) const {
@@ -58,7 +64,7 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
   make_room(*factors, size_of(*factors), running, memory);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
-  factors->set_aside = false;
+  factors->set_aside = is_kept_for_another(*factors, plan.job_id());
   factors->in_use = true;
   return {factors.get(), [factors](Kind*) { factors->in_use = false; }};
 }
@@ -73,8 +79,10 @@ std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, const std:
              "an attempt keeps its layout");
     return need_of(factors, plan);
   });
-  taken->job_id = plan.job_id();
-  taken->attempt_number = plan.attempt_number();
+  if (!taken->set_aside) {
+    taken->job_id = plan.job_id();
+    taken->attempt_number = plan.attempt_number();
+  }
   taken->eviction.reset();
   return taken;
 }
@@ -134,6 +142,10 @@ void FactorCache::make_room(HeldFactors& current, Need need, const std::set<Fact
 
 void FactorCache::drop_if_idle(FactorsId id) {
   if (!in_use(id)) factors_.erase(id);
+}
+
+void FactorCache::give_up(FactorsId id, const std::string& job_id) {
+  if (factors_.contains(id) && !is_kept_for_another(*factors_.at(id), job_id)) drop_if_idle(id);
 }
 
 void FactorCache::set_aside(FactorsId id) {

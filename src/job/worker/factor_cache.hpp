@@ -29,6 +29,8 @@ class FactorCache {
   std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan,
                                           const std::set<FactorsId>& running, Bytes memory);
   void drop_if_idle(FactorsId id);
+  // The same, unless they are set aside with another job.
+  void give_up(FactorsId id, const std::string& job_id);
   // They stay until a running job needs the memory, finished or not.
   void set_aside(FactorsId id);
   // Dense ones that take() has counted as gone, and that must be saved and dropped before the room is used.

@@ -99,7 +99,7 @@ class Worker::State {
       end_session(*job_entry);
       if (job_entry->epoch > epoch) return;
       if (const auto id = job_entry->factors)
-        keep_tiles ? factor_cache_.set_aside(*id) : factor_cache_.drop_if_idle(*id);
+        keep_tiles ? factor_cache_.set_aside(*id) : factor_cache_.give_up(*id, job_entry->timeline.job_id());
       job_entry->ended = true;
     });
   }
@@ -361,7 +361,7 @@ class Worker::State {
       if (!job_entry->session || job_entry->session->epoch() != request.epoch()) continue;
       if (request.solved()) job_entry->session->note_solved();
       end_session(*job_entry);
-      if (!request.keep_tiles()) factor_cache_.drop_if_idle(*job_entry->factors);
+      if (!request.keep_tiles()) factor_cache_.give_up(*job_entry->factors, job_id);
     }
   }
 

@@ -44,7 +44,7 @@ struct Factors final : HeldFactors {
   std::map<lu::TileId, lu::Tile> given_away;  // until the epoch starts, for their new holders to fetch
   Buffer warm;                                // pages for new tiles and slabs, until the session ends
   Bytes resident_bytes = 0;                   // the rest may be paged out to disk
-  std::string job_id;                         // that used them last
+  std::string job_id;                         // that they are set aside with, or else that used them last
   Index attempt_number = 0;                   // in the names of its snapshots
   std::shared_ptr<Eviction> eviction;         // called off if a job wants them again
 };

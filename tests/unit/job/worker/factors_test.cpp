@@ -173,6 +173,28 @@ TEST(EngineWindow, ThePanelsOfTheFullSizeFitAfterTheLossOfASiteOrAMinority) {
   }
 }
 
+TEST(FactorCache, ALoadCaseThatFailsLeavesTheTilesOfAJobThatIsSetAside) {
+  FactorCache cache;
+  const auto run = [&](const std::string& job_id) {
+    wire::Prepare plan;
+    plan.set_job_id(job_id);
+    plan.mutable_attempt()->set_factors(1);
+    plan.mutable_attempt()->set_precision(pb::FP64);
+    *plan.mutable_layout() = encode(lu::Layout(1, 1, 1, {0}));
+    cache.take(plan, {}, kGiB);
+  };
+  run("job");
+  cache.set_aside(1);
+  run("load");
+  cache.give_up(1, "load");
+  EXPECT_TRUE(cache.all().contains(1));
+
+  run("job");
+  run("load");
+  cache.give_up(1, "load");
+  EXPECT_FALSE(cache.all().contains(1)) << "the job has come back since";
+}
+
 TEST(FactorCache, EarlierFactorsMakeWayForTheSlabsOfSinglePrecision) {
   constexpr Index kLarge = 8192, kSmall = 4096, kWidth = 256;
   const auto plan_of = [](Index n) {

@@ -338,6 +338,31 @@ TEST_P(SetAside, AJobGivesItsMemoryToOneThatNeedsItAndStillKeepsItsWork) {
   });
 }
 
+TEST_P(SetAside, AJobKeepsItsWorkAlthoughALoadCaseHasUsedItsTiles) {
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
+  cluster.run([&] {
+    const double lost = share_of_tiles_lost([&] {
+      System load("load", 96, 1);
+      load.parts.clear();
+      load.submission.matrix_parts.reset();
+      load.submission.matrix_of = "job";
+      cluster.upload(coordinator(), load).value();
+      cluster.commit(coordinator(), load).value();
+      ASSERT_TRUE(gets_solved("load", Seconds(40)));
+      ASSERT_TRUE(job("load").attempts(0).reused_factors());
+
+      const Index holders = workers_with_its_tiles();
+      System other("other", 96, 2);
+      other.submission.options = system.submission.options;
+      cluster.upload(coordinator(), other).value();
+      cluster.commit(coordinator(), other).value();
+      EXPECT_TRUE(gets_solved("other", Seconds(40)));
+      EXPECT_LT(workers_with_its_tiles(), holders);
+    });
+    EXPECT_LE(lost, 0.5);
+  });
+}
+
 TEST_P(SetAside, AJobWhoseTilesTheStoreRefusesStillGivesItsMemoryToAnother) {
   cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
   cluster.run([&] {
