@@ -43,6 +43,12 @@ void note_loss_of_coordinator(pb::Job& job, const pb::Incarnation& successor) {
   last.set_lost_in_phase(last_saved_s > last.took_job_at_s() ? job.progress().phase() : "taking over");
 }
 
+Index saved_rhs_count(const pb::Job& job) {
+  Index count = 0;
+  for (const pb::SavedBatch& batch : job.progress().saved_batches()) count += batch.count();
+  return count;
+}
+
 }  // namespace
 
 void pause(pb::Job& job, pb::Pause::Cause cause, const std::string& reason) {
@@ -120,7 +126,8 @@ void note_survival(pb::Job& job, const pb::Incarnation& coordinator) {
 
 void note_progress(const pb::Job& before, pb::Job& after) {
   if (after.attempts_size() <= before.attempts_size() &&
-      after.progress().checkpoint_step() <= before.progress().checkpoint_step())
+      after.progress().checkpoint_step() <= before.progress().checkpoint_step() &&
+      saved_rhs_count(after) <= saved_rhs_count(before))
     return;
   auto& recent = *after.mutable_recent_coordinators();
   if (recent.size() > 1) recent.DeleteSubrange(0, recent.size() - 1);

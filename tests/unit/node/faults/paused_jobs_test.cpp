@@ -520,6 +520,35 @@ TEST(Blame, AWorkerThatKeepsTakingOverFromItselfCountsAsOutages) {
   });
 }
 
+TEST(Blame, NewlySavedRightHandSidesAreACheckpoint) {
+  const auto is_set_aside = [](bool saves_more) {
+    pb::Job job;
+    job.set_state(pb::RUNNING);
+    job.mutable_progress()->set_phase("refining");
+    job.mutable_progress()->add_saved_batches()->set_count(8);
+    for (int crashes = 0; crashes <= 10; ++crashes) {
+      pb::Incarnation process;
+      process.set_worker(std::to_string(crashes));
+      process.set_number(crashes);
+      process.set_took_job_at_s(10 * crashes);
+      control::hand_to(job, process);
+      if (control::is_paused(job)) return true;
+      job.set_coordinator(process.worker());
+      const pb::Job before = job;
+      job.mutable_timing()->set_solve_s(10 * crashes + 5);
+      job.mutable_progress()->set_solved_rhs_count(16 + crashes);
+      if (saves_more) job.mutable_progress()->add_saved_batches()->set_count(8);
+      control::note_progress(before, job);
+    }
+    return false;
+  };
+  world::World world(1);
+  world.run([&] {
+    EXPECT_FALSE(is_set_aside(true));
+    EXPECT_TRUE(is_set_aside(false));
+  });
+}
+
 TEST(Blame, ARetryIsMadeWhileAMinorityIsDownUnlessTheJobCouldTakeTheMajority) {
   const auto is_retried = [](Index all, Index victims, Index others) {
     pb::Job job;
