@@ -228,6 +228,22 @@ TEST_P(Stall, AJobThatRestartsDoNotHelpIsSetAsideAndTriedLater) {
   });
 }
 
+TEST_P(Stall, AJobThatIsPausedForRepeatedFailureKeepsItsWork) {
+  cluster.settings.stall_timeout_s = 10;
+  cluster.run([&] {
+    start();
+    lose_pieces_while([] { return true; });
+    ASSERT_TRUE(gets_paused());
+    ASSERT_EQ(job().pause().cause(), pb::Pause::REPEATED_FAILURE);
+    cluster.world.links().set_filter({});
+    ASSERT_TRUE(gets_solved());
+    ASSERT_GT(job().recoveries_size(), 0);
+    const pb::Recovery last = *job().recoveries().rbegin();
+    EXPECTED_TO_FAIL("X23: the pause drops all tiles unsaved, though no worker was lost",
+                     EXPECT_EQ(last.replayed_tiles(), last.restored_tiles()));
+  });
+}
+
 TEST_P(Life, AJobThatGetsOnIsNoStallHoweverLongItTakes) {
   cluster.settings.stall_timeout_s = 5;
   cluster.run([&] {
