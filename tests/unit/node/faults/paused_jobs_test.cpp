@@ -228,6 +228,22 @@ TEST_P(Stall, AJobThatRestartsDoNotHelpIsSetAsideAndTriedLater) {
   });
 }
 
+TEST_P(Stall, AJobThatIsPausedForRepeatedFailureKeepsItsWork) {
+  cluster.settings.stall_timeout_s = 10;
+  cluster.run([&] {
+    start();
+    lose_pieces_while([] { return true; });
+    ASSERT_TRUE(gets_paused());
+    ASSERT_EQ(job().pause().cause(), pb::Pause::REPEATED_FAILURE);
+    cluster.world.links().set_filter({});
+    ASSERT_TRUE(gets_solved());
+    ASSERT_GT(job().recoveries_size(), 0);
+    const pb::Recovery last = *job().recoveries().rbegin();
+    EXPECTED_TO_FAIL("X23: the pause drops all tiles unsaved, though no worker was lost",
+                     EXPECT_EQ(last.replayed_tiles(), last.restored_tiles()));
+  });
+}
+
 TEST_P(Life, AJobThatGetsOnIsNoStallHoweverLongItTakes) {
   cluster.settings.stall_timeout_s = 5;
   cluster.run([&] {
@@ -335,6 +351,31 @@ TEST_P(SetAside, AJobGivesItsMemoryToOneThatNeedsItAndStillKeepsItsWork) {
     });
     EXPECT_LE(lost, 0.5);
     EXPECT_EQ(job().attempts_size(), 1);
+  });
+}
+
+TEST_P(SetAside, AJobKeepsItsWorkAlthoughALoadCaseHasUsedItsTiles) {
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
+  cluster.run([&] {
+    const double lost = share_of_tiles_lost([&] {
+      System load("load", 96, 1);
+      load.parts.clear();
+      load.submission.matrix_parts.reset();
+      load.submission.matrix_of = "job";
+      cluster.upload(coordinator(), load).value();
+      cluster.commit(coordinator(), load).value();
+      ASSERT_TRUE(gets_solved("load", Seconds(40)));
+      ASSERT_TRUE(job("load").attempts(0).reused_factors());
+
+      const Index holders = workers_with_its_tiles();
+      System other("other", 96, 2);
+      other.submission.options = system.submission.options;
+      cluster.upload(coordinator(), other).value();
+      cluster.commit(coordinator(), other).value();
+      EXPECT_TRUE(gets_solved("other", Seconds(40)));
+      EXPECT_LT(workers_with_its_tiles(), holders);
+    });
+    EXPECT_LE(lost, 0.5);
   });
 }
 
@@ -492,6 +533,35 @@ TEST(Blame, AWorkerThatKeepsTakingOverFromItselfCountsAsOutages) {
       control::hand_to(job, process);
       ASSERT_EQ(control::is_paused(job), crashes == 10);
     }
+  });
+}
+
+TEST(Blame, NewlySavedRightHandSidesAreACheckpoint) {
+  const auto is_set_aside = [](bool saves_more) {
+    pb::Job job;
+    job.set_state(pb::RUNNING);
+    job.mutable_progress()->set_phase("refining");
+    job.mutable_progress()->add_saved_batches()->set_count(8);
+    for (int crashes = 0; crashes <= 10; ++crashes) {
+      pb::Incarnation process;
+      process.set_worker(std::to_string(crashes));
+      process.set_number(crashes);
+      process.set_took_job_at_s(10 * crashes);
+      control::hand_to(job, process);
+      if (control::is_paused(job)) return true;
+      job.set_coordinator(process.worker());
+      const pb::Job before = job;
+      job.mutable_timing()->set_solve_s(10 * crashes + 5);
+      job.mutable_progress()->set_solved_rhs_count(16 + crashes);
+      if (saves_more) job.mutable_progress()->add_saved_batches()->set_count(8);
+      control::note_progress(before, job);
+    }
+    return false;
+  };
+  world::World world(1);
+  world.run([&] {
+    EXPECT_FALSE(is_set_aside(true));
+    EXPECT_TRUE(is_set_aside(false));
   });
 }
 
