@@ -39,30 +39,30 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 32 | [Three ways round a storage quota](0632-three-ways-round-a-quota.md) | fixed | `PiecesCountAgainstTheQuota` | Two new messages, `AskStaged` and `Staged`. |
 | 33 | [Standard streams that cannot be written](0633-streams-that-cannot-be-written.md) | fixed | `test_a_stream_that_cannot_be_written_damages_nothing_and_is_no_success` |  |
 | 34 | [Nothing kept the room that a job was promised](0634-nothing-keeps-a-jobs-room.md) | fixed | `TightCluster` | On tight disks, repair, and so draining, waits for jobs to end, and snapshots stop earlier. |
-| 35 | [Uploads deadlocked on disk room](0635-uploads-deadlock-on-disk-room.md) | fixed in part | `SharedDisks.AnAbandonedUploadsPartsMakeWay…` | An upload that starts afresh or gives way may have to send all its parts again, after some 40 s. |
-| 36 | [A half-cut site stopped the whole cluster](0636-a-half-cut-site-stops-everybody.md) | fixed in part | `HalfCutSite.OfTheCoordinatorLeavesTheOtherThreeTheirQuorum` | Workers refuse for a second or two, until their own probe is back. |
+| 35 | [Uploads deadlocked on disk room](0635-uploads-deadlock-on-disk-room.md) | fixed | `SharedDisks.AnAbandonedUploadsPartsMakeWay…` | An upload that starts afresh or gives way may have to send all its parts again, after some 40 s. |
+| 36 | [A half-cut site stopped the whole cluster](0636-a-half-cut-site-stops-everybody.md) | fixed | `HalfCutSite.OfTheCoordinatorLeavesTheOtherThreeTheirQuorum` | Workers refuse for a second or two, until their own probe is back. |
 | 37 | [One dead disk stopped a job](0637-one-dead-disk-stopped-a-job.md) | fixed | `DeadDisk.CostsTheCoordinatorItsRole` |  |
 | 38 | [A harmless job was paused for good](0638-a-harmless-job-is-paused-for-good.md) | fixed in part | `Life.AHarmlessJobEndsAlthoughFiveOfItsCoordinatorsStayDown` | Where nothing restarts the workers, a deadly job that nobody cancels goes on taking one every hour or so, up to half of them. |
 | 39 | [A relay that never answered](0639-a-relay-that-never-answered.md) | fixed | `Relay.ThatCouldNotGetAChunkTellsItsChild` | None was measured: a chunk that is merely slow is still waited for. |
-| 40 | [The largest site is cut off](0640-the-largest-site-is-cut-off.md) | open | `ASiteWithMostOfTheWorkers.IsCutOffAndAnAcknowledgedJobIsStillSolved` |  |
+| 40 | [The largest site is cut off](0640-the-largest-site-is-cut-off.md) | fixed | `ALargeSite.*` | A cluster that is uneven already takes no new job after the upgrade until it is evened out. |
 | 41 | [Every worker that was asked wrote a job's record](0641-every-worker-writes-the-record.md) | its likely cause is fixed | `ManyClients` | A client that asks in the moment after an ending waits one more round trip, or two seconds more if the coordinator has just fallen silent. |
 | 42 | [A drain slowed `farsolve cluster`](0642-a-drain-slows-farsolve-cluster.md) | fixed | `ManyJobs.TheClusterIsShownPromptlyAfterADrain` | After any change of members, a drained worker shows as `draining` until the scanners have been through their buckets again. |
 | 43 | [Years of old jobs](0643-years-of-old-jobs.md) | fixed | `ManyJobs.AWorkerMayStopAlthoughTheJobTableTakesLongToRead` | A worker's first `cluster` or `may-stop` takes as long as that reading, a round trip between sites for every 500 jobs. |
 | 44 | [`delete` freed nothing on full disks](0644-delete-frees-nothing-on-full-disks.md) | fixed | `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` | 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. |
 | 45 | [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md) | fixed | `TransposedSystem.MayHoldTheLargestAndTheSmallestNumber` | None. |
-| 46 | [A supported model was called free to move](0646-a-supported-model-is-called-free.md) | fixed | `test_a_supported_model_is_solved_with_the_sums_of_its_reactions` | A refusal takes some fifteen more passes, and another factorisation if its units are in doubt. |
-| 47 | [Refinement with low-rank factors stalled on a penalty's row](0647-a-stall-on-a-penalty-row.md) | fixed | `RoughFactors.SolveEveryLoadCaseOfASmallModelThatPenaltiesHold` | Some five more passes in an attempt that still fails. |
+| 46 | [A supported model was called free to move](0646-a-supported-model-is-called-free.md) | fixed | `test_a_supported_model_is_solved_with_the_sums_of_its_reactions` | A job that is refused reads A some fifteen times more, and up to seventy if A is a long sparse chain. |
+| 47 | [Refinement with low-rank factors stalled on a penalty's row](0647-a-stall-on-a-penalty-row.md) | fixed | `RoughFactors.SolveEveryLoadCaseOfASmallModelThatPenaltiesHold` | Some five more passes in an attempt that stalls like this and still fails. |
 | 47 | [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md) | fixed | `RegularSystem.KeepsSettledUnknownsWhileItRoundsAnotherToZero` | Up to three more passes in an attempt that would have failed or fallen short. |
 | 48 | [Growth was called singularity](0648-growth-was-called-singularity.md) | fixed | `Ladder.RetriesAZeroPivotThatGrowthMayHaveCaused` | A large, full, exactly singular matrix may be factored twice more before it is refused. |
 | 49 | [A job failed for good over a passing shortage](0649-failure-over-a-passing-shortage.md) | fixed | `Schedule.AJobWaitsForTheMemoryThatARunningOneHasTakenSinceAFault` | A new field, `PollReply.crowded`. |
-| 50 | [Solved right-hand sides started again](0650-solved-right-hand-sides-start-again.md) | fixed | `SavedRightHandSides` | A job that refines for over 30 s stores most of x twice. |
-| 51 | [A job that was set aside dropped all its tiles](0651-a-job-set-aside-drops-all-tiles.md) | fixed | `SetAside` | The memory stays taken while nobody needs it. A job that needs it waits up to five minutes. |
-| 52 | [Other rounding started a job again](0652-other-rounding-starts-a-job-again.md) | fixed in part | `OtherRounding` | A long job can be left with a few workers. |
+| 50 | [Solved right-hand sides started again](0650-solved-right-hand-sides-start-again.md) | fixed | `RightHandSides.BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorCrashes` | A job that refines for over 30 s stores most of x twice, and waits for that. |
+| 51 | [A job that was set aside dropped all its tiles](0651-a-job-set-aside-drops-all-tiles.md) | fixed | `SetAside` | The memory stays taken while nobody needs it. |
+| 52 | [Other rounding started a job again](0652-other-rounding-starts-a-job-again.md) | fixed in part | `test_a_job_resumes_when_most_workers_of_its_rounding_crash` | A long job can be left with a few of its workers until it ends. |
 | 53 | [A zero pivot may interrupt a pass](0653-a-zero-pivot-may-interrupt-a-pass.md) | refuted: the check was wrong | `CompletenessAuditorDeathTest.LetsOnlyAZeroPivotThatAWorkerFoundInterruptAPass` |  |
 | 54 | [A flipped bit in one audit log](0654-a-flipped-bit-in-the-audit-log.md) | fixed | `AuditLog.ShowsNoLineAlteredWhicheverBitFlips` | 31 bytes a line, so a ring holds about a tenth fewer entries. |
 | 55 | [A refused load case stayed open](0655-a-refused-load-case-stays-open.md) | fixed | `ALoadCaseWhoseMatrixIsGone.IsRefusedAndDoesNotCountAgainstTheQuota` | A few calls to etcd for each such refusal. |
 | 55 | [Octave's cache with a space in its path, and Python after the main thread](0655-octaves-cache-and-late-threads.md) | fixed | `test_octave_compiles_its_gateway_into_a_folder_of_any_name` | A thread is started for each part. |
-| 55 | [Two workers with one name](0655-two-workers-with-one-name.md) | open | `TwoWorkersWithOneName.DoNotKeepTakingItFromEachOther` |  |
+| 55 | [Two workers with one name](0655-two-workers-with-one-name.md) | fixed | `TwoWorkersWithOneName.*` | A worker that has moved waits up to 4 s for its old address to answer. |
 | 56 | [Bug 56: mpiexec crashed when many clusters were up](0656-mpiexec-and-many-addresses.md) | fixed | `test_mpi_programs_start_on_a_machine_with_many_addresses` | None. |
 | 57 | [The watchdog's socket held up the loop](0657-the-watchdogs-socket-held-up-the-loop.md) | mended in part | `Watchdog.ASocketThatNobodyReadsDoesNotHoldUpTheLoop` | A sign of life is dropped while the socket is full. |
 | 58 | [Draining lowered the protection](0658-draining-lowered-the-protection.md) | fixed | `Plan.KeepsThePromiseWhoeverDrainsWhileAMinorityIsDown` | About 37% of the workers can drain at once, and never all but one site. |
@@ -84,7 +84,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 751 | [A fork while parts were being sent](0751-a-fork-while-parts-were-being-sent.md) | fixed | `test_children_that_are_forked_while_parts_are_being_sent_find_nothing_locked` | In the C library, a shared lock for each read, write, digest and large buffer, and a fork waits for as long as a part's digest takes. |
 | 752 | [A block needed repair that nobody could take](0752-repair-with-nobody-to-take-it.md) | fixed | `Plan.ReachesFullProtectionFromWhateverEarlierClustersLeft` | None. |
 | 753 | [Three tests that missed their moment](0753-three-tests-that-missed-their-moment.md) | tests replaced | `test_a_job_survives_a_kill_in_any_other_phase` |  |
-| 754 | [Shares by home overlapped, and b was added twice](0754-shares-by-home-overlapped.md) | fixed in part | `test_shares_by_home_are_refused_once_the_homes_have_moved` | One field in the record, and one write for such an upload. |
+| 754 | [Shares by home overlapped, and b was added twice](0754-shares-by-home-overlapped.md) | fixed | `test_shares_by_home_are_refused_once_the_homes_have_moved` | One field in the record, and one write for such an upload. |
 | 755 | [A sender that stayed was not told of other numbers](0755-a-sender-was-not-told-of-other-numbers.md) | fixed | `test_a_sender_that_stays_is_told_whether_its_pieces_were_acknowledged` | One request for each sender, and the reading of up to two parts. |
 | 756 | [Octave declared the rows of a call that broke off](0756-octave-declared-what-it-broke-off.md) | fixed | `test_the_rows_of_a_call_that_broke_off_in_octave_fill_no_gap` | None. |
 | 757 | [A commit that comes before all its senders](0757-a-commit-before-its-senders.md) | narrowed; no full fix is possible |  |  |
@@ -94,13 +94,47 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 761 | [With two workers, `may-stop` let the only copy go](0761-may-stop-with-two-workers.md) | fixed | `test_of_two_workers_the_second_may_stop_only_once_the_first_has_its_copies_again` | Such a restart waits for repair. |
 | 762 | [Python could not repeat a commit once the matrix had left the cache](0762-a-repeated-commit-from-python.md) | fixed | `test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_the_matrix` | None. |
 | 763 | [Zero bytes in a Matrix Market file were read as spaces](0763-zero-bytes-in-matrix-market.md) | fixed | `MatrixMarket.AFileWhoseTailACrashHasZeroedIsRefused` | None. |
-| 764 | [A cached matrix was neither moved nor repaired](0764-a-cached-matrix-is-not-moved.md) | fixed | `ACachedMatrix.OutlivesDisksThatAreReplacedOneByOne` | Drains and the replacement of disks take longer by the copying of caches. |
+| 764 | [A cached matrix was neither moved nor repaired](0764-a-cached-matrix-is-not-moved.md) | fixed | `ACachedMatrix.OutlivesDisksThatAreReplacedOneByOne` | Drains and the replacement of disks take longer by the copying of caches, and the loss of workers causes some traffic for them. |
 | 765 | [A matrix was shared before its job was on record](0765-a-lender-that-was-not-on-record.md) | fixed | `ALoadCase.IsOpenedOnlyOnceTheJobWhoseMatrixItSharesIsOnRecord` | None, unless the record is still to be written. |
 | 766 | [`local up` returned before the cluster was founded](0766-up-returned-before-the-founding.md) | fixed | `test_a_cluster_with_long_links_takes_work_as_soon_as_it_is_up` | Up to two seconds of the start. |
 | 767 | [Voters without a leader were asked too often](0767-calls-to-voters-without-a-leader.md) | fixed | `Members.VotersWithoutALeaderAreNotStormed` | Up to a tenth of a second more to notice the end of an outage that has lasted two seconds. |
-| 768 | [Pieces that nobody had compared were confirmed](0768-pieces-that-nobody-compared.md) | fixed in part | `UncomparedPieces.AreComparedWhenTheirSenderAsks` | A worker reads all the job's declarations for each such sender that asks for x. |
+| 768 | [Pieces that nobody had compared were confirmed](0768-pieces-that-nobody-compared.md) | fixed | `UncomparedPieces` | One field, and one more write to the record of each job that several senders have put together. |
 | 769 | [The dashboard did not repeat a dropped request for the timeline](0769-a-dropped-request-for-the-timeline.md) | fixed | `test_each_workers_memory_and_the_links_between_sites_are_shown_as_they_are` | None. |
 | 770 | [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md) | fixed | `LostVotersAfterGrowth.*` | A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. |
 | 771 | [Tombstones were not counted](0771-tombstones-were-not-counted.md) | fixed | `SpentIds.*` | `cluster` counts a block for each deleted job. |
 | 772 | [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md) | fixed | `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` | None. |
 | 773 | [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md) | fixed | `test_all_keys_are_renewed_while_jobs_run_and_then_the_authority_is_replaced` | None. |
+| 774 | [The audit took a jump of the clock for a delay](0774-the-audit-took-a-clock-jump-for-a-delay.md) | test replaced | `test_jumps_of_the_machines_clock_change_no_duration` | None. |
+| 775 | [Small jobs waited behind a load case that waited for its matrix](0775-small-jobs-behind-a-waiting-load-case.md) | left as it is |  |  |
+| 780 | [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md) | fixed | `test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id` | None without a conflict. |
+| 781 | [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md) | fixed | `test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id` | One more look at each number, and one more request where there is such an upload. |
+| 782 | [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md) | fixed | `test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload` | None. |
+| 783 | [A whole matrix from a pipe was refused, and `upload` exited 0](0783-a-refused-pipe-exited-0.md) | fixed | `test_a_whole_matrix_from_a_pipe_is_refused_under_a_taken_id` | Repeating such an upload after its commit is exit 4 too. |
+| 790 | [Two limits of "free to move" that no solver can lift](0790-two-limits-that-no-solver-can-lift.md) | open | `Units.AFloatingBodyWithInexactEntriesIsRefusedOrHasAWarning` |  |
+| 791 | [Rounding noise was taken for units, and a floating beam got an x](0791-noise-taken-for-units.md) | fixed | `Units.AreNotBlamedForRoundingNoiseInPlaceOfZeros` | A sparse, supported model that fails in its ordinary scales, and whose unknowns look alike, is refused as it was before 0646. |
+| 792 | [Noise beside a full matrix can still pass for a support](0792-noise-beside-a-full-matrix.md) | open | `Units.AreNotBlamedForRoundingNoiseBesideAFullMatrix` |  |
+| 803 | [The exceptions to the ten minutes (three open)](0803-the-exceptions-to-the-ten-minutes.md) | open | `Stall.AJobThatIsPausedForRepeatedFailureKeepsItsWork` |  |
+| 804 | [A load case took the protection from tiles that were set aside](0804-a-load-case-unprotects-tiles-set-aside.md) | fixed | `SetAside.AJobKeepsItsWorkAlthoughALoadCaseHasUsedItsTiles` | As in 0651, also after a load case. |
+| 805 | [Saved right-hand sides did not count as progress](0805-saved-batches-were-no-progress.md) | fixed | `Blame.NewlySavedRightHandSidesAreACheckpoint` | A job that kills its coordinators, but saves a batch under each, is not set aside. |
+| 820 | [A recovery forgot that an id was contested](0820-a-recovery-forgot-that-an-id-was-contested.md) | fixed | `LostVoters.ARefusedSendersCommitIsStillRefusedAfterTheRecovery` | One more record for a contested job. |
+| 821 | [A worker took pieces that it could not read](0821-a-worker-took-pieces-that-it-could-not-read.md) | fixed | `LocalStore.TakesNoPieceThatItCouldNotReadAgain` | A read of 16 bytes for each new segment. |
+| 822 | [A load case exited with 5 across rebuilt voters](0822-a-load-case-across-rebuilt-voters.md) | fixed | `test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload` | None. |
+| 823 | [A deleted job's timeline was served](0823-a-deleted-jobs-timeline.md) | fixed | `test_a_deleted_job_has_no_timeline` | A read of the job table for each timeline. |
+| 824 | [A result was "not in the store" for six seconds](0824-a-result-that-was-not-in-the-store.md) | not reproduced | `AResultOnNoLiveWorker.IsUnavailableAndNeverMissing` |  |
+| 825 | [X6 and X7 take nothing back](0825-acknowledging-by-the-outcome.md) | refuted | `test_only_an_answer_takes_the_place_of_parity` |  |
+| 830 | [Fortran misread pointers to components](0830-fortran-misread-pointers-to-components.md) | fixed | `try_pointers` | `transpose(p)`, which 0611 solved, is now refused, since it looks like `transpose(p(2:, :))`, whose address is wrong. |
+| 831 | [Python read an overwritten HDF5 file from a cache](0831-python-read-an-overwritten-hdf5-file-from-a-cache.md) | fixed | `test_an_hdf5_file_that_is_overwritten_after_an_error_is_read_anew` | A file that the program has open for writing is read twice more, and refused if it is not flushed, or is reached through a link. |
+| 832 | [HDF5 entries that were not there were read as numbers](0832-hdf5-entries-that-were-not-there-were-read-as-numbers.md) | fixed | `test_an_hdf5_file_cannot_make_the_client_read_another_file` | Python no longer reads virtual datasets that are whole. |
+| 833 | [A handle without a commit got another system's x](0833-a-handle-without-a-commit-got-another-systems-x.md) | fixed | `test_nor_if_it_means_another_matrix_or_transpose_and_has_not_committed` | After a commit in doubt, the commit must be repeated even if it did arrive. |
+| 834 | [Python deleted an acknowledged job on an alarm](0834-python-deleted-an-acknowledged-job-on-an-alarm.md) | fixed | `test_an_alarm_after_the_commit_does_not_delete_the_job` | If the caller's function fails when it is asked for lost rows, the upload stays until it expires. |
+| 835 | [A handle that was opened on a provisional job sent nothing](0835-a-handle-opened-on-a-provisional-job-sent-nothing.md) | fixed | `test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost` |  |
+| 840 | [gRPC's timers slept by the wall clock](0840-grpc-slept-by-the-wall-clock.md) | fixed | `test_workers_reach_a_restarted_voter_while_the_clock_is_set_back` | One more wake-up a second in each node, and about five attempts a second to reach a dead voter in place of two. |
+| 841 | [A frozen leader led old disks, and late voters stopped etcd](0841-a-frozen-leader-led-old-disks.md) | fixed in part | `NoStartGivesALeaderBackItsMajority` | A voter that restarts while just four others are up waits for their leader to step down, up to 6 s, and for an election. |
+| 842 | [A queued job was shown as not acknowledged](0842-a-queued-job-was-not-acknowledged.md) | fixed | `AbsentVoters.LeaveAJobInTheQueueAcknowledged` | One more read of a queued job by each worker, repeated at each refresh while the job is not on record. |
+| 850 | [Low-rank factors exceeded a worker's memory](0850-low-rank-factors-exceeded-a-workers-memory.md) | fixed | `TightCluster.LowRankFactorsThatFillTheProcessWhileAMinorityIsDownWaitForIt` | A job that is too large even for all workers waits, and does not fail, until those that are down are back or removed. |
+| 851 | [A token in the audit log, and entries lost at a clean stop](0851-a-token-in-the-audit-log.md) | fixed | `test_the_audit_log_outlasts_a_clean_stop_and_keeps_no_token` | A stop takes up to a second longer if the keeper of the copies is silent. |
+| 852 | [More than 256 open uploads](0852-more-than-256-open-uploads.md) | fixed | `Uploads.ThatAreOpenedAtTheSameMomentKeepTheBound` | One more confirmed read for each new upload of a user who is no admin and has no `--max-jobs`. |
+| 853 | [A coordinator that started with its clock ahead evicted the cache](0853-a-coordinator-that-started-with-a-wrong-clock.md) | fixed | `RetentionPolicy.KeepsACachedMatrixAlthoughTheCoordinatorStartedWithItsClockAhead` | A machine whose clock is behind keeps its share of a cache that much longer, unless an upload needs the room. |
+| 854 | [A dense attempt ran beside its parity](0854-a-dense-attempt-ran-beside-its-parity.md) | fixed | `test_on_tight_workers_a_job_that_goes_dense_later_waits_for_its_parity` | On tight workers such a job starts its dense attempt later, and waits for room on the disks like one that is dense from the start. |
+| 855 | [Freed buffers counted as used, and panels under way did not](0855-freed-buffers-counted-as-used.md) | fixed | `Buffer.IdlePagesCanBeGivenBackWhileLiveOnesStay` | Factors with large panels are given up a little sooner. |
+| 856 | [Cached factors were blamed on a running job](0856-cached-factors-were-blamed-on-a-running-job.md) | fixed | `FullProcess.*` | A load case may have to factor its matrix again. |

@@ -352,12 +352,17 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0772 [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md)
 - 0773 [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md)
 - 0774 [The audit took a jump of the clock for a delay](0774-the-audit-took-a-clock-jump-for-a-delay.md)
+- 0775 [Small jobs waited behind a load case that waited for its matrix](0775-small-jobs-behind-a-waiting-load-case.md)
 - 0780 [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md)
 - 0781 [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md)
 - 0782 [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md)
 - 0783 [A whole matrix from a pipe was refused, and `upload` exited 0](0783-a-refused-pipe-exited-0.md)
 - 0790 [Two limits of "free to move" that no solver can lift](0790-two-limits-that-no-solver-can-lift.md)
-- 0803 [The exceptions to the ten minutes (one open)](0803-the-exceptions-to-the-ten-minutes.md)
+- 0791 [Rounding noise was taken for units, and a floating beam got an x](0791-noise-taken-for-units.md)
+- 0792 [Noise beside a full matrix can still pass for a support (open)](0792-noise-beside-a-full-matrix.md)
+- 0803 [The exceptions to the ten minutes (three open)](0803-the-exceptions-to-the-ten-minutes.md)
+- 0804 [A load case took the protection from tiles that were set aside](0804-a-load-case-unprotects-tiles-set-aside.md)
+- 0805 [Saved right-hand sides did not count as progress](0805-saved-batches-were-no-progress.md)
 - 0820 [A recovery forgot that an id was contested](0820-a-recovery-forgot-that-an-id-was-contested.md)
 - 0821 [A worker took pieces that it could not read](0821-a-worker-took-pieces-that-it-could-not-read.md)
 - 0822 [A load case exited with 5 across rebuilt voters](0822-a-load-case-across-rebuilt-voters.md)
@@ -377,3 +382,6 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0851 [A token in the audit log, and entries lost at a clean stop](0851-a-token-in-the-audit-log.md)
 - 0852 [More than 256 open uploads](0852-more-than-256-open-uploads.md)
 - 0853 [A coordinator that started with its clock ahead evicted the cache](0853-a-coordinator-that-started-with-a-wrong-clock.md)
+- 0854 [A dense attempt ran beside its parity](0854-a-dense-attempt-ran-beside-its-parity.md)
+- 0855 [Freed buffers counted as used, and panels under way did not](0855-freed-buffers-counted-as-used.md)
+- 0856 [Cached factors were blamed on a running job](0856-cached-factors-were-blamed-on-a-running-job.md)
