@@ -110,7 +110,10 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (const std::string& host : hosts) plan.add_worker(site, host, host);
   }
-  check_growth(plan.nodes(), inventory, options);
+  // Nobody has chosen the layout of those that are left of a cluster, and its data is on all of them.
+  const bool are_survivors =
+      earlier.empty() && exists(client_config_file(options.folder)) && exists(options.folder / "ca.key");
+  if (!are_survivors) check_growth(plan.nodes(), inventory, options);
   plan.write(options.folder, std::chrono::days(options.valid_days));
   return plan.nodes();
 }

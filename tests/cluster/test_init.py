@@ -90,6 +90,20 @@ def test_what_would_split_a_cluster_is_refused_and_changes_nothing(scratch: Path
     assert files(scratch) == before
 
 
+def test_the_survivors_of_a_cluster_are_planned_although_they_are_uneven(scratch: Path) -> None:
+    init(scratch, ["n1", "n2", "n3"]).checked()
+    survivors, folder = scratch / "survivors.toml", scratch / "new"
+    survivors.write_text("[sites]\nnorth = ['n1', 'n2', 'n3']\nsouth = ['10.0.0.1', '10.0.0.2']\n")
+    reply = farsolve("init", survivors, folder)
+    assert reply.code == BAD_INPUT and "north has too many of the workers, 3 of 5" in reply.stderr
+    folder.mkdir(exist_ok=True)
+    for name in ("ca.pem", "ca.key", "client.toml"):
+        (folder / name).write_bytes((scratch / "plan" / name).read_bytes())
+    farsolve("init", survivors, folder).checked()
+    survivors.write_text(survivors.read_text().replace("'n3'", "'n3', 'n4'"))
+    assert farsolve("init", survivors, folder).code == BAD_INPUT
+
+
 def test_a_site_with_most_of_the_workers_is_refused_at_first_and_later(scratch: Path) -> None:
     hosts = [f"n{number}" for number in range(5)]
     reply = init(scratch, hosts)
