@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "core/site_sizes.hpp"
 #include "diagnostics/quantile.hpp"
 
 namespace farsolve::diagnostics {
@@ -67,6 +68,7 @@ class Diagnosis {
  public:
   explicit Diagnosis(const Examination& found) : found_(found), norms_(found) {
     check_control();
+    check_layout();
     check_protection();
     check_links();
     check_kernels();
@@ -141,6 +143,18 @@ class Diagnosis {
         [](const Worker& w) {
           return when(!w.facts, "{}{}", w.member.site, w.member.live ? ", listed as live" : "");
         });
+  }
+
+  void check_layout() {
+    SiteSizes sizes;
+    for (const Worker& worker : found_.workers) ++sizes[worker.member.site];
+    if (const Status takes_jobs = check_may_take_jobs(sizes); !takes_jobs) {
+      findings.push_back({problem,
+                          "sites",
+                          {},
+                          "The sites are too uneven: " + takes_jobs.error().message,
+                          "Add workers at the other sites, or drain and remove some of that one."});
+    }
   }
 
   void check_protection() {

@@ -155,6 +155,26 @@ def test_no_command_gives_a_site_most_of_the_workers(new_cluster: NewCluster, ex
     cluster.solve(example("random", 50), id="job")
 
 
+def test_a_worker_that_is_kept_out_of_another_site_is_not_listed_as_live(new_cluster: NewCluster,
+                                                                         example: Example) -> None:
+    cluster = new_cluster(workers_per_site="3,1,1,1")
+    cluster.solve(example("random", 50), id="job")
+    (mover,) = cluster.workers("site4")
+    file = Path(cluster.node(mover).config)
+    original = file.read_text()
+
+    def is_live() -> bool:
+        nodes = cluster.ask("cluster", via="worker1")["nodes"]
+        return any(node["name"] == mover and node["live"] for node in nodes)
+
+    file.write_text(re.sub(r"(?m)^site = .*$", "site = 'site1'", original, count=1))
+    cluster.restart(mover)
+    wait_until(lambda: not is_live(), "it to be listed as down")
+    file.write_text(original)
+    cluster.restart(mover)
+    wait_until(is_live, "its return")
+
+
 def test_a_drained_worker_has_no_part_in_new_jobs(new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(), example("random", 1500)
     leaver = "worker2" if cluster.ask("cluster")["coordinator"] == "worker1" else "worker1"

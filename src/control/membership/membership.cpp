@@ -358,6 +358,12 @@ class Membership::State {
       spdlog::warn("{}", refusal.message);
     }
     joined = false;
+    // It may be listed at its former site, and its heartbeats would keep that entry live.
+    if (const Member* old = registry.find(self.name); !old || !old->live || old->address != self.address)
+      return;
+    registry.edit(self.name, [&](pb::WorkerRecord& record) {
+      if (record.address() == self.address) record.set_down(true);
+    });
   }
 
   // This worker answers all that is sent to its address, so an earlier one there would never fall silent, and

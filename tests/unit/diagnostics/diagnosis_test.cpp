@@ -47,6 +47,14 @@ TEST(Diagnosis, TheExaminersOwnWrongClockIsNotBlamedOnTheOthers) {
   EXPECT_THAT(diagnose(found), ElementsAre(Field(&Finding::subjects, ElementsAre("worker7"))));
 }
 
+TEST(Diagnosis, ASiteThatIsTooLargeForNewJobsIsAProblem) {
+  Examination found = uneven_but_sound();
+  for (Index i = 0; i < 600; ++i) found.workers[i].member.site = "site0";
+  const std::vector<Finding> findings = diagnose(found);
+  ASSERT_THAT(findings, ElementsAre(Field(&Finding::severity, Severity::problem)));
+  EXPECT_THAT(findings[0].what, testing::HasSubstr("site0 has too many of the workers, 700 of 1000"));
+}
+
 TEST(Diagnosis, ProblemsComeBeforeWarnings) {
   Examination found = uneven_but_sound();
   found.protection.under_protected = 5;
