@@ -349,7 +349,8 @@ Room Store::room(const std::vector<std::string>& buckets) {
     sum.free += room.free();
     sum.stored += room.stored();
     sum.free_by_worker[name] = room.free();
-    sum.pages.push_back(room.pages());
+    sum.pages.push_back(
+        std::max<Index>(room.pages(), room.free() / kPageSize));  // not all releases count them
   }
   return sum;
 }
