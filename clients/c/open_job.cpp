@@ -163,7 +163,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
 void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
   const Status outcome = capture([&] { try_to_commit(checked_b()); });
   if (outcome) committed_ = true;
-  if (outcome || outcome.error().code != Code::invalid || !committed_) commit_failed_ = !outcome;
+  commit_failed_ = !outcome;
   outcome.value();
 }
 
@@ -226,9 +226,8 @@ void OpenJob::check_meant(const Json& solved) {
         "the x of job {} may be that of other numbers: {}; farsolve_attach gets it all the same", id_, why));
   };
   if (commit_failed_) doubt("the latest commit of this handle has failed, and must be repeated");
-  if (committed_) return;
   if (blocks_ && broken_off_) doubt("the latest block of this handle was refused");
-  if (!lender_.empty() && solved.at("matrix_of") != lender_ && solved.at("id") != lender_)
+  if (!committed_ && !lender_.empty() && solved.at("matrix_of") != lender_ && solved.at("id") != lender_)
     doubt("it was not committed on the matrix that this handle was opened on");
   if (const std::lock_guard lock(mutex_); has_set_transpose_) {
     const bool is_complex = client::matrix_dtype_in(solved) == pb::COMPLEX128;
@@ -236,7 +235,7 @@ void OpenJob::check_meant(const Json& solved) {
         (is_complex && solved.value("conjugate", false) != submission_.conjugate))
       doubt("it was committed with another transpose than this handle has set");
   }
-  if (blocks_) blocks_->confirm();
+  if (blocks_ && !committed_) blocks_->confirm();
 }
 
 void OpenJob::download(const Json& solved, const ArrayView& x) {

@@ -419,6 +419,26 @@ def test_nor_if_it_means_another_matrix_or_transpose_and_has_not_committed() -> 
     assert_solves(x, a, b)
 
 
+@pytest.mark.parametrize("other", ["transpose", "block", "b"])
+def test_nor_if_it_has_asked_for_another_system_since_its_commit(other: str) -> None:
+    (a, b), job = random_system(), c.Job(new_id(), N, c.REAL)
+    job.put(0, 0, a)
+    x = job.solve(b)
+    if other == "transpose":
+        job.set("transpose", "T")
+    elif other == "block":
+        with refused(c.CONFLICT, "no more rows"):
+            job.put(0, 0, 2 * a)
+    else:
+        with refused(c.INVALID, "NaN"):
+            job.commit(np.nan * b)
+    with refused(c.CONFLICT, "other numbers"):
+        job.result(x)
+    if other != "block":
+        job.set("transpose", "N")
+        assert_solves(job.solve(b), a, b)
+
+
 def test_a_commit_does_not_pass_over_a_block_that_came_too_late() -> None:
     (a, b), job = random_system(), c.Job(new_id(), N, c.REAL)
     job.put(0, 0, a)
