@@ -128,8 +128,8 @@ def test_rows_that_change_unseen_by_the_files_times_are_never_sent(
         farsolve.Client().commit(job_id, B)
 
 
-def model(file: Path, factor: int) -> Path:
-    with h5py.File(file, "w") as root:
+def model(file: Path, factor: int, libver: str | None = None) -> Path:
+    with h5py.File(file, "w", libver=libver) as root:
         root.create_dataset("K", data=factor * A, chunks=(50, 50))
         root["f"] = factor**2 * B
     return file
@@ -165,8 +165,9 @@ def test_and_so_is_one_that_the_caller_holds_open(scratch: Path, mode: str, link
                 farsolve.solve(file, file)
 
 
-def test_what_the_caller_has_not_flushed_is_not_missed(scratch: Path) -> None:
-    with h5py.File(file := model(scratch / "model.h5", 1), "r+") as root:
+@pytest.mark.parametrize("libver", [None, "latest"])
+def test_what_the_caller_has_not_flushed_is_not_missed(scratch: Path, libver: str | None) -> None:
+    with h5py.File(file := model(scratch / "model.h5", 1, libver), "r+") as root:
         held = root["K"]
         held[:] = A / 2
         with pytest.raises(farsolve.InvalidInput, match="open for writing"):

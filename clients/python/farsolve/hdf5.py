@@ -106,11 +106,12 @@ def _note_as_being_read(file: Path, open_files: ExitStack) -> None:
 def _find_flushed(common: Any, file: Path, name: str | None, square: bool, open_files: ExitStack) -> Any:
     """This process is writing to the file. If its cache and the disk differ, either may be the newer."""
     with suppress(OSError, KeyError, RuntimeError, InvalidInput):
-        root = open_files.enter_context(sys.modules["h5py"].File(file, "r", DRIVER, locking=False))
+        # Other drivers refuse a file of the 1.10 format, which is marked while it is open for writing.
+        root = open_files.enter_context(sys.modules["h5py"].File(open_files.enter_context(file.open("rb"))))
         stored, cached = (_find_dataset(each, file, name, square) for each in (root, common))
         open_files.callback(cached.id.close)
         if _are_equal(stored, cached):
-            return stored
+            return cached
     raise InvalidInput(f"this program has {file} open for writing, and the disk does not have the dataset as "
                        "h5py shows it; close the file first, or pass the dataset itself")
 
