@@ -1,6 +1,7 @@
 """The Python package while workers die, links lie, and the user presses Ctrl-C."""
 
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -124,6 +125,34 @@ def test_ctrl_c_stops_the_client_keeps_the_work_and_says_how_to_go_on(cluster: C
     if during == "upload":
         assert np.allclose(A @ farsolve.solve(A, B, id=job_id), B)
     job.cancel()
+
+
+def test_an_alarms_timeout_error_is_not_taken_for_a_silent_worker(scratch: Path) -> None:
+    def ring(*_: object) -> None:
+        raise TimeoutError("the alarm")
+
+    def answer_only_health_checks(server: socket.socket) -> None:
+        while True:
+            with server.accept()[0] as caller, caller.makefile("rb") as request:
+                is_health_check = b"/v1/health" in request.readline()
+                while request.readline().strip():
+                    pass
+                if not is_health_check:
+                    signal.pthread_kill(test_thread, signal.SIGUSR1)
+                    request.read()
+                    return
+                caller.sendall(b'HTTP/1.1 200 OK\r\nContent-Length: 15\r\n\r\n{"quorum":true}')
+
+    test_thread, usual = threading.get_ident(), signal.signal(signal.SIGUSR1, ring)
+    try:
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            threading.Thread(target=answer_only_health_checks, args=[server], daemon=True).start()
+            config = scratch / "client.toml"
+            config.write_text(f'[[endpoints]]\nname = "a"\naddress = "127.0.0.1:{server.getsockname()[1]}"')
+            with pytest.raises(TimeoutError, match="^the alarm$"):
+                farsolve.Client(config).jobs()
+    finally:
+        signal.signal(signal.SIGUSR1, usual)
 
 
 class Tap(ThreadingHTTPServer):

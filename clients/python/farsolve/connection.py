@@ -3,10 +3,11 @@
 import http.client
 import io
 import selectors
+import signal
 import socket
 import ssl
+import traceback
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -23,6 +24,13 @@ SEND_BYTES = 1 << 19  # at a time, since TLS shows no progress within one write
 
 class Broken(Exception):
     """The worker gave no reply."""
+
+
+def _is_from_signal_handler(problem: BaseException) -> bool:
+    """An alarm's handler often raises TimeoutError, as a silent socket does."""
+    handlers = (signal.getsignal(number) for number in signal.valid_signals())
+    codes = [getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers]
+    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(problem.__traceback__))
 
 
 @dataclass(frozen=True)
@@ -55,8 +63,11 @@ class WaitPolicy:
 
     def await_(self, operation: Callable[..., T], *arguments: Any) -> T:
         while self.deadline.remaining_s() > 0:
-            with suppress(TimeoutError):
+            try:
                 return operation(*arguments)
+            except TimeoutError as problem:
+                if _is_from_signal_handler(problem):
+                    raise
             if not self.keep_waiting():
                 break
         raise Broken("no answer")
@@ -133,7 +144,8 @@ class Connection:
             return self._exchange(request, policy)
         except BaseException as problem:
             self.close()
-            if isinstance(problem, OSError | http.client.HTTPException | Broken):
+            is_fault = isinstance(problem, OSError | http.client.HTTPException | Broken)
+            if is_fault and not _is_from_signal_handler(problem):
                 raise Broken(f"{self.address}: {problem}") from problem
             raise
 
