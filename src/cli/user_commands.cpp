@@ -122,9 +122,22 @@ void add_token(Invocation& invocation, const Options& options) {
   issue_token(invocation, options, [](Failover&) {});
 }
 
+// Workers that a recovery has overlooked may know a user or a token that the cluster does not. It must hear
+// of the withdrawal all the same, or the next recovery would bring them back.
+void revoke_unknown(Failover& cluster, const std::string& name, const std::string& id) {
+  const auto reply = cluster.call({"DELETE", user_path(name) + "/tokens/" + client::escape(id)});
+  if (!reply && reply.error().code != Code::not_found && reply.error().code != Code::invalid) reply.value();
+}
+
+bool is_unknown(const Result<Json>& user) { return !user && user.error().code == Code::not_found; }
+
 void set_user(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
-  cluster->call({"GET", user_path(options.name)}).value();
+  const auto earlier = cluster->call({"GET", user_path(options.name)});
+  // A PUT would add the user. The revocation of a token that nobody has is noted as a demotion is.
+  if (is_unknown(earlier) && options.admin == false)
+    revoke_unknown(*cluster, options.name, token_id(sha256("")));
+  earlier.value();
   const Json user = put_user(*cluster, options);
   print_outcome(invocation, user, user_report(user));
 }
@@ -148,17 +161,22 @@ void list_users(Invocation& invocation, const Options&) {
 
 void remove_user(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
-  cluster->call({"GET", user_path(options.name)}).value();
-  cluster->call({"DELETE", user_path(options.name)}).value();
+  const auto earlier = cluster->call({"GET", user_path(options.name)});
+  if (earlier || is_unknown(earlier)) cluster->call({"DELETE", user_path(options.name)}).value();
+  earlier.value();
   print_outcome(invocation, {{"name", options.name}, {"removed", true}},
                 fmt::format("{} is removed; their jobs stay until an admin deletes them\n", options.name));
 }
 
 void revoke_token(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
-  const Json tokens = cluster->call({"GET", user_path(options.name)})->at("tokens");
-  if (std::ranges::none_of(tokens, [&](const Json& token) { return token.at("id") == options.id; }))
+  const auto user = cluster->call({"GET", user_path(options.name)});
+  const auto is_it = [&](const Json& token) { return token.at("id") == options.id; };
+  if (is_unknown(user) || std::ranges::none_of(user->at("tokens"), is_it)) {
+    revoke_unknown(*cluster, options.name, options.id);
+    user.value();
     throw Failure(error(Code::not_found, "{} has no token {}", options.name, options.id));
+  }
   cluster->call({"DELETE", user_path(options.name) + "/tokens/" + options.id}).value();
   print_outcome(invocation, {{"name", options.name}, {"token_id", options.id}, {"revoked", true}},
                 fmt::format("token {} is revoked\n", options.id));

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/accounts/account_edits.hpp"
+#include "core/api/job_id.hpp"
 #include "core/probe.hpp"
 #include "core/units.hpp"
 
@@ -25,6 +26,9 @@ bool has(const Names& names, const std::string& name) { return std::ranges::coun
 void add(Names& names, const std::string& name) {
   if (!has(names, name)) *names.Add() = name;
 }
+
+// Noted among the users that have changed. No user has such a name.
+std::string promotion_of(const std::string& name) { return "+" + name; }
 
 Users users_of(const pb::Accounts& accounts) {
   Users users;
@@ -74,7 +78,11 @@ void note_changes(pb::Accounts& accounts, const pb::Accounts& before) {
   for (const pb::User& user : accounts.users()) {
     const auto was = earlier.extract(user.name());
     if (was && was.mapped().SerializeAsString() == user.SerializeAsString()) continue;
-    for (auto& recovery : *accounts.mutable_recoveries()) add(*recovery.mutable_changed(), user.name());
+    const bool is_promoted = user.admin() && !(was && was.mapped().admin());
+    for (auto& recovery : *accounts.mutable_recoveries()) {
+      add(*recovery.mutable_changed(), user.name());
+      if (is_promoted) add(*recovery.mutable_changed(), promotion_of(user.name()));
+    }
   }
   for (const auto& [name, gone] : earlier) note_restriction(accounts, name);
   forget_old_recoveries(accounts);
@@ -128,6 +136,16 @@ void take_in_overlooked(pb::Accounts& accounts) {
   }
   for (const pb::User& user : before.overlooked().users()) {
     if (!has_changed(user.name())) *accounts.add_users() = theirs.at(user.name());
+  }
+  // Rights that nobody has given since are older than the overlooked copy. But some admin must be left.
+  const auto stays_admin = [&](const pb::User& user) {
+    return user.admin() &&
+           (user.name() == kFirstAdmin || has(recovery->changed(), promotion_of(user.name())) ||
+            (theirs.contains(user.name()) && theirs.at(user.name()).admin()));
+  };
+  const auto can_manage = [&](const pb::User& user) { return stays_admin(user) && user.tokens_size() > 0; };
+  if (std::ranges::any_of(accounts.users(), can_manage)) {
+    for (pb::User& user : *accounts.mutable_users()) user.set_admin(stays_admin(user));
   }
   // For the other recoveries, all this is a change.
   const pb::AccountsRecovery own = *recovery;

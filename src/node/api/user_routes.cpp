@@ -1,6 +1,7 @@
 // The routes for users, tokens, sharing and the audit log.
 
 #include "control/accounts/account_edits.hpp"
+#include "control/accounts/overlooked_accounts.hpp"
 #include "control/jobs/quota.hpp"
 #include "core/api/token.hpp"
 #include "node/api/api.hpp"
@@ -120,7 +121,12 @@ HttpReply Api::revoke_token(const HttpRequest& request) {
         return worker_.accounts().secure().value(), reply_with();
     }
   }
-  worker_.accounts().change([&](pb::Accounts& all) { control::revoke_token(all, name, id); }).value();
+  const Status revoked =
+      worker_.accounts().change([&](pb::Accounts& all) { control::revoke_token(all, name, id); });
+  // Workers that a recovery has overlooked may know the user.
+  if (!revoked && revoked.error().code == Code::not_found && control::check_user_name(name))
+    worker_.accounts().change([&](pb::Accounts& all) { control::note_restriction(all, name); }).value();
+  revoked.value();
   return reply_with();
 }
 

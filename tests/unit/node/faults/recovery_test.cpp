@@ -420,6 +420,30 @@ TEST_P(LostVotersAfterGrowth, NothingThatWasTakenAwayBetweenTheRecoveriesComesBa
   });
 }
 
+TEST_P(LostVotersAfterGrowth, AnOverlookedDemotionOutlastsEveryLaterChangeButAPromotion) {
+  before_growth = [&] {
+    for (const char* user : {"admin", "bob", "cy", "eve"}) give_token(user, user, true);
+    give_token("dan", "dan");
+  };
+  after_growth = [&] {
+    for (const char* user : {"bob", "cy"})
+      change([&](pb::Accounts& all) { control::set_admin(all, user, false); });
+    change([](pb::Accounts& all) { control::remove_user(all, "eve"); });
+  };
+  cluster.run([&] {
+    grow_lose_and_force();
+    change([](pb::Accounts& all) { control::enrol(all, "bob").set_max_unfinished_jobs(3); });
+    revoke("cy", "a guess");
+    change([](pb::Accounts& all) { control::set_admin(all, "dan", true); });
+    give_token("eve", "eve 2", true), give_token("fay", "fay", true);
+    expect_all_back_with_the_newcomers();
+    for (const char* user : {"bob", "cy"}) EXPECT_THAT(callers(user), ElementsAre(user));
+    EXPECT_THAT(callers("eve 2"), ElementsAre("eve"));
+    for (const std::string user : {"admin", "dan", "fay"})
+      EXPECT_THAT(callers(user), ElementsAre(user + ", an admin"));
+  });
+}
+
 // As 0cc5034 did, this removes a user without listing the token as revoked. Worker d1 misses that.
 TEST_P(LostVotersAfterGrowth, NorDoesWhatOnlyAnOutdatedCopyHas) {
   before_growth = [&] { give_token("admin", "admin's", true), give_token("cy", "cy's", true); };
