@@ -106,6 +106,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 773 | [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md) | fixed | `test_all_keys_are_renewed_while_jobs_run_and_then_the_authority_is_replaced` | None. |
 | 774 | [The audit took a jump of the clock for a delay](0774-the-audit-took-a-clock-jump-for-a-delay.md) | test replaced | `test_jumps_of_the_machines_clock_change_no_duration` | None. |
 | 775 | [Small jobs waited behind a load case that waited for its matrix](0775-small-jobs-behind-a-waiting-load-case.md) | left as it is |  |  |
+| 776 | [An upload gave way in a job's place](0776-an-upload-gave-way-in-a-jobs-place.md) | fixed |  |  |
 | 780 | [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md) | fixed | `test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id` | None without a conflict. |
 | 781 | [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md) | fixed | `test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id` | One more look at each number, and one more request where there is such an upload. |
 | 782 | [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md) | fixed | `test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload` | None. |
@@ -138,3 +139,11 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 854 | [A dense attempt ran beside its parity](0854-a-dense-attempt-ran-beside-its-parity.md) | fixed | `test_on_tight_workers_a_job_that_goes_dense_later_waits_for_its_parity` | On tight workers such a job starts its dense attempt later, and waits for room on the disks like one that is dense from the start. |
 | 855 | [Freed buffers counted as used, and panels under way did not](0855-freed-buffers-counted-as-used.md) | fixed | `Buffer.IdlePagesCanBeGivenBackWhileLiveOnesStay` | Factors with large panels are given up a little sooner. |
 | 856 | [Cached factors were blamed on a running job](0856-cached-factors-were-blamed-on-a-running-job.md) | fixed | `FullProcess.*` | A load case may have to factor its matrix again. |
+| 860 | [A handle that had committed kept its first x](0860-a-committed-handle-kept-its-first-x.md) | fixed | `test_nor_if_it_has_asked_for_another_system_since_its_commit` | After an invalid commit, the good one must be repeated. |
+| 861 | [Python refused a flushed HDF5 file of the 1.10 format](0861-a-flushed-hdf5-file-was-refused.md) | fixed | `test_what_the_caller_has_not_flushed_is_not_missed[latest]` | None. |
+| 862 | [A second recovery gave back rights that had been taken away](0862-a-second-recovery-gave-rights-back.md) | fixed | `test_a_recovered_cluster_notes_what_is_taken_from_users_that_it_does_not_know` | Those commands need a quorum to say that there is no such user. |
+| 863 | [`init` refused the survivors of a cluster](0863-init-refused-the-survivors.md) | fixed | `test_the_survivors_of_a_cluster_are_planned_although_they_are_uneven` | Uneven survivors at three sites or more take no new job until they are evened out. |
+| 864 | [`doctor` and `cluster` hid the refusals of uneven sites](0864-uneven-sites-were-not-reported.md) | fixed | `ASiteThatIsTooLargeForNewJobsIsAProblem` | None. |
+| 866 | [Repair and eviction undid each other on one half-full disk](0866-repair-and-eviction-undid-each-other.md) | fixed | `RestsHoweverFarOneWorkerHasEvictedItsSpares` | Caches get their second copies back only on slightly emptier disks. |
+| 867 | [Empty disks of an earlier build counted as full](0867-empty-disks-of-an-earlier-build-counted-as-full.md) | fixed | `AWorkerThatCountsNoPagesHasThoseOfItsFreeBytes` | None. |
+| 868 | [Python swallowed an alarm's `TimeoutError`](0868-python-swallowed-an-alarm.md) | fixed | `test_an_alarms_timeout_error_is_not_taken_for_a_silent_worker` | None. |

@@ -353,6 +353,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0773 [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md)
 - 0774 [The audit took a jump of the clock for a delay](0774-the-audit-took-a-clock-jump-for-a-delay.md)
 - 0775 [Small jobs waited behind a load case that waited for its matrix](0775-small-jobs-behind-a-waiting-load-case.md)
+- 0776 [An upload gave way in a job's place](0776-an-upload-gave-way-in-a-jobs-place.md)
 - 0780 [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md)
 - 0781 [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md)
 - 0782 [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md)
@@ -385,3 +386,11 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0854 [A dense attempt ran beside its parity](0854-a-dense-attempt-ran-beside-its-parity.md)
 - 0855 [Freed buffers counted as used, and panels under way did not](0855-freed-buffers-counted-as-used.md)
 - 0856 [Cached factors were blamed on a running job](0856-cached-factors-were-blamed-on-a-running-job.md)
+- 0860 [A handle that had committed kept its first x](0860-a-committed-handle-kept-its-first-x.md)
+- 0861 [Python refused a flushed HDF5 file of the 1.10 format](0861-a-flushed-hdf5-file-was-refused.md)
+- 0862 [A second recovery gave back rights that had been taken away](0862-a-second-recovery-gave-rights-back.md)
+- 0863 [`init` refused the survivors of a cluster](0863-init-refused-the-survivors.md)
+- 0864 [`doctor` and `cluster` hid the refusals of uneven sites](0864-uneven-sites-were-not-reported.md)
+- 0866 [Repair and eviction undid each other on one half-full disk](0866-repair-and-eviction-undid-each-other.md)
+- 0867 [Empty disks of an earlier build counted as full](0867-empty-disks-of-an-earlier-build-counted-as-full.md)
+- 0868 [Python swallowed an alarm's `TimeoutError`](0868-python-swallowed-an-alarm.md)

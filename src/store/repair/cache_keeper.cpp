@@ -29,7 +29,12 @@ std::vector<BlockId> CacheKeeper::blocks_to_copy(const Inventory& found) const {
   for (const Member* worker : ring) takers.push_back(*worker);
   const auto rooms = peers_.ask<pb::StoreRoom>(takers, pb::StoreAskRoom(), Peers::Wait::unless_silent);
   const auto would_stay = [&](const std::vector<BlockId>& blocks, LocalStore::Portion portion) {
-    const Bytes share = block_size * (1 + kSharesForCopies * std::ssize(blocks) / std::ssize(ring));
+    const auto share_of = [&](Index count) { return kSharesForCopies * count / std::ssize(ring); };
+    Index count = share_of(std::ssize(blocks));
+    // Evicted spares are not spread: they all go back to the worker that has evicted them.
+    if (portion == LocalStore::Portion::spares)
+      count = std::max(count, std::min<Index>(std::ssize(blocks), share_of(std::ssize(found.block_health))));
+    const Bytes share = block_size * (1 + count);
     return std::ranges::all_of(takers, [&](const Member& worker) {
       return !rooms.contains(worker.name) ||
              rooms.at(worker.name).free() >= collector_.kept_free(portion, worker.disk_total) + share;

@@ -260,7 +260,9 @@ class ShrunkenBurst : public DeferredBurst {
       }
       if (committed && !(stays && job.takes_parts_again())) continue;
       std::ignore = open(system);
-      cluster.commit("b1", system) ? void(committed = true) : void(send(system));
+      const auto outcome = cluster.commit("b1", system);
+      a_commit_found_no_room |= !committed && !outcome && outcome.error().code == Code::no_space;
+      outcome ? void(committed = true) : void(send(system));
     }
   }
 
@@ -274,7 +276,15 @@ class ShrunkenBurst : public DeferredBurst {
 
   Index gave_way() const { return probe_counts()["node.provisional_job_gave_way"] - gave_way_before; }
 
+  // A job whose commit finds the disks full is still an upload, and uploads give way before jobs do.
+  bool somebody_gave_way() const {
+    return gave_way() > 0 ||
+           (a_commit_found_no_room && probe_counts()["node.claim_taken_back"] > taken_back_before);
+  }
+
+  bool a_commit_found_no_room = false;
   const Index gave_way_before = probe_counts()["node.provisional_job_gave_way"];
+  const Index taken_back_before = probe_counts()["node.claim_taken_back"];
 };
 
 TEST_P(ShrunkenBurst, DenseJobsGiveWayToEachOtherWhenASiteIsLost) {
@@ -284,7 +294,7 @@ TEST_P(ShrunkenBurst, DenseJobsGiveWayToEachOtherWhenASiteIsLost) {
     see_all_through();
     EXPECT_TRUE(all_are_done());
   });
-  EXPECT_GT(gave_way(), 0);
+  EXPECT_TRUE(somebody_gave_way());
 }
 
 TEST_P(ShrunkenBurst, DenseJobsAllEndWhenTheLargestMinorityIsLost) {
@@ -306,7 +316,7 @@ TEST_P(ShrunkenBurst, JobsThatGaveWayAndHaveNoClientsHoldNobodyUp) {
     };
     EXPECT_GE(std::ranges::count_if(systems, is_solved), std::ssize(systems) - gave_way());
   });
-  EXPECT_GT(gave_way(), 0);
+  EXPECT_TRUE(somebody_gave_way());
 }
 
 TEST_P(ShrunkenBurst, SolvedJobsThatHaveLostPartsAreAcknowledgedInTurnAndKeepTheirResults) {
@@ -354,7 +364,7 @@ TEST_P(ShrunkenBurst, ACheckFromBeforeAJobGaveUpItsRoomDoesNotAcknowledgeIt) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenBurst, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenBurst, testing::Range(1, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, DeferredBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Burst, testing::Range(1, 3));
 

@@ -237,7 +237,7 @@ class FullProcess : public testing::Test {
 
   std::shared_ptr<low_rank::Factors> take(FactorsId id) {
     wire::PrepareLowRank plan;
-    plan.set_n(8), plan.set_worker_group_size(1), plan.set_matrix(std::to_string(id));
+    plan.set_n(8), plan.add_worker_group(), plan.set_matrix(std::to_string(id));
     plan.mutable_attempt()->set_method(pb::LOW_RANK), plan.mutable_attempt()->set_factors(id);
     return cache.take(plan, {}, kMemory);
   }

@@ -191,6 +191,21 @@ TEST_P(ACacheOfTwoCopies, LeavesThemOnHalfFullDisksTooAndThenRests) {
   });
 }
 
+TEST_P(ACacheOfTwoCopies, RestsHoweverFarOneWorkerHasEvictedItsSpares) {
+  cluster.run([&] {
+    solve();
+    world::Drive& drive = cluster.world.node("b1").drive();
+    const Bytes used = drive.space().total - drive.space().free;
+    for (Bytes beyond = kKiB; beyond <= 16 * kKiB; beyond *= 4) {
+      drive.set_capacity(2 * (used - beyond));
+      sleep_for(Seconds(120));
+      const Index repairs = probe_counts()["store.block_repaired"];
+      sleep_for(Seconds(120));
+      EXPECT_EQ(probe_counts()["store.block_repaired"], repairs) << beyond;
+    }
+  });
+}
+
 TEST_P(ACacheOfTwoCopies, HoldsNobodyUpWhereThereIsNoRoomForBoth) {
   cluster.run([&] {
     solve();

@@ -1,0 +1,10 @@
+# An upload gave way in a job's place
+
+Found by the unit tests, after other fixes had shifted the simulation's timing.
+
+**How it showed.** With seed 2, two `ShrunkenBurst` tests saw every job end, and then failed because no provisional job had given way. So did one more seed in forty.
+
+**Cause.** The tests were wrong. The last commit can find the disks full. That job is then still an upload, and gives way first, as it should.
+
+**Fix.** The tests accept an upload that gave way, but only if a commit was refused for lack of room. Seed 2 stays, and seed 3 is added, so that a provisional job still gives way in two.
+The limits and the workload are the same.
