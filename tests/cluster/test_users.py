@@ -307,7 +307,8 @@ def test_a_recovered_cluster_notes_what_is_taken_from_users_that_it_does_not_kno
         earlier = mentions(words[2])
         assert cluster.run(*words, via="worker1").code == NOT_ALLOWED, words
         assert mentions(words[2]) > earlier, words
-    assert {user["name"] for user in cluster.ask("user", "list")} == {"admin", "known-user"}
+    users = cluster.run("user", "list", json=True).checked().json
+    assert {user["name"] for user in users} == {"admin", "known-user"}
 
 
 @pytest.mark.wan
