@@ -926,6 +926,7 @@ components:
               outcome: {type: string}
               detail: {type: string}
               shuffled_columns: {type: boolean}
+              unit_free: {type: boolean, description: Whether its scales are those that do not depend on the units.}
               reused_factors: {type: boolean}
               passes: {type: integer, description: Products with the stored A.}
               growth: {$ref: "#/components/schemas/Measure"}
