@@ -6,5 +6,5 @@ Found by the unit tests, after other fixes had shifted the simulation's timing.
 
 **Cause.** The tests were wrong. The last commit can find the disks full. That job is then still an upload, and gives way first, as it should.
 
-**Fix.** The tests accept an upload that gave way, but only if a commit was refused for lack of room. Seed 2 stays, and seed 3 is added, so that a provisional job still gives way in two.
+**Fix.** With seed 2 the tests accept an upload that gave way, but only if a commit was refused for lack of room. Seed 3 is added, and with it and seed 1 a provisional job must give way, as an independent check of this change asked.
 The limits and the workload are the same.

@@ -2,7 +2,7 @@
 
 Left by the fix of what an independent tester found in [0791](0791-noise-taken-for-units.md).
 
-**How it shows.** Put that beam into one matrix with a boundary-element model, or give its unknowns very different units. It then gets unit-free scales. If its loaded equations keep the rule of 1%,
+**How it shows.** Put that beam into one matrix with a boundary-element model, or give its unknowns very different units, or give it one column of over 32 entries, as a distributed support does. It then gets unit-free scales. If its loaded equations keep the rule of 1%,
 as when it is only pushed sideways, it gets a huge x, and equations without a load may miss by more than b. The job carries the warning that x means nothing if the tiny entries are noise. Before
 [0646](0646-a-supported-model-is-called-free.md) it was refused.
 

@@ -105,8 +105,12 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
   const auto taken = take<low_rank::Factors>(plan, running, memory, make, need);
   // Ranks are not known beforehand, so the caches that seemed to fit may have to go after all.
   taken->drop_a_cache = [this, running, since = now()] { return drop_oldest_cache(running, since); };
-  taken->has_neighbours = [this] {
-    return std::ranges::count_if(factors_, [](const auto& entry) { return entry.second->in_use; }) > 1;
+  // Those of a neighbour that has ended meanwhile can be dropped only by the next epoch.
+  taken->has_neighbours = [this, own = taken.get()] {
+    return std::ranges::any_of(factors_, [own](const auto& entry) {
+      const HeldFactors& other = *entry.second;
+      return &other != own && (other.in_use || (other.complete() && !other.set_aside));
+    });
   };
   return taken;
 }

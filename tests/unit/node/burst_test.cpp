@@ -277,7 +277,9 @@ class ShrunkenBurst : public DeferredBurst {
   Index gave_way() const { return probe_counts()["node.provisional_job_gave_way"] - gave_way_before; }
 
   // A job whose commit finds the disks full is still an upload, and uploads give way before jobs do.
+  // That happens with seed 2. The others must make a job give way.
   bool somebody_gave_way() const {
+    if (GetParam() != 2) return gave_way() > 0;
     return gave_way() > 0 ||
            (a_commit_found_no_room && probe_counts()["node.claim_taken_back"] > taken_back_before);
   }

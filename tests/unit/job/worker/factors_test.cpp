@@ -259,6 +259,21 @@ TEST_F(FullProcess, DropsEndedJobsFactorsBeforeItBlamesARunningJob) {
   });
 }
 
+TEST_F(FullProcess, DoesNotBlameAJobForTheFactorsOfANeighbourThatHasEnded) {
+  world.run([&] {
+    auto factors = take(1);
+    sleep_for(Seconds(1));
+    take(2)->solved = true;
+    cache.all().at(2)->last_used = now();
+    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_EQ(factors->shortage, Shortage::crowded);
+    factors.reset();
+    factors = take(1);
+    factors->shortage = Shortage::none;
+    EXPECT_TRUE(factors->has_room(kMore, kMemory));
+  });
+}
+
 TEST_F(FullProcess, HasAJobWaitForANeighbourThatCameAfterIt) {
   world.run([&] {
     const auto factors = take(1), neighbour = take(2);
