@@ -29,3 +29,10 @@ So did `KeyValueContract.CarriesLargeReplies...`, at the lowest priority. They a
 An independent reading of the datagram's code found nothing.
 
 `test_a_rolling_restart_under_load_loses_no_job` failed once because [the machine's clock jumped](0774-the-audit-took-a-clock-jump-for-a-delay.md).
+
+**On a host that withheld half of the processor time,** the cluster tests took 41 minutes, and these failed once each for lack of time. They are unchanged, and pass on an idle machine:
+the dashboard's (a link was `silent`), `test_a_long_job_restores_lost_tiles_from_a_snapshot` and `test_lost_parts_are_read_and_sent_again…`. In a run that was broken off, three that use `Trial.busy` found that their job had ended before its fault.
+Two others were wrong:
+
+- `test_one_user_s_long_polls_on_every_seat…` opened 2,098 connections one by one, which took about as long as its first poll lasts. It now opens eight at a time. An independent check found it as strict.
+- The runbook removed a worker at once after stopping it. If its farewell to the voters is lost, it is listed as live for some seconds, so the runbook now waits for that.

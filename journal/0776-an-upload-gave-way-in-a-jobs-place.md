@@ -8,3 +8,6 @@ Found by the unit tests, after other fixes had shifted the simulation's timing.
 
 **Fix.** With seed 2 the tests accept an upload that gave way, but only if a commit was refused for lack of room. Seed 3 is added, and with it and seed 1 a provisional job must give way, as an independent check of this change asked.
 The limits and the workload are the same.
+
+Two checks asked for no more than that. A third objects that seed 2 is now weaker, and that adding seed 3 amounts to changing the seed. A set-up in which seed 2 too makes a job give way is still wanted.
+Losing the site only after all have committed does not do it.

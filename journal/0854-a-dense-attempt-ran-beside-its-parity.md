@@ -14,3 +14,5 @@ Between the two attempts the workers went from 80 to as much as 296 MiB, and dur
 **Cost.** On tight workers such a job starts its dense attempt later, and waits for room on the disks like one that is dense from the start.
 
 **Not covered.** Parity that is overdue (`defer_parity_s`), and that of other jobs, is still made beside a running attempt.
+
+**Afterwards** the tester's case ran to its end, and holds: the job is solved, no worker dies, and the fullest has 680 of its 752 MiB.

@@ -13,3 +13,5 @@ the overlooked copy decides who stays an admin. Only if that would leave no admi
 **Test.** `test_a_recovered_cluster_notes_what_is_taken_from_users_that_it_does_not_know` and `AnOverlookedDemotionOutlastsEveryLaterChangeButAPromotion`. The tester's case has not been run again.
 
 **Cost.** Those commands need a quorum to say that there is no such user. A user who is added at the very moment of `user remove` may be removed although it says so.
+
+The tester's case now holds.

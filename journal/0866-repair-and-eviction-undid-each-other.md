@@ -11,3 +11,5 @@
 **Test.** `RestsHoweverFarOneWorkerHasEvictedItsSpares` passes without the fix too, so it does not show the bug yet.
 
 **Cost.** Caches get their second copies back only on slightly emptier disks.
+
+The tester's case now holds: one eviction, and then rest.

@@ -199,7 +199,10 @@ def test_slow_readers_hold_up_no_other_user(attack: Attack, scratch: Path) -> No
 def test_one_user_s_long_polls_on_every_seat_hold_up_no_other_user(attack: Attack) -> None:
     attack.greedy.request("PUT", "/v1/jobs/open", {"n": 1})
     displaced_before = attack.displaced()
-    polls = [attack.send("GET /v1/jobs/open?wait_s=30") for _ in range(MOST_CONNECTIONS + 50)]
+    poll = "GET /v1/jobs/open?wait_s=30"
+    polls = [attack.send(poll)]
+    with ThreadPoolExecutor(8) as pool:  # one by one, the first could end before the last has come
+        polls += pool.map(attack.send, [poll] * (MOST_CONNECTIONS + 49))
     attack.is_survived()
     assert is_closed(polls[0]) and attack.displaced() > displaced_before
     attack.close()
