@@ -30,7 +30,7 @@ An independent reading of the datagram's code found nothing.
 
 `test_a_rolling_restart_under_load_loses_no_job` failed once because [the machine's clock jumped](0774-the-audit-took-a-clock-jump-for-a-delay.md).
 
-**On a host that withheld half of the processor time,** the cluster tests took 41 minutes, and these failed once each for lack of time. They are unchanged, and pass on an idle machine:
+**On a host that withheld half of the processor time,** the cluster tests took 41 minutes, and these failed once each for lack of time. They are unchanged, and each passed when it was run again to diagnose it:
 the dashboard's (a link was `silent`), `test_a_long_job_restores_lost_tiles_from_a_snapshot` and `test_lost_parts_are_read_and_sent_again…`. In a run that was broken off, three that use `Trial.busy` found that their job had ended before its fault.
 Two others were wrong:
 
