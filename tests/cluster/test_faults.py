@@ -402,7 +402,8 @@ def test_workers_may_be_added_and_drained_during_a_job(trial: Trial) -> None:
 @pytest.mark.wan
 def test_every_promise_holds_under_load_and_random_faults(
         new_cluster: NewCluster, scratch: Path) -> None:
-    verdict = storm(new_cluster(), scratch, Load(seed=1, clients=4, max_n=1500), duration_s=75)
+    verdict = storm(new_cluster(), scratch, Load(seed=1, clients=4, max_n=1500), duration_s=75,
+                    until_answered="low rank")
     assert not verdict.violations, str(verdict)
     assert verdict.counts["faults"] and verdict.counts["answers checked"], str(verdict)
     assert verdict.counts["checked: low rank"], str(verdict)

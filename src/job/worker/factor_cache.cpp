@@ -65,6 +65,7 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
   factors->set_aside = is_kept_for_another(*factors, plan.job_id());
+  factors->in_the_way = false;
   factors->in_use = true;
   return {factors.get(), [factors](Kind*) { factors->in_use = false; }};
 }
@@ -105,11 +106,12 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
   const auto taken = take<low_rank::Factors>(plan, running, memory, make, need);
   // Ranks are not known beforehand, so the caches that seemed to fit may have to go after all.
   taken->drop_a_cache = [this, running, since = now()] { return drop_oldest_cache(running, since); };
-  // Those of a neighbour that has ended meanwhile can be dropped only by the next epoch.
+  // Those of a neighbour that has ended meanwhile, or is set aside, can be dropped only by the next epoch.
   taken->has_neighbours = [this, own = taken.get()] {
     return std::ranges::any_of(factors_, [own](const auto& entry) {
       const HeldFactors& other = *entry.second;
-      return &other != own && (other.in_use || (other.complete() && !other.set_aside));
+      return &other != own &&
+             (other.in_use || (other.set_aside ? other.memory_at_rest() > 0 : other.complete()));
     });
   };
   return taken;
@@ -122,7 +124,9 @@ bool FactorCache::drop_oldest_cache(const std::set<FactorsId>& running, Instant 
     if (factors->in_use || factors->set_aside || running.contains(id) || factors->last_used > since) continue;
     if (factors->complete() && (!oldest || factors->last_used < oldest->last_used)) oldest = factors.get();
   }
-  return oldest && factors_.erase(FactorsId(oldest->attempt.factors())) > 0;
+  if (oldest) return factors_.erase(FactorsId(oldest->attempt.factors())) > 0;
+  for (const auto& [id, factors] : factors_) factors->in_the_way = factors->set_aside && !factors->in_use;
+  return false;
 }
 
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
@@ -149,7 +153,7 @@ void FactorCache::make_room(HeldFactors& current, Need need, const std::set<Fact
     const Bytes with_it = total + size, larger = std::max(largest, size);
     const bool cheap = with_it <= larger + kCacheAllowance || other->attempt.method() == pb::LOW_RANK;
     const bool is_cache = cheap && other->complete() && other->matrix != current.matrix;
-    if ((is_cache || other->set_aside) && with_it + need.beside <= memory) {
+    if ((is_cache || other->set_aside) && !other->in_the_way && with_it + need.beside <= memory) {
       total = with_it;
       largest = larger;
     } else if (auto* const dense = dynamic_cast<Factors*>(other);

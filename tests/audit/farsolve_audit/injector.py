@@ -44,7 +44,8 @@ class Injector:
         self._corrupted: set[str] = set()  # the service may not have noticed, so they count until wiped
         self._healed_at = 0.0
 
-    def run(self, duration_s: float, only: list[str] | None = None) -> None:
+    def run(self, duration_s: float, only: list[str] | None = None,
+            may_end: Callable[[], bool] = lambda: True) -> None:
         """Deals the kinds like a shuffled deck, so that a long run has them all. Ends with all healed."""
         kinds: list[Episode] = [
             self.kill, self.restart, self.short_pause, self.long_pause, self.kill_everything, self.cut,
@@ -57,7 +58,7 @@ class Injector:
             for episode in dealer.sample(kinds, len(kinds)):
                 self._draw = random.Random(dealer.random())  # so that timing cannot shift later draws
                 time.sleep(self._draw.uniform(0.5, 5))
-                if time.monotonic() > deadline:
+                if time.monotonic() > deadline and may_end():
                     return
                 episode()
                 self._healed_at = time.monotonic()

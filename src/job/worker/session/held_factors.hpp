@@ -32,6 +32,8 @@ struct HeldFactors {
   bool in_use = false;     // by a session
   bool wanted = true;      // until the store drops the matrix
   bool set_aside = false;  // with its job, which will be tried again
+  // Set aside, and found beside a job that had no room. They go when room is next made.
+  bool in_the_way = false;
   Instant last_used;
 };
 

@@ -274,6 +274,31 @@ TEST_F(FullProcess, DoesNotBlameAJobForTheFactorsOfANeighbourThatHasEnded) {
   });
 }
 
+TEST_F(FullProcess, HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunningJob) {
+  world.run([&] {
+    wire::Prepare plan;
+    const lu::Layout layout(8, 8, 8, {0});
+    plan.set_job_id("aside"), plan.mutable_attempt()->set_factors(1), plan.add_holders(0);
+    *plan.mutable_layout() = encode(layout);
+    cache.take(plan, {}, kMemory)->shard.tiles[{}].elements = Buffer::allocate(8 * 8 * 4);
+    cache.set_aside(1);
+    auto factors = take(2);
+    ASSERT_EQ(cache.next_to_evict(), nullptr) << "they seem to fit";
+    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_EQ(factors->shortage, Shortage::crowded);
+
+    factors.reset();
+    cache.give_up(2, "");
+    take(2);
+    EXPECT_EQ(cache.next_to_evict(), cache.all().at(1));
+
+    cache.take(plan, {}, kMemory);
+    cache.set_aside(1);
+    take(3);
+    EXPECT_EQ(cache.next_to_evict(), nullptr) << "their job has been back since";
+  });
+}
+
 TEST_F(FullProcess, HasAJobWaitForANeighbourThatCameAfterIt) {
   world.run([&] {
     const auto factors = take(1), neighbour = take(2);
