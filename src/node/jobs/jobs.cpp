@@ -167,12 +167,15 @@ Result<pb::Job> Jobs::cancel(const std::string& id) {
     job.set_reason("a client cancelled it");
     return {};
   };
-  return capture([&] { return shown(doubting_absence([&] { return table_.update(id, stop); }).value()); });
+  return capture([&] {
+    const Semaphore::Permit turn = check_room_for_tombstone(id, pb::CANCELLED);
+    return shown(doubting_absence([&] { return table_.update(id, stop); }).value());
+  });
 }
 
 // The last spare pages of full disks are for the deletions that give room back. Another is refused before the
-// job changes, since nobody could list the jobs while its tombstone waited.
-Semaphore::Permit Jobs::check_room_for_tombstone(const std::string& id) {
+// job changes, since nobody could list the jobs while its tombstone waited. So is a cancellation.
+Semaphore::Permit Jobs::check_room_for_tombstone(const std::string& id, pb::JobState next) {
   if (store_.has_piece_of(bucket_name("result", id), 0) || !members_.quorum().check()) return {};
   const std::vector<std::string> buckets{bucket_name("result", id), bucket_name("matrix", id),
                                          bucket_name("rhs", id)};
@@ -183,12 +186,13 @@ Semaphore::Permit Jobs::check_room_for_tombstone(const std::string& id) {
   const std::vector<Index> pages = store_.room({}).pages;
   const Index full = std::ranges::count(pages, 0);
   if (full == 0 || std::ssize(pages) - full > store_.wanted_tolerance() + 1) return turn;
-  if (confirmed(id)->state() == pb::DELETED) return turn;
+  const pb::JobState state = confirmed(id)->state();
+  if (next == pb::DELETED ? state == pb::DELETED : has_ended(state)) return turn;
   probe("node.deletion_would_free_nothing");
   throw Failure(error(Code::unavailable,
-                      "the workers' disks are full, and deleting job {} would free nothing; first delete a "
+                      "the workers' disks are full, and {} job {} would free nothing; first delete a "
                       "job that has a result",
-                      id));
+                      next == pb::DELETED ? "deleting" : "cancelling", id));
 }
 
 Status Jobs::erase(const std::string& id) {
@@ -204,7 +208,7 @@ Status Jobs::erase(const std::string& id) {
     return {};
   };
   return capture([&] {
-    const Semaphore::Permit turn = check_room_for_tombstone(id);
+    const Semaphore::Permit turn = check_room_for_tombstone(id, pb::DELETED);
     const pb::Job tombstone = doubting_absence([&] { return table_.update(id, leave_tombstone); }).value();
     records_.secure(tombstone).value();
   });

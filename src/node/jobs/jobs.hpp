@@ -71,7 +71,7 @@ class Jobs {
   Result<pb::Job> doubting_absence(const std::function<Result<pb::Job>()>& ask);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);
-  Semaphore::Permit check_room_for_tombstone(const std::string& id);
+  Semaphore::Permit check_room_for_tombstone(const std::string& id, pb::JobState next);
   void explain_waits(std::span<JobView> views);
 
   control::JobTable& table_;

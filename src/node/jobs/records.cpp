@@ -208,7 +208,8 @@ Status Records::write(const pb::Job& job, const store::BlockId& block, const std
   const auto is_decided = [&](const control::Entry& entry) {
     return control::continues(control::decode<pb::JobRecord>(entry).job(), job);
   };
-  const auto precedence = state == pb::DELETED ? store::Precedence::frees_room : store::Precedence::usual;
+  const bool frees_room = state == pb::DELETED || state == pb::CANCELLED;
+  const auto precedence = frees_room ? store::Precedence::frees_room : store::Precedence::usual;
   const auto put = [&] {
     store_
         .for_whole_cluster([&] {

@@ -316,6 +316,28 @@ TEST_F(TightCluster, AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNo
   });
 }
 
+TEST_F(TightCluster, JobsAreListedAndDeletedOnFullDisksAfterManyCancellations) {
+  constexpr Index kEmpty = 40;
+  const auto cancel = [&](const std::string& id) {
+    return cluster.once_at("a1", [&](Worker& worker) { return worker.jobs().cancel(id); }).ok();
+  };
+  const auto list = [](Worker& worker) {
+    return worker.jobs().list([](const pb::Job&) { return true; }, "", 100);
+  };
+  cluster.run([&] {
+    submit(with_right_hand_sides({"job", 64, 1}, 2000));
+    cluster.result("a1", "job").value();
+    for (Index k = 0; k < kEmpty; ++k)
+      cluster.at("a1", [&](Worker& w) { return w.uploads().create(std::to_string(k), {8}); }).value();
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(drive(name).space().total);
+    EXPECT_TRUE(cancel("0"));
+    for (Index k = 1; k < kEmpty && cancel(std::to_string(k));) ++k;
+    EXPECT_TRUE(cancel("0")) << "a repeat needs no room";
+    EXPECT_TRUE(cluster.once_at("b1", list));
+    EXPECT_TRUE(cluster.once_at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }));
+  });
+}
+
 TEST_F(TightCluster, AJobThatCameDuringADrainIsSolvedOnceTheDrainIsUndone) {
   const auto set_draining = [&](bool draining) {
     cluster.at("a1", [&](Worker& worker) { return worker.members().set_draining("d2", draining); }).value();
