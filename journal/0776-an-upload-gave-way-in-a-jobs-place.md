@@ -6,8 +6,10 @@ Found by the unit tests, after other fixes had shifted the simulation's timing.
 
 **Cause.** The tests were wrong. The last commit can find the disks full. That job is then still an upload, and gives way first, as it should.
 
-**Fix.** With seed 2 the tests accept an upload that gave way, but only if a commit was refused for lack of room. Seed 3 is added, and with it and seed 1 a provisional job must give way, as an independent check of this change asked.
-The limits and the workload are the same.
+**Fix.** The two tests now commit all five jobs before any parity is due, on disks that are an eighth larger for just that moment. No upload is left to give way, so a job must, whatever the seed.
+They demand that again with seeds 1 and 2, as at 0cc5034. The systems, the lost site, the limits and the size of the disks from then on are the same. It held on each of 30 and 40 seeds that were tried.
 
-Two checks asked for no more than that. A third objects that seed 2 is now weaker, and that adding seed 3 amounts to changing the seed. A set-up in which seed 2 too makes a job give way is still wanted.
-Losing the site only after all have committed does not do it.
+The former set-up stays as `AnUploadGivesWayInAJobsPlaceOnlyIfItsCommitFoundNoRoom`.
+
+A first fix let seed 2 accept an upload that gave way, and added a seed 3. An independent check rejected that as a change of seed, and both are undone.
+Losing the site only after all have committed does not force a job to give way.

@@ -126,11 +126,12 @@ TEST_P(Burst, ADelegateWhoseSiteLosesTwoLinksGivesItsJobBack) {
 class DeferredBurst : public Burst {
  protected:
   static constexpr Index kOrder = 800, kJobs = 6;
+  static constexpr Bytes kDiskSize = Bytes(14.5 * kOrder * kOrder * kNumberBytes / 8);
 
   DeferredBurst() { cluster.settings.defer_parity_from_n = 0; }
 
   void make_systems(const std::string& example) {
-    resize_disks(cluster, 2, Bytes(14.5 * kOrder * kOrder * kNumberBytes / 8));
+    resize_disks(cluster, 2, kDiskSize);
     for (Index i = 0; i < kJobs; ++i) {
       systems.emplace_back(fmt::format("job{}", i), kOrder, i, example);
       systems.back().submission.user = fmt::format("user{}", i);
@@ -249,9 +250,19 @@ class ShrunkenBurst : public DeferredBurst {
     for (const std::string& name : lost) cluster.world.node(name).lose_power();
   }
 
+  // Uploads give way before jobs do, so none may be left. The disks have more room only for the commits.
+  void commit_all() {
+    resize_disks(cluster, 2, kDiskSize + kDiskSize / 8);
+    for_each_index(std::ssize(systems), kJobs, [&](Index i) {
+      cluster.commit("b1", systems[i]).value();
+    }).value();
+    resize_disks(cluster, 2, kDiskSize);
+    all_committed = true;
+  }
+
   // As a client does. One that has left commits, and sends nothing more.
   void see_through(const System& system, bool stays = true) {
-    for (bool committed = false;; sleep_for(Seconds(5))) {
+    for (bool committed = all_committed;; sleep_for(Seconds(5))) {
       const pb::Job job = job_of(cluster, system.submission.job_id);
       if (job.state() == pb::SOLVED && !job.has_provisional()) return;
       if (committed && !stays && job.state() == pb::UPLOADING) return;
@@ -276,14 +287,7 @@ class ShrunkenBurst : public DeferredBurst {
 
   Index gave_way() const { return probe_counts()["node.provisional_job_gave_way"] - gave_way_before; }
 
-  // A job whose commit finds the disks full is still an upload, and uploads give way before jobs do.
-  // That happens with seed 2. The others must make a job give way.
-  bool somebody_gave_way() const {
-    if (GetParam() != 2) return gave_way() > 0;
-    return gave_way() > 0 ||
-           (a_commit_found_no_room && probe_counts()["node.claim_taken_back"] > taken_back_before);
-  }
-
+  bool all_committed = false;
   bool a_commit_found_no_room = false;
   const Index gave_way_before = probe_counts()["node.provisional_job_gave_way"];
   const Index taken_back_before = probe_counts()["node.claim_taken_back"];
@@ -293,10 +297,22 @@ TEST_P(ShrunkenBurst, DenseJobsGiveWayToEachOtherWhenASiteIsLost) {
   make_systems("random");
   cluster.run([&] {
     send_all_and_lose({"d1", "d2"});
+    commit_all();
     see_all_through();
     EXPECT_TRUE(all_are_done());
   });
-  EXPECT_TRUE(somebody_gave_way());
+  EXPECT_GT(gave_way(), 0);
+}
+
+TEST_P(ShrunkenBurst, AnUploadGivesWayInAJobsPlaceOnlyIfItsCommitFoundNoRoom) {
+  make_systems("random");
+  cluster.run([&] {
+    send_all_and_lose({"d1", "d2"});
+    see_all_through();
+    EXPECT_TRUE(all_are_done());
+  });
+  EXPECT_TRUE(gave_way() > 0 ||
+              (a_commit_found_no_room && probe_counts()["node.claim_taken_back"] > taken_back_before));
 }
 
 TEST_P(ShrunkenBurst, DenseJobsAllEndWhenTheLargestMinorityIsLost) {
@@ -312,13 +328,14 @@ TEST_P(ShrunkenBurst, JobsThatGaveWayAndHaveNoClientsHoldNobodyUp) {
   make_systems("random");
   cluster.run([&] {
     send_all_and_lose({"d1", "d2"});
+    commit_all();
     see_all_through(false);
     const auto is_solved = [&](const System& each) {
       return job_of(cluster, each.submission.job_id).state() == pb::SOLVED;
     };
     EXPECT_GE(std::ranges::count_if(systems, is_solved), std::ssize(systems) - gave_way());
   });
-  EXPECT_TRUE(somebody_gave_way());
+  EXPECT_GT(gave_way(), 0);
 }
 
 TEST_P(ShrunkenBurst, SolvedJobsThatHaveLostPartsAreAcknowledgedInTurnAndKeepTheirResults) {
@@ -366,7 +383,7 @@ TEST_P(ShrunkenBurst, ACheckFromBeforeAJobGaveUpItsRoomDoesNotAcknowledgeIt) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenBurst, testing::Range(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, DeferredBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Burst, testing::Range(1, 3));
 
