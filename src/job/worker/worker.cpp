@@ -7,6 +7,7 @@
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"
 #include "job/worker/dense/dense_session.hpp"
+#include "job/worker/dense/snapshots.hpp"
 #include "job/worker/dense/tile_migration.hpp"
 #include "job/worker/factor_cache.hpp"
 #include "job/worker/low_rank/session.hpp"
@@ -20,6 +21,7 @@ namespace {
 
 // A worker that hears nothing from a job's coordinator for this long stops, and keeps the tiles.
 constexpr Seconds kOrphaned{60};
+constexpr Seconds kTimeToLookUp{3};  // the paused jobs, while a new one waits
 constexpr Seconds kTidyInterval{5};
 // Factors go with their matrix. A worker that has no piece of it cannot tell a cache from the tiles of a job
 // that waits for a quorum, so it keeps both for this long, or for as long as caches last.
@@ -49,6 +51,7 @@ struct JobEntry {
   Epoch planned = 0;  // the latest epoch whose session has begun
   Instant heard{};
   bool ended = false;
+  bool solved = false;
   std::optional<FactorsId> factors;  // of its latest attempt
   Timeline timeline;
   Signal entered;
@@ -359,6 +362,7 @@ class Worker::State {
       if (job_entry->epoch != request.epoch()) continue;
       const auto permit = job_entry->changing_session.acquire();
       if (!job_entry->session || job_entry->session->epoch() != request.epoch()) continue;
+      job_entry->solved = request.solved();
       if (request.solved()) job_entry->session->note_solved();
       end_session(*job_entry);
       if (!request.keep_tiles()) factor_cache_.give_up(*job_entry->factors, job_id);
@@ -429,8 +433,36 @@ class Worker::State {
     return prepared;
   }
 
+  // The news of a pause may be lost, and a worker that got its tiles during a load case has had none.
+  bool may_be_set_aside(const HeldFactors& factors, const std::string& newcomer) const {
+    const auto* const dense = dynamic_cast<const Factors*>(&factors);
+    if (!dense || dense->in_use || dense->set_aside || dense->job_id == newcomer) return false;
+    const auto user = job_entries_.find(dense->job_id);
+    return dense->attempt.reused_factors() ||
+           (user != job_entries_.end() && user->second->ended && !user->second->solved);
+  }
+
+  void look_for_jobs_set_aside(const std::string& newcomer) {
+    const auto is_in_doubt = [&](const auto& entry) { return may_be_set_aside(*entry.second, newcomer); };
+    if (std::ranges::none_of(factor_cache_.all(), is_in_doubt)) return;
+    std::vector<pb::Job> paused;
+    std::ignore = race({[&] { paused = services_.jobs.paused().value(); }, [] { sleep_for(kTimeToLookUp); }});
+    for (const pb::Job& job : paused) {
+      if (job.pause().cause() != pb::Pause::LOST_COORDINATORS || job.attempts().empty()) continue;
+      const pb::Attempt& attempt = *job.attempts().rbegin();
+      const auto entry = factor_cache_.all().find(attempt.factors());
+      if (entry == factor_cache_.all().end() || !is_in_doubt(*entry)) continue;
+      auto& factors = dynamic_cast<Factors&>(*entry->second);
+      if (factors.attempt.rounding_changes() != attempt.rounding_changes()) continue;
+      factors.set_aside = true;
+      factors.job_id = job.id();
+      factors.attempt_number = attempt_number(job);
+    }
+  }
+
   // A job that was set aside may be back by the end of its eviction, so the room is counted again.
   auto take_factors(const auto& plan) {
+    look_for_jobs_set_aside(plan.job_id());
     for (;;) {
       std::set<FactorsId> running;
       for (const auto& [job_id, other] : job_entries_) {

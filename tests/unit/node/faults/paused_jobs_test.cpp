@@ -3,6 +3,7 @@
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
+#include "farsolve/node.pb.h"
 #include "job/protocol/wire.hpp"
 #include "job/worker/dense/factors.hpp"
 #include "lu/dense/exchange/piece.hpp"
@@ -327,6 +328,27 @@ class SetAside : public Life {
     }
     return count;
   }
+
+  void solve_load_case() {
+    System load("load", 96, 1);
+    load.parts.clear();
+    load.submission.matrix_parts.reset();
+    load.submission.matrix_of = "job";
+    cluster.upload(coordinator(), load).value();
+    cluster.commit(coordinator(), load).value();
+    ASSERT_TRUE(gets_solved("load", Seconds(40)));
+    ASSERT_TRUE(job("load").attempts(0).reused_factors());
+  }
+
+  void solve_one_that_needs_the_memory() {
+    const Index holders = workers_with_its_tiles();
+    System other("other", 96, 2);
+    other.submission.options = system.submission.options;
+    cluster.upload(coordinator(), other).value();
+    cluster.commit(coordinator(), other).value();
+    EXPECT_TRUE(gets_solved("other", Seconds(40)));
+    EXPECT_LT(workers_with_its_tiles(), holders);
+  }
 };
 
 TEST_P(SetAside, AJobLosesOnlyTheWorkOfTheWorkersThatCrashed) {
@@ -377,6 +399,44 @@ TEST_P(SetAside, AJobKeepsItsWorkAlthoughALoadCaseHasUsedItsTiles) {
     });
     EXPECT_LE(lost, 0.5);
   });
+}
+
+TEST_P(SetAside, AJobKeepsTheTilesThatALoadCaseHasPutOnRestartedWorkers) {
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 16) / 16;
+  cluster.run([&] {
+    const double lost = share_of_tiles_lost([&] {
+      for (world::Node& node : cluster.world.nodes()) {
+        if (!node.up()) node.restart();
+      }
+      for (const char* name : {"a3", "b3", "c3"}) cluster.world.node(name).restart();
+      ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+      const Index holders = workers_with_its_tiles();
+      solve_load_case();
+      ASSERT_GT(workers_with_its_tiles(), holders);
+      solve_one_that_needs_the_memory();
+    });
+    EXPECT_EQ(lost, 0);
+  });
+}
+
+TEST_P(SetAside, AJobKeepsItsWorkAlthoughTheNewsOfItsPauseIsLost) {
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
+  Index lost_news = 0;
+  cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
+    constexpr std::size_t kEnvelopeSize = 17;
+    constexpr char kOneWay = 1;
+    const google::protobuf::LogSilencer about_other_messages;
+    pb::JobNews news;
+    if (!packet.header.starts_with(kOneWay) || !news.ParseFromString(packet.header.substr(kEnvelopeSize)) ||
+        news.job().id() != "job" || !control::is_paused(news.job()))
+      return true;
+    ++lost_news;
+    news.mutable_job()->clear_pause();  // a packet that vanished would be noticed
+    packet.header = packet.header.substr(0, kEnvelopeSize) + news.SerializeAsString();
+    return true;
+  });
+  cluster.run([&] { EXPECT_LE(share_of_tiles_lost([&] { solve_one_that_needs_the_memory(); }), 0.5); });
+  EXPECT_GT(lost_news, 0);
 }
 
 TEST_P(SetAside, AJobWhoseTilesTheStoreRefusesStillGivesItsMemoryToAnother) {
