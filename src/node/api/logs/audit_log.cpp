@@ -20,16 +20,22 @@ std::string ring_of(const AuditLog::Event& event) {
   return event.user.empty() ? ClusterLog::kStrangers : event.user + (event.changes ? "+changes" : "+others");
 }
 
-// Wherever a client has put one, and also if it was cut short.
+// Wherever a client has put one, and also if it was cut short or escaped twice.
 void hide_tokens(std::string& text) {
-  constexpr std::string_view kPrefix = "fs_";
   constexpr std::size_t kFewestDigits = 40;
-  for (std::size_t at = 0; (at = text.find(kPrefix, at)) != text.npos;) {
-    at += kPrefix.size();
-    const std::size_t digits =
-        std::min(text.find_first_not_of("0123456789abcdefABCDEF", at), text.size()) - at;
-    if (digits >= kFewestDigits) text.replace(at, digits, "(hidden)");
+  for (const std::string_view prefix : {"fs_", "FS_", "fs%5F", "fs%5f"}) {
+    for (std::size_t at = 0; (at = text.find(prefix, at)) != text.npos;) {
+      at += prefix.size();
+      const std::size_t digits =
+          std::min(text.find_first_not_of("0123456789abcdefABCDEF", at), text.size()) - at;
+      if (digits >= kFewestDigits) text.replace(at, digits, "(hidden)");
+    }
   }
+  // A token's id is short, so this may be the token in any encoding.
+  constexpr std::string_view kBeforeId = "/tokens/";
+  if (const std::size_t at = text.find(kBeforeId, text.find("/v1/users/"));
+      at != text.npos && text.size() - at - kBeforeId.size() >= kFewestDigits)
+    text.replace(at + kBeforeId.size(), text.npos, "(hidden)");
 }
 
 // Safe to keep, and to show on a terminal, whatever a client sent.

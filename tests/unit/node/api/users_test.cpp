@@ -328,6 +328,42 @@ TEST(AuditLog, ShowsNoLineAlteredWhicheverBitFlips) {
   });
 }
 
+// What the log has after a clean stop right after these requests.
+std::vector<std::string> entries_after(const std::vector<std::string>& requests) {
+  Cluster cluster(1, 1);
+  std::vector<std::string> entries;
+  const auto note_and_stop = [&](Worker& worker) -> Status {
+    const job::Services services = worker.services();
+    {
+      ClusterLog kept(services.runtime, services.rpc, services.disk, worker.members());
+      AuditLog log(kept);
+      for (const std::string& request : requests) log.note({.user = "ann", .request = request});
+      kept.settle();
+    }
+    pb::ReadAudit query;
+    query.set_until_s(1e18), query.set_limit(100), query.set_user("ann");
+    entries = ClusterLog(services.runtime, services.rpc, services.disk, worker.members()).read(query).entries;
+    return {};
+  };
+  cluster.run([&] { cluster.at("a1", note_and_stop).value(); });
+  return entries;
+}
+
+TEST(AuditLog, KeepsItsLastEntriesAtACleanStop) {
+  EXPECT_THAT(entries_after({"DELETE /v1/jobs/precious"}), testing::ElementsAre(HasSubstr("precious")));
+}
+
+TEST(AuditLog, KeepsNoTokenInAnotherSpelling) {
+  const std::string secret = token_of("ann").substr(3), revoke = "DELETE /v1/users/ann/tokens/";
+  const std::vector<std::string> entries =
+      entries_after({"GET /a/fs_" + secret, "GET /b/fs%5F" + secret, "GET /c/fs%5f" + secret,
+                     "GET /d/FS_" + secret, revoke + secret});
+  EXPECT_THAT(entries, testing::SizeIs(5));
+  EXPECT_THAT(entries, testing::Each(testing::Not(HasSubstr(secret))));
+  for (const std::string& harmless : {revoke + token_id(sha256("")), "DELETE /v1/jobs/" + secret})
+    EXPECT_THAT(entries_after({harmless}), testing::ElementsAre(HasSubstr(harmless)));
+}
+
 TEST(AuditLog, StaysBoundedAndNobodyPushesOutTheEntriesOfAnother) {
   Cluster cluster(1, 1);
   cluster.run([&] {
