@@ -1,6 +1,7 @@
 """What the Python package makes of files. test_files.py compares it with the command line on many more."""
 
 import os
+import signal
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -174,6 +175,22 @@ def test_what_the_caller_has_not_flushed_is_not_missed(scratch: Path, libver: st
             farsolve.solve(file, file)
         root.flush()
         assert_is_of_model(farsolve.solve(file, file), 2)
+
+
+@pytest.mark.parametrize("step", ["farsolve.hdf5._are_equal", "farsolve.hdf5.rows_of_dataset",
+                                  "farsolve.steady.Path.stat"])
+def test_an_alarm_is_not_taken_for_an_unreadable_file(scratch: Path, step: str) -> None:
+    def ring(*_: object) -> None:
+        raise TimeoutError("the alarm")
+
+    usual = signal.signal(signal.SIGUSR1, ring)
+    try:
+        with (h5py.File(file := model(scratch / "model.h5", 1), "r+"), ExitStack() as open_files,
+              pytest.raises(TimeoutError, match="^the alarm$"), pytest.MonkeyPatch.context() as patch):
+            patch.setattr(step, lambda *_: signal.raise_signal(signal.SIGUSR1))
+            open_file(file, open_files, square=True)
+    finally:
+        signal.signal(signal.SIGUSR1, usual)
 
 
 def test_a_call_does_not_share_the_cache_of_one_that_has_the_earlier_file_open(scratch: Path) -> None:

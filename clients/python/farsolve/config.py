@@ -5,7 +5,7 @@ import ssl
 import tomllib
 from dataclasses import dataclass, field
 
-from .errors import InvalidInput
+from .errors import InvalidInput, is_from_signal_handler
 from .threads import no_fork
 
 PathLike = str | os.PathLike[str]
@@ -37,6 +37,8 @@ def read_config(file: PathLike | None, via: str | None) -> Config:
         with no_fork:
             tls = ssl.create_default_context(cadata=document["ca"]) if document.get("ca") else None
     except (OSError, ValueError) as problem:
+        if is_from_signal_handler(problem):
+            raise
         raise InvalidInput(f"cannot read {file}: {problem}") from None
 
     tables = document.get("endpoints", [])

@@ -3,16 +3,15 @@
 import http.client
 import io
 import selectors
-import signal
 import socket
 import ssl
-import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from .config import Config
 from .deadline import Deadline
+from .errors import is_from_signal_handler
 from .threads import no_fork
 
 T = TypeVar("T")
@@ -24,13 +23,6 @@ SEND_BYTES = 1 << 19  # at a time, since TLS shows no progress within one write
 
 class Broken(Exception):
     """The worker gave no reply."""
-
-
-def _is_from_signal_handler(problem: BaseException) -> bool:
-    """An alarm's handler often raises TimeoutError, as a silent socket does."""
-    handlers = (signal.getsignal(number) for number in signal.valid_signals())
-    codes = [getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers]
-    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(problem.__traceback__))
 
 
 @dataclass(frozen=True)
@@ -66,7 +58,7 @@ class WaitPolicy:
             try:
                 return operation(*arguments)
             except TimeoutError as problem:
-                if _is_from_signal_handler(problem):
+                if is_from_signal_handler(problem):
                     raise
             if not self.keep_waiting():
                 break
@@ -145,7 +137,7 @@ class Connection:
         except BaseException as problem:
             self.close()
             is_fault = isinstance(problem, OSError | http.client.HTTPException | Broken)
-            if is_fault and not _is_from_signal_handler(problem):
+            if is_fault and not is_from_signal_handler(problem):
                 raise Broken(f"{self.address}: {problem}") from problem
             raise
 

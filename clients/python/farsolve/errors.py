@@ -1,5 +1,7 @@
 """What can go wrong. Each class is also the one that SciPy or Python would raise in its place."""
 
+import signal
+import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -68,6 +70,13 @@ BY_HTTP_STATUS: dict[int, type[Error]] = {
     400: InvalidInput, 401: NotAllowed, 403: NotAllowed, 404: NoSuchJob, 409: IdTaken, 410: JobFailed,
     422: PartsLost, 429: OverQuota, 507: NoSpace,
 }
+
+
+def is_from_signal_handler(problem: BaseException) -> bool:
+    """An alarm's handler often raises TimeoutError, as a silent socket does."""
+    handlers = (signal.getsignal(number) for number in signal.valid_signals())
+    codes = [getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers]
+    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(problem.__traceback__))
 
 
 @contextmanager

@@ -12,7 +12,7 @@ import numpy as np
 
 from . import hdf5, matrix_market
 from .config import PathLike
-from .errors import InvalidInput
+from .errors import InvalidInput, is_from_signal_handler
 from .mapped import Order, stored_rows
 from .rows import Rows, Shape, travels_as
 from .steady import FileWatch, SteadyRows
@@ -60,6 +60,8 @@ def open_file(given: PathLike, open_files: ExitStack, square: bool, columns: int
     except InvalidInput:
         raise
     except (OSError, ValueError, TypeError) as problem:
+        if is_from_signal_handler(problem):
+            raise
         raise InvalidInput(f"cannot read {given}: {problem}") from problem
 
 

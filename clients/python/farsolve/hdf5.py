@@ -2,13 +2,13 @@
 
 import math
 import sys
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path, PurePosixPath
 from typing import Any
 
 import numpy as np
 
-from .errors import InvalidInput
+from .errors import InvalidInput, is_from_signal_handler
 from .rows import COMPLEX, Array, ReadRows, Rows, travels_as
 from .steady import FIRST_PASS_BYTES, FileWatch
 
@@ -105,13 +105,16 @@ def _note_as_being_read(file: Path, open_files: ExitStack) -> None:
 
 def _find_flushed(common: Any, file: Path, name: str | None, square: bool, open_files: ExitStack) -> Any:
     """This process is writing to the file. If its cache and the disk differ, either may be the newer."""
-    with suppress(OSError, KeyError, RuntimeError, InvalidInput):
+    try:
         # Other drivers refuse a file of the 1.10 format, which is marked while it is open for writing.
         root = open_files.enter_context(sys.modules["h5py"].File(open_files.enter_context(file.open("rb"))))
         stored, cached = (_find_dataset(each, file, name, square) for each in (root, common))
         open_files.callback(cached.id.close)
         if _are_equal(stored, cached):
             return cached
+    except (OSError, KeyError, RuntimeError, InvalidInput) as problem:
+        if is_from_signal_handler(problem):
+            raise
     raise InvalidInput(f"this program has {file} open for writing, and the disk does not have the dataset as "
                        "h5py shows it; close the file first, or pass the dataset itself")
 

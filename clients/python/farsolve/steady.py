@@ -10,7 +10,7 @@ from typing import IO
 
 import numpy as np
 
-from .errors import InvalidInput
+from .errors import InvalidInput, is_from_signal_handler
 from .rows import Array, Rows, YieldedRows
 
 FIRST_PASS_BYTES = 4 << 20  # at a time
@@ -35,8 +35,9 @@ class FileWatch:
         try:
             if _stamp(self._path.stat()) == self._stamp:
                 return
-        except OSError:
-            pass
+        except OSError as problem:
+            if is_from_signal_handler(problem):
+                raise
         raise InvalidInput(f"{self._path} changed while it was read; repeat this once nothing writes to it")
 
     @contextmanager
