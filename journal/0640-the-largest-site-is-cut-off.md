@@ -13,7 +13,8 @@ so that two cannot take a site's last place. Founders come in any order, so thei
 
 **Tests.** `ALargeSite.*` cuts off the largest site that is allowed, and starts three newcomers for two places. `ASite.IsAllowedExactlyIf…` holds the rule to the store's own.
 `test_no_command_gives_a_site_most_of_the_workers` and `test_a_site_with_most_of_the_workers_is_refused_at_first_and_later` try the commands. `store_large_site_cut_off` holds.
-The tests of `init` and of endless drains used such layouts, and have even ones now. The simulation keeps its uneven ones, since an earlier release may have made them.
+Without the rule, the test of the newcomers, both `ASite` tests and both tests of the commands fail. That of the newcomers also fails without the condition on their entry.
+The test that cuts off an allowed site passes either way, as it should. The tests of `init` and of endless drains used such layouts, and have even ones now. The simulation keeps its uneven ones, since an earlier release may have made them.
 
 **Cost.** A cluster that is uneven already takes no new job after the upgrade until it is evened out. Newcomers to a cluster with jobs are listed one after another.
 A dead worker cannot be removed while that would leave another site too large.

@@ -13,6 +13,7 @@ a tenth of the memory, from 40 to 192 MiB, stays free. Subtracting the fixed wor
 A job that cannot go dense is set aside if workers were down or draining. Faults leave the shares uneven, so after any it also gets a second attempt.
 
 **Tests.** `TightCluster.LowRankFactorsThatFillTheProcessWhileAMinorityIsDownWaitForIt` and `LowRankLadder.BeginsOnceMoreIfAFaultMayBeWhyTheFactorsOutgrewTheMemory`.
+The first fails without the measure of the process, and also without the wait for workers. The second fails without the second attempt.
 In the tester's case no worker dies, and the job fails with `out_of_memory`.
 
 **Cost.** A job that is too large even for all workers waits, and does not fail, until those that are down are back or removed.

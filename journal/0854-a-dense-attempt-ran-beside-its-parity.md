@@ -9,7 +9,9 @@ Between the two attempts the workers went from 80 to as much as 296 MiB, and dur
 
 **Fix.** A later dense attempt waits for the parity too, unless each of its workers has 350 MiB beyond what the job needs. The job keeps its time of start.
 
-**Test.** `test_on_tight_workers_a_job_that_goes_dense_later_waits_for_its_parity`. It also passed its one run without the fix, so it does not yet show the bug. The one rerun of the tester's case, on an overloaded machine, ran out of time before the dense attempt, and so proves nothing.
+**Test.** `Provisional.OnTightWorkersAJobThatGoesDenseLaterWaitsForItsParity`. Without the fix, the dense attempt begins while the job is still provisional, and it fails.
+`test_on_tight_workers_a_job_that_goes_dense_later_waits_for_its_parity` does the same on real processes, but has passed without the fix too.
+The first rerun of the tester's case, on an overloaded machine, ran out of time before the dense attempt.
 
 **Cost.** On tight workers such a job starts its dense attempt later, and waits for room on the disks like one that is dense from the start.
 

@@ -9,6 +9,6 @@ Found by an independent tester. The fix of [0850](0850-low-rank-factors-exceeded
 **Fix.** A worker that is full drops ended jobs' factors, the oldest first, and measures again. If it is still full beside another running job, the shortage counts as a passing one.
 So it does beside the factors of a neighbour that has ended during the epoch, which a second tester saw by reading.
 
-**Tests.** `FullProcess.*`. The tester's case now holds.
+**Tests.** `FullProcess.*`. Each of the three parts of the fix was taken out in turn, and one or two of them failed. The tester's case now holds.
 
 **Cost.** A load case may have to factor its matrix again. On a busy cluster, a job that is too large may be paused before it fails.

@@ -8,6 +8,6 @@
 
 **Fix.** The second look goes through a Python file object, which ignores the mark.
 
-**Test.** `test_what_the_caller_has_not_flushed_is_not_missed[latest]`. The tester's case holds.
+**Test.** `test_what_the_caller_has_not_flushed_is_not_missed[latest]`, which fails without the fix. The tester's case holds.
 
 **Cost.** None.

@@ -10,7 +10,8 @@ And an admin whom only the overlooked workers knew to be demoted stayed one, if 
 **Fix.** The commands send the withdrawal in any case, and still exit with 5. A revocation is noted for an unknown user too. Promotions are noted among the changes, as `+NAME`, and without one
 the overlooked copy decides who stays an admin. Only if that would leave no admin with a token is nobody demoted.
 
-**Test.** `test_a_recovered_cluster_notes_what_is_taken_from_users_that_it_does_not_know` and `AnOverlookedDemotionOutlastsEveryLaterChangeButAPromotion`. The tester's case has not been run again.
+**Test.** `test_a_recovered_cluster_notes_what_is_taken_from_users_that_it_does_not_know` and `AnOverlookedDemotionOutlastsEveryLaterChangeButAPromotion`.
+The first fails without either change to the commands, and without the note for an unknown user. The second fails without the rule for admins.
 
 **Cost.** Those commands need a quorum to say that there is no such user. A user who is added at the very moment of `user remove` may be removed although it says so.
 

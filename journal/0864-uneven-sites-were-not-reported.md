@@ -9,6 +9,6 @@
 **Fix.** `doctor` reports the layout as a problem, and the worker marks its old entry as down.
 The third site is still let in: workers that return in any order, such as 3, 1, 1 and 1, would otherwise keep each other out for good.
 
-**Test.** `ASiteThatIsTooLargeForNewJobsIsAProblem` and `test_a_worker_that_is_kept_out_of_another_site_is_not_listed_as_live`.
+**Test.** `ASiteThatIsTooLargeForNewJobsIsAProblem` and `test_a_worker_that_is_kept_out_of_another_site_is_not_listed_as_live`. Each fails without its half of the fix.
 
 **Cost.** None.

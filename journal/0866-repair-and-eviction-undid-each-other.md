@@ -8,7 +8,8 @@
 
 **Fix.** Every worker must have room for all of them, or for its share of the whole matrix if that is less.
 
-**Test.** `RestsHoweverFarOneWorkerHasEvictedItsSpares` passes without the fix too, so it does not show the bug yet.
+**Test.** `RestsHoweverFarOneWorkerHasEvictedItsSpares` fails without the fix, and passes with it, on each of ten seeds. Its first form passed without the fix too.
+It now has larger parts, fills the disk further beyond the half, tries three workers, and demands that each has evicted something.
 
 **Cost.** Caches get their second copies back only on slightly emptier disks.
 

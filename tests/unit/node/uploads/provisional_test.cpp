@@ -3,6 +3,7 @@
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
+#include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -65,6 +66,23 @@ TEST_F(Provisional, AJobThatIsSolvedAsItsMatrixIsLostKeepsItsIdAndWaitsQuietlyFo
 
     EXPECT_EQ(submit(System("job", 160, 2)).error().code, Code::conflict);
     EXPECT_FALSE(submit(system)->has_provisional());
+  });
+}
+
+TEST_F(Provisional, OnTightWorkersAJobThatGoesDenseLaterWaitsForItsParity) {
+  System dense("job", 320, 1);
+  dense.submission.rereadable = true;
+  cluster.settings.low_rank_from_n = 300;
+  cluster.memory = scheduler::memory_needed(dense.submission.shape.matrix_size(), 8) / 8 + 100 * kMiB;
+  cluster.run([&] {
+    ASSERT_TRUE(submit(dense)->has_provisional());
+    while (job().attempts_size() < 2 && !control::has_ended(job().state())) sleep_for(Seconds(0.001));
+    const pb::Job seen = job();
+    ASSERT_EQ(seen.attempts_size(), 2);
+    ASSERT_EQ(seen.attempts(0).method(), pb::LOW_RANK);
+    ASSERT_EQ(seen.attempts(1).method(), pb::DENSE);
+    EXPECT_FALSE(seen.has_provisional());
+    EXPECT_TRUE(cluster.result("a1", "job"));
   });
 }
 

@@ -96,8 +96,8 @@ TEST(ACachedMatrix, OutlivesDisksThatAreReplacedOneByOne) {
 // A job that is acknowledged by its outcome leaves a matrix without parity.
 class ACacheOfTwoCopies : public testing::TestWithParam<int> {
  protected:
-  void solve() {
-    System owner("owner", 160, 1, "dam");
+  void solve(Index n = 160) {
+    System owner("owner", n, 1, "dam");
     owner.submission.rereadable = true;
     owner.submission.options.set_method(pb::LOW_RANK);
     const auto create = [&](Worker& w) {
@@ -193,15 +193,19 @@ TEST_P(ACacheOfTwoCopies, LeavesThemOnHalfFullDisksTooAndThenRests) {
 
 TEST_P(ACacheOfTwoCopies, RestsHoweverFarOneWorkerHasEvictedItsSpares) {
   cluster.run([&] {
-    solve();
-    world::Drive& drive = cluster.world.node("b1").drive();
-    const Bytes used = drive.space().total - drive.space().free;
-    for (Bytes beyond = kKiB; beyond <= 16 * kKiB; beyond *= 4) {
-      drive.set_capacity(2 * (used - beyond));
-      sleep_for(Seconds(120));
+    solve(640);  // so that the spares outweigh the store's reserve
+    for (const char* name : {"a1", "b1", "c1"}) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      const Index evictions = probe_counts()["store.spares_evicted"];
+      const Bytes capacity = drive.space().total;
+      // One part over half full, so that the eviction leaves room for most of the spares, but not for all.
+      drive.set_capacity(2 * (drive.used() - MatrixParts{640}.size(0)));
+      sleep_for(Seconds(60));
+      ASSERT_GT(probe_counts()["store.spares_evicted"], evictions) << name;
       const Index repairs = probe_counts()["store.block_repaired"];
-      sleep_for(Seconds(120));
-      EXPECT_EQ(probe_counts()["store.block_repaired"], repairs) << beyond;
+      sleep_for(Seconds(60));
+      EXPECT_EQ(probe_counts()["store.block_repaired"], repairs) << name;
+      drive.set_capacity(capacity);
     }
   });
 }
