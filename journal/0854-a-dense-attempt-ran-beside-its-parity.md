@@ -18,3 +18,5 @@ The first rerun of the tester's case, on an overloaded machine, ran out of time 
 **Not covered.** Parity that is overdue (`defer_parity_s`), and that of other jobs, is still made beside a running attempt.
 
 **Afterwards** the tester's case ran to its end, and holds: the job is solved, no worker dies, and the fullest has 680 of its 752 MiB.
+Another job's upload and parity beside a dense attempt, at the same order, raised the fullest worker by about 180 MiB. It stayed within `memory_mb` in both runs: 626 of 1,090 MiB on four workers, and 672 of 752 MiB on four of seven.
+Nothing reserves that memory, so this does not prove that it always fits.
