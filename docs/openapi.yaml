@@ -4,6 +4,8 @@ info:
   version: "1"
   description: |
     Every worker serves this API, and any request may go to any worker. Every request is safe to repeat.
+    Close the connection before you repeat one elsewhere, and not even for writing while you wait for the reply:
+    a worker opens no upload, ends no job and changes no share, user, token or worker for a client that has hung up.
 
     To solve a system: create the job, put its parts (in any order, in parallel, from any number of
     machines), commit it, wait for it, and fetch the result. Only a successful commit acknowledges the job.
@@ -192,11 +194,18 @@ paths:
           in: query
           description: Answer when the job ends, or after this long.
           schema: {type: number, minimum: 0, maximum: 30}
+        - name: identify
+          in: query
+          description: |
+            With 1, the reply comes at once and has only `created_at_s`, which is 0 for a deleted job. It needs a
+            quorum, but no room on the disks.
+          schema: {type: integer}
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Stops the job and drops its data and result. The id can never be used again.
+      parameters: [{$ref: "#/components/parameters/created_at_s"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -382,6 +391,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
       summary: Stops the job. One that has ended already stays as it is.
+      parameters: [{$ref: "#/components/parameters/created_at_s"}]
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -543,6 +553,13 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    created_at_s:
+      name: created_at_s
+      in: query
+      description: |
+        That of the job that you mean, or 0 if you saw none. Any other job is left alone, with conflict. Give it, and a
+        request that a frozen worker carries out late cannot hit a later job with the same id.
+      schema: {type: number, minimum: 0}
     declare:
       name: declare
       in: query

@@ -111,7 +111,7 @@ export function jobCard(id, job, problem, me, extras) {
   const mayCancel = !hasEnded(job) && (me.admin || job.owner === me.name);
   return card("job", [html("span.id", job.id), badge(job.state), job.label && html("span.label.muted", job.label)],
     [job.state === "solved" && html("button.primary", {"data-action": "download-x"}, "Download x"),
-      mayCancel && html("button.danger", {"data-action": "cancel", "data-id": job.id}, "Cancel"), close],
+      mayCancel && html("button.danger", {"data-action": "cancel", "data-id": job.id, "data-created": job.created_at_s}, "Cancel"), close],
     problem && html("p.note.is-warn", `This is out of date. ${problem}`),
     extras.download?.note && html("p.note.is-plain", extras.download.note),
     extras.download?.problem && html("p.note.download.is-bad", extras.download.problem),

@@ -170,13 +170,16 @@ const actions = {
   },
   cancel(button) {
     element("cancelled-id").textContent = button.dataset.id;
+    element("cancelled-id").dataset.created = button.dataset.created;
     element("cancel-problem").textContent = "";
     element("cancelling").showModal();
   },
   keep: () => element("cancelling").close(),
   async "confirm-cancel"() {
     try {
-      await request(`${jobPath(element("cancelled-id").textContent)}/cancel`, "POST");
+      // It names the job that was shown, so it cannot hit a later one with the same id.
+      const {textContent: id, dataset} = element("cancelled-id");
+      await request(`${jobPath(id)}/cancel?created_at_s=${dataset.created}`, "POST");
       element("cancelling").close();
       poll();
     } catch (problem) {

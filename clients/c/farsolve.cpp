@@ -10,6 +10,7 @@
 #include <boost/beast/http/field.hpp>
 #include <cstring>
 
+#include "client/jobs.hpp"
 #include "clients/c/open_job.hpp"
 #include "core/fork_guard.hpp"
 
@@ -311,9 +312,9 @@ int farsolve_get(farsolve_job job, const char* field, char* text, size_t capacit
 }
 
 int farsolve_cancel(farsolve_job job) {
-  return as_code([&] { handles()[job]->end("POST", "/cancel"); });
+  return as_code([&] { handles()[job]->end(farsolve::client::cancel); });
 }
 
 int farsolve_delete(farsolve_job job) {
-  return as_code([&] { handles()[job]->end("DELETE", ""); });
+  return as_code([&] { handles()[job]->end(farsolve::client::erase); });
 }

@@ -258,8 +258,8 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
   }).value();
 }
 
-void OpenJob::end(const std::string& method, const std::string& path) {
-  cluster_.call({method, client::job_path(id_) + path}).value();
+void OpenJob::end(Result<Json> (*how)(client::Failover&, const std::string& id)) {
+  how(cluster_, id_).value();
   takes_blocks_ = false;
 }
 

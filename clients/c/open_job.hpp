@@ -40,8 +40,8 @@ class OpenJob {
   // Returns the job once it has ended.
   Json wait(std::optional<Seconds> timeout);
   void download(const Json& solved, const ArrayView& x);
-  // POST /cancel, say.
-  void end(const std::string& method, const std::string& path);
+  // With client::cancel, say.
+  void end(Result<Json> (*how)(client::Failover&, const std::string& id));
 
  private:
   client::BlockUpload& blocks();

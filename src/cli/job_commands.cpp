@@ -53,12 +53,12 @@ void timeline(Invocation& invocation, const Options& options) {
 }
 
 void cancel(Invocation& invocation, const Options& options) {
-  const Json job = connect(invocation)->call({"POST", client::job_path(options.id) + "/cancel"}).value();
+  const Json job = client::cancel(*connect(invocation), options.id).value();
   print_outcome(invocation, job, job_report(job));
 }
 
 void erase(Invocation& invocation, const Options& options) {
-  connect(invocation)->call({"DELETE", client::job_path(options.id)}).value();
+  client::erase(*connect(invocation), options.id).value();
   print_outcome(invocation, {{"id", options.id}, {"deleted", true}},
                 fmt::format("job {}: deleted\n", options.id));
 }

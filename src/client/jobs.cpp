@@ -13,6 +13,19 @@ namespace farsolve::client {
 namespace {
 
 constexpr Index kLongestSide = Index(1) << 28;  // of x, so that its size cannot overflow
+constexpr int kTriesToName = 3;
+
+// With no job to name, the request changes nothing, and gets the refusal that is due.
+Result<Json> end_job(Failover& cluster, const std::string& id, const char* method, const char* suffix) {
+  for (int tries = 1;; ++tries) {
+    const auto seen = cluster.call({"GET", job_path(id) + "?identify=1"});
+    if (!seen && seen.error().code == Code::unavailable) return seen;
+    const double created_at_s = seen ? seen->value("created_at_s", 0.0) : 0;
+    auto reply =
+        cluster.call({method, fmt::format("{}{}?created_at_s={}", job_path(id), suffix, created_at_s)});
+    if (reply || reply.error().code != Code::conflict || tries == kTriesToName) return reply;
+  }
+}
 
 }  // namespace
 
@@ -59,6 +72,12 @@ Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds 
     if (!job || job->at("state") == "paused") std::this_thread::sleep_for(Seconds(0.3));
   }
 }
+
+Result<Json> cancel(Failover& cluster, const std::string& id) {
+  return end_job(cluster, id, "POST", "/cancel");
+}
+
+Result<Json> erase(Failover& cluster, const std::string& id) { return end_job(cluster, id, "DELETE", ""); }
 
 std::vector<Index> result_shape(const Json& job) {
   std::vector<Index> shape = {job.at("n").get<Index>()};

@@ -25,6 +25,10 @@ Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds 
                               const std::function<void(const Json& job)>& observe,
                               Instant deadline = Instant::max());
 
+// These name the job that they find, so a copy that a worker carries out late cannot hit a later one.
+Result<Json> cancel(Failover& cluster, const std::string& id);
+Result<Json> erase(Failover& cluster, const std::string& id);
+
 // Of a solved job's x. These two throw Failure.
 std::vector<Index> result_shape(const Json& job);
 Dtype result_dtype(const Json& job);

@@ -6,8 +6,10 @@ import selectors
 import signal
 import socket
 import ssl
+import struct
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -143,7 +145,7 @@ class Connection:
         try:
             return self._exchange(request, policy)
         except BaseException as problem:
-            self.close()
+            self._abandon()
             is_fault = isinstance(problem, OSError | http.client.HTTPException | Broken)
             if is_fault and not _is_from_signal_handler(problem):
                 raise Broken(f"{self.address}: {problem}") from problem
@@ -153,6 +155,14 @@ class Connection:
         if self._socket:
             self._socket.close()
         self._socket = None
+
+    def _abandon(self) -> None:
+        """Or the kernel would deliver the request once a cut has healed, long after it was repeated."""
+        if self._socket:
+            with suppress(OSError):
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self._socket.shutdown(socket.SHUT_WR)  # a forked child may hold it too
+        self.close()
 
     def _exchange(self, request: Request, policy: WaitPolicy) -> Reply:
         protocol = http.client.HTTPConnection(self.address)

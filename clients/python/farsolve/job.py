@@ -20,7 +20,7 @@ from scipy.linalg import LinAlgWarning
 from .config import PathLike, read_config
 from .connection import Request
 from .deadline import Deadline
-from .errors import Error, InvalidInput, NoSuchJob, Unavailable, concerning
+from .errors import Error, IdTaken, InvalidInput, NoSuchJob, NotAllowed, Unavailable, concerning
 from .failover import Failover, Json
 from .inputs import Numbers, System, on_stored_matrix
 from .progress import ProgressBar
@@ -36,6 +36,7 @@ POLL_S = 2.0
 VISIBLE_POLL_S = 0.25
 OUTAGE_POLL_S = 0.3
 DOWNLOAD_TRIES = 3
+TRIES_TO_NAME = 3
 
 
 class Session:
@@ -139,11 +140,11 @@ class Job:
 
     def cancel(self) -> Status:
         """Stops the job. One that has ended stays as it is."""
-        return Status.of(self._ask("POST", "/cancel"))
+        return Status.of(self._end("POST", "/cancel"))
 
     def delete(self) -> None:
         """Drops the job's data and result. Its id stays taken."""
-        self._ask("DELETE", "")
+        self._end("DELETE", "")
 
     def share(self, user: str) -> None:
         """Lets a user, or "everyone", read the job and solve on its matrix. They know it as OWNER/ID."""
@@ -181,6 +182,19 @@ class Job:
             if self._unconfirmed:
                 self._status(Deadline())
             return self._cluster.ask(method, self._path + suffix, Deadline())
+
+    def _end(self, method: str, suffix: str) -> Json:
+        """Names the job that it finds, so a copy that a worker carries out late cannot hit a later one."""
+        def attempt() -> Json:
+            created_at_s = 0  # with no job to name, the request changes nothing, and gets its due refusal
+            with suppress(NoSuchJob, NotAllowed):
+                created_at_s = self._ask("GET", "?identify=1").get("created_at_s", 0)
+            return self._ask(method, f"{suffix}?created_at_s={created_at_s}")
+
+        for _ in range(TRIES_TO_NAME - 1):
+            with suppress(IdTaken):
+                return attempt()
+        return attempt()
 
     def _status(self, deadline: Deadline, wait_s: float = 0) -> Status:
         job = self._cluster.ask("GET", f"{self._path}?wait_s={wait_s}", deadline)

@@ -131,7 +131,10 @@ class Connection::State {
     const auto silence = std::chrono::duration_cast<std::chrono::microseconds>(policy_->silence);
     while (!outcome) {
       if (!policy_->stop.stop_requested() && (io_.run_one_for(silence) || policy_->keep_waiting())) continue;
+      // Or the kernel would deliver the request once a cut has healed, long after it was repeated elsewhere.
       ErrorCode ignored;
+      socket_.lowest_layer().set_option(tcp::socket::linger(true, 0), ignored);
+      socket_.lowest_layer().shutdown(tcp::socket::shutdown_send, ignored);  // a forked child may hold it too
       socket_.lowest_layer().close(ignored);
       io_.run();
       throw Broken{"no answer"};

@@ -574,9 +574,13 @@ Result<MemberSnapshot> Membership::member_snapshot() {
   return capture([&] { return state_->member_snapshot(); });
 }
 
-Status Membership::set_draining(const std::string& worker, bool draining) {
+Status Membership::set_draining(const std::string& worker, bool draining,
+                                const std::function<void()>& check) {
   return capture([&] {
-    state_->registry.edit(worker, [&](pb::WorkerRecord& record) { record.set_draining(draining); });
+    state_->registry.edit(worker, [&](pb::WorkerRecord& record) {
+      if (check) check();
+      record.set_draining(draining);
+    });
   });
 }
 
@@ -585,9 +589,10 @@ Status Membership::end_joining(const std::string& worker) {
       [&] { state_->registry.edit(worker, [](pb::WorkerRecord& record) { record.set_joining(false); }); });
 }
 
-Status Membership::remove(const std::string& worker) {
+Status Membership::remove(const std::string& worker, const std::function<void()>& check) {
   return capture([&] {
     state_->registry.edit(worker, [&](pb::WorkerRecord& record) {
+      if (check) check();
       if (!record.down())
         throw Failure(error(Code::conflict, "Worker {} is live. Drain it and stop it first.", worker));
       record.set_removed(true);

@@ -58,12 +58,12 @@ class Membership final : public Directory {
   Status confirm_sites();
   // Also brings workers() up to date.
   Result<MemberSnapshot> member_snapshot();
-  // Draining outlasts a restart.
-  Status set_draining(const std::string& worker, bool draining);
+  // Draining outlasts a restart. `check` may throw Failure, and is called between each read and the write.
+  Status set_draining(const std::string& worker, bool draining, const std::function<void()>& check = {});
   // From now on, this newcomer counts.
   Status end_joining(const std::string& worker);
   // Forgets a worker that is down; fails with conflict while it is live. If it returns, it joins anew.
-  Status remove(const std::string& worker);
+  Status remove(const std::string& worker, const std::function<void()>& check = {});
   // For a graceful stop: gives up the role and shows this worker as down at once. Takes a second at most.
   void leave();
 

@@ -72,13 +72,13 @@ HttpReply Api::drain(const HttpRequest& request) {
     std::erase_if(workers, [](const Member& worker) { return worker.draining; });
     check_layout_without(request.path[2], workers);
   }
-  worker_.members().set_draining(request.path[2], draining).value();
+  worker_.members().set_draining(request.path[2], draining, request.check_client_waits).value();
   return reply_with();
 }
 
 HttpReply Api::remove_worker(const HttpRequest& request) {
   check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
-  worker_.members().remove(request.path[2]).value();
+  worker_.members().remove(request.path[2], request.check_client_waits).value();
   return reply_with();
 }
 
@@ -92,6 +92,7 @@ HttpReply Api::recover(const HttpRequest& request) {
   for (const Member& worker : member_snapshot.workers) {
     if (forced && !worker.live) waiver.workers.insert(worker.name);
   }
+  request.check_client_waits();
   std::vector<Conflict> conflicts;
   const std::vector<std::string> jobs = worker_.records().recover(waiver, &conflicts).value();
   const auto summary_of = [](const pb::Job& record) -> Json {

@@ -25,6 +25,13 @@ Json queue_counts_at(Worker& worker) {
   return queue ? queue_counts(queue.value()) : Json();
 }
 
+Intent intent_of(const HttpRequest& request) {
+  Intent intent{request.check_client_waits};
+  if (request.query.contains("created_at_s"))
+    intent.created_at_s = parse_number<double>("created_at_s", parameter(request, "created_at_s"));
+  return intent;
+}
+
 }  // namespace
 
 std::string Api::managed_job(const HttpRequest& request) {
@@ -88,8 +95,9 @@ HttpReply Api::create(const HttpRequest& request) {
   const Shape shape = parse_shape(json);
   const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
                     label = json.value("label", "");
-  const Sender sender{json.value("rereadable", false), json.value("stays", false), json.value("dense", false),
-                      json.value("by_homes", false), json.value("tentative", false)};
+  const Sender sender{json.value("rereadable", false), json.value("stays", false),
+                      json.value("dense", false),      json.value("by_homes", false),
+                      json.value("tentative", false),  request.check_client_waits};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {
@@ -236,17 +244,22 @@ HttpReply Api::status(const HttpRequest& request) {
   const Instant deadline = now() + wait;
   const auto permit = (wait > Seconds(0) ? long_polls_ : requests_).acquire(request.caller.name);
   pace(request.caller);
+  // It needs nothing to be put on record, so that a job can be deleted when the disks are full.
+  if (parameter(request, "identify") == "1")
+    return reply_with(
+        {{"created_at_s", worker_.jobs().confirmed(readable_job(request))->timing().created_at_s()}});
   JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
   measure_uploads({&view, 1});
   return reply_with(job_document(view, request.caller));
 }
 
 HttpReply Api::cancel(const HttpRequest& request) {
-  return reply_with(job_document({worker_.jobs().cancel(managed_job(request)).value()}, request.caller));
+  const pb::Job job = worker_.jobs().cancel(managed_job(request), intent_of(request)).value();
+  return reply_with(job_document({job}, request.caller));
 }
 
 HttpReply Api::erase(const HttpRequest& request) {
-  worker_.jobs().erase(managed_job(request)).value();
+  worker_.jobs().erase(managed_job(request), intent_of(request)).value();
   return reply_with();
 }
 

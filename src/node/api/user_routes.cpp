@@ -50,6 +50,11 @@ const std::string& self_or_managed(const HttpRequest& request) {
   throw Failure(error(Code::denied, "only an admin may do that for another user"));
 }
 
+Status change_accounts(Worker& worker, const HttpRequest& request,
+                       const std::function<void(pb::Accounts&)>& edit) {
+  return worker.accounts().change([&](pb::Accounts& all) { request.check_client_waits(), edit(all); });
+}
+
 }  // namespace
 
 void Api::check_user_exists(const std::string& name) {
@@ -83,14 +88,16 @@ HttpReply Api::users(const HttpRequest&) {
 HttpReply Api::put_user(const HttpRequest& request) {
   const Document document = read_document(request);
   const std::string& name = request.path[2];
-  worker_.accounts()
-      .change([&](pb::Accounts& all) { apply_user_document(document.json, name, all); })
-      .value();
+  change_accounts(worker_, request, [&](pb::Accounts& all) {
+    apply_user_document(document.json, name, all);
+  }).value();
   return describe_user(name);
 }
 
 HttpReply Api::remove_user(const HttpRequest& request) {
-  worker_.accounts().change([&](pb::Accounts& all) { control::remove_user(all, request.path[2]); }).value();
+  change_accounts(worker_, request, [&](pb::Accounts& all) {
+    control::remove_user(all, request.path[2]);
+  }).value();
   return reply_with();
 }
 
@@ -101,9 +108,9 @@ HttpReply Api::add_token(const HttpRequest& request) {
   token.set_label(document.value("label", ""));
   token.set_created_at_s(this_runtime().cluster_time_s());
   request.remark("token " + token_id(token.sha256()));
-  worker_.accounts()
-      .change([&](pb::Accounts& all) { control::add_token(all, request.path[2], token); })
-      .value();
+  change_accounts(worker_, request, [&](pb::Accounts& all) {
+    control::add_token(all, request.path[2], token);
+  }).value();
   return reply_with({{"id", token_id(token.sha256())}});
 }
 
@@ -122,7 +129,7 @@ HttpReply Api::revoke_token(const HttpRequest& request) {
     }
   }
   const Status revoked =
-      worker_.accounts().change([&](pb::Accounts& all) { control::revoke_token(all, name, id); });
+      change_accounts(worker_, request, [&](pb::Accounts& all) { control::revoke_token(all, name, id); });
   // Workers that a recovery has overlooked may know the user.
   if (!revoked && revoked.error().code == Code::not_found && control::check_user_name(name))
     worker_.accounts().change([&](pb::Accounts& all) { control::note_restriction(all, name); }).value();
@@ -134,7 +141,8 @@ HttpReply Api::share(const HttpRequest& request) {
   const std::string id = managed_job(request), reader = request.path[4];
   const bool shared = request.method == "PUT";
   if (shared && reader != control::kEveryone) check_user_exists(reader);
-  return reply_with(job_document({worker_.jobs().share(id, reader, shared).value()}, request.caller));
+  const pb::Job job = worker_.jobs().share(id, reader, shared, {request.check_client_waits}).value();
+  return reply_with(job_document({job}, request.caller));
 }
 
 HttpReply Api::audit(const HttpRequest& request) {

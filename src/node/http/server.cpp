@@ -1,5 +1,7 @@
 #include "node/http/server.hpp"
 
+#include <poll.h>
+
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
@@ -204,6 +206,7 @@ class Connection {
       request.identify = [this](const std::string& user) {
         known_ = true, server_context_.table.identify(connection_id_, user);
       };
+      request.check_client_waits = [this] { check_client_waits(); };
       parse_target(head->target, request);
       return server_context_.handler(request);
     });
@@ -211,6 +214,13 @@ class Connection {
     const bool keep_alive = head->keep_alive && unread_ == 0;
     send(reply ? std::move(reply).value() : error_reply(reply.error()), keep_alive);
     return keep_alive;
+  }
+
+  void check_client_waits() {
+    pollfd watched{.fd = socket_.lowest_layer().native_handle(), .events = POLLRDHUP, .revents = 0};
+    if (watched.fd >= 0 && poll(&watched, 1, 0) == 0) return;
+    probe("node.request_abandoned");
+    throw Failure(error(Code::unavailable, "the client closed its end of the connection before the reply"));
   }
 
   void discard_body() {

@@ -25,6 +25,9 @@ struct HttpRequest {
   std::function<Buffer()> read_body;
   // Says whose the connection is, so that a flood of strangers or of another user cannot displace it.
   std::function<void(const std::string& user)> identify = [](const std::string&) {};
+  // Throws Failure if the client has hung up, for it may have repeated the request elsewhere and gone on.
+  // Call it between a read and the write that is conditional on it: what the client does later fails that.
+  std::function<void()> check_client_waits = [] {};
 
   // The API fills these in.
   control::Caller caller;

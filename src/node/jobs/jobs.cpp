@@ -26,6 +26,13 @@ Seconds poll_interval(const pb::Job& job) {
   return Seconds(remaining_s > 10 ? 1 : remaining_s > 4 ? 0.25 : 0.05);
 }
 
+void check_is_meant(const pb::Job& job, const Intent& intent) {
+  intent.check_client_waits();
+  if (intent.created_at_s && *intent.created_at_s != job.timing().created_at_s())
+    throw Failure(
+        error(Code::conflict, "job {} is not the one that was meant: it began at another time", job.id()));
+}
+
 }  // namespace
 
 JobView paused(pb::Job job, const Error& outage) {
@@ -160,9 +167,10 @@ Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, co
   });
 }
 
-Result<pb::Job> Jobs::cancel(const std::string& id) {
-  const auto stop = [](pb::Job& job) -> Status {
+Result<pb::Job> Jobs::cancel(const std::string& id, const Intent& intent) {
+  const auto stop = [&](pb::Job& job) -> Status {
     if (has_ended(job.state())) return {};
+    check_is_meant(job, intent);
     job.set_state(pb::CANCELLED);
     job.set_reason("a client cancelled it");
     return {};
@@ -191,9 +199,10 @@ Semaphore::Permit Jobs::check_room_for_tombstone(const std::string& id) {
                       id));
 }
 
-Status Jobs::erase(const std::string& id) {
-  const auto leave_tombstone = [](pb::Job& job) -> Status {
+Status Jobs::erase(const std::string& id, const Intent& intent) {
+  const auto leave_tombstone = [&](pb::Job& job) -> Status {
     if (job.state() == pb::DELETED) return {};
+    check_is_meant(job, intent);
     pb::Job tombstone;
     tombstone.set_id(job.id());
     tombstone.set_user(job.user());
@@ -210,9 +219,11 @@ Status Jobs::erase(const std::string& id) {
   });
 }
 
-Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bool shared) {
+Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bool shared,
+                            const Intent& intent) {
   const auto edit = [&](pb::Job& job) -> Status {
     if (job.state() == pb::DELETED) return {};
+    check_is_meant(job, intent);
     std::set<std::string> readers(job.shared_with().begin(), job.shared_with().end());
     shared ? void(readers.insert(reader)) : void(readers.erase(reader));
     job.mutable_shared_with()->Assign(readers.begin(), readers.end());

@@ -34,6 +34,13 @@ struct JobPage {
   std::string next;  // the id after which there may be more, or empty
 };
 
+// What keeps a request that comes late from undoing what its client has done since.
+struct Intent {
+  // Throws Failure. It is called between each read of the job and the write.
+  std::function<void()> check_client_waits = [] {};
+  std::optional<double> created_at_s = {};  // of the only job that is meant
+};
+
 JobView paused(pb::Job job, const Error& outage);
 // Gives a queued or running job the reason and the times of its forecast.
 void explain(JobView& view, const scheduler::JobForecast& job_forecast);
@@ -56,9 +63,10 @@ class Jobs {
   Result<JobPage> list(const std::function<bool(const pb::Job&)>& wanted, const std::string& after,
                        Index limit);
   // A job that has ended stays as it is.
-  Result<pb::Job> cancel(const std::string& id);
-  Status erase(const std::string& id);
-  Result<pb::Job> share(const std::string& id, const std::string& reader, bool shared);
+  Result<pb::Job> cancel(const std::string& id, const Intent& intent = {});
+  Status erase(const std::string& id, const Intent& intent = {});
+  Result<pb::Job> share(const std::string& id, const std::string& reader, bool shared,
+                        const Intent& intent = {});
   // As a quorum has it. A client may not see it yet, since it may not be on record.
   Result<pb::Job> confirmed(const std::string& id);
 

@@ -291,6 +291,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   *fresh.mutable_claim() = claim_for(fresh);
   fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
 
+  sender.check_waits();
   const pb::Job holder = table_.create(fresh).value();
   // The workers share one clock, so a rival's upload may bear the same time.
   const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
@@ -304,6 +305,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   wanted.set_parity_deferred(holder.rereadable() && sender.rereadable);
   claims_.check_growth(holder, wanted);
   const auto take_over = [&](pb::Job& job) -> Status {
+    sender.check_waits();
     if (job.state() == pb::UPLOADING) reshape(job, fresh);
     return {};
   };

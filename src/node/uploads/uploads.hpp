@@ -36,6 +36,8 @@ struct Sender {
   // It has yet to check its input. So an upload whose commit it would spoil stays as it is, and it asks
   // again.
   bool tentative = false;
+  // Throws Failure if it has hung up, and so may have opened another upload since.
+  std::function<void()> check_waits = [] {};
 };
 
 struct Part {
