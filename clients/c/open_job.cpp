@@ -259,8 +259,10 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
 }
 
 void OpenJob::end(Result<Json> (*how)(client::Failover&, const std::string& id)) {
-  how(cluster_, id_).value();
-  takes_blocks_ = false;
+  const Json job = how(cluster_, id_).value();
+  // A job that had ended stays as it is, so the handle's blocks must still be compared with it.
+  const std::string state = job.is_object() ? job.value("state", "") : "";
+  if (state != "solved" && state != "failed") takes_blocks_ = false;
 }
 
 }  // namespace farsolve::c_library

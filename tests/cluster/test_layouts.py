@@ -383,6 +383,21 @@ def test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put(layout: 
             assert_solves(x, a, b)
 
 
+def test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks() -> None:
+    (a, b), job_id = random_system(), new_id()
+    first, other = c.Job(job_id, N, c.REAL), c.Job(job_id, N, c.REAL)
+    for job, columns in ((other, slice(100, N)), (first, slice(0, 100))):
+        job.put(0, columns.start, a[:, columns])
+        job.flush()
+    x = first.solve(b)
+    again = c.Job(job_id, N, c.REAL)
+    again.put(0, 0, 2 * a[:, :100])
+    again.cancel()
+    for call in (again.flush, lambda: again.commit(b), lambda: again.result(x)):
+        with refused(c.CONFLICT, ""):
+            call()
+
+
 def test_nor_after_it_has_cancelled_or_its_own_commit_was_refused() -> None:
     (a, b), job_id, x = random_system(), new_id(), np.empty((N, 2))
     cancelling, again = c.Job(job_id, N, c.REAL), c.Job(job_id, N, c.REAL)

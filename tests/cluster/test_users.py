@@ -340,3 +340,25 @@ def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Ne
     ann.finish("model", system)
     assert bob.run("status", "model").code == NOT_ALLOWED
     assert [each["request"] for each in boss.ask("audit", user="bob")["entries"]][0] == "PUT /v1/jobs/model"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 910: nothing copies the audit log again")
+def test_the_audit_log_outlives_workers_that_are_retired_one_by_one(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=8, rtt_ms=2)
+    cluster.add_user("mallory", admin=True, via="worker1")
+
+    def holders() -> list[str]:
+        return [node.name for node in cluster.nodes("worker")
+                if any(b"mallory" in file.read_bytes() for file in Path(node.data_dir).glob("audit/*"))]
+
+    def state(name: str) -> str:
+        return next(node["state"] for node in cluster.ask("cluster")["nodes"] if node["name"] == name)
+
+    wait_until(lambda: len(holders()) >= 2, "the copy")
+    for name in holders():
+        cluster.ask("drain", name)
+        wait_until(lambda: state(name) == "drained", "the drain", every_s=1)
+        cluster.stop(name)
+        wait_until(lambda: state(name) == "down", "the stop", every_s=1)
+        cluster.ask("remove", name)
+    assert any("/users/mallory" in entry["request"] for entry in cluster.ask("audit")["entries"])
