@@ -92,11 +92,14 @@ Revision WorkerRegistry::half_cut_at(const std::string& site) const {
 }
 
 void WorkerRegistry::refresh(Revision members, Revision disks) {
-  if (members <= complete_to_) members_ = std::max(members_, members);
+  if (members <= complete_to_) members_ = std::max(members_, members), has_stand_ins_ = false;
   if (members <= complete_to_ && (disks <= complete_to_ || now() < next_refresh_)) return;
   const std::vector<Read> reads{{.range = kWorkers.all(), .modified_after = complete_to_}};
+  const Index forgotten = times_forgotten_;
   Outcome seen = etcd_.peek(reads).value();
   if (seen.revision < members) seen = etcd_.commit({.reads = reads}).value();
+  if (forgotten != times_forgotten_) return read_all();  // these are changes to rows that are gone
+  has_stand_ins_ = false;
   absorb(seen.reads[0]);
   complete_to_ = std::max(complete_to_, seen.revision);
   members_ = std::max(members_, members);
@@ -105,11 +108,17 @@ void WorkerRegistry::refresh(Revision members, Revision disks) {
 
 void WorkerRegistry::forget() {
   rows_.clear();
+  ++times_forgotten_;
+  has_stand_ins_ = true;
   complete_to_ = members_ = 0;
   next_refresh_ = {};
 }
 
-void WorkerRegistry::read_all() { absorb(etcd_.commit({.reads = {{kWorkers.all()}}}).value().reads[0]); }
+void WorkerRegistry::read_all() {
+  const Outcome seen = ask({.reads = {{kWorkers.all()}}});
+  has_stand_ins_ = false;
+  absorb(seen.reads[0]);
+}
 
 void WorkerRegistry::restore(const pb::RememberedWorkers& workers) {
   for (;;) {
@@ -161,7 +170,7 @@ Status WorkerRegistry::announce(const Member& self, bool saw_jobs, Index foundin
 }
 
 void WorkerRegistry::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change) {
-  absorb(etcd_.commit({.reads = {{KeyRange::only(kWorkers.key(name))}}}).value().reads[0]);
+  absorb(ask({.reads = {{KeyRange::only(kWorkers.key(name))}}}).reads[0]);
   if (!find(name)) throw Failure(error(Code::not_found, "There is no worker {}.", name));
   for (;;) {
     Row row = rows_[name];
@@ -180,7 +189,7 @@ void WorkerRegistry::mark_down(const std::map<std::string, Revision>& silent) {
     absorb(entries);
     return outcome.held;
   };
-  absorb_all(etcd_.peek(reads).value());  // their disk figures may have changed
+  absorb_all(ask({.reads = reads}, true));  // their disk figures may have changed
 
   Transaction transaction{.puts = {kTellEveryone}, .reads = reads};
   for (const auto& [name, beat] : silent) {
@@ -191,9 +200,18 @@ void WorkerRegistry::mark_down(const std::map<std::string, Revision>& silent) {
     transaction.conditions.push_back({kWorkers.key(name), row.modified});
     transaction.puts.push_back({kWorkers.key(name), row.record.SerializeAsString()});
   }
-  if (transaction.conditions.empty() || !absorb_all(etcd_.commit(transaction).value())) return;
+  if (transaction.conditions.empty() || !absorb_all(ask(transaction))) return;
   probe("control.worker_marked_down");
   spdlog::warn("Marked down as silent: {}", fmt::join(std::views::keys(silent), ", "));
+}
+
+// An answer that was on its way during forget() may be from the earlier history.
+Outcome WorkerRegistry::ask(const Transaction& transaction, bool hint) {
+  for (;;) {
+    const Index forgotten = times_forgotten_;
+    const Outcome seen = (hint ? etcd_.peek(transaction.reads) : etcd_.commit(transaction)).value();
+    if (forgotten == times_forgotten_) return seen;
+  }
 }
 
 bool WorkerRegistry::write(const std::string& name, const Row& row, Transaction transaction) {
@@ -201,7 +219,7 @@ bool WorkerRegistry::write(const std::string& name, const Row& row, Transaction 
   transaction.conditions.push_back({key, row.modified});
   transaction.puts.push_back({key, row.record.SerializeAsString()});
   transaction.reads = {{KeyRange::only(key)}};
-  const Outcome outcome = etcd_.commit(transaction).value();
+  const Outcome outcome = ask(transaction);
   absorb(outcome.reads[0]);
   return outcome.held;
 }
@@ -213,10 +231,11 @@ void WorkerRegistry::absorb(const std::vector<Entry>& entries) {
     if (entry.modified > row.modified) row = {decode<pb::WorkerRecord>(entry), entry.modified, entry.created};
   }
   ++version_;
-  workers_.clear();
+  std::erase_if(workers_, [&](const Member& old) { return !has_stand_ins_ || rows_.contains(old.name); });
   for (const auto& [name, row] : rows_) {
     if (row.modified != 0 && !row.record.removed()) workers_.push_back(member_of(name, row.record));
   }
+  if (has_stand_ins_) std::ranges::sort(workers_, {}, &Member::name);
 }
 
 }  // namespace farsolve::control

@@ -69,6 +69,7 @@ class WorkerRegistry {
  private:
   using Row = WorkerRow;
 
+  Outcome ask(const Transaction& transaction, bool hint = false);
   bool write(const std::string& name, const Row& row, Transaction transaction);
   void absorb(const std::vector<Entry>& entries);
 
@@ -77,6 +78,8 @@ class WorkerRegistry {
   Entry counted_;
   std::vector<Member> workers_;
   Index version_ = 0;
+  Index times_forgotten_ = 0;
+  bool has_stand_ins_ = false;  // among workers_, for the rows that have not been read since
   Revision complete_to_ = 0;
   Revision members_ = 0;  // of kRegistryKey, up to which rows_ have been read
   Instant next_refresh_;
