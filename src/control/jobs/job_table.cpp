@@ -474,14 +474,17 @@ Status JobTable::restore_all(std::vector<pb::Job> jobs) {
   });
 }
 
-Status JobTable::begin_recovery() {
+Status JobTable::begin_recovery(Revision lineage) {
   return capture([&] {
     raise_epoch_counter(etcd_, next_lineages_epoch);
     std::vector<pb::Job> jobs = list().value();
     std::erase_if(jobs, [](const pb::Job& job) { return job.shared_with().empty(); });
     for_each_index(std::ssize(jobs), kWritesAtOnce, [&](Index i) {
       const std::string& id = jobs[i].id();
-      rewrite_job(etcd_, id, {}, [&](Draft& draft) { existing(draft, id).clear_shared_with(); }).value();
+      rewrite_job(etcd_, id, {kLineageKey}, [&](Draft& draft) {
+        pb::Job& job = existing(draft, id);
+        if (draft.guards[0].modified == lineage) job.clear_shared_with();
+      }).value();
     }).value();
   });
 }

@@ -317,7 +317,7 @@ Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vec
     std::ranges::sort(verdicts, {}, [](const Conflict& verdict) {
       return std::pair(verdict.kept.timing().acknowledged_at_s(), verdict.kept.id());
     });
-    if (!attempt.was_endorsed) doubted_table_.begin_recovery().value();
+    if (!attempt.was_endorsed) doubted_table_.begin_recovery(attempt.lineage.modified).value();
     std::vector<std::string> ids;
     std::vector<pb::Job> jobs;
     for (const Conflict& verdict : verdicts) {

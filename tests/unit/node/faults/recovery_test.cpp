@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "control/accounts/account_edits.hpp"
+#include "control/etcd/keys.hpp"
 #include "core/api/token.hpp"
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
@@ -635,6 +636,31 @@ TEST_P(RewoundVoters, DoNotReviveAShare) {
     recover().value();
     sleep_for(kUntilAllIsQuiet);
     EXPECT_TRUE(status("d1")->job.shared_with().empty());
+  });
+}
+
+TEST_P(RewoundVoters, KeepAShareThatIsGivenWhileASecondRecoveryIsHeldUp) {
+  cluster.run([&] {
+    const Snapshot old = cluster.etcd.snapshot();
+    solve();
+    cluster.etcd.roll_back(old);
+    sleep_for(kUntilAllIsQuiet);
+    // The second has begun when it writes the accounts.
+    bool has_begun = false;
+    cluster.etcd.on_write([&](const Address& writer, const control::Entry& entry) {
+      has_begun |= writer == "d2" && entry.key == control::kAccountsKey;
+    });
+    Scope second;
+    second.spawn(
+        [&] { EXPECT_TRUE(cluster.once_at("d2", [](Worker& w) { return w.records().recover(); })); });
+    while (!has_begun) sleep_for(Seconds(0.001));
+    cluster.etcd.on_write({});
+    cluster.world.node("d2").pause();
+    recover({{"d2"}}).value();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().share("job", "bob", true); }).value();
+    cluster.world.node("d2").resume();
+    second.join();
+    EXPECT_THAT(status("a1")->job.shared_with(), ElementsAre("bob"));
   });
 }
 
