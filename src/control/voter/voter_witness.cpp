@@ -19,6 +19,8 @@ constexpr char kFile[] = "voter-state";
 constexpr int kSupervisorPortOffset = 1000;
 constexpr Seconds kTimeout{0.5};
 constexpr Seconds kTimeToShowProgress{10};
+// A lost answer does not begin that time again. The others' absence does, since they then need an election.
+constexpr Seconds kLongestLapse{3};
 constexpr Seconds kStatusLasts{2};  // less than an election takes
 // A replaced voter leaps ahead, past any tick of its predecessor that only an absent voter knows.
 constexpr Index kLeap = 1'000'000;
@@ -80,6 +82,7 @@ VoterWitness::VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::v
 }
 
 VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Trial& trial) {
+  const Instant began = now();
   const Census census = exchange();
   find_cluster(census);
   if (state_.standing() == State::BLANK) return Verdict::wait;
@@ -110,8 +113,11 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Tri
     if (term && *term < state_.term()) return Verdict::diverged;
     if (!term && needs_leader) return Verdict::wait;
     // The others may be slow, or in an election. But they may also need this vote, so not for ever.
-    if (!term && !ahead_since_) ahead_since_ = now();
-    if (!term && now() - *ahead_since_ < kTimeToShowProgress) return Verdict::wait;
+    if (!term) {
+      if (!ahead_since_ || began - ahead_until_ > kLongestLapse) ahead_since_ = now();
+      ahead_until_ = now();
+      if (now() - *ahead_since_ < kTimeToShowProgress) return Verdict::wait;
+    }
   }
   if (state_.standing() == State::FOUNDING && std::ranges::any_of(census, is_first_and_unstarted))
     return Verdict::wait;

@@ -71,6 +71,7 @@ class VoterWitness {
   Index my_tick_elsewhere_ = 0;
   Instant known_to_follow_until_ = Instant::max();  // an etcd starts as a follower
   std::optional<Instant> ahead_since_;              // of voters that have not shown that they commit
+  Instant ahead_until_;                             // when that was last seen
   Rpc::Registration service_;
 };
 

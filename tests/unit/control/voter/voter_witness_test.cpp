@@ -162,6 +162,40 @@ TEST_F(Witnesses, ADiskFromALaterTermWaitsOutTheOthersElection) {
   });
 }
 
+TEST_F(Witnesses, ADiskFromALaterTermWaitsAfreshOnceTheOthersHaveBeenAway) {
+  term = 5, leader = 7;
+  with_cluster([&] {
+    for (const int i : {1, 3, 5}) voter(i).lose_power();
+    term = 3, leader = -1;
+    sleep_for(Seconds(1));
+    restart({1});
+    sleep_for(Seconds(3));
+    world.partition({"1"});
+    ASSERT_EQ(verdicts_later(), "vwv-v-vv");
+    world.heal();
+    sleep_for(Seconds(8));
+    committing_in = term = 4;
+    EXPECT_EQ(verdicts_later(), "vdv-v-vv");
+  });
+}
+
+TEST_F(Witnesses, ADiskThatIsAheadGivesItsVoteInTheEndThoughAnswersAreLostNowAndThen) {
+  term = 5, leader = 7;
+  with_cluster([&] {
+    for (const int i : {1, 3, 5, 7}) voter(i).lose_power();
+    term = 3, leader = -1;
+    sleep_for(Seconds(1));
+    restart({1});
+    for (int round = 0; round < 5; ++round) {
+      sleep_for(Seconds(3));
+      world.partition({"1"});
+      sleep_for(Seconds(1));
+      world.heal();
+    }
+    EXPECT_EQ(verdicts[1], Verdict::vote);
+  });
+}
+
 TEST_F(Witnesses, ADiskWithALostHistoryDoesNotVoteWhileTheOthersHaveNoLeader) {
   term = 5, leader = 7;
   with_cluster([&] {
