@@ -128,11 +128,12 @@ void take_in_overlooked(pb::Accounts& accounts) {
     tokens.erase(std::remove_if(tokens.begin(), tokens.end(), is_spent), tokens.end());
   }
 
+  const auto add_their_tokens = [&](pb::User& user) {
+    if (!is_restricted(user.name()) && theirs.contains(user.name())) add_tokens(user, theirs.at(user.name()));
+  };
   accounts.clear_users();
   for (const pb::User& user : before.users()) {
-    if (!has_changed(user.name())) continue;
-    pb::User& kept = *accounts.add_users() = user;
-    if (!is_restricted(user.name()) && theirs.contains(user.name())) add_tokens(kept, theirs.at(user.name()));
+    if (has_changed(user.name())) add_their_tokens(*accounts.add_users() = user);
   }
   for (const pb::User& user : before.overlooked().users()) {
     if (!has_changed(user.name())) *accounts.add_users() = theirs.at(user.name());
@@ -145,7 +146,10 @@ void take_in_overlooked(pb::Accounts& accounts) {
   };
   const auto can_manage = [&](const pb::User& user) { return stays_admin(user) && user.tokens_size() > 0; };
   if (std::ranges::any_of(accounts.users(), can_manage)) {
-    for (pb::User& user : *accounts.mutable_users()) user.set_admin(stays_admin(user));
+    for (pb::User& user : *accounts.mutable_users()) {
+      user.set_admin(stays_admin(user));
+      add_their_tokens(user);  // those that the rights had kept out
+    }
   }
   // For the other recoveries, all this is a change.
   const pb::AccountsRecovery own = *recovery;

@@ -445,6 +445,17 @@ TEST_P(LostVotersAfterGrowth, AnOverlookedDemotionOutlastsEveryLaterChangeButAPr
   });
 }
 
+TEST_P(LostVotersAfterGrowth, AnAdminWhoIsFoundToBeDemotedKeepsTheOverlookedTokens) {
+  before_growth = [&] { give_token("admin", "admin's", true), give_token("bob", "bob 1", true); };
+  after_growth = [&] { give_token("bob", "bob 2", false); };
+  cluster.run([&] {
+    grow_lose_and_force();
+    change([](pb::Accounts& all) { control::enrol(all, "bob").set_max_unfinished_jobs(3); });
+    expect_all_back_with_the_newcomers();
+    for (const char* label : {"bob 1", "bob 2"}) EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
+  });
+}
+
 // As 0cc5034 did, this removes a user without listing the token as revoked. Worker d1 misses that.
 TEST_P(LostVotersAfterGrowth, NorDoesWhatOnlyAnOutdatedCopyHas) {
   before_growth = [&] { give_token("admin", "admin's", true), give_token("cy", "cy's", true); };
