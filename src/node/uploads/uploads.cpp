@@ -60,6 +60,11 @@ Error begun_again(const std::string& id) {
   return error(Code::unavailable, "the upload of job {} was begun again during the commit", id);
 }
 
+// It has expired, or a rival that opened it has found it to be one too many.
+Error withdrawn(const std::string& id) {
+  return error(Code::unavailable, "the upload of job {} was closed while it was being opened; try again", id);
+}
+
 // `first` is the number of the part's first entry, in an array of `cols` columns.
 void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first,
                 Dtype dtype) {
@@ -190,7 +195,8 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
 
 Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
                                    const std::string& user, const std::string& label, Sender sender) {
-  return capture([&] {
+  bool was_open = false;
+  const auto outcome = capture([&] {
     check_job_id(id).value();
     check_label(label).value();
     check_user(user).value();
@@ -200,6 +206,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id, false);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender), .resumed = earlier.ok()};
+    was_open = true;
     plan.only_admitted = is_left_alone(plan.job, shape, matrix_of, sender);
     if (plan.only_admitted) return plan;
     // A rival may have given the upload another shape by now, and the plan is for this one.
@@ -217,6 +224,8 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (sender.by_homes) hold_to_first_homes(plan);
     return plan;
   });
+  if (!outcome && outcome.error().code == Code::not_found && was_open) return withdrawn(id);
+  return outcome;
 }
 
 // Shares by other homes would overlap, and the sum of their entries of b would count some twice.
@@ -307,7 +316,9 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
     if (job.state() == pb::UPLOADING) reshape(job, fresh);
     return {};
   };
-  return table_.update(id, take_over).value();
+  const auto taken_over = table_.update(id, take_over);
+  if (!taken_over && taken_over.error().code == Code::not_found) throw Failure(withdrawn(id));
+  return taken_over.value();
 }
 
 pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {

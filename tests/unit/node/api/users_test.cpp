@@ -292,6 +292,21 @@ TEST(Uploads, ThatAreOpenedAtTheSameMomentKeepTheBound) {
   });
 }
 
+TEST(Uploads, OfOneIdThatRaceForTheLastPlaceAreNeverToldThatThereIsNoSuchJob) {
+  Cluster cluster(1, 1);
+  const auto open = [&](Index id, Index site) {
+    return cluster.at(fmt::format("{}1", char('a' + site)),
+                      [&](Worker& w) { return w.uploads().create(fmt::format("ann/{}", id), {10}); });
+  };
+  cluster.run([&] {
+    for (Index i = 0; i < Uploads::kMostOpenUploads - 1; ++i) open(i, 0).value();
+    for_each_index(16, 16, [&](Index i) {
+      const auto plan = open(1000 + i / 4, i % 4);
+      EXPECT_TRUE(plan || plan.error().code == Code::over_quota) << plan.error().message;
+    }).value();
+  });
+}
+
 TEST(AuditLog, ShowsNoLineAlteredWhicheverBitFlips) {
   Cluster cluster(1, 1);
   cluster.run([&] {
