@@ -470,7 +470,7 @@ class Membership::State {
       };
       // Nothing else need tell a site that it is half cut. So its first worker probes, and the others follow.
       const auto checks_own_links = [&] {
-        if (!joined || holds_back()) return false;
+        if (holds_back() || (!joined && !voters_.is_half_cut())) return false;
         const bool is_due = now() - began >= kBeatsBetweenProbes * timing.beat;
         if (voters_.is_half_cut()) return is_due || !in_crowd();
         return voters_.fell_short() || (is_due && rank_in_site() == 0) ||

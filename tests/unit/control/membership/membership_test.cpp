@@ -384,6 +384,22 @@ TEST_F(TwoWorkersWithOneName, TheSecondNeitherEndsNorProlongsTheFirstsTimeAsCoor
   });
 }
 
+TEST_F(TwoWorkersWithOneName, OneThatLostItWhileHalfCutRejoinsWhenItsLinksReturn) {
+  cluster.run([&] {
+    cluster.world.partition({"b1"}, {"c", "d", "twin"});
+    ASSERT_TRUE(eventually([&] { return !listed("b1").live; }));
+    start_twin_of("b1");
+    ASSERT_TRUE(eventually([&] { return says_why(cluster.members("b1")); }));
+    twin.crash();
+    twin.boot([] { world::sleep_forever(); });  // so that no call to it keeps b1 waiting
+    cluster.world.heal(), cluster.world.partition({"b1"}, {"c", "d"});
+    ASSERT_TRUE(eventually([&] { return !says_why(cluster.members("b1")); }, Seconds(90)));
+    sleep_for(Seconds(10));
+    cluster.world.heal();
+    EXPECT_TRUE(eventually([&] { return listed("b1").address == "b1" && cluster.settled(); }));
+  });
+}
+
 TEST_F(TwoWorkersWithOneName, AreNotSuspectedWhenOneHasMoved) {
   cluster.run([&] {
     cluster.world.node("b1").crash();
