@@ -68,5 +68,26 @@ TEST_F(Provisional, AJobThatIsSolvedAsItsMatrixIsLostKeepsItsIdAndWaitsQuietlyFo
   });
 }
 
+// No bookmark follows such an acknowledgement, so nobody notices that it is undone.
+TEST_F(Provisional, AJobThatWasAcknowledgedAfterItsEndKeepsItsIdAndItsResultIfTheVotersForgetThat) {
+  cluster.run([&] {
+    ASSERT_TRUE(submit(system)->has_provisional());
+    while (job().state() != pb::SOLVED) sleep_for(Seconds(0.005));
+    wipe_holders_of_first_part();
+    const std::string answer = cluster.result("a1", "job").value();
+    sleep_for(Seconds(60));
+    const auto old = cluster.etcd.snapshot();
+    ASSERT_TRUE(job().has_provisional());
+    ASSERT_FALSE(submit(system)->has_provisional());
+
+    wipe_holders_of_first_part();
+    cluster.etcd.roll_back(old);
+    sleep_for(Seconds(600));
+    EXPECT_EQ(cluster.result("d1", "job").value(), answer);
+    EXPECT_EQ(submit(System("job", 160, 2)).error().code, Code::conflict);
+    EXPECT_FALSE(submit(system)->has_provisional());
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node
