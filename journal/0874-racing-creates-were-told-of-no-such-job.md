@@ -8,6 +8,6 @@
 
 **Fix.** An upload that vanishes while it is being opened gives `unavailable`. The client asks again, and gets the place or the refusal for too many uploads.
 
-**Test.** `Uploads.OfOneIdThatRaceForTheLastPlaceAreNeverToldThatThereIsNoSuchJob`, which fails without the fix.
+**Test.** `Uploads.OfOneIdThatRaceForTheLastPlaceAreNeverToldThatThereIsNoSuchJob`, which fails without the fix. The racing rounds of the tester's case, on four real workers, now give no 404.
 
 **Cost.** None. By reading, one that joins can still be answered just before the withdrawal, and then finds the upload gone, as after an expiry. Nothing has been acknowledged by then.
