@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "control/accounts/account_edits.hpp"
+#include "control/etcd/keys.hpp"
 #include "core/api/token.hpp"
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
@@ -444,6 +445,17 @@ TEST_P(LostVotersAfterGrowth, AnOverlookedDemotionOutlastsEveryLaterChangeButAPr
   });
 }
 
+TEST_P(LostVotersAfterGrowth, AnAdminWhoIsFoundToBeDemotedKeepsTheOverlookedTokens) {
+  before_growth = [&] { give_token("admin", "admin's", true), give_token("bob", "bob 1", true); };
+  after_growth = [&] { give_token("bob", "bob 2", false); };
+  cluster.run([&] {
+    grow_lose_and_force();
+    change([](pb::Accounts& all) { control::enrol(all, "bob").set_max_unfinished_jobs(3); });
+    expect_all_back_with_the_newcomers();
+    for (const char* label : {"bob 1", "bob 2"}) EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
+  });
+}
+
 // As 0cc5034 did, this removes a user without listing the token as revoked. Worker d1 misses that.
 TEST_P(LostVotersAfterGrowth, NorDoesWhatOnlyAnOutdatedCopyHas) {
   before_growth = [&] { give_token("admin", "admin's", true), give_token("cy", "cy's", true); };
@@ -635,6 +647,31 @@ TEST_P(RewoundVoters, DoNotReviveAShare) {
     recover().value();
     sleep_for(kUntilAllIsQuiet);
     EXPECT_TRUE(status("d1")->job.shared_with().empty());
+  });
+}
+
+TEST_P(RewoundVoters, KeepAShareThatIsGivenWhileASecondRecoveryIsHeldUp) {
+  cluster.run([&] {
+    const Snapshot old = cluster.etcd.snapshot();
+    solve();
+    cluster.etcd.roll_back(old);
+    sleep_for(kUntilAllIsQuiet);
+    // The second has begun when it writes the accounts.
+    bool has_begun = false;
+    cluster.etcd.on_write([&](const Address& writer, const control::Entry& entry) {
+      has_begun |= writer == "d2" && entry.key == control::kAccountsKey;
+    });
+    Scope second;
+    second.spawn(
+        [&] { EXPECT_TRUE(cluster.once_at("d2", [](Worker& w) { return w.records().recover(); })); });
+    while (!has_begun) sleep_for(Seconds(0.001));
+    cluster.etcd.on_write({});
+    cluster.world.node("d2").pause();
+    recover({{"d2"}}).value();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().share("job", "bob", true); }).value();
+    cluster.world.node("d2").resume();
+    second.join();
+    EXPECT_THAT(status("a1")->job.shared_with(), ElementsAre("bob"));
   });
 }
 
