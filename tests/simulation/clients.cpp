@@ -369,6 +369,13 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
     }
     // LossAuditor has judged a lost checkpoint when it happened.
     if (outcome == "checkpoint_lost" || &attempt == &*job.attempts().rbegin()) continue;
+    // The first factors are in A's scales, and the condition of A says nothing of their use for Aᵀ.
+    if (attempt.precision() == pb::FP32 && !attempt.scaled_for_transpose() &&
+        attempt.detail().starts_with("The factors of A do not serve its transpose") &&
+        system.transpose_outgrows_fp32()) {
+      probe("client.saw_transpose_factored_again");
+      continue;
+    }
     expect(!system.is_well_behaved(attempt.precision() == pb::FP64), "{} needed a second attempt: {}",
            job.id(), attempt.detail());
     return;

@@ -22,6 +22,24 @@ Matrix<E> equilibrated(const Buffer& a, Index n) {
   return numeric::scaled_matrix<E>(numeric::scaling_of(rows), rows);
 }
 
+// The most bits by which an entry of the equilibrated Aᵀ exceeds the same one of the equilibrated A.
+template <numeric::Entry E>
+int magnification_by_transposing(const Buffer& a, Index n) {
+  const Matrix<E> columns(a, n, n), rows(n, n);
+  for (Index i = 0; i < n; ++i) {
+    for (Index j = 0; j < n; ++j) rows(i, j) = columns(j, i);
+  }
+  const numeric::Scaling stored = numeric::scaling_of<E>({columns.data, n, n});
+  const numeric::Scaling transposed = numeric::scaling_of<E>({rows.data, n, n});
+  const auto most_over = [n](const std::vector<int>& exponents, const std::vector<int>& others) {
+    std::vector<int> differences(n);
+    std::ranges::transform(exponents, others, differences.begin(), std::minus());
+    return std::ranges::max(differences);
+  };
+  return most_over(transposed.col_exponents, stored.row_exponents) +
+         most_over(transposed.row_exponents, stored.col_exponents);
+}
+
 double condition_of(const Matrix<double>& matrix) {
   const auto factors = Matrix<double>::copy_of(matrix);
   const lapack_int n = lapack_int(matrix.rows);
@@ -178,6 +196,12 @@ bool System::may_be_refused() const {
 bool System::is_well_behaved(bool in_fp64) const {
   return family.nature != examples::Nature::singular &&
          std::ranges::count(kGrowthFamilies, family.name) == 0 && condition < (in_fp64 ? 1e10 : 1e4);
+}
+
+bool System::transpose_outgrows_fp32() const {
+  const auto bits = matrix_dtype == pb::COMPLEX128 ? magnification_by_transposing<Complex>
+                                                   : magnification_by_transposing<double>;
+  return transpose && bits(a, n) >= std::numeric_limits<float>::digits;
 }
 
 }  // namespace farsolve::simulation

@@ -31,6 +31,8 @@ struct System {
   bool may_be_refused() const;
   // Whether the first attempt has no excuse for failing.
   bool is_well_behaved(bool in_fp64) const;
+  // Whether the transpose's scales magnify some entry of `scaled` so much that FP32's rounding can swamp it.
+  bool transpose_outgrows_fp32() const;
 
   examples::Family family;
   Index n;
