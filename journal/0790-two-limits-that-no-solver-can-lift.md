@@ -27,3 +27,4 @@ if every term of an unknown is under ε times its row's, then loads within one r
 and it is regular too: either verdict keeps them. Only a fixed threshold would depend on neither. Under 2e15 it would refuse `condition-1e14`, which dgesvx solves. Above that it would let through floating bodies
 whose residual is over 1% of b (0430). The low-rank method refuses only on a motion that the stored A maps to rounding noise. It could ask dense FP64 for a second opinion, but that could only turn some refusals of
 floating bodies into answers, and would cost each of them a dense solve.
+`Verdicts.OnAMatrixThatIsNearlySingularDoNotDependOnTheLoad` is expected to fail: `springs-1e-14`, whose condition is 1e15, is refused with its own load, and solved with its first column as the load.

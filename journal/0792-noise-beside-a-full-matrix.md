@@ -1,13 +1,27 @@
-# Noise beside a full matrix can still pass for a support (open)
+# Noise beside a full matrix passed for a support (open in mixed units)
 
 Left by the fix of what an independent tester found in [0791](0791-noise-taken-for-units.md).
 
-**How it shows.** Put that beam into one matrix with a boundary-element model, or give its unknowns very different units, or give it one column of over 32 entries, as a distributed support does. It then gets unit-free scales. If its loaded equations keep the rule of 1%,
-as when it is only pushed sideways, it gets a huge x, and equations without a load may miss by more than b. The job carries the warning that x means nothing if the tiny entries are noise. Before
-[0646](0646-a-supported-model-is-called-free.md) it was refused.
+**How it showed.** Put that beam into one matrix with a boundary-element model, or give it one column of over 32 entries, as a distributed support does. It then got unit-free scales. If its loaded equations kept the rule of 1%,
+as when it is only pushed sideways, it got a huge x, with a warning. Before [0646](0646-a-supported-model-is-called-free.md) it was refused.
 
-**Why it is open.** Multiply the beam's horizontal equations by 10¹⁶, and divide the columns of its axial forces by as much. That is, number for number, a beam on inclined rollers, which is held.
-So no verdict that is the same in all units can refuse the one and solve the other. Only a guess from the units as stated can, and 0791 makes one for the matrix as a whole.
-A guess for each block, from how many entries of a column the new scales lift, would refuse more. It was not tried. Holding rows without a load to the old rule would bring back 0646 for ties and for large sums.
+**Cause.** 0791 guesses between noise and units for the matrix as a whole, so one full column switched the guess off.
 
-**Test.** `Units.AreNotBlamedForRoundingNoiseBesideAFullMatrix` checks the warning, and is expected to fail on the verdict.
+**Fix.** The guess is also made for the matrix's sparse part: the columns with two or more entries in sparse rows, and few in full ones. A boundary-element model has no such column, nor have its multipliers and sums, in any units.
+If that part has an entry under 2⁻³⁰ in the ordinary scales, and its own unknowns' scales lie within 2²⁰, its columns keep their ordinary scales but for one common factor (`without_lifting_noise`).
+The rest is scaled as before. So a floating beam stays singular, and a held one is solved, even beside a body that needs the new scales.
+
+**Tests.** `Units.AreNotBlamedForRoundingNoiseBesideAFullMatrix` has five models, four loads, and equations over forty orders, transposed and not. Without the fix, 50 of those 80 are solved.
+`Units.DoNotChangeTheAnswerOfAHeldBeamWithRoundingNoiseBesideAFullMatrix` guards the other side. The test of loaded equations now takes the beam in mixed units, so that it still gets as far as that rule.
+
+**Cost.** One more pass for a refused matrix that has a sparse part, and 56 bytes for each column in those passes, not 40. The guess can be wrong, as 0791's can. We compared 3,751 small systems before and after:
+every real family, alone and beside a body with sums, and four models with constraints, in units over up to forty orders. Two verdicts changed, both to a refusal, as before 0646:
+`arrow` at n = 24 and `zero-diagonal` at n = 3, beside the body and over forty orders, where their unknowns happened to look alike.
+
+**What is open, and why.** If the beam's own unknowns differ in scale by over 2²⁰, it still gets a huge x and the warning. Two demands contradict each other there: that units change no verdict,
+and that every floating body that was refused stays refused. Take the beam on vertical rollers, multiply its horizontal equations by 10¹⁶, and divide the columns of its axial forces by as much.
+That is, number for number, a beam on inclined rollers, which is held. So one A and one b are both a floating beam and a held one in other units, and any solver breaks one of the demands on them.
+Only a guess from the units as stated can choose. We choose refusal where the unknowns look alike, and units where they do not: to refuse there too would bring back 0646 for every sparse system.
+
+The load does not tell them apart, since it is the same b. Holding the rows without a load to the rule of 1% would refuse the beam that is pushed sideways, but no FP64 x can meet that for ties (0646).
+`Units.AreNotBlamedForRoundingNoiseAmongUnknownsInMixedUnits` checks the warning, and is expected to fail on the verdict.

@@ -24,8 +24,12 @@ constexpr int kSlightSpread = 6;
 constexpr int kLikeUnitsSpread = 20;
 // A sparse matrix has no column that is over half full, with these limits on the number of entries.
 constexpr Index kFewEntries = 6, kManyEntries = 32;
+// An entry that is this many bits under the largest of its row and column may be noise in place of a zero.
+constexpr int kFaint = 30;
 
 using Logarithms = std::vector<Logarithm>;
+
+Index most_if_sparse(Index n) { return std::clamp(n / 2, kFewEntries, kManyEntries); }
 
 double larger_part(double x) { return std::abs(x); }
 double larger_part(Complex z) { return std::max(std::abs(z.real()), std::abs(z.imag())); }
@@ -158,7 +162,41 @@ bool may_blame_units(const ColumnTally& tally, const Scaling& ordinary) {
   Index fullest = 0;
   for (Index j = 0; j < n; ++j) fullest = std::max<Index>(fullest, tally[j].count);
   const auto [least, most] = std::ranges::minmax(ordinary.col_exponents);
-  return fullest > std::clamp(n / 2, kFewEntries, kManyEntries) || most - least > kLikeUnitsSpread;
+  return fullest > most_if_sparse(n) || most - least > kLikeUnitsSpread;
+}
+
+// The columns that link sparse rows, as a frame's do. Those of a full matrix and its constraints do not.
+std::vector<Index> sparse_part(const ColumnTally& tally, Index n) {
+  std::vector<Index> columns;
+  for (Index j = 0; j < n; ++j) {
+    if (tally[j].sparse_count >= 2 && tally[j].count - tally[j].sparse_count <= most_if_sparse(n))
+      columns.push_back(j);
+  }
+  return columns;
+}
+
+// The same doubt, for a sparse part beside a full one. If it may hold noise, and its own unknowns show no
+// sign of mixed units, its columns keep their ordinary scales but for a common factor. So nothing in it is
+// lifted.
+Logarithms without_lifting_noise(const ScalingPasses& passes, const ColumnTally& unscaled,
+                                 const Scaling& ordinary, bool transposed, Logarithms scales) {
+  const std::vector<Index> part = sparse_part(unscaled, passes.n);
+  if (part.size() < 2) return scales;
+  const std::vector<int>& exponents = transposed ? ordinary.row_exponents : ordinary.col_exponents;
+  Logarithms stated, shifts;
+  for (const int exponent : exponents) stated.push_back(exponent * kOneBit);
+  const ColumnTally tally = passes.tally(stated);
+  int faintest = 0, least = kMostTop, greatest = -kMostTop;
+  for (const Index j : part) {
+    faintest = std::min(faintest, tally[j].faintest);
+    least = std::min(least, transposed ? tally[j].least_unit : exponents[j]);
+    greatest = std::max(greatest, transposed ? tally[j].greatest_unit : exponents[j]);
+    shifts.push_back(scales[j] - stated[j]);
+  }
+  if (faintest > -kFaint || greatest - least > kLikeUnitsSpread) return scales;
+  std::ranges::sort(shifts);
+  for (const Index j : part) scales[j] = stated[j] + shifts[shifts.size() / 2];
+  return scales;
 }
 
 }  // namespace
@@ -184,6 +222,7 @@ void ColumnTally::add(std::span<const Logarithm> scales, RowBlock<E> block) {
     std::int64_t sum = 0;
     for (const auto& [j, size] : entries) sum += power(size - unit);
     const double per_sum = std::ldexp(1.0, kShareBits) / double(sum);
+    const bool sparse = std::ssize(entries) <= most_if_sparse(block.n);
     for (const auto& [j, size] : entries) {
       Column& column = columns_[j];
       const auto scaled = double(power(size - unit));
@@ -192,6 +231,11 @@ void ColumnTally::add(std::span<const Logarithm> scales, RowBlock<E> block) {
       column.shares += std::int64_t(scaled * per_sum);
       column.norm += std::int64_t(kRealsIn<E> == 1 ? scaled : scaled * modulus(row[j] / larger_part(row[j])));
       column.top = std::max(column.top, (size - unit) >> kFractionBits);
+      if (!sparse) continue;
+      ++column.sparse_count;
+      column.faintest = std::min(column.faintest, std::int32_t((size - unit) >> kFractionBits));
+      column.least_unit = std::min(column.least_unit, std::int32_t(unit >> kFractionBits));
+      column.greatest_unit = std::max(column.greatest_unit, std::int32_t(unit >> kFractionBits));
     }
   }
 }
@@ -200,8 +244,15 @@ void ColumnTally::add(const ColumnTally& other) {
   require(other.columns_.size() == columns_.size(), "the tallies are of one matrix");
   for (Index j = 0; Column & column : columns_) {
     const Column& more = other[j++];
-    column = {column.count + more.count, column.excess + more.excess, column.shares + more.shares,
-              column.norm + more.norm, std::max(column.top, more.top)};
+    column = {column.count + more.count,
+              column.excess + more.excess,
+              column.shares + more.shares,
+              column.norm + more.norm,
+              std::max(column.top, more.top),
+              column.sparse_count + more.sparse_count,
+              std::min(column.faintest, more.faintest),
+              std::min(column.least_unit, more.least_unit),
+              std::max(column.greatest_unit, more.greatest_unit)};
   }
 }
 
@@ -222,6 +273,9 @@ ColumnTally ColumnTally::decode(Index n, const Buffer& bytes) {
     validate(column.count >= 0 && column.count <= n && is_sum(column.shares) && is_sum(column.norm) &&
                  is_sum(std::abs(column.excess / 2)) && column.top <= 0 && column.top >= -kMostTop,
              "a column's tally is of its entries");
+    validate(column.sparse_count >= 0 && column.sparse_count <= column.count &&
+                 column.least_unit >= -kMostTop && column.greatest_unit <= kMostTop,
+             "a column's tally is of its sparse rows");
     tally.columns_[j++] = column;
   }
   return tally;
@@ -247,7 +301,9 @@ UnitFreeScaling unit_free_scaling(const ScalingPasses& passes, const Scaling* of
   for (Index j = 0; j < passes.n; ++j) validate(unscaled[j].count > 0, "no column is all zeros");
   const Scaling ordinary = of_transpose ? *of_transpose : ordinary_scaling(passes, unscaled);
 
-  Scaling stored = column_scaling(passes, after_sweeps(passes, least_squares_scales(passes, unscaled)));
+  const Logarithms balanced = after_sweeps(passes, least_squares_scales(passes, unscaled));
+  Scaling stored = column_scaling(
+      passes, without_lifting_noise(passes, unscaled, ordinary, of_transpose != nullptr, balanced));
   const std::vector<RowSize> rows = checked(passes.measure_rows(stored));
   const double norm1 =
       of_transpose ? std::ranges::max(rows, {}, &RowSize::sum).sum : largest_column_norm(passes, stored);

@@ -22,6 +22,10 @@ class ColumnTally {
     std::int64_t shares = 0;   // the sum of each over its row's sum, in units of 2⁻³⁶
     std::int64_t norm = 0;     // the sum once each row's largest is in [1, 2), likewise
     std::int64_t top = -9999;  // the exponent of the largest, after that
+    // Over those of them that lie in sparse rows.
+    std::int32_t sparse_count = 0;
+    std::int32_t faintest = 0;                              // the exponent of the least, as for `top`
+    std::int32_t least_unit = 9999, greatest_unit = -9999;  // the exponents of those rows' largest
   };
 
   explicit ColumnTally(Index n) : columns_(n) {}

@@ -208,13 +208,14 @@ TEST(Units, AreNotBlamedForRoundingNoiseInPlaceOfZeros) {
   }
 }
 
-// Beside a full matrix, the beam does get unit-free scales, in which it is well conditioned.
-Answer<double> answer_for_beam_beside_a_body(double sideways, double down) {
-  return climb_ladder(side_by_side(Problem("dam", 90), beam_on_rollers(5, sideways, down)), false);
+// With its unknowns in very different units, the beam does get unit-free scales, and is well conditioned.
+Answer<double> answer_for_beam_in_mixed_units(double sideways, double down) {
+  const Problem beam = Units(15, 0, 40, 1).of(beam_on_rollers(5, sideways, down));
+  return climb_ladder(side_by_side(Problem("dam", 90), beam), false);
 }
 
 TEST(Units, DoNotExcuseALargeResidualInALoadedEquationOfAWellConditionedMatrix) {
-  EXPECT_EQ(answer_for_beam_beside_a_body(1e3, 1e3).verdict, Verdict::singular);
+  EXPECT_EQ(answer_for_beam_in_mixed_units(1e3, 1e3).verdict, Verdict::singular);
 }
 
 TEST(Units, AnAnswerThatNeedsOtherScalesHasAWarning) {
@@ -224,8 +225,60 @@ TEST(Units, AnAnswerThatNeedsOtherScalesHasAWarning) {
               testing::HasSubstr("rounding noise"));
 }
 
+// The middle roller carries every node.
+Problem with_distributed_support(const Problem& beam) {
+  for (Index i = 0; i < beam.n; i += 3)
+    beam.a(i, beam.n - 2) = std::cos(std::numbers::pi / 2), beam.a(i + 1, beam.n - 2) = 1 + double(i) / 64;
+  return beam;
+}
+
+// The body's equations feel the beam's last reaction.
+Problem resting_on(const Problem& body, const Problem& beam) {
+  const Problem both = side_by_side(body, beam);
+  for (const Index i : {0, 1, 2})
+    both.a(i, both.n - 1) = max_abs<double>(body.stored.col_range(i, i + 1)) / 8;
+  return both;
+}
+
 TEST(Units, AreNotBlamedForRoundingNoiseBesideAFullMatrix) {
-  const Answer<double> answer = answer_for_beam_beside_a_body(1e3, 0);
+  const Problem dam("dam", 90), tied = Units(102, 0, 40, 1).of(constrained(dam, Constraints::ties));
+  for (const auto& [sideways, down] : {std::pair(1e3, 1e3), {1e3, 0}, {1e-3, 1e3}, {0, 1e3}}) {
+    const Problem beam = beam_on_rollers(5, sideways, down);
+    const Problem carried = with_distributed_support(beam_on_rollers(40, sideways, down));
+    for (int kind = 0; const Problem& model : {side_by_side(dam, beam), side_by_side(tied, beam),
+                                               resting_on(dam, beam), carried, side_by_side(dam, carried)}) {
+      ++kind;
+      for (const double orders : {0, 40}) {
+        for (const bool transpose : {false, true}) {
+          EXPECT_NE(climb_ladder(Units(model.n, orders, 0, 1).of(model), transpose).verdict, Verdict::solved)
+              << "model " << kind << ", loads " << sideways << " and " << down << ", " << orders
+              << " orders, transposed: " << transpose;
+        }
+      }
+    }
+  }
+}
+
+TEST(Units, DoNotChangeTheAnswerOfAHeldBeamWithRoundingNoiseBesideAFullMatrix) {
+  const Problem beam = beam_on_rollers(5, 1e3, 1e3),
+                body = constrained(Problem("dam", 90), Constraints::ties);
+  beam.a(6, beam.n - 2) = 1, beam.a(7, beam.n - 2) = std::cos(std::numbers::pi / 2);  // it now holds sideways
+  const Answer<double> wanted = climb_ladder(beam, false);
+  ASSERT_EQ(wanted.verdict, Verdict::solved);
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    const Problem scaled = Units(body.n, 0, 40, seed).of(body);
+    for (const Problem& model : {side_by_side(scaled, beam), resting_on(scaled, beam)}) {
+      for (const bool transpose : {false, true}) {
+        const Answer<double> answer = climb_ladder(Units(model.n, 40, 0, seed).of(model), transpose);
+        ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+        for (Index j = 0; j < beam.n; ++j) EXPECT_NEAR(answer.x(body.n + j, 0), wanted.x(j, 0), 1e-6);
+      }
+    }
+  }
+}
+
+TEST(Units, AreNotBlamedForRoundingNoiseAmongUnknownsInMixedUnits) {
+  const Answer<double> answer = answer_for_beam_in_mixed_units(1e3, 0);
   EXPECT_TRUE(answer.verdict != Verdict::solved || !answer.warning.empty());
   EXPECTED_TO_FAIL("bug 792: noise that holds a body is taken for a support in small units",
                    EXPECT_NE(answer.verdict, Verdict::solved));
@@ -240,6 +293,18 @@ TEST(Units, AFloatingBodyWithInexactEntriesIsRefusedOrHasAWarning) {
   const Answer<double> answer = climb_ladder(body, false);
   EXPECTED_TO_FAIL("bug 790: errors in the entries hold a floating body, and no warning tells",
                    EXPECT_TRUE(answer.verdict != Verdict::solved || !answer.warning.empty()));
+}
+
+TEST(Verdicts, OnAMatrixThatIsNearlySingularDoNotDependOnTheLoad) {
+  std::vector<Verdict> usual, other;
+  for (const Index n : {40, 100, 200}) {
+    const Problem problem("springs-1e-14", n);
+    usual.push_back(climb_ladder(problem, false).verdict);
+    for (Index i = 0; i < n; ++i) problem.b(i, 0) = problem.a(i, 0);
+    other.push_back(climb_ladder(problem, false).verdict);
+  }
+  EXPECTED_TO_FAIL("bug 790: from a condition of 1e14, the load decides whether a model is free to move",
+                   EXPECT_EQ(other, usual));
 }
 
 TEST(UnitFreeScaling, IsTheSameHoweverTheRowsAreSharedOutAndHasTheNormsOfItsMatrix) {
@@ -267,6 +332,28 @@ TEST(UnitFreeScaling, IsTheSameHoweverTheRowsAreSharedOutAndHasTheNormsOfItsMatr
   EXPECT_THAT(again.row_exponents, testing::Each(0));
   EXPECT_THAT(again.col_exponents, testing::Each(0));
   EXPECT_NEAR(whole.norm1 / again.norm1, 1, 1e-4);
+}
+
+TEST(UnitFreeScaling, OfASparsePartIsTheSameHoweverTheRowsAreSharedOut) {
+  for (const double orders : {0, 40}) {
+    const Problem beam = Units(15, 0, orders, 1).of(beam_on_rollers(5, 1, 1));
+    const Problem problem = side_by_side(Problem("dam", 90), beam);
+    const Matrix<double> stored = transposed<double>(problem.stored);
+    const RowBlock<double> a{stored.data, problem.n, problem.n};
+    const Scaling of_transpose = TransposedScaling::of(a).of_transpose;
+    ScalingPasses shared = ScalingPasses::of(a);
+    shared.tally = [&](std::span<const Logarithm> scales) {
+      ColumnTally all(a.n);
+      for (Index i = 0; i < a.n; ++i) {
+        ColumnTally one(a.n);
+        one.add<double>(scales, {a.row(i).data(), 1, a.n});
+        all.add(ColumnTally::decode(a.n, one.encode()));
+      }
+      return all;
+    };
+    EXPECT_EQ(unit_free_scaling(shared, &of_transpose).scales.of_stored.col_exponents,
+              unit_free_scaling(ScalingPasses::of(a), &of_transpose).scales.of_stored.col_exponents);
+  }
 }
 
 }  // namespace
