@@ -1,10 +1,10 @@
-# The exceptions to the ten minutes (three open)
+# The exceptions to the ten minutes (two open)
 
 We were asked that a job resumes from its last checkpoint, "losing at most 10 minutes of work". [The list](../docs/promise-list.md) stars seven exceptions that our documents made to that.
 
 | | the exception | what became of it |
 |---|---|---|
-| X23 | A pause drops the job's tiles. | Fixed for lost coordinators: [0651](0651-a-job-set-aside-drops-all-tiles.md), [0804](0804-a-load-case-unprotects-tiles-set-aside.md). Open for repeated failure. |
+| X23 | A pause drops the job's tiles. | Fixed for lost coordinators: [0651](0651-a-job-set-aside-drops-all-tiles.md), [0804](0804-a-load-case-unprotects-tiles-set-aside.md). And for repeated failure: [0881](0881-a-job-that-kept-failing-dropped-its-tiles.md). |
 | X24 | Solved right-hand sides are lost with the coordinator. | Fixed: [0650](0650-solved-right-hand-sides-start-again.md). |
 | X25 | Lost work leaves out the recovery, and waits. | It takes nothing back. |
 | X26 | With other rounding, a job may start again. | Fixed, but the budget is open in one case: [0652](0652-other-rounding-starts-a-job-again.md). |
@@ -14,9 +14,8 @@ We were asked that a job resumes from its last checkpoint, "losing at most 10 mi
 
 An independent tester objected to our first account of X29 and X30, and missed X23 in it. All three objections stand.
 
-**X23 is open for `repeated_failure`.** That pause drops every tile unsaved, and snapshots are timed for the loss of a minority. At n = 250,000 in FP64, up to 1,020 s are then repeated, by calculation.
-`Stall.AJobThatIsPausedForRepeatedFailureKeepsItsWork` is expected to fail. Keeping the tiles as in 0651 is the fix to try. It was not tried, and needs care, since a lack of memory or disk is often the cause of this pause.
-A pause for `missing_input` drops the tiles too. But no covered fault makes the input unreadable, so that one is outside the promise.
+**X23 is fixed for `repeated_failure`** in [0881](0881-a-job-that-kept-failing-dropped-its-tiles.md).
+A pause for `missing_input` still drops the tiles. But no covered fault makes the input unreadable, so that one is outside the promise.
 
 **X25.** Work that is lost was done, and must be done again. The promise bounds how far a fault sets a job back, as the interval between checkpoints does. It cannot bound the delay:
 a job that loses half of its workers with an hour to go ends an hour later, though it lost nothing. While a job waits for a hung worker or stands still, it finishes nothing that could be lost,
@@ -28,7 +27,8 @@ Measuring it takes 256 machines, and that was not done. The calculation had left
 
 **X30 is open.** Each of those crashes finds the checkpoint, and loses no more than the budget. A promise that lets a fault cost ten minutes allows no progress under faults that come more often than that.
 But that excuses only faults under ten minutes apart, and the replay of a site lost at the very end of the largest job takes 19, by calculation. Faults that are 10 to 19 minutes apart may hold such a job up too, which nothing excuses.
-Once they stop, the job ends. No test shows it. [0214](0214-faults-faster-than-recoveries.md) has a design that would shorten the replay, and it was not tried.
+Once they stop, the job ends. `LostWork.LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart` is expected to fail: with a budget of 100 s, three sites crash 150 s apart.
+They lose 53, 66 and 94 s of work, and yet a job whose steps take under 50 s makes none in 450 s. [0214](0214-faults-faster-than-recoveries.md) has a design that would shorten the replay, and it was not tried.
 
 **X27 is open.** Snapshots and saved batches get only the room that no job needs to end. On the smallest disks that are accepted, there is none, and a minority's late crash loses all that
 its workers did: 769 s at n = 250,000 in FP64, by calculation. `LostWork.StaysWithinTheBudgetOnTheSmallestDisksToo` is expected to fail, and its twin on larger disks passes.

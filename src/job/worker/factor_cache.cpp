@@ -106,10 +106,12 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
   // Ranks are not known beforehand, so the caches that seemed to fit may have to go after all.
   taken->drop_a_cache = [this, running, since = now()] { return drop_oldest_cache(running, since); };
   // Those of a neighbour that has ended meanwhile can be dropped only by the next epoch.
+  // Tiles that are set aside leave when their job goes on.
   taken->has_neighbours = [this, own = taken.get()] {
     return std::ranges::any_of(factors_, [own](const auto& entry) {
       const HeldFactors& other = *entry.second;
-      return &other != own && (other.in_use || (other.complete() && !other.set_aside));
+      return &other != own &&
+             (other.in_use || (other.set_aside ? other.memory_at_rest() > 0 : other.complete()));
     });
   };
   return taken;

@@ -32,6 +32,13 @@ bool outlives_minority(const store::Protection& protection, const std::vector<Me
   return protection.wanted_tolerance >= minority && std::ranges::all_of(workers, &Member::live);
 }
 
+// A low-rank attempt has its checkpoint in the store, and a lack of memory may be why it is paused.
+bool keeps_tiles_while_paused(const pb::Job& job) {
+  const bool dense = !job.attempts().empty() && job.attempts().rbegin()->method() == pb::DENSE;
+  return job.pause().cause() == pb::Pause::LOST_COORDINATORS ||
+         (job.pause().cause() == pb::Pause::REPEATED_FAILURE && dense);
+}
+
 Member member_of(const NodeConfig& config, Bytes memory) {
   return {.name = config.name,
           .site = config.site,
@@ -85,7 +92,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
   news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
     if (const pb::Job& job = news.job(); control::is_paused(job))
-      solver_->release(job.id(), job.epoch(), job.pause().cause() == pb::Pause::LOST_COORDINATORS);
+      solver_->release(job.id(), job.epoch(), keeps_tiles_while_paused(job));
     if (dispatcher_) dispatcher_->expect_change();
     if (news.job().has_provisional()) acknowledger_->expect_change();
     if (control::waits_for_parity(news.job()) && check_shape(shape_of(news.job())))

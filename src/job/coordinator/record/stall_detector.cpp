@@ -14,7 +14,7 @@ constexpr Seconds kTick{0.5};
 constexpr Index kStallsThatPause = 3;
 // Looking for the input asks every worker, which the recovery from an ordinary fault should not wait for.
 constexpr Index kFailuresThatRaiseDoubt = 3;
-// A pause drops the job's tiles, so workers that are only restarting get this long.
+// A pause for input drops the job's tiles, so workers that are only restarting get this long.
 constexpr Seconds kTimeoutForInput{10};
 constexpr Seconds kTimeoutForRefusals{60};
 

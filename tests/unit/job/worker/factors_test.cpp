@@ -274,6 +274,20 @@ TEST_F(FullProcess, DoesNotBlameAJobForTheFactorsOfANeighbourThatHasEnded) {
   });
 }
 
+TEST_F(FullProcess, DoesNotBlameAJobForTheTilesOfOneThatIsSetAside) {
+  world.run([&] {
+    wire::Prepare plan;
+    plan.mutable_attempt()->set_factors(1);
+    *plan.mutable_layout() = encode(lu::Layout(1, 1, 1, {0}));
+    cache.take(plan, {}, kMemory)->shard.tiles[{}].elements = Buffer::allocate(kPageSize);
+    cache.set_aside(1);
+    const auto factors = take(2);
+    ASSERT_TRUE(cache.all().contains(1));
+    EXPECT_FALSE(factors->has_room(kMore, kMemory));
+    EXPECT_EQ(factors->shortage, Shortage::crowded);
+  });
+}
+
 TEST_F(FullProcess, HasAJobWaitForANeighbourThatCameAfterIt) {
   world.run([&] {
     const auto factors = take(1), neighbour = take(2);

@@ -239,8 +239,28 @@ TEST_P(Stall, AJobThatIsPausedForRepeatedFailureKeepsItsWork) {
     ASSERT_TRUE(gets_solved());
     ASSERT_GT(job().recoveries_size(), 0);
     const pb::Recovery last = *job().recoveries().rbegin();
-    EXPECTED_TO_FAIL("X23: the pause drops all tiles unsaved, though no worker was lost",
-                     EXPECT_EQ(last.replayed_tiles(), last.restored_tiles()));
+    EXPECT_EQ(last.replayed_tiles(), last.restored_tiles());
+  });
+}
+
+TEST_P(Stall, AJobThatIsPausedForRepeatedFailureGivesItsMemoryToAnotherAndKeepsItsWork) {
+  cluster.settings.stall_timeout_s = 10;
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 16) / 16;
+  cluster.run([&] {
+    start();
+    lose_pieces_while([] { return true; });
+    ASSERT_TRUE(gets_paused());
+    cluster.world.links().set_filter({});
+    const Index saved = probe_counts()["solve.saved_evicted_tile"];
+    System other("other", 96, 2);
+    other.submission.options = system.submission.options;
+    cluster.upload(coordinator(), other).value();
+    cluster.commit(coordinator(), other).value();
+    EXPECT_TRUE(gets_solved("other", Seconds(40)));
+    EXPECT_GT(probe_counts()["solve.saved_evicted_tile"], saved);
+    ASSERT_TRUE(gets_solved());
+    const pb::Recovery last = *job().recoveries().rbegin();
+    EXPECT_EQ(last.replayed_tiles(), last.restored_tiles());
   });
 }
 

@@ -162,6 +162,28 @@ TEST_F(LostWork, StaysWithinTheBudgetOnTheSmallestDisksToo) {
   });
 }
 
+// Each fault may cost the budget. The half as much that is left between them would do for a step.
+TEST_F(LostWork, LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart) {
+  constexpr double kLongBudgetS = 100;  // beside which noticing a fault takes no time
+  cluster.settings.max_lost_work_s = kLongBudgetS;
+  cluster.run([&] {
+    start(1);
+    cluster.world.conditions().work_time = Seconds(3);
+    ASSERT_TRUE(eventually([&] { return job().progress().step() > 27; }, Seconds(5000)));
+    ASSERT_TRUE(eventually([&] { return job().progress().step() > 28; }, Seconds(kLongBudgetS / 2)));
+    const Index step = job().progress().step();
+    for (const std::string& site : other_sites()) {
+      for (const char* number : {"1", "2"}) cluster.world.node(site + number).crash();
+      sleep_for(Seconds(kLongBudgetS / 2));
+      for (const char* number : {"1", "2"}) cluster.world.node(site + number).restart();
+      sleep_for(Seconds(kLongBudgetS));
+    }
+    EXPECTED_TO_FAIL("bug 803: a replay takes longer than the work that was lost",
+                     EXPECT_GT(job().progress().step(), step));
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
 TEST_F(TightCluster, AnUploadGivesWayToAnAcknowledgedJobsResult) {
   resize_disks(12);
   cluster.run([&] {
