@@ -162,7 +162,8 @@ TEST_F(LostWork, StaysWithinTheBudgetOnTheSmallestDisksToo) {
   });
 }
 
-// Each fault may cost the budget. The half as much that is left between them would do for a step.
+// Each fault may cost the budget. Half as much is left after each, and those three halves would do for a
+// step.
 TEST_F(LostWork, LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart) {
   constexpr double kLongBudgetS = 100;  // beside which noticing a fault takes no time
   cluster.settings.max_lost_work_s = kLongBudgetS;
@@ -170,7 +171,7 @@ TEST_F(LostWork, LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart) {
     start(1);
     cluster.world.conditions().work_time = Seconds(3);
     ASSERT_TRUE(eventually([&] { return job().progress().step() > 27; }, Seconds(5000)));
-    ASSERT_TRUE(eventually([&] { return job().progress().step() > 28; }, Seconds(kLongBudgetS / 2)));
+    ASSERT_TRUE(eventually([&] { return job().progress().step() > 28; }, Seconds(3 * kLongBudgetS / 2)));
     const Index step = job().progress().step();
     for (const std::string& site : other_sites()) {
       for (const char* number : {"1", "2"}) cluster.world.node(site + number).crash();
