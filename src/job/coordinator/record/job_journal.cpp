@@ -56,6 +56,9 @@ Status JobJournal::append(const google::protobuf::Message& entry, Index checkpoi
 }
 
 Status JobJournal::copy_into(pb::Job& stored, Index checkpoint_step) const {
+  // Voters that have gone back within the epoch have no log of this attempt, or that of an earlier one.
+  if (has_attempt() && stored.attempts_size() < job_.attempts_size())
+    return error(Code::fenced, "The voters have lost the latest attempt of job {}.", job_.id());
   stored.set_state(job_.state());
   stored.set_reason(job_.reason());
   if (job_.state() == pb::QUEUED) stored.clear_coordinator();
