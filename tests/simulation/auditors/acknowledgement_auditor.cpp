@@ -14,7 +14,9 @@ void AcknowledgementAuditor::on_write(const Address& writer, const control::Entr
   const pb::Job job = control::decode<pb::JobRecord>(entry).job();
   const pb::Job before = std::exchange(jobs_[job.id()], job);
   // A record that comes back after the loss of the voters has its old time.
-  const bool is_new = job.timing().acknowledged_at_s() > 0 && before.timing().acknowledged_at_s() == 0;
+  const double at_s = job.timing().acknowledged_at_s();
+  const bool is_new =
+      at_s > 0 && acknowledged_.emplace(job.id(), at_s).second && before.timing().acknowledged_at_s() == 0;
   if (control::has_ended(job.state()) && before.has_provisional()) note_copies(job);
   if (is_new && !before.id().empty()) check(job);
   if (!job.has_provisional()) return;

@@ -25,6 +25,7 @@ class AcknowledgementAuditor {
   Cluster& cluster_;
   const FaultBudget& fault_budget_;
   std::map<std::string, pb::Job> jobs_;
+  std::set<std::pair<std::string, double>> acknowledged_;  // ids and times
   // By job and part: where a running worker has had it since the job ended, and before it was acknowledged.
   std::map<std::string, std::map<Index, std::set<std::string>>> sites_;
 };
