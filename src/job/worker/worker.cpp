@@ -448,7 +448,9 @@ class Worker::State {
     std::vector<pb::Job> paused;
     std::ignore = race({[&] { paused = services_.jobs.paused().value(); }, [] { sleep_for(kTimeToLookUp); }});
     for (const pb::Job& job : paused) {
-      if (job.pause().cause() != pb::Pause::LOST_COORDINATORS || job.attempts().empty()) continue;
+      const auto cause = job.pause().cause();
+      const bool keeps_tiles = cause == pb::Pause::LOST_COORDINATORS || cause == pb::Pause::REPEATED_FAILURE;
+      if (!keeps_tiles || job.attempts().empty()) continue;
       const pb::Attempt& attempt = *job.attempts().rbegin();
       const auto entry = factor_cache_.all().find(attempt.factors());
       if (entry == factor_cache_.all().end() || !is_in_doubt(*entry)) continue;
