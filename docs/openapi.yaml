@@ -4,7 +4,7 @@ info:
   version: "1"
   description: |
     Every worker serves this API, and any request may go to any worker. Every request is safe to repeat.
-    Close the connection before you repeat one elsewhere, and not even for writing while you wait for the reply:
+    Close the connection before you repeat one elsewhere. Keep it open in both directions while you wait:
     a worker opens no upload, ends no job and changes no share, user, token or worker for a client that has hung up.
 
     To solve a system: create the job, put its parts (in any order, in parallel, from any number of
@@ -197,8 +197,8 @@ paths:
         - name: identify
           in: query
           description: |
-            With 1, the reply comes at once and has only `created_at_s`, which is 0 for a deleted job. It needs a
-            quorum, but no room on the disks.
+            With 1, the reply comes at once and has only `created_at_s`, which is 0 for a deleted job and for one
+            that you may not change. It needs a quorum, but no room on the disks.
           schema: {type: integer}
       responses:
         "200": {$ref: "#/components/responses/Job"}

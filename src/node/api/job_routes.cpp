@@ -245,9 +245,12 @@ HttpReply Api::status(const HttpRequest& request) {
   const auto permit = (wait > Seconds(0) ? long_polls_ : requests_).acquire(request.caller.name);
   pace(request.caller);
   // It needs nothing to be put on record, so that a job can be deleted when the disks are full.
-  if (parameter(request, "identify") == "1")
-    return reply_with(
-        {{"created_at_s", worker_.jobs().confirmed(readable_job(request))->timing().created_at_s()}});
+  if (parameter(request, "identify") == "1") {
+    // Of another's job it tells nothing. The request that follows is refused, and audited.
+    const auto id = capture([&] { return managed_job(request); });
+    if (!id && id.error().code == Code::denied) return reply_with({{"created_at_s", 0}});
+    return reply_with({{"created_at_s", worker_.jobs().confirmed(id.value())->timing().created_at_s()}});
+  }
   JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
   measure_uploads({&view, 1});
   return reply_with(job_document(view, request.caller));
