@@ -106,15 +106,18 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 773 | [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md) | fixed | `test_all_keys_are_renewed_while_jobs_run_and_then_the_authority_is_replaced` | None. |
 | 774 | [The audit took a jump of the clock for a delay](0774-the-audit-took-a-clock-jump-for-a-delay.md) | test replaced | `test_jumps_of_the_machines_clock_change_no_duration` | None. |
 | 775 | [Small jobs waited behind a load case that waited for its matrix](0775-small-jobs-behind-a-waiting-load-case.md) | left as it is |  |  |
-| 776 | [An upload gave way in a job's place](0776-an-upload-gave-way-in-a-jobs-place.md) | fixed |  |  |
+| 776 | [An upload gave way in a job's place](0776-an-upload-gave-way-in-a-jobs-place.md) | fixed | `AnUploadGivesWayInAJobsPlaceOnlyIfItsCommitFoundNoRoom` |  |
+| 777 | [The suite overloaded a slow host](0777-the-suite-overloaded-a-slow-host.md) | mended in part | `test_every_promise_holds_under_load_and_random_faults` | The suite takes longer on a quick machine. |
+| 778 | [Tiles that were set aside were blamed on a running job](0778-tiles-set-aside-were-blamed-on-a-running-job.md) | fixed | `FullProcess.HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunningJob` | The low-rank job is paused once, or an `auto` job goes dense. |
+| 779 | [A cancellation on full disks stopped the list](0779-a-cancellation-on-full-disks-stopped-the-list.md) | fixed | `TightCluster.JobsAreListedAndDeletedOnFullDisksAfterManyCancellations` | Cancelling a job that has no result asks every worker for its room. |
 | 780 | [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md) | fixed | `test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id` | None without a conflict. |
 | 781 | [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md) | fixed | `test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id` | One more look at each number, and one more request where there is such an upload. |
 | 782 | [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md) | fixed | `test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload` | None. |
 | 783 | [A whole matrix from a pipe was refused, and `upload` exited 0](0783-a-refused-pipe-exited-0.md) | fixed | `test_a_whole_matrix_from_a_pipe_is_refused_under_a_taken_id` | Repeating such an upload after its commit is exit 4 too. |
 | 790 | [Two limits of "free to move" that no solver can lift](0790-two-limits-that-no-solver-can-lift.md) | open | `Units.AFloatingBodyWithInexactEntriesIsRefusedOrHasAWarning` |  |
 | 791 | [Rounding noise was taken for units, and a floating beam got an x](0791-noise-taken-for-units.md) | fixed | `Units.AreNotBlamedForRoundingNoiseInPlaceOfZeros` | A sparse, supported model that fails in its ordinary scales, and whose unknowns look alike, is refused as it was before 0646. |
-| 792 | [Noise beside a full matrix can still pass for a support](0792-noise-beside-a-full-matrix.md) | open | `Units.AreNotBlamedForRoundingNoiseBesideAFullMatrix` |  |
-| 803 | [The exceptions to the ten minutes (three open)](0803-the-exceptions-to-the-ten-minutes.md) | open | `Stall.AJobThatIsPausedForRepeatedFailureKeepsItsWork` |  |
+| 792 | [Noise beside a full matrix passed for a support (open in mixed units)](0792-noise-beside-a-full-matrix.md) | fixed in part | `Units.AreNotBlamedForRoundingNoiseBesideAFullMatrix` | One more pass for a refused matrix that has a sparse part, and 56 bytes for each column in those passes, not 40. |
+| 803 | [The exceptions to the ten minutes (two open)](0803-the-exceptions-to-the-ten-minutes.md) | open | `LostWork.LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart` |  |
 | 804 | [A load case took the protection from tiles that were set aside](0804-a-load-case-unprotects-tiles-set-aside.md) | fixed | `SetAside.AJobKeepsItsWorkAlthoughALoadCaseHasUsedItsTiles` | As in 0651, also after a load case. |
 | 805 | [Saved right-hand sides did not count as progress](0805-saved-batches-were-no-progress.md) | fixed | `Blame.NewlySavedRightHandSidesAreACheckpoint` | A job that kills its coordinators, but saves a batch under each, is not set aside. |
 | 820 | [A recovery forgot that an id was contested](0820-a-recovery-forgot-that-an-id-was-contested.md) | fixed | `LostVoters.ARefusedSendersCommitIsStillRefusedAfterTheRecovery` | One more record for a contested job. |
@@ -136,7 +139,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 851 | [A token in the audit log, and entries lost at a clean stop](0851-a-token-in-the-audit-log.md) | fixed | `test_the_audit_log_outlasts_a_clean_stop_and_keeps_no_token` | A stop takes up to a second longer if the keeper of the copies is silent. |
 | 852 | [More than 256 open uploads](0852-more-than-256-open-uploads.md) | fixed | `Uploads.ThatAreOpenedAtTheSameMomentKeepTheBound` | One more confirmed read for each new upload of a user who is no admin and has no `--max-jobs`. |
 | 853 | [A coordinator that started with its clock ahead evicted the cache](0853-a-coordinator-that-started-with-a-wrong-clock.md) | fixed | `RetentionPolicy.KeepsACachedMatrixAlthoughTheCoordinatorStartedWithItsClockAhead` | A machine whose clock is behind keeps its share of a cache that much longer, unless an upload needs the room. |
-| 854 | [A dense attempt ran beside its parity](0854-a-dense-attempt-ran-beside-its-parity.md) | fixed | `test_on_tight_workers_a_job_that_goes_dense_later_waits_for_its_parity` | On tight workers such a job starts its dense attempt later, and waits for room on the disks like one that is dense from the start. |
+| 854 | [A dense attempt ran beside its parity](0854-a-dense-attempt-ran-beside-its-parity.md) | fixed | `Provisional.OnTightWorkersAJobThatGoesDenseLaterWaitsForItsParity` | On tight workers such a job starts its dense attempt later, and waits for room on the disks like one that is dense from the start. |
 | 855 | [Freed buffers counted as used, and panels under way did not](0855-freed-buffers-counted-as-used.md) | fixed | `Buffer.IdlePagesCanBeGivenBackWhileLiveOnesStay` | Factors with large panels are given up a little sooner. |
 | 856 | [Cached factors were blamed on a running job](0856-cached-factors-were-blamed-on-a-running-job.md) | fixed | `FullProcess.*` | A load case may have to factor its matrix again. |
 | 860 | [A handle that had committed kept its first x](0860-a-committed-handle-kept-its-first-x.md) | fixed | `test_nor_if_it_has_asked_for_another_system_since_its_commit` | After an invalid commit, the good one must be repeated. |
@@ -147,3 +150,21 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 866 | [Repair and eviction undid each other on one half-full disk](0866-repair-and-eviction-undid-each-other.md) | fixed | `RestsHoweverFarOneWorkerHasEvictedItsSpares` | Caches get their second copies back only on slightly emptier disks. |
 | 867 | [Empty disks of an earlier build counted as full](0867-empty-disks-of-an-earlier-build-counted-as-full.md) | fixed | `AWorkerThatCountsNoPagesHasThoseOfItsFreeBytes` | None. |
 | 868 | [Python swallowed an alarm's `TimeoutError`](0868-python-swallowed-an-alarm.md) | fixed | `test_an_alarms_timeout_error_is_not_taken_for_a_silent_worker` | None. |
+| 870 | [An election could empty a worker's list of workers](0870-an-election-emptied-the-list-of-workers.md) | fixed | `AForgottenRegistry` | One more call to the voters for each that an election overtakes. |
+| 871 | [A slow second `recover` ended shares that were given after the first](0871-a-slow-recovery-ended-new-shares.md) | fixed | `RewoundVoters.KeepAShareThatIsGivenWhileASecondRecoveryIsHeldUp` | None. |
+| 872 | [A late voter's wait could be skipped](0872-a-late-voters-wait-was-skipped.md) | fixed | `ADiskFromALaterTermWaitsAfreshOnceTheOthersHaveBeenAway` | Such a start can take 10 s more after each interruption. |
+| 873 | [A second recovery dropped the token of an admin whom it demoted](0873-a-demoted-admin-lost-a-token.md) | fixed | `AnAdminWhoIsFoundToBeDemotedKeepsTheOverlookedTokens` | None. |
+| 874 | [Racing creates at the limit of 256 were told that there is no such job](0874-racing-creates-were-told-of-no-such-job.md) | fixed | `Uploads.OfOneIdThatRaceForTheLastPlaceAreNeverToldThatThereIsNoSuchJob` | None. |
+| 875 | [A half-cut worker that had lost its name stayed out for good](0875-a-half-cut-worker-stayed-out.md) | fixed | `TwoWorkersWithOneName.OneThatLostItWhileHalfCutRejoinsWhenItsLinksReturn` | None. |
+| 876 | [Three suspicions that changed nothing](0876-three-suspicions-that-changed-nothing.md) | no change | `Provisional.AJobThatWasAcknowledgedAfterItsEndKeepsItsIdAndItsResult…` |  |
+| 880 | [The simulation denied a transposed job its second attempt](0880-a-transpose-may-need-a-second-attempt.md) | test replaced | `KeepsEveryPromiseForTransposedJobs` | None to the service. |
+| 881 | [A job that was paused for repeated failure dropped its tiles](0881-a-job-that-kept-failing-dropped-its-tiles.md) | fixed | `Stall.AJobThatIsPausedForRepeatedFailureKeepsItsWork` | As in 0651. |
+| 882 | [Rewound voters were given an attempt without its log](0882-an-attempt-without-its-log.md) | fixed | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` | None. |
+| 883 | [The simulation took a restored record for an acknowledgement](0883-a-restored-record-is-no-acknowledgement.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
+| 890 | [Tiles were set aside only by a hint](0890-tiles-were-set-aside-only-by-a-hint.md) | fixed | `SetAside.AJobKeepsItsWorkAlthoughTheNewsOfItsPauseIsLost` | Only such a worker reads from its nearest voter, for three seconds at most. |
+| 891 | [A token in another spelling reached the audit log](0891-a-token-in-another-spelling.md) | fixed | `AuditLog.KeepsNoTokenInAnotherSpelling` | None. |
+| 892 | [Python took an alarm for an unreadable file](0892-an-alarm-was-taken-for-an-unreadable-file.md) | fixed | `test_an_alarm_is_not_taken_for_an_unreadable_file` | None. |
+| 900 | [A frozen worker carried out an abandoned request](0900-a-frozen-worker-carried-out-an-abandoned-request.md) | fixed in part | `LateRequests` | One more request for each cancel and delete. |
+| 910 | [Retired workers take the audit log along](0910-retired-workers-take-the-audit-log-along.md) | open | `test_the_audit_log_outlives_workers_that_are_retired_one_by_one` |  |
+| 911 | [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md) | fixed | `test_the_survivors_of_a_cluster_keep_their_names_and_so_their_data` | Where some hosts are listed, one that has changed its address needs its name put back by hand. |
+| 912 | [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md) | fixed | `test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks` | None. |

@@ -8,6 +8,8 @@ Found by an independent tester. It is a sibling of [bug 44](0644-delete-frees-no
 
 **Fix.** A cancellation may take a spare page, on the same terms as a deletion. One that frees nothing is refused, before the job changes, once half of the pages are gone.
 
-**Test.** `TightCluster.JobsAreListedAndDeletedOnFullDisksAfterManyCancellations`, which fails without the fix.
+**Test.** `TightCluster.JobsAreListedAndDeletedOnFullDisksAfterManyCancellations`, which fails without the fix. The tester's case holds.
 
 **Cost.** Cancelling a job that has no result asks every worker for its room.
+
+**Not looked into.** By reading, a job that *fails* on such disks stops the list too, until a job is deleted.

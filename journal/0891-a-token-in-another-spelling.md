@@ -11,3 +11,5 @@
 **Test.** `AuditLog.KeepsNoTokenInAnotherSpelling`, which fails without the fix.
 
 **Cost.** None. Elsewhere, 64 bare hex digits stay, since they may be a job's id.
+
+An independent tester of the clients found the same meanwhile, and a token that is pasted twice. That case holds.

@@ -354,14 +354,17 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0774 [The audit took a jump of the clock for a delay](0774-the-audit-took-a-clock-jump-for-a-delay.md)
 - 0775 [Small jobs waited behind a load case that waited for its matrix](0775-small-jobs-behind-a-waiting-load-case.md)
 - 0776 [An upload gave way in a job's place](0776-an-upload-gave-way-in-a-jobs-place.md)
+- 0777 [The suite overloaded a slow host](0777-the-suite-overloaded-a-slow-host.md)
+- 0778 [Tiles that were set aside were blamed on a running job](0778-tiles-set-aside-were-blamed-on-a-running-job.md)
+- 0779 [A cancellation on full disks stopped the list](0779-a-cancellation-on-full-disks-stopped-the-list.md)
 - 0780 [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md)
 - 0781 [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md)
 - 0782 [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md)
 - 0783 [A whole matrix from a pipe was refused, and `upload` exited 0](0783-a-refused-pipe-exited-0.md)
 - 0790 [Two limits of "free to move" that no solver can lift](0790-two-limits-that-no-solver-can-lift.md)
 - 0791 [Rounding noise was taken for units, and a floating beam got an x](0791-noise-taken-for-units.md)
-- 0792 [Noise beside a full matrix can still pass for a support (open)](0792-noise-beside-a-full-matrix.md)
-- 0803 [The exceptions to the ten minutes (three open)](0803-the-exceptions-to-the-ten-minutes.md)
+- 0792 [Noise beside a full matrix passed for a support (open in mixed units)](0792-noise-beside-a-full-matrix.md)
+- 0803 [The exceptions to the ten minutes (two open)](0803-the-exceptions-to-the-ten-minutes.md)
 - 0804 [A load case took the protection from tiles that were set aside](0804-a-load-case-unprotects-tiles-set-aside.md)
 - 0805 [Saved right-hand sides did not count as progress](0805-saved-batches-were-no-progress.md)
 - 0820 [A recovery forgot that an id was contested](0820-a-recovery-forgot-that-an-id-was-contested.md)
@@ -394,3 +397,21 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0866 [Repair and eviction undid each other on one half-full disk](0866-repair-and-eviction-undid-each-other.md)
 - 0867 [Empty disks of an earlier build counted as full](0867-empty-disks-of-an-earlier-build-counted-as-full.md)
 - 0868 [Python swallowed an alarm's `TimeoutError`](0868-python-swallowed-an-alarm.md)
+- 0870 [An election could empty a worker's list of workers](0870-an-election-emptied-the-list-of-workers.md)
+- 0871 [A slow second `recover` ended shares that were given after the first](0871-a-slow-recovery-ended-new-shares.md)
+- 0872 [A late voter's wait could be skipped](0872-a-late-voters-wait-was-skipped.md)
+- 0873 [A second recovery dropped the token of an admin whom it demoted](0873-a-demoted-admin-lost-a-token.md)
+- 0874 [Racing creates at the limit of 256 were told that there is no such job](0874-racing-creates-were-told-of-no-such-job.md)
+- 0875 [A half-cut worker that had lost its name stayed out for good](0875-a-half-cut-worker-stayed-out.md)
+- 0876 [Three suspicions that changed nothing](0876-three-suspicions-that-changed-nothing.md)
+- 0880 [The simulation denied a transposed job its second attempt](0880-a-transpose-may-need-a-second-attempt.md)
+- 0881 [A job that was paused for repeated failure dropped its tiles](0881-a-job-that-kept-failing-dropped-its-tiles.md)
+- 0882 [Rewound voters were given an attempt without its log](0882-an-attempt-without-its-log.md)
+- 0883 [The simulation took a restored record for an acknowledgement](0883-a-restored-record-is-no-acknowledgement.md)
+- 0890 [Tiles were set aside only by a hint](0890-tiles-were-set-aside-only-by-a-hint.md)
+- 0891 [A token in another spelling reached the audit log](0891-a-token-in-another-spelling.md)
+- 0892 [Python took an alarm for an unreadable file](0892-an-alarm-was-taken-for-an-unreadable-file.md)
+- 0900 [A frozen worker carried out an abandoned request](0900-a-frozen-worker-carried-out-an-abandoned-request.md)
+- 0910 [Retired workers take the audit log along (open)](0910-retired-workers-take-the-audit-log-along.md)
+- 0911 [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md)
+- 0912 [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md)

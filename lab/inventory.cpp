@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/http/endpoints.hpp"
+#include "core/address.hpp"
 #include "core/site_sizes.hpp"
 
 namespace farsolve::lab {
@@ -75,6 +77,23 @@ void strike_off(const std::vector<NodeConfig>& nodes, Inventory& inventory, cons
   }
 }
 
+// A worker's data folder follows its name. If every host has changed, the inventory's order is all that
+// tells.
+void keep_names(Plan& plan, const Inventory& inventory, const InitOptions& options) {
+  const auto endpoints = client::read_endpoints(client_config_file(options.folder));
+  if (!endpoints) return;
+  const auto host_at = [](const client::Endpoint& endpoint) { return split_address(endpoint.address)->host; };
+  const auto is_listed = [&](const client::Endpoint& endpoint) {
+    return std::ranges::any_of(std::views::values(inventory.hosts_by_site), [&](const Words& hosts) {
+      return std::ranges::count(hosts, host_at(endpoint)) > 0;
+    });
+  };
+  if (std::ranges::none_of(endpoints.value(), is_listed)) return;
+  for (const client::Endpoint& endpoint : endpoints.value()) {
+    if (endpoint.name != endpoint.address) plan.keep_name(host_at(endpoint), endpoint.name);
+  }
+}
+
 // Only the sites that get workers, so that a cluster which is uneven already can be renewed, and evened out.
 void check_growth(const std::vector<NodeConfig>& nodes, const Inventory& added, const InitOptions& options) {
   SiteSizes sizes;
@@ -107,12 +126,13 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   for (NodeConfig& node : earlier) node.settings = parse_settings(options.settings, node.settings);
   Plan plan(inventory.data_dir, settings, earlier);
   earlier.empty() ? plan_voters(plan, inventory) : strike_off(earlier, inventory, options);
+  const bool is_rebuilt = earlier.empty() && exists(client_config_file(options.folder));
+  if (is_rebuilt) keep_names(plan, inventory, options);
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (const std::string& host : hosts) plan.add_worker(site, host, host);
   }
   // Nobody has chosen the layout of those that are left of a cluster, and its data is on all of them.
-  const bool are_survivors =
-      earlier.empty() && exists(client_config_file(options.folder)) && exists(options.folder / "ca.key");
+  const bool are_survivors = is_rebuilt && exists(options.folder / "ca.key");
   if (!are_survivors) check_growth(plan.nodes(), inventory, options);
   plan.write(options.folder, std::chrono::days(options.valid_days));
   return plan.nodes();

@@ -90,9 +90,18 @@ Plan::Plan(fs::path data_root, Settings settings, std::vector<NodeConfig> earlie
     if (node.role != Role::worker) continue;
     note_as_taken(node.address);
     note_as_taken(node.api_address);
-    if (node.name.starts_with(kWorker))
-      last_worker_ = std::max<Index>(last_worker_, std::atol(&node.name[kWorker.size()]));
+    note_name_as_taken(node.name);
   }
+}
+
+void Plan::note_name_as_taken(const std::string& name) {
+  if (name.starts_with(kWorker))
+    last_worker_ = std::max<Index>(last_worker_, std::atol(&name[kWorker.size()]));
+}
+
+void Plan::keep_name(const std::string& host, const std::string& name) {
+  kept_names_.emplace(host, name);
+  note_name_as_taken(name);
 }
 
 void Plan::note_as_taken(const Address& address) {
@@ -120,7 +129,10 @@ void Plan::add_voter(const std::string& site, const std::string& host) {
 }
 
 void Plan::add_worker(const std::string& site, const std::string& host, const std::string& api_host) {
-  NodeConfig& worker = add(Role::worker, fmt::format("{}{}", kWorker, ++last_worker_), site);
+  const std::string name = kept_names_.contains(host)
+                               ? kept_names_.extract(kept_names_.lower_bound(host)).mapped()
+                               : fmt::format("{}{}", kWorker, ++last_worker_);
+  NodeConfig& worker = add(Role::worker, name, site);
   worker.address = next_address(host, kWorkerPorts);
   worker.api_address = next_address(api_host, kApiPorts);
 }

@@ -21,6 +21,8 @@ class Plan {
   // Every node's file lists all the voters, so they come first.
   void add_voter(const std::string& site, const std::string& host);
   void add_worker(const std::string& site, const std::string& host, const std::string& api_host);
+  // Of workers that have run before: the next one at that host gets the name, and no other does.
+  void keep_name(const std::string& host, const std::string& name);
 
   const std::vector<NodeConfig>& nodes() const { return nodes_; }
   // Writes FOLDER/nodes/NAME.toml for each node that has none from this plan yet, and FOLDER/client.toml.
@@ -32,12 +34,14 @@ class Plan {
   NodeConfig& add(Role role, const std::string& name, const std::string& site);
   Address next_address(const std::string& host, int first_port);
   void note_as_taken(const Address& address);
+  void note_name_as_taken(const std::string& name);
   void certify(const std::filesystem::path& folder, std::chrono::days life);
 
   std::filesystem::path data_root_;
   Settings settings_;
   std::vector<VoterConfig> voters_;
   std::vector<NodeConfig> nodes_;
+  std::multimap<std::string, std::string> kept_names_;  // by host
   Index last_worker_ = 0;
   std::size_t written_ = 0;
   std::map<std::pair<std::string, int>, int> ports_taken_;  // by host and first port

@@ -104,6 +104,21 @@ def test_the_survivors_of_a_cluster_are_planned_although_they_are_uneven(scratch
     assert farsolve("init", survivors, folder).code == BAD_INPUT
 
 
+def test_the_survivors_of_a_cluster_keep_their_names_and_so_their_data(scratch: Path) -> None:
+    init(scratch, ["n1", "n2"]).checked()
+    before, survivors, folder = files(scratch), scratch / "survivors.toml", scratch / "new/plan"
+    survivors.write_text("[sites]\nsouth = ['new', '10.0.0.2', '10.0.0.1']\nwest = ['10.0.1.1']\n")
+    folder.mkdir(parents=True)
+    for name in ("ca.pem", "ca.key", "client.toml"):
+        (folder / name).write_bytes((scratch / "plan" / name).read_bytes())
+    farsolve("init", survivors, folder).checked()
+    after = {name: file for name, file in files(scratch / "new").items() if name.startswith("worker")}
+    assert after.pop("worker7")["address"] == "new:11000", "worker6 may come back"
+    assert sorted(after) == ["worker3", "worker4", "worker5"]
+    for name, file in after.items():
+        assert (file["address"], file["data_dir"]) == (before[name]["address"], before[name]["data_dir"])
+
+
 def test_a_site_with_most_of_the_workers_is_refused_at_first_and_later(scratch: Path) -> None:
     hosts = [f"n{number}" for number in range(5)]
     reply = init(scratch, hosts)

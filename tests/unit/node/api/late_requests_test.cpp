@@ -7,6 +7,7 @@
 #include "node/api/api.hpp"
 #include "node/http/target.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -106,6 +107,25 @@ TEST_F(LateRequests, AWorkerThatStallsJustAfterItsCheckUndoesNothing) {
     }
     EXPECT_TRUE(job().shared_with().empty());
     EXPECT_EQ(send("a1", {"GET", "/v1/users/bob"})->at("admin"), false);
+  });
+}
+
+TEST_F(LateRequests, AWorkerThatNeverHearsOfTheHangUpUndoesNothing) {
+  run([&] {
+    const Call share{"PUT", "/v1/jobs/job/shares/bob"};
+    bool stalled = false, undone = false;
+    const auto stall = [&] {
+      stalled = true;
+      EXPECT_TRUE(world::eventually([&] { return undone; }));
+    };
+    side_by_side([&] { std::ignore = send("a1", share, stall); },
+                 [&] {
+                   EXPECT_TRUE(world::eventually([&] { return stalled; }));
+                   send("b1", share).value(), send("b1", {"DELETE", share.target}).value();
+                   undone = true;
+                 });
+    EXPECTED_TO_FAIL("bug 900: a change of a share names no earlier state",
+                     EXPECT_TRUE(job().shared_with().empty()));
   });
 }
 
