@@ -415,3 +415,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0910 [Retired workers take the audit log along (open)](0910-retired-workers-take-the-audit-log-along.md)
 - 0911 [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md)
 - 0912 [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md)
+- 0913 [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md)

@@ -69,6 +69,10 @@ void replace_file(const fs::path& file, std::string_view text, mode_t mode = kSe
 
 net::tls::Authority authority_in(const fs::path& folder, bool may_found) {
   const fs::path certificate = folder / "ca.pem", key = folder / "ca.key";
+  if (exists(key) && !exists(certificate)) {
+    throw Failure(error(Code::invalid, "put {} back, or delete {} too to found another authority",
+                        certificate.string(), key.string()));
+  }
   if (may_found && !exists(certificate)) {
     const net::tls::Authority founded;
     replace_file(key, founded.key());

@@ -78,6 +78,15 @@ def test_renewal_without_the_authority_s_files_founds_another(scratch: Path) -> 
     assert trusted == {(scratch / "plan/ca.pem").read_text()} != {leaked}
 
 
+def test_renewal_does_not_overwrite_the_authority_s_key_if_its_certificate_is_missing(scratch: Path) -> None:
+    init(scratch, ["n1"]).checked()
+    before, key = files(scratch), (scratch / "plan/ca.key").read_text()
+    (scratch / "plan/ca.pem").unlink()
+    reply = init(scratch, ["n1"], "--renew")
+    assert (scratch / "plan/ca.key").read_text() == key and files(scratch) == before
+    assert reply.code == BAD_INPUT and "ca.pem back" in reply.stderr
+
+
 def test_what_would_split_a_cluster_is_refused_and_changes_nothing(scratch: Path) -> None:
     init(scratch, ["n1", "n2"]).checked()
     before = files(scratch)

@@ -393,9 +393,12 @@ def test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks() -> N
     again = c.Job(job_id, N, c.REAL)
     again.put(0, 0, 2 * a[:, :100])
     again.cancel()
-    for call in (again.flush, lambda: again.commit(b), lambda: again.result(x)):
-        with refused(c.CONFLICT, ""):
-            call()
+    with refused(c.CONFLICT, ""):
+        again.flush()
+    with refused(c.CONFLICT, ""):
+        again.commit(b)
+    with refused(c.CONFLICT, ""):
+        again.result(x)
 
 
 def test_nor_after_it_has_cancelled_or_its_own_commit_was_refused() -> None:
