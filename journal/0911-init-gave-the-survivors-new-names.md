@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Test.** `test_the_survivors_of_a_cluster_keep_their_names_and_so_their_data`, which fails without the fix.
 
 **Cost.** Where some hosts are listed, one that has changed its address needs its name put back by hand.
+
+The tester's case holds.
