@@ -20,7 +20,7 @@ A file system that copies on write may refuse even to write over a page.
 **Deletions that free nothing.** A tester deleted 16 cancelled uploads first. From then on no result could be deleted, and `list` failed, until room was made by hand.
 Such a deletion may now take only the first half of the spare pages. After that it is refused with the advice to delete a result, and before the job changes, so `list` goes on working.
 The test is `AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNothing`. It costs a field in `StoreRoom`, and a call to every worker for each deletion of a job without a result.
-On full disks each worker makes such deletions one at a time. Nothing orders those of different workers, so more than eight in one moment could still take the last pages.
+On full disks each worker makes such deletions one at a time. Nothing orders those of different workers, so [each disk keeps its last pages itself](0779-a-cancellation-on-full-disks-stopped-the-list.md).
 
 **A failed sync in the swap** took a worker with a nearly full disk out of the cluster, until it came back by itself. A file whose sync has failed can never be synced again, and each save began by renaming that file.
 It is now replaced. The test is `SealedFile.IsSavedAgainAfterASyncHasFailedAtAnyMoment`.

@@ -108,8 +108,8 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 775 | [Small jobs waited behind a load case that waited for its matrix](0775-small-jobs-behind-a-waiting-load-case.md) | left as it is |  |  |
 | 776 | [An upload gave way in a job's place](0776-an-upload-gave-way-in-a-jobs-place.md) | fixed | `AnUploadGivesWayInAJobsPlaceOnlyIfItsCommitFoundNoRoom` |  |
 | 777 | [The suite overloaded a slow host](0777-the-suite-overloaded-a-slow-host.md) | mended in part | `test_every_promise_holds_under_load_and_random_faults` | The suite takes longer on a quick machine. |
-| 778 | [Tiles that were set aside were blamed on a running job](0778-tiles-set-aside-were-blamed-on-a-running-job.md) | fixed | `FullProcess.HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunningJob` | The low-rank job is paused once, or an `auto` job goes dense. |
-| 779 | [A cancellation on full disks stopped the list](0779-a-cancellation-on-full-disks-stopped-the-list.md) | fixed | `TightCluster.JobsAreListedAndDeletedOnFullDisksAfterManyCancellations` | Cancelling a job that has no result asks every worker for its room. |
+| 778 | [Tiles that were set aside were blamed on a running job](0778-tiles-set-aside-were-blamed-on-a-running-job.md) | fixed | `FullProcess.HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunningJob` | The low-rank job is paused, on many workers perhaps several times, or an `auto` job goes dense. |
+| 779 | [A cancellation on full disks stopped the list](0779-a-cancellation-on-full-disks-stopped-the-list.md) | fixed in part | `TightCluster.JobsAreListedAndDeletedOnFullDisksAfterManyCancellations` | Cancelling a job that has no result asks every worker for its room. |
 | 780 | [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md) | fixed | `test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id` | None without a conflict. |
 | 781 | [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md) | fixed | `test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id` | One more look at each number, and one more request where there is such an upload. |
 | 782 | [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md) | fixed | `test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload` | None. |

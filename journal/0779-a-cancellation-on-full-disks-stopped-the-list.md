@@ -12,4 +12,12 @@ Found by an independent tester. It is a sibling of [bug 44](0644-delete-frees-no
 
 **Cost.** Cancelling a job that has no result asks every worker for its room.
 
-**Not looked into.** By reading, a job that *fails* on such disks stops the list too, until a job is deleted.
+**What a second tester found.** After two attempts, the record was larger than a spare page. A cancelled job's record now leaves out its attempts, recoveries, progress and workers, so `recover` does not bring those back.
+`TightCluster.AJobWithALongHistoryCanBeCancelledOnFullDisks` fails without that.
+
+It also made many cancellations through twelve workers at once. Each saw a page to spare, so together they took them all, and no result could be deleted any more. Deletions had that race before.
+Each disk now keeps the last half itself. Only a job that has stored something gets those, on a second try. In the tester's case the result can now be deleted.
+`TightCluster.AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce` fails without that. It costs a field in `StoreWrite`.
+
+**What is open.** Endings that lose such a race wait until room is made for them, and so does the list. Deleting one small result was not enough in that case. The same test marks this as expected to fail.
+By reading, a job that *fails* on such disks stops the list too, as does one that is cancelled with some 800 MB of b, until a job is deleted.

@@ -13,3 +13,5 @@
 **Cost.** None. Elsewhere, 64 bare hex digits stay, since they may be a job's id.
 
 An independent tester of the clients found the same meanwhile, and a token that is pasted twice. That case holds.
+
+A second found `Fs_` and `FS%255F`. The prefix now counts in any case, and the test has those too.

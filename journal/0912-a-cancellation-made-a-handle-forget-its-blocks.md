@@ -10,4 +10,6 @@ Found by an independent tester of the clients.
 
 **Test.** `test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks`, which fails without the fix. The tester's case holds.
 
+**What a second tester found.** After cancelling a *running* job, the commit still returned 0, though no x followed. It is now refused. `test_a_caller_that_has_cancelled_a_job_cannot_commit_without_its_blocks` fails without that.
+
 **Cost.** None.

@@ -174,6 +174,8 @@ void OpenJob::try_to_commit(const ArrayView& b) {
   submission.rhs = &rhs;
   // The caller means a block that came too late.
   if (blocks_ && committed_ && broken_off_) throw Failure(client::takes_no_more(id_));
+  // It has cancelled the job, and its blocks would go uncompared.
+  if (blocks_ && !takes_blocks_ && !committed_) throw Failure(client::takes_no_more(id_));
   broken_off_ = false;
   std::string missing;
   for (int refills = 0;; ++refills, fill_again()) {

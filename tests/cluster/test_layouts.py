@@ -401,6 +401,20 @@ def test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks() -> N
         again.result(x)
 
 
+def test_a_caller_that_has_cancelled_a_job_cannot_commit_without_its_blocks() -> None:
+    (a, b), job_id = random_system(), new_id()
+    first, other, again = (c.Job(job_id, N, c.REAL) for _ in range(3))
+    for job, columns in ((other, slice(100, N)), (first, slice(0, 100))):
+        job.put(0, columns.start, a[:, columns])
+        job.flush()
+    first.set("panel_width", "1")
+    first.commit(b)
+    again.put(0, 0, 2 * a[:, :100])
+    again.cancel()
+    with refused(c.CONFLICT, ""):
+        again.commit(b)
+
+
 def test_nor_after_it_has_cancelled_or_its_own_commit_was_refused() -> None:
     (a, b), job_id, x = random_system(), new_id(), np.empty((N, 2))
     cancelling, again = c.Job(job_id, N, c.REAL), c.Job(job_id, N, c.REAL)

@@ -178,12 +178,17 @@ def test_what_the_caller_has_not_flushed_is_not_missed(scratch: Path, libver: st
 
 
 @pytest.mark.parametrize("step", ["farsolve.hdf5._are_equal", "farsolve.hdf5.rows_of_dataset",
-                                  "farsolve.steady.Path.stat"])
-def test_an_alarm_is_not_taken_for_an_unreadable_file(scratch: Path, step: str) -> None:
+                                  "farsolve.steady.Path.stat", "os.stat"])
+@pytest.mark.parametrize("is_object", [False, True])
+def test_an_alarm_is_not_taken_for_an_unreadable_file(scratch: Path, step: str, is_object: bool) -> None:
     def ring(*_: object) -> None:
         raise TimeoutError("the alarm")
 
-    usual = signal.signal(signal.SIGUSR1, ring)
+    class Bell:
+        def __call__(self, *_: object) -> None:
+            raise TimeoutError("the alarm")
+
+    usual = signal.signal(signal.SIGUSR1, Bell() if is_object else ring)
     try:
         with (h5py.File(file := model(scratch / "model.h5", 1), "r+"), ExitStack() as open_files,
               pytest.raises(TimeoutError, match="^the alarm$"), pytest.MonkeyPatch.context() as patch):

@@ -75,7 +75,9 @@ BY_HTTP_STATUS: dict[int, type[Error]] = {
 def is_from_signal_handler(problem: BaseException) -> bool:
     """An alarm's handler often raises TimeoutError, as a silent socket does."""
     handlers = (signal.getsignal(number) for number in signal.valid_signals())
-    codes = [getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers]
+    callables = [getattr(handler, "func", handler) for handler in handlers if callable(handler)]
+    callables += [type(each).__call__ for each in callables]
+    codes = [getattr(each, "__code__", None) for each in callables]
     return any(frame.f_code in codes for frame, _ in traceback.walk_tb(problem.__traceback__))
 
 

@@ -2,6 +2,7 @@
 
 import math
 import os
+import stat
 import tempfile
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -22,6 +23,16 @@ MARKER_BYTES = 4
 JULIA_BANNERS = (b"Julia data file", b"HDF5-based Julia")
 
 
+def _is_file(path: str) -> bool:
+    """os.path.isfile would swallow an alarm's TimeoutError."""
+    try:
+        return stat.S_ISREG(os.stat(path).st_mode)
+    except (OSError, ValueError) as problem:
+        if is_from_signal_handler(problem):
+            raise
+        return False
+
+
 @dataclass(frozen=True)
 class _FileName:
     path: Path
@@ -32,7 +43,7 @@ class _FileName:
     def parse(text: str) -> "_FileName":
         """A path that exists as it is written wins."""
         ends = [len(text), *(index for index in reversed(range(len(text))) if text[index] == ":")]
-        end = next((end for end in ends if os.path.isfile(text[:end])), None)
+        end = next((end for end in ends if _is_file(text[:end])), None)
         if end is None:
             raise InvalidInput(f"cannot read {text}: there is no such file")
         words = [word for word in text[end + 1:].split(",") if word]

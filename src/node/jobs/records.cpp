@@ -62,6 +62,15 @@ pb::Job record_of(pb::Job job) {
     job.mutable_traffic()->clear_wan_rounds();
     job.mutable_traffic()->clear_solve_wan_bytes();
   }
+  // It must fit into the spare page of a full disk.
+  if (job.state() == pb::CANCELLED) {
+    job.clear_attempts();
+    job.clear_recoveries();
+    job.clear_progress();
+    job.clear_allocation();
+    job.clear_low_rank_allocation();
+    job.clear_recent_coordinators();
+  }
   // Once an outcome is on record, nothing is left for an acknowledgement to promise.
   if (control::awaits_acknowledgement(job)) job.clear_provisional();
   job.set_recorded_state(job.state());
@@ -208,18 +217,22 @@ Status Records::write(const pb::Job& job, const store::BlockId& block, const std
   const auto is_decided = [&](const control::Entry& entry) {
     return control::continues(control::decode<pb::JobRecord>(entry).job(), job);
   };
-  const bool frees_room = state == pb::DELETED || state == pb::CANCELLED;
-  const auto precedence = frees_room ? store::Precedence::frees_room : store::Precedence::usual;
+  const auto put_with = [&](store::Precedence precedence) {
+    return store_.put(block, Buffer::copy_of(bytes), {}, {}, store::Redundancy::full, precedence);
+  };
+  // The last spare pages of full disks are for the jobs that have room to give back.
+  const auto put_block = [&] {
+    if (state != pb::DELETED && state != pb::CANCELLED) return put_with(store::Precedence::usual);
+    const auto outcome = put_with(store::Precedence::may_free_nothing);
+    if (outcome || outcome.error().code != Code::no_space) return outcome;
+    const std::vector<std::string> buckets{bucket_name("result", job.id()), bucket_name("matrix", job.id()),
+                                           bucket_name("rhs", job.id())};
+    return store_.room(buckets).stored > 0 ? put_with(store::Precedence::frees_room) : outcome;
+  };
   const auto put = [&] {
     store_
-        .for_whole_cluster([&] {
-          side_by_side([&] { members_.confirm_sites().value(); },
-                       [&] {
-                         store_
-                             .put(block, Buffer::copy_of(bytes), {}, {}, store::Redundancy::full, precedence)
-                             .value();
-                       });
-        })
+        .for_whole_cluster(
+            [&] { side_by_side([&] { members_.confirm_sites().value(); }, [&] { put_block().value(); }); })
         .value();
   };
   const Status stored = members_.history().anchor(control::kJobs.key(job.id()), is_decided, put);

@@ -36,6 +36,7 @@ enum class Precedence {
   yields,  // a job can end without it, so it leaves the room that the jobs need to end
   usual,
   frees_room,  // a block of under a page that lets others go: it fits even on a disk that is wholly full
+  may_free_nothing,  // likewise, but it leaves half of the spare pages to those
 };
 
 struct Receipt {

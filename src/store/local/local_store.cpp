@@ -97,7 +97,7 @@ Status LocalStore::write(const LoadedPiece& loaded, Terms terms) {
   Bucket& bucket = buckets_[name];
   touch(bucket);
   Appender& appender = bucket.appenders[piece.label.home];
-  const auto write = std::make_shared<Write>(Write{loaded, terms.frees_room});
+  const auto write = std::make_shared<Write>(Write{loaded, terms.frees_room, terms.may_free_nothing});
   queued_ += size_on_disk(piece.label);
   appender.queue.push_back(write);
   if (!std::exchange(appender.running, true)) scope_.spawn([this, name, &appender] { run(name, appender); });
@@ -168,7 +168,8 @@ Status LocalStore::append(const std::string& bucket, Appender& appender,
   segment->appending = true;
   Status outcome = disk_.write(path, segment->size, extent.buffers, reuse);
   const bool is_full = !outcome && outcome.error().code == Code::no_space;
-  if (is_full && frees_room && extent.end == kPageSize && spare_pages_->take(path))
+  if (is_full && frees_room && extent.end == kPageSize &&
+      spare_pages_->take(path, group.front()->may_free_nothing))
     outcome = disk_.write(path, 0, extent.buffers, reuse);
   // If the file was deleted or cut short, that write has given it its length again, with zeros.
   Status readable;

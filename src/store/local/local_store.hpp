@@ -35,6 +35,7 @@ class LocalStore {
   struct Terms {
     Bytes leave_free;
     bool frees_room;
+    bool may_free_nothing;
   };
 
   LocalStore(Runtime& runtime, Disk& disk);
@@ -94,7 +95,7 @@ class LocalStore {
   };
   struct Write {
     LoadedPiece loaded;
-    bool frees_room = false;
+    bool frees_room = false, may_free_nothing = false;
     std::optional<Status> outcome;
   };
   // A bucket has one for its home copies and one for its spares.

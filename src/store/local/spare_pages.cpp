@@ -40,9 +40,9 @@ void SparePages::replenish() {
   }
 }
 
-bool SparePages::take(const std::string& path) {
+bool SparePages::take(const std::string& path, bool only_surplus) {
   const auto turn = moving_.acquire();
-  if (ready_.empty()) return false;
+  if (ready_.empty() || (only_surplus && surplus() == 0)) return false;
   const std::string spare = ready_.extract(ready_.begin()).value();
   taken_.notify();
   probe("store.spare_page_taken");

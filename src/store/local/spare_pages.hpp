@@ -14,7 +14,7 @@ class SparePages {
   SparePages(Runtime& runtime, Disk& disk);
 
   // Moves one to `path`, if any is left. It is replaced as soon as there is room.
-  bool take(const std::string& path);
+  bool take(const std::string& path, bool only_surplus);
   Bytes size() const { return std::ssize(ready_) * kPageSize; }
   // How many are left beyond half of them.
   Index surplus() const;

@@ -237,7 +237,8 @@ class Delivery {
     request.set_neighbour(transfer.neighbour);
     request.set_neighbour_timeout_s(peers_.slow_after().count() / 2);
     request.set_leave_free(leave_free_);
-    request.set_frees_room(block_.precedence == Precedence::frees_room);
+    request.set_may_free_nothing(block_.precedence == Precedence::may_free_nothing);
+    request.set_frees_room(request.may_free_nothing() || block_.precedence == Precedence::frees_room);
     for (Seconds pause = kGlance; pause < kWriteTimeout; pause *= 1.5) {
       const Buffer bytes = request.neighbour().empty() ? transfer.loaded.bytes : Buffer();
       const auto reply = peers_.call<pb::StoreWritten>(transfer.worker, request, kWriteTimeout, bytes);

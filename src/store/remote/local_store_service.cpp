@@ -68,7 +68,7 @@ pb::StoreWritten LocalStoreService::write(const pb::StoreWrite& request, Buffer 
     bytes = stretch.value();
   }
   check_and_write({{from_message(request.piece()), std::move(bytes)}},
-                  {request.leave_free(), request.frees_room()});
+                  {request.leave_free(), request.frees_room(), request.may_free_nothing()});
   return reply;
 }
 

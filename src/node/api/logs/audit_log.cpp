@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cctype>
 #include <nlohmann/json.hpp>
 
 #include "core/probe.hpp"
@@ -23,13 +24,19 @@ std::string ring_of(const AuditLog::Event& event) {
 // Wherever a client has put one, and also if it was cut short or escaped twice.
 void hide_tokens(std::string& text) {
   constexpr std::size_t kFewestDigits = 40;
-  for (const std::string_view prefix : {"fs_", "FS_", "fs%5F", "fs%5f"}) {
-    for (std::size_t at = 0; (at = text.find(prefix, at)) != text.npos;) {
-      at += prefix.size();
-      const std::size_t digits =
-          std::min(text.find_first_not_of("0123456789abcdefABCDEF", at), text.size()) - at;
-      if (digits >= kFewestDigits) text.replace(at, digits, "(hidden)");
-    }
+  const auto skip = [&](std::size_t& at, std::string_view word) {
+    const auto is_same = [](unsigned char c, char wanted) { return std::tolower(c) == wanted; };
+    if (!std::ranges::equal(std::string_view(text).substr(at, word.size()), word, is_same)) return false;
+    return at += word.size(), true;
+  };
+  for (std::size_t start = 0; start < text.size(); ++start) {
+    std::size_t at = start;
+    if (!skip(at, "fs") || !(skip(at, "_") || skip(at, "%5f") || skip(at, "%255f"))) continue;
+    const std::size_t digits =
+        std::min(text.find_first_not_of("0123456789abcdefABCDEF", at), text.size()) - at;
+    if (digits < kFewestDigits) continue;
+    std::size_t next = at + digits - 1;  // that digit may be the first letter of another token
+    text.replace(at, digits - skip(next, "fs"), "(hidden)");
   }
   // A token's id is short, so this may be the token in any encoding.
   constexpr std::string_view kBeforeId = "/tokens/";

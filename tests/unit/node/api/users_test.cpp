@@ -372,8 +372,9 @@ TEST(AuditLog, KeepsNoTokenInAnotherSpelling) {
   const std::string secret = token_of("ann").substr(3), revoke = "DELETE /v1/users/ann/tokens/";
   const std::vector<std::string> entries =
       entries_after({"GET /a/fs_" + secret, "GET /b/fs%5F" + secret, "GET /c/fs%5f" + secret,
-                     "GET /d/FS_" + secret, revoke + secret});
-  EXPECT_THAT(entries, testing::SizeIs(5));
+                     "GET /d/FS_" + secret, "GET /e/Fs_" + secret, "GET /f/FS%255F" + secret,
+                     "GET /g/fs_" + secret + "fs_" + secret, revoke + secret});
+  EXPECT_THAT(entries, testing::SizeIs(8));
   EXPECT_THAT(entries, testing::Each(testing::Not(HasSubstr(secret))));
   for (const std::string& harmless : {revoke + token_id(sha256("")), "DELETE /v1/jobs/" + secret})
     EXPECT_THAT(entries_after({harmless}), testing::ElementsAre(HasSubstr(harmless)));

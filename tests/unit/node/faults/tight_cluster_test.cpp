@@ -361,6 +361,49 @@ TEST_F(TightCluster, JobsAreListedAndDeletedOnFullDisksAfterManyCancellations) {
   });
 }
 
+TEST_F(TightCluster, AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce) {
+  constexpr Index kEmpty = 40, kOneByOne = 1;
+  resize_disks(16);  // which have four spare pages
+  const auto end = [&](Index k) {
+    std::ignore = cluster.once_at(kWorkers[k % std::size(kWorkers)], [&](Worker& worker) -> Status {
+      if (k % 2) return worker.jobs().erase(std::to_string(k));
+      return capture([&] { worker.jobs().cancel(std::to_string(k)).value(); });
+    });
+  };
+  cluster.run([&] {
+    submit(with_right_hand_sides({"job", 64, 1}, 2000));
+    cluster.result("a1", "job").value();
+    for (Index k = 0; k < kEmpty; ++k)
+      cluster.at("a1", [&](Worker& w) { return w.uploads().create(std::to_string(k), {8}); }).value();
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(drive(name).space().total);
+    for (Index k = 0; k < kOneByOne; ++k) end(k);
+    for_each_index(kEmpty - kOneByOne, kEmpty, [&](Index k) { end(kOneByOne + k); }).value();
+    const auto list = [](Worker& worker) {
+      return worker.jobs().list([](const pb::Job&) { return true; }, "", 100);
+    };
+    EXPECTED_TO_FAIL("bug 779: an ending that finds no page stops the list",
+                     EXPECT_TRUE(cluster.once_at("b1", list)));
+    EXPECT_TRUE(cluster.once_at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }));
+  });
+}
+
+TEST_F(TightCluster, AJobWithALongHistoryCanBeCancelledOnFullDisks) {
+  const auto add_history = [](pb::Job& job) -> Status {
+    job.add_attempts()->set_detail(std::string(kPageSize, 'x'));
+    for (Index k = 0; k < 600; ++k) job.add_allocation(fmt::format("worker{}", k));
+    return {};
+  };
+  cluster.run([&] {
+    cluster.at("a1", [](Worker& worker) { return worker.uploads().create("job", {8}); }).value();
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("job", add_history); }).value();
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(drive(name).space().total);
+    EXPECT_TRUE(cluster.once_at("a1", [](Worker& worker) { return worker.jobs().cancel("job"); }));
+    EXPECT_TRUE(cluster.once_at("b1", [](Worker& worker) {
+      return worker.jobs().list([](const pb::Job&) { return true; }, "", 100);
+    }));
+  });
+}
+
 TEST_F(TightCluster, AJobThatCameDuringADrainIsSolvedOnceTheDrainIsUndone) {
   const auto set_draining = [&](bool draining) {
     cluster.at("a1", [&](Worker& worker) { return worker.members().set_draining("d2", draining); }).value();

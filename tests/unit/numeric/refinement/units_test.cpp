@@ -277,6 +277,32 @@ TEST(Units, DoNotChangeTheAnswerOfAHeldBeamWithRoundingNoiseBesideAFullMatrix) {
   }
 }
 
+// A chain of bars between two walls. Its unknowns are their forces, and then the joints' displacements.
+Problem chain_of_bars(Index bars, double compliance) {
+  const Problem chain(2 * bars - 1);
+  std::fill_n(chain.stored.data, chain.n * chain.n, 0);
+  std::fill_n(chain.b.data, chain.n, 0);
+  for (Index bar = 0; bar < bars; ++bar) chain.a(bar, bar) = -compliance;
+  for (Index joint = bars; joint < chain.n; ++joint) {
+    for (const Index side : {0, 1})
+      chain.a(joint, joint - bars + side) = chain.a(joint - bars + side, joint) = side ? -1 : 1;
+    chain.b(joint, 0) = 1e3 + double(joint);
+  }
+  return chain;
+}
+
+TEST(Units, TheCompliancesOfStiffBarsAreNotTakenForRoundingNoise) {
+  const Problem body = constrained(Problem("dam", 90), Constraints::ties);
+  const Problem scaled = Units(body.n, 0, 40, 1).of(body);
+  for (const double compliance : {1e-10, 1e-12, 1e-13, 1e-14}) {
+    for (const bool transpose : {false, true}) {
+      const Answer<double> answer =
+          climb_ladder(side_by_side(scaled, chain_of_bars(10, compliance)), transpose);
+      EXPECT_EQ(answer.verdict, Verdict::solved) << compliance << ": " << answer.reason;
+    }
+  }
+}
+
 TEST(Units, AreNotBlamedForRoundingNoiseAmongUnknownsInMixedUnits) {
   const Answer<double> answer = answer_for_beam_in_mixed_units(1e3, 0);
   EXPECT_TRUE(answer.verdict != Verdict::solved || !answer.warning.empty());
