@@ -13,4 +13,4 @@ And how far the storm's users get in 75 s depends on the machine.
 
 **Test.** `test_every_promise_holds_under_load_and_random_faults` was wrong. It has the same seed, load and checks, but after its 75 s the load and the faults go on until a low-rank answer has been read. Two independent checks found it as strict.
 
-**Cost.** The suite takes longer on a quick machine.
+**Cost.** The suite takes longer on a quick machine. On the slow host it then passed, already built, in 42 minutes.

@@ -20,4 +20,5 @@ Each disk now keeps the last half itself. Only a job that has stored something g
 `TightCluster.AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce` fails without that. It costs a field in `StoreWrite`.
 
 **What is open.** Endings that lose such a race wait until room is made for them, and so does the list. Deleting one small result was not enough in that case. The same test marks this as expected to fail.
+A third tester saw one cancellation of an upload with rows do it, once only the last half of the pages was left. A deletion that needs those pages takes 4 s, where it took 0.3.
 By reading, a job that *fails* on such disks stops the list too, as does one that is cancelled with some 800 MB of b, until a job is deleted.

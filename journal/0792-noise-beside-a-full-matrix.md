@@ -8,7 +8,7 @@ as when it is only pushed sideways, it got a huge x, with a warning. Before [064
 **Cause.** 0791 guesses between noise and units for the matrix as a whole, so one full column switched the guess off.
 
 **Fix.** The guess is also made for the matrix's sparse part: the columns with two or more entries in sparse rows, and few in full ones. A boundary-element model has no such column, nor have its multipliers and sums, in any units.
-If that part has an entry under 2⁻⁴⁸ in the ordinary scales, and its own unknowns' scales lie within 2²⁰, its columns keep their ordinary scales but for one common factor (`without_lifting_noise`).
+If that part has an entry under 2⁻³⁰ in the ordinary scales, and its own unknowns' scales lie within 2²⁰, its columns keep their ordinary scales but for one common factor (`without_lifting_noise`).
 The rest is scaled as before. So a floating beam stays singular, and a held one is solved, even beside a body that needs the new scales.
 
 **Tests.** `Units.AreNotBlamedForRoundingNoiseBesideAFullMatrix` has five models, four loads, and equations over forty orders, transposed and not. Without the fix, 50 of those 80 are solved.
@@ -18,8 +18,9 @@ The rest is scaled as before. So a floating beam stays singular, and a held one 
 every real family, alone and beside a body with sums, and four models with constraints, in units over up to forty orders. Two verdicts changed, both to a refusal, as before 0646:
 `arrow` at n = 24 and `zero-diagonal` at n = 3, beside the body and over forty orders, where their unknowns happened to look alike.
 
-**What a tester found.** The limit was 2⁻³⁰ at first, as in that comparison. It took the compliances of a stiff truss, 10⁻¹² in SI units, for noise, and refused the truss beside a body that needs the new scales.
-`Units.TheCompliancesOfStiffBarsAreNotTakenForRoundingNoise` fails with that limit. Beside such a body, true entries that are as faint as rounding noise are still taken for it.
+**A refusal that this fix causes (open).** A tester put a stiff truss, with compliances of 10⁻¹² in SI units, beside a body that needs the new scales. The compliances are taken for noise, and the model is refused, though each part alone is solved.
+We tried a limit of 2⁻⁴⁸. That solved it, but a second tester then got a huge x for floating beams with noise of 10⁻¹⁴ to 10⁻¹¹, which normals computed from coordinates have. No limit separates the two, and a wrong x is worse than a refusal, so it is 2⁻³⁰ again.
+`Units.AreNotBlamedForNoiseOfManyRoundings` fails with 2⁻⁴⁸, and `Units.TheCompliancesOfStiffBarsAreNotTakenForRoundingNoise` is expected to fail.
 
 **What is open, and why.** If the sparse part's unknowns differ in scale by over 2²⁰, be they the beam's own or those of another sparse block, it still gets a huge x and the warning. Two demands contradict each other there: that units change no verdict,
 and that every floating body that was refused stays refused. Take the beam on vertical rollers, multiply its horizontal equations by 10¹⁶, and divide the columns of its axial forces by as much.

@@ -25,7 +25,7 @@ constexpr int kLikeUnitsSpread = 20;
 // A sparse matrix has no column that is over half full, with these limits on the number of entries.
 constexpr Index kFewEntries = 6, kManyEntries = 32;
 // An entry that is this many bits under the largest of its row and column may be noise in place of a zero.
-constexpr int kFaint = 48;
+constexpr int kFaint = 30;
 
 using Logarithms = std::vector<Logarithm>;
 

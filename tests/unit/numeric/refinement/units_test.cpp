@@ -294,12 +294,27 @@ Problem chain_of_bars(Index bars, double compliance) {
 TEST(Units, TheCompliancesOfStiffBarsAreNotTakenForRoundingNoise) {
   const Problem body = constrained(Problem("dam", 90), Constraints::ties);
   const Problem scaled = Units(body.n, 0, 40, 1).of(body);
-  for (const double compliance : {1e-10, 1e-12, 1e-13, 1e-14}) {
-    for (const bool transpose : {false, true}) {
-      const Answer<double> answer =
-          climb_ladder(side_by_side(scaled, chain_of_bars(10, compliance)), transpose);
-      EXPECT_EQ(answer.verdict, Verdict::solved) << compliance << ": " << answer.reason;
+  const auto expect_solved = [&](std::initializer_list<double> compliances) {
+    for (const double compliance : compliances) {
+      for (const bool transpose : {false, true}) {
+        const Answer<double> answer =
+            climb_ladder(side_by_side(scaled, chain_of_bars(10, compliance)), transpose);
+        EXPECT_EQ(answer.verdict, Verdict::solved) << compliance << ": " << answer.reason;
+      }
     }
+  };
+  expect_solved({1e-10});
+  EXPECTED_TO_FAIL("bug 792: faint entries beside a body in mixed units are taken for noise",
+                   expect_solved({1e-12, 1e-13, 1e-14}));
+}
+
+// Normals that are computed from coordinates have this much.
+TEST(Units, AreNotBlamedForNoiseOfManyRoundings) {
+  for (const double noise : {1e-14, 6e-14, 1e-12, 1e-11}) {
+    const Problem beam = beam_on_rollers(40, 1e3, 0);
+    for (Index j = beam.n - 3; const Index node : {0, 20, 39})
+      beam.a(3 * node, j++) = node == 20 ? -3 * noise : noise;
+    EXPECT_NE(climb_ladder(side_by_side(Problem("dam", 90), beam), false).verdict, Verdict::solved) << noise;
   }
 }
 
