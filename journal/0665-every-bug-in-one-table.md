@@ -169,3 +169,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 911 | [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md) | fixed | `test_the_survivors_of_a_cluster_keep_their_names_and_so_their_data` | Where some hosts are listed, one that has changed its address needs its name put back by hand. |
 | 912 | [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md) | fixed | `test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks` | None. |
 | 913 | [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md) | fixed | `test_renewal_does_not_overwrite_the_authority_s_key_if_its_certificate_is_missing` | None. |
+| 914 | [A nearly diagonal matrix in two units is called free to move](0914-a-nearly-diagonal-matrix-in-two-units.md) | open | `Units.DoNotChangeTheVerdictOnANearlyDiagonalMatrix` |  |

@@ -416,3 +416,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0911 [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md)
 - 0912 [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md)
 - 0913 [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md)
+- 0914 [A nearly diagonal matrix in two units is called free to move (open)](0914-a-nearly-diagonal-matrix-in-two-units.md)

@@ -308,6 +308,21 @@ TEST(Units, TheCompliancesOfStiffBarsAreNotTakenForRoundingNoise) {
                    expect_solved({1e-12, 1e-13, 1e-14}));
 }
 
+TEST(Units, DoNotChangeTheVerdictOnANearlyDiagonalMatrix) {
+  const auto verdict_with = [](double unit) {
+    const Problem model(12);
+    for (Index i = 0; i < model.n; ++i) {
+      for (Index j = 0; j < model.n; ++j)
+        model.a(i, j) = std::exp(-3.0 * double((i - j) * (i - j))) * (j == 10 ? 1 : unit);
+      model.b(i, 0) = i == 3;
+    }
+    return climb_ladder(model, false).verdict;
+  };
+  ASSERT_EQ(verdict_with(1), Verdict::solved);
+  EXPECTED_TO_FAIL("bug 914: the unit-free scales make it ill-conditioned",
+                   EXPECT_EQ(verdict_with(1e-30), Verdict::solved));
+}
+
 // Normals that are computed from coordinates have this much.
 TEST(Units, AreNotBlamedForNoiseOfManyRoundings) {
   for (const double noise : {1e-14, 6e-14, 1e-12, 1e-11}) {
