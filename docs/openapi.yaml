@@ -89,11 +89,13 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
       summary: Gives the worker no new blocks or tiles, and moves its blocks elsewhere. For admins.
+      parameters: [{$ref: "#/components/parameters/version"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Puts a draining worker back to work. For admins.
+      parameters: [{$ref: "#/components/parameters/version"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -101,6 +103,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     delete:
       summary: Forgets a worker that has been stopped for good. For admins.
+      parameters: [{$ref: "#/components/parameters/version"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -433,11 +436,13 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/user"}]
     put:
       summary: Lets the user, or everyone, read the job and reuse its matrix.
+      parameters: [{$ref: "#/components/parameters/version"}]
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Takes that back.
+      parameters: [{$ref: "#/components/parameters/version"}]
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -464,6 +469,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       summary: Adds the user, or changes the fields that are given. For admins.
+      parameters: [{$ref: "#/components/parameters/version"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Rights"}}}
@@ -472,6 +478,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Removes the user and their tokens, and leaves their jobs. For admins.
+      parameters: [{$ref: "#/components/parameters/version"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -493,6 +500,20 @@ paths:
       summary: Revokes the token. For that user, and for admins.
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/version:
+    get:
+      summary: The version to give with a change of one job's shares, one user or one worker.
+      parameters:
+        - {name: job, in: query, schema: {type: string}}
+        - {name: user, in: query, schema: {type: string}}
+        - {name: worker, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: There is one whether or not the subject exists. It is "0" if the caller may not change it.
+          content:
+            application/json:
+              schema: {type: object, required: [version], properties: {version: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/audit:
     get:
@@ -560,6 +581,13 @@ components:
         That of the job that you mean, or 0 if you saw none. Any other job is left alone, with conflict. Give it, and a
         request that a frozen worker carries out late cannot hit a later job with the same id.
       schema: {type: number, minimum: 0}
+    version:
+      name: version
+      in: query
+      description: |
+        From `GET /v1/version`. If any request has set these shares, this user or this worker since, even an earlier copy of
+        this one, nothing is changed, with conflict: ask again. Give it, and a request that is carried out late undoes nothing.
+      schema: {type: string}
     declare:
       name: declare
       in: query

@@ -49,7 +49,9 @@ void may_stop(Invocation& invocation, const Options& options) {
 }
 
 void drain(Invocation& invocation, const Options& options) {
-  connect(invocation)->call({options.undo ? "DELETE" : "POST", worker_path(options) + "/drain"}).value();
+  client::change(*connect(invocation), "worker", options.worker,
+                 {options.undo ? "DELETE" : "POST", worker_path(options) + "/drain"})
+      .value();
   print_outcome(invocation, {{"name", options.worker}, {"draining", !options.undo}},
                 options.undo
                     ? fmt::format("{} is back at work\n", options.worker)
@@ -58,7 +60,7 @@ void drain(Invocation& invocation, const Options& options) {
 }
 
 void remove(Invocation& invocation, const Options& options) {
-  connect(invocation)->call({"DELETE", worker_path(options)}).value();
+  client::change(*connect(invocation), "worker", options.worker, {"DELETE", worker_path(options)}).value();
   print_outcome(invocation, {{"name", options.worker}, {"removed", true}}, options.worker + " is removed\n");
 }
 

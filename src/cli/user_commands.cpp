@@ -63,7 +63,9 @@ Json put_user(Failover& cluster, const Options& options) {
   if (options.admin) changes["admin"] = *options.admin;
   if (options.max_stored_gb) changes["quota"]["stored_bytes"] = limit(*options.max_stored_gb * 1e9);
   if (options.max_jobs) changes["quota"]["unfinished_jobs"] = limit(double(*options.max_jobs));
-  return cluster.call({"PUT", user_path(options.name), client::encode(changes)}).value();
+  return client::change(cluster, "user", options.name,
+                        {"PUT", user_path(options.name), client::encode(changes)})
+      .value();
 }
 
 // A client.toml for the same cluster.
@@ -162,7 +164,8 @@ void list_users(Invocation& invocation, const Options&) {
 void remove_user(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
   const auto earlier = cluster->call({"GET", user_path(options.name)});
-  if (earlier || is_unknown(earlier)) cluster->call({"DELETE", user_path(options.name)}).value();
+  if (earlier || is_unknown(earlier))
+    client::change(*cluster, "user", options.name, {"DELETE", user_path(options.name)}).value();
   earlier.value();
   print_outcome(invocation, {{"name", options.name}, {"removed", true}},
                 fmt::format("{} is removed; their jobs stay until an admin deletes them\n", options.name));
@@ -185,8 +188,10 @@ void revoke_token(Invocation& invocation, const Options& options) {
 void change_readers(Invocation& invocation, const Options& options, const char* method) {
   const auto cluster = connect(invocation);
   Json job;
-  for (const std::string& reader : options.readers)
-    job = cluster->call({method, client::job_path(options.id) + "/shares/" + client::escape(reader)}).value();
+  for (const std::string& reader : options.readers) {
+    const std::string path = client::job_path(options.id) + "/shares/" + client::escape(reader);
+    job = client::change(*cluster, "job", options.id, {method, path}).value();
+  }
   const auto readers = job.at("shared_with").get<std::vector<std::string>>();
   const std::string name =
       fmt::format("{}/{}", job.at("owner").get<std::string>(), options.id.substr(options.id.find('/') + 1));

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Index kLongestSide = Index(1) << 28;  // of x, so that its size cannot overflow
 constexpr int kTriesToName = 3;
+constexpr int kMostOvertakings = 100;
 
 // With no job to name, the request changes nothing, and gets the refusal that is due.
 Result<Json> end_job(Failover& cluster, const std::string& id, const char* method, const char* suffix) {
@@ -78,6 +79,26 @@ Result<Json> cancel(Failover& cluster, const std::string& id) {
 }
 
 Result<Json> erase(Failover& cluster, const std::string& id) { return end_job(cluster, id, "DELETE", ""); }
+
+Result<Json> change(Failover& cluster, std::string_view kind, const std::string& name,
+                    const Request& request) {
+  std::optional<Result<Json>> reply;
+  std::string named;
+  for (int overtakings = 0; overtakings < kMostOvertakings; ++overtakings) {
+    const auto seen = cluster.call({"GET", fmt::format("/v1/version?{}={}", kind, escape(name))});
+    if (!seen && seen.error().code == Code::unavailable) return seen;
+    // A worker of an earlier release has no versions. After any other refusal, the request gets its own.
+    if (!seen && seen.error().code == Code::not_found) return cluster.call(request);
+    const std::string version = seen ? seen->value("version", "0") : "0";
+    if (reply && version == named) return *reply;  // the conflict has another cause
+    named = version;
+    Request versioned = request;
+    versioned.target += "?version=" + escape(named);
+    reply = cluster.call(versioned);
+    if (reply->ok() || reply->error().code != Code::conflict) return *reply;
+  }
+  return error(Code::unavailable, "too many others are changing {} {}; try again", kind, name);
+}
 
 std::vector<Index> result_shape(const Json& job) {
   std::vector<Index> shape = {job.at("n").get<Index>()};

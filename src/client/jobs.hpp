@@ -29,6 +29,11 @@ Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds 
 Result<Json> cancel(Failover& cluster, const std::string& id);
 Result<Json> erase(Failover& cluster, const std::string& id);
 
+// Sends a request that changes the shares of a "job", a "user" or a "worker", with the version that it finds.
+// So a copy that a worker carries out late cannot undo a later change. The target must have no query.
+Result<Json> change(Failover& cluster, std::string_view kind, const std::string& name,
+                    const Request& request);
+
 // Of a solved job's x. These two throw Failure.
 std::vector<Index> result_shape(const Json& job);
 Dtype result_dtype(const Json& job);

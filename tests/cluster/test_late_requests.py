@@ -60,7 +60,7 @@ class RecordedRequest(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(reply.body)
 
-    do_DELETE = do_POST = do_GET
+    do_DELETE = do_POST = do_PUT = do_GET
 
 
 @pytest.fixture
@@ -90,3 +90,18 @@ def test_a_late_cancel_or_delete_spares_a_later_job_without_any_hang_up(recorder
         job.delete()
         cluster.run("delete", job_id).checked()
     assert cluster.request("GET", path).status == 404
+
+
+def test_a_late_share_undoes_no_unshare_without_any_hang_up(recorder: Recorder) -> None:
+    cluster, job_id = recorder.cluster, uuid.uuid4().hex
+    path = open_upload(cluster, job_id)
+    recorded = copy.copy(cluster)
+    recorded.config = recorder.config
+    recorded.run("share", job_id, "everyone").checked()
+    farsolve.Job(farsolve.Client(recorder.config)._session, job_id).share("everyone")
+    cluster.run("unshare", job_id, "everyone").checked()
+    assert len(recorder.copies) >= 2
+    for method, target in recorder.copies:
+        assert cluster.request(method, target).status == 409
+    assert cluster.request("GET", path).json["shared_with"] == []
+    assert cluster.request("DELETE", path).status == 200

@@ -37,6 +37,7 @@ VISIBLE_POLL_S = 0.25
 OUTAGE_POLL_S = 0.3
 DOWNLOAD_TRIES = 3
 TRIES_TO_NAME = 3
+MOST_OVERTAKINGS = 100
 
 
 class Session:
@@ -148,11 +149,11 @@ class Job:
 
     def share(self, user: str) -> None:
         """Lets a user, or "everyone", read the job and solve on its matrix. They know it as OWNER/ID."""
-        self._ask("PUT", "/shares/" + quote(user, safe=""))
+        self._change_share("PUT", user)
 
     def unshare(self, user: str) -> None:
         """Takes that back."""
-        self._ask("DELETE", "/shares/" + quote(user, safe=""))
+        self._change_share("DELETE", user)
 
     def submit(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
@@ -195,6 +196,19 @@ class Job:
             with suppress(IdTaken):
                 return attempt()
         return attempt()
+
+    def _change_share(self, method: str, user: str) -> None:
+        """Names the version that it finds, so a copy that a worker carries out late undoes nothing."""
+        for _ in range(MOST_OVERTAKINGS):
+            query = ""
+            # A worker of an earlier release has no versions.
+            with suppress(NoSuchJob), concerning(self.id, "It is safe to repeat the call."):
+                seen = self._cluster.ask("GET", "/v1/version?job=" + quote(self.id, safe=""), Deadline())
+                query = "?version=" + quote(str(seen.get("version", 0)), safe="")
+            with suppress(IdTaken):
+                self._ask(method, "/shares/" + quote(user, safe="") + query)
+                return
+        raise Unavailable(f"too many others are changing job {self.id}; try again")
 
     def _status(self, deadline: Deadline, wait_s: float = 0) -> Status:
         job = self._cluster.ask("GET", f"{self._path}?wait_s={wait_s}", deadline)

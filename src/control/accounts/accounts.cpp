@@ -138,7 +138,8 @@ Status Accounts::catch_up() {
   return last_reading_;
 }
 
-Status Accounts::change(const std::function<void(pb::Accounts&)>& edit) {
+Status Accounts::change(const std::function<void(pb::Accounts&)>& edit,
+                        const std::vector<Transaction::Put>& also) {
   return capture([&] {
     members_.quorum().check().value();
     const auto edit_and_note = [&](pb::Accounts& accounts) {
@@ -146,7 +147,8 @@ Status Accounts::change(const std::function<void(pb::Accounts&)>& edit) {
       edit(accounts);
       note_changes(accounts, before);
     };
-    rewrite(edit_and_note, members_.history().believed());  // a doubtful history may lack the latest version
+    // A doubtful history may lack the latest version.
+    rewrite(edit_and_note, members_.history().believed(), also);
     spread();
   });
 }
@@ -217,7 +219,8 @@ Status Accounts::save() {
 }
 
 // Edits the later of etcd's accounts and this copy, and leaves the outcome in both.
-void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue& etcd) {
+void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue& etcd,
+                       const std::vector<Transaction::Put>& also) {
   for (;;) {
     const Index known = accounts_.version();
     const Entry entry = etcd.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
@@ -227,16 +230,18 @@ void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue&
     edit(draft);
     pb::Accounts completed = listed;
     unlisted_revocations_ = listed.version() >= known && retire_too(completed, accounts_);
-    if (unlisted_revocations_ || draft.SerializeAsString() != accounts_.SerializeAsString()) {
+    if (!also.empty() || unlisted_revocations_ ||
+        draft.SerializeAsString() != accounts_.SerializeAsString()) {
       draft.set_version(draft.version() + 1);
     } else if (listed.version() >= known) {
       return;
     } else {
       probe("control.accounts_restored");
     }
-    const Transaction write{
+    Transaction write{
         .conditions = {{kAccountsKey, entry.modified}},
         .puts = {{kAccountsKey, encode(draft)}, {kAccountsVersionKey, std::to_string(draft.version())}}};
+    write.puts.insert(write.puts.end(), also.begin(), also.end());
     if (etcd.commit(write)->held) return adopt(draft);
   }
 }

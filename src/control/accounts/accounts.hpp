@@ -42,8 +42,10 @@ class Accounts {
   // Makes the copy hold every change made before the call.
   Status catch_up();
   // `edit` may run more than once, and may throw Failure. Returns once every worker that answers goes by the
-  // outcome, and more than any minority of all have it on disk.
-  Status change(const std::function<void(pb::Accounts&)>& edit);
+  // outcome, and more than any minority of all have it on disk. `also` is written with the accounts, even if
+  // `edit` leaves them as they are.
+  Status change(const std::function<void(pb::Accounts&)>& edit,
+                const std::vector<Transaction::Put>& also = {});
   // For a repeated change that finds nothing left to do, since its first try may have failed halfway: makes
   // this copy as safe as change() would. Calls on the workers only if that has not been done here before.
   Status secure();
@@ -56,7 +58,8 @@ class Accounts {
   Status compare_after_rebuild();
   void adopt(const pb::Accounts& accounts);
   Status save();
-  void rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue& etcd);
+  void rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue& etcd,
+               const std::vector<Transaction::Put>& also = {});
   void spread();
 
   Rpc& rpc_;

@@ -237,7 +237,8 @@ Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
   });
 }
 
-Result<pb::Job> JobTable::update_after_a_lull(const std::string& id, const Change& change) {
+Result<pb::Job> JobTable::update_after_a_lull(const std::string& id, const Change& change,
+                                              const std::vector<Transaction::Put>& also) {
   Revision left_alone = 0;  // the record's, a lull ago
   for (int lulls = 0; lulls < kMostLulls; ++lulls, sleep_for(kLull)) {
     std::optional<Revision> too_recent;
@@ -248,6 +249,7 @@ Result<pb::Job> JobTable::update_after_a_lull(const std::string& id, const Chang
         too_recent = draft.guards[1].modified;
       } else {
         change(*draft.job).value();
+        if (draft.job->state() != pb::DELETED) draft.also.puts = also;
       }
     });
     if (!job || !too_recent) return job;

@@ -124,8 +124,9 @@ class JobTable {
   Result<pb::Job> update(const std::string& id, const Change& change);
   // For a change that a user can repeat at will, and that leaves the job's state and charge. A queued job
   // takes it only after a moment without any, since the whole queue waits while the write that starts one has
-  // to be retried.
-  Result<pb::Job> update_after_a_lull(const std::string& id, const Change& change);
+  // to be retried. `also` is written with a job that is not deleted, even if `change` leaves it as it is.
+  Result<pb::Job> update_after_a_lull(const std::string& id, const Change& change,
+                                      const std::vector<Transaction::Put>& also = {});
 
   // Marks a queued or running job as running under `coordinator`, in an epoch higher than any that any
   // job has had. Fails with fenced if it has ended or is paused, or if `coordinator` no longer holds that

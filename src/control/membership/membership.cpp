@@ -574,13 +574,14 @@ Result<MemberSnapshot> Membership::member_snapshot() {
   return capture([&] { return state_->member_snapshot(); });
 }
 
-Status Membership::set_draining(const std::string& worker, bool draining,
-                                const std::function<void()>& check) {
+Status Membership::set_draining(const std::string& worker, bool draining, const std::function<void()>& check,
+                                const std::vector<Transaction::Put>& also) {
   return capture([&] {
-    state_->registry.edit(worker, [&](pb::WorkerRecord& record) {
+    const auto change = [&](pb::WorkerRecord& record) {
       if (check) check();
       record.set_draining(draining);
-    });
+    };
+    state_->registry.edit(worker, change, also);
   });
 }
 
@@ -589,15 +590,17 @@ Status Membership::end_joining(const std::string& worker) {
       [&] { state_->registry.edit(worker, [](pb::WorkerRecord& record) { record.set_joining(false); }); });
 }
 
-Status Membership::remove(const std::string& worker, const std::function<void()>& check) {
+Status Membership::remove(const std::string& worker, const std::function<void()>& check,
+                          const std::vector<Transaction::Put>& also) {
   return capture([&] {
-    state_->registry.edit(worker, [&](pb::WorkerRecord& record) {
+    const auto change = [&](pb::WorkerRecord& record) {
       if (check) check();
       if (!record.down())
         throw Failure(error(Code::conflict, "Worker {} is live. Drain it and stop it first.", worker));
       record.set_removed(true);
       record.set_draining(false);
-    });
+    };
+    state_->registry.edit(worker, change, also);
   });
 }
 

@@ -169,14 +169,17 @@ Status WorkerRegistry::announce(const Member& self, bool saw_jobs, Index foundin
   return {};
 }
 
-void WorkerRegistry::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change) {
+void WorkerRegistry::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change,
+                          const std::vector<Transaction::Put>& also) {
   absorb(ask({.reads = {{KeyRange::only(kWorkers.key(name))}}}).reads[0]);
   if (!find(name)) throw Failure(error(Code::not_found, "There is no worker {}.", name));
   for (;;) {
     Row row = rows_[name];
     change(row.record);
-    if (row.record.SerializeAsString() == rows_[name].record.SerializeAsString()) return;
-    if (write(name, row, {.puts = {kTellEveryone}})) return;
+    if (also.empty() && row.record.SerializeAsString() == rows_[name].record.SerializeAsString()) return;
+    Transaction transaction{.puts = also};
+    transaction.puts.push_back(kTellEveryone);
+    if (write(name, row, transaction)) return;
   }
 }
 

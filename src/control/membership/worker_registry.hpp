@@ -61,8 +61,9 @@ class WorkerRegistry {
   // had been removed, or is new to a cluster in which it saw jobs. Fails, rather than throws, if it would
   // make its site too large.
   Status announce(const Member& self, bool saw_jobs, Index founding_workers);
-  // Fails with not_found for a worker that is not listed.
-  void edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change);
+  // Fails with not_found for a worker that is not listed. `also` is written with the row, changed or not.
+  void edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change,
+            const std::vector<Transaction::Put>& also = {});
   // Given the revisions of their last heartbeats. Does nothing if one of them has beaten since.
   void mark_down(const std::map<std::string, Revision>& silent);
 

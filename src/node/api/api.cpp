@@ -93,6 +93,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"DELETE", "/v1/users/{user}", &Api::remove_user, Access::admin},
     {"POST", "/v1/users/{user}/tokens", &Api::add_token, Access::admin},
     {"DELETE", "/v1/users/{user}/tokens/{token}", &Api::revoke_token},
+    {"GET", "/v1/version", &Api::version},
     {"GET", "/v1/audit", &Api::audit, Access::admin},
     {"GET", "/v1/overview/cluster", &Api::cluster_overview},
     {"GET", "/v1/overview/resources", &Api::resources_overview},

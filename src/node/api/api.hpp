@@ -87,6 +87,7 @@ class Api {
   HttpReply add_token(const HttpRequest&);
   HttpReply revoke_token(const HttpRequest&);
   HttpReply share(const HttpRequest&);
+  HttpReply version(const HttpRequest&);
   HttpReply audit(const HttpRequest&);
   HttpReply describe_user(const std::string& name);
   void check_user_exists(const std::string& name);

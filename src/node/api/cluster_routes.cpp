@@ -7,6 +7,7 @@
 #include "node/api/documents/doctor.hpp"
 #include "node/api/documents/estimate.hpp"
 #include "node/api/documents/stopping.hpp"
+#include "node/api/versioned_change.hpp"
 #include "store/coding/cluster_map.hpp"
 
 namespace farsolve::node {
@@ -72,13 +73,15 @@ HttpReply Api::drain(const HttpRequest& request) {
     std::erase_if(workers, [](const Member& worker) { return worker.draining; });
     check_layout_without(request.path[2], workers);
   }
-  worker_.members().set_draining(request.path[2], draining, request.check_client_waits).value();
+  const VersionedChange change(worker_.etcd(), request, VersionedChange::of_worker(request.path[2]));
+  worker_.members().set_draining(request.path[2], draining, change.check(), change.puts()).value();
   return reply_with();
 }
 
 HttpReply Api::remove_worker(const HttpRequest& request) {
   check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
-  worker_.members().remove(request.path[2], request.check_client_waits).value();
+  const VersionedChange change(worker_.etcd(), request, VersionedChange::of_worker(request.path[2]));
+  worker_.members().remove(request.path[2], change.check(), change.puts()).value();
   return reply_with();
 }
 

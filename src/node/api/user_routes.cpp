@@ -5,6 +5,7 @@
 #include "control/jobs/quota.hpp"
 #include "core/api/token.hpp"
 #include "node/api/api.hpp"
+#include "node/api/versioned_change.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -50,6 +51,13 @@ const std::string& self_or_managed(const HttpRequest& request) {
   throw Failure(error(Code::denied, "only an admin may do that for another user"));
 }
 
+Status change_user(Worker& worker, const HttpRequest& request,
+                   const std::function<void(pb::Accounts&)>& edit) {
+  const VersionedChange change(worker.etcd(), request, VersionedChange::of_user(request.path[2]));
+  return worker.accounts().change([&](pb::Accounts& all) { change.check()(), edit(all); }, change.puts());
+}
+
+// Tokens need no version: one that was revoked can never be added again.
 Status change_accounts(Worker& worker, const HttpRequest& request,
                        const std::function<void(pb::Accounts&)>& edit) {
   return worker.accounts().change([&](pb::Accounts& all) { request.check_client_waits(), edit(all); });
@@ -88,14 +96,14 @@ HttpReply Api::users(const HttpRequest&) {
 HttpReply Api::put_user(const HttpRequest& request) {
   const Document document = read_document(request);
   const std::string& name = request.path[2];
-  change_accounts(worker_, request, [&](pb::Accounts& all) {
+  change_user(worker_, request, [&](pb::Accounts& all) {
     apply_user_document(document.json, name, all);
   }).value();
   return describe_user(name);
 }
 
 HttpReply Api::remove_user(const HttpRequest& request) {
-  change_accounts(worker_, request, [&](pb::Accounts& all) {
+  change_user(worker_, request, [&](pb::Accounts& all) {
     control::remove_user(all, request.path[2]);
   }).value();
   return reply_with();
@@ -141,8 +149,26 @@ HttpReply Api::share(const HttpRequest& request) {
   const std::string id = managed_job(request), reader = request.path[4];
   const bool shared = request.method == "PUT";
   if (shared && reader != control::kEveryone) check_user_exists(reader);
-  const pb::Job job = worker_.jobs().share(id, reader, shared, {request.check_client_waits}).value();
+  const VersionedChange change(worker_.etcd(), request, VersionedChange::of_shares(id));
+  const pb::Job job = worker_.jobs().share(id, reader, shared, {change.check(), {}, change.puts()}).value();
   return reply_with(job_document({job}, request.caller));
+}
+
+// Of what the caller may not change it tells nothing. The request that follows is refused, and audited.
+HttpReply Api::version(const HttpRequest& request) {
+  const auto names = [&](const char* kind) { return int(request.query.contains(kind)); };
+  if (names("job") + names("user") + names("worker") != 1)
+    throw Failure(error(Code::invalid, "name one job, user or worker"));
+  std::string key;
+  if (names("job")) {
+    const auto id = capture([&] { return job_to_manage(request.caller, parameter(request, "job")); });
+    if (id || id.error().code != Code::denied) key = VersionedChange::of_shares(id.value());
+  } else if (request.caller.admin) {
+    key = names("user") ? VersionedChange::of_user(parameter(request, "user"))
+                        : VersionedChange::of_worker(parameter(request, "worker"));
+  }
+  if (const control::Quorum quorum = worker_.members().quorum(); !quorum.etcd_answers) quorum.check().value();
+  return reply_with({{"version", key.empty() ? "0" : VersionedChange::current_version(worker_.etcd(), key)}});
 }
 
 HttpReply Api::audit(const HttpRequest& request) {

@@ -238,7 +238,8 @@ Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bo
     return job.state() == pb::DELETED || (std::ranges::count(job.shared_with(), reader) > 0) == shared;
   };
   return capture([&] {
-    const pb::Job job = doubting_absence([&] { return table_.update_after_a_lull(id, edit); }).value();
+    const pb::Job job =
+        doubting_absence([&] { return table_.update_after_a_lull(id, edit, intent.also); }).value();
     members_.history().anchor(control::kJobs.key(id), is_decided).value();
     return shown(job);
   });

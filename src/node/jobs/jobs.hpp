@@ -38,7 +38,8 @@ struct JobPage {
 struct Intent {
   // Throws Failure. It is called between each read of the job and the write.
   std::function<void()> check_client_waits = [] {};
-  std::optional<double> created_at_s = {};  // of the only job that is meant
+  std::optional<double> created_at_s = {};           // of the only job that is meant
+  std::vector<control::Transaction::Put> also = {};  // to be written with a change of the shares
 };
 
 JobView paused(pb::Job job, const Error& outage);

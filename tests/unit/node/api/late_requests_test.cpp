@@ -3,11 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "control/accounts/account_edits.hpp"
+#include "control/etcd/keys.hpp"
 #include "core/api/token.hpp"
 #include "node/api/api.hpp"
 #include "node/http/target.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -53,6 +53,42 @@ class LateRequests : public testing::Test {
 
   pb::Job job() {
     return cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); }).value();
+  }
+
+  // As the clients send it.
+  Call versioned(Call call, const std::string& subject) {
+    call.target +=
+        "?version=" + send("b1", {"GET", "/v1/version?" + subject})->at("version").get<std::string>();
+    return call;
+  }
+
+  struct Deed {
+    std::string subject;
+    Call call, undoing;
+    std::function<bool()> is_in_effect;
+  };
+
+  std::vector<Deed> deeds() {
+    const Call share{"PUT", "/v1/jobs/job/shares/bob"}, unshare{"DELETE", share.target};
+    const Call drain{"POST", "/v1/workers/d2/drain"}, undrain{"DELETE", drain.target};
+    const Call add{"PUT", "/v1/users/eve", "{}"}, remove{"DELETE", add.target};
+    const auto is_shared = [this] { return !job().shared_with().empty(); };
+    const auto is_admin = [this] { return send("b1", {"GET", "/v1/users/bob"})->at("admin") == true; };
+    const auto exists = [this] { return send("b1", {"GET", "/v1/users/eve"}).ok(); };
+    const auto drains = [this] {
+      const auto seen = cluster.at("b1", [](Worker& worker) { return worker.members().member_snapshot(); });
+      return std::ranges::any_of(seen->workers, &Member::draining);
+    };
+    return {{"job=job", share, unshare, is_shared},
+            {"job=job", unshare, share, std::not_fn(is_shared)},
+            {"user=bob",
+             {"PUT", "/v1/users/bob", R"({"admin": true})"},
+             {"PUT", "/v1/users/bob", R"({"admin": false})"},
+             is_admin},
+            {"user=eve", add, remove, exists},
+            {"user=eve", remove, add, std::not_fn(exists)},
+            {"worker=d2", drain, undrain, drains},
+            {"worker=d2", undrain, drain, std::not_fn(drains)}};
   }
 
   static void hang_up() { throw Failure(error(Code::unavailable, "gone")); }
@@ -112,20 +148,68 @@ TEST_F(LateRequests, AWorkerThatStallsJustAfterItsCheckUndoesNothing) {
 
 TEST_F(LateRequests, AWorkerThatNeverHearsOfTheHangUpUndoesNothing) {
   run([&] {
-    const Call share{"PUT", "/v1/jobs/job/shares/bob"};
-    bool stalled = false, undone = false;
-    const auto stall = [&] {
-      stalled = true;
-      EXPECT_TRUE(world::eventually([&] { return undone; }));
-    };
-    side_by_side([&] { std::ignore = send("a1", share, stall); },
-                 [&] {
-                   EXPECT_TRUE(world::eventually([&] { return stalled; }));
-                   send("b1", share).value(), send("b1", {"DELETE", share.target}).value();
-                   undone = true;
-                 });
-    EXPECTED_TO_FAIL("bug 900: a change of a share names no earlier state",
-                     EXPECT_TRUE(job().shared_with().empty()));
+    for (const Deed& deed : deeds()) {
+      const Call call = versioned(deed.call, deed.subject);
+      bool stalled = false, undone = false;
+      const auto stall = [&] {
+        stalled = true;
+        EXPECT_TRUE(world::eventually([&] { return undone; }));
+      };
+      side_by_side([&] { EXPECT_FALSE(send("a1", call, stall)); },
+                   [&] {
+                     EXPECT_TRUE(world::eventually([&] { return stalled; }));
+                     send("b1", call).value(), send("b1", versioned(deed.undoing, deed.subject)).value();
+                     undone = true;
+                   });
+      EXPECT_FALSE(deed.is_in_effect()) << call.method << ' ' << call.target;
+    }
+  });
+}
+
+TEST_F(LateRequests, ARequestThatWasNeverRepeatedYieldsToALaterOneThatChangedNothing) {
+  run([&] {
+    for (const Deed& deed : deeds()) {
+      send("b1", deed.undoing).value();
+      const Call call = versioned(deed.call, deed.subject);
+      send("b1", deed.undoing).value();
+      const auto late = send("a1", call);
+      EXPECT_TRUE(!late && late.error().code == Code::conflict) << call.method << ' ' << call.target;
+      EXPECT_FALSE(deed.is_in_effect()) << call.method << ' ' << call.target;
+      EXPECT_TRUE(send("a1", versioned(deed.call, deed.subject)));
+      EXPECT_TRUE(deed.is_in_effect()) << call.method << ' ' << call.target;
+    }
+  });
+}
+
+// That is what stops a write whose worker was suspended after it had checked the version.
+TEST_F(LateRequests, ARequestThatChangesNothingStillFailsEarlierConditions) {
+  const std::map<std::string, std::string> keys{{"job=job", control::kJobs.key("job")},
+                                                {"user=bob", control::kAccountsKey},
+                                                {"user=eve", control::kAccountsKey},
+                                                {"worker=d2", control::kWorkers.key("d2")}};
+  run([&] {
+    for (const Deed& deed : deeds()) {
+      const control::Transaction read{.reads = {{control::KeyRange::only(keys.at(deed.subject))}}};
+      const auto revision = [&] {
+        return cluster.at("b1", [&](Worker& worker) { return worker.etcd().commit(read); })
+            ->single(0)
+            .modified;
+      };
+      send("b1", deed.undoing).value();
+      const control::Revision before = revision();
+      send("b1", deed.undoing).value();
+      EXPECT_GT(revision(), before) << deed.subject;
+    }
+  });
+}
+
+TEST_F(LateRequests, ATokenDoesNotComeBack) {
+  run([&] {
+    const Call add{"POST", "/v1/users/bob/tokens", Json{{"sha256", to_hex(sha256("another"))}}.dump()};
+    const std::string id = send("b1", add)->at("id");
+    send("b1", {"DELETE", add.target + "/" + id}).value();
+    EXPECT_FALSE(send("a1", add));
+    EXPECT_EQ(send("b1", {"GET", "/v1/users/bob"})->at("tokens").size(), 1);
   });
 }
 

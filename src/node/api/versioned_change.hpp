@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "control/etcd/key_value.hpp"
+#include "node/http/server.hpp"
+
+namespace farsolve::node {
+
+// Keeps a request that comes late from undoing a later one, even if its worker never hears of the hang-up.
+//
+// A job's shares, a user and a worker each have a mark in etcd, which every request replaces, also one that
+// finds nothing to change. A request that names a version is refused unless the mark is still that one.
+// A mark is written only together with its subject's own key. So a write that is conditional on that key, as
+// it was read before check(), cannot follow another request's.
+//
+// Calls wait in a fiber, and throw Failure.
+class VersionedChange {
+ public:
+  // The keys of the marks.
+  static std::string of_shares(const std::string& job_id) { return "version/shares/" + job_id; }
+  static std::string of_user(const std::string& name) { return "version/user/" + name; }
+  static std::string of_worker(const std::string& name) { return "version/worker/" + name; }
+
+  static std::string current_version(control::KeyValue& etcd, const std::string& key);
+
+  VersionedChange(control::KeyValue& etcd, const HttpRequest& request, std::string key);
+
+  // To be called between each read of the subject and the write, for as long as this object lives.
+  std::function<void()> check() const;
+  // To be part of that write.
+  std::vector<control::Transaction::Put> puts() const { return {mark_}; }
+
+ private:
+  control::KeyValue& etcd_;
+  const HttpRequest& request_;
+  const control::Transaction::Put mark_;
+};
+
+}  // namespace farsolve::node
