@@ -140,6 +140,7 @@ paths:
       parameters:
         - {name: limit, in: query, description: "At most so many, in pages that go by id. Each page is sorted by itself.", schema: {type: integer}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: withhold, in: query, description: "With 1, a job whose record finds no room is named in `withheld`. Otherwise it fails the request, with unavailable.", schema: {type: integer, default: 0}}
       responses:
         "200":
           description: The jobs.
@@ -150,6 +151,10 @@ paths:
                 required: [jobs]
                 properties:
                   jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+                  withheld:
+                    type: array
+                    description: The jobs that are missing from `jobs`, since nothing can be said of their state until the disks have room.
+                    items: {type: object, required: [id, reason], properties: {id: {type: string}, reason: {type: string}}}
                   next: {type: string, nullable: true, description: Null on the last page.}
                   queue:
                     type: object

@@ -65,16 +65,18 @@ void erase(Invocation& invocation, const Options& options) {
 
 void list(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
-  Json reply, jobs = Json::array();
+  Json reply, jobs = Json::array(), withheld = Json::array();
   for (std::string after;; after = reply.at("next")) {
-    reply =
-        cluster->call({"GET", fmt::format("/v1/jobs?limit={}&after={}", kJobsPerPage, client::escape(after))})
-            .value();
+    reply = cluster
+                ->call({"GET", fmt::format("/v1/jobs?withhold=1&limit={}&after={}", kJobsPerPage,
+                                           client::escape(after))})
+                .value();
     for (const Json& job : reply.at("jobs")) {
       if (options.states.empty() ||
           std::ranges::count(options.states, job.at("state").get<std::string>()) > 0)
         jobs.push_back(job);
     }
+    for (const Json& job : reply.value("withheld", Json::array())) withheld.push_back(job);
     if (!reply.value("next", Json()).is_string()) break;
   }
   std::ranges::stable_sort(jobs.get_ref<Json::array_t&>(), {},
@@ -84,7 +86,14 @@ void list(Invocation& invocation, const Options& options) {
                                  ? ""
                                  : fmt::format("Of all users' jobs, {} are running and {} are queued.\n",
                                                number_in(queue, "running"), number_in(queue, "queued"));
-  print_outcome(invocation, jobs, job_list_report(jobs) + others);
+  const std::string report = job_list_report(jobs) + others;
+  for (const Json& job : withheld) {
+    const std::string id = job.at("id"), reason = job.at("reason");
+    remark(fmt::format("job {} is not shown: {}\n", id, reason));
+    // Or a script would take it for deleted.
+    if (options.states.empty()) jobs.push_back({{"id", id}, {"state", nullptr}, {"reason", reason}});
+  }
+  print_outcome(invocation, jobs, report);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ from .inputs import Matrix, Numbers, on_stored_matrix, open_share, open_system
 from .job import Job, Method, Precision, Session, acknowledge, job_options
 from .progress import ProgressBar
 from .rows import Array, travels_as
-from .status import Status
+from .status import Status, status_of_withheld
 from .upload import Sent, Uploader
 
 JOBS_PER_PAGE = 1000
@@ -123,15 +123,20 @@ class Client:
         return job
 
     def jobs(self) -> list[Status]:
-        """Your jobs and those shared with you, oldest first."""
+        """Your jobs and those shared with you, oldest first.
+
+        On full disks, those whose state cannot be put on record come last, as "unknown", with only a reason.
+        """
         jobs: list[Json] = []
+        withheld: list[Status] = []
         after: str | None = ""
         while after is not None:
-            query = urlencode({"limit": JOBS_PER_PAGE, "after": after})
+            query = urlencode({"limit": JOBS_PER_PAGE, "after": after, "withhold": 1})
             page = self._cluster.ask("GET", f"/v1/jobs?{query}", Deadline())
             jobs += page["jobs"]
+            withheld += map(status_of_withheld, page.get("withheld", []))
             after = page.get("next")
-        return [Status.of(job) for job in sorted(jobs, key=lambda job: job["created_at_s"])]
+        return [Status.of(job) for job in sorted(jobs, key=lambda job: job["created_at_s"])] + withheld
 
     def cluster(self) -> Json:
         """Sites, nodes, quorum, protection and disk."""

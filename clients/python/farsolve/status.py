@@ -7,7 +7,7 @@ from urllib.parse import quote
 from .errors import Inaccurate, JobCancelled, JobFailed, SingularMatrix
 from .failover import Json
 
-State = Literal["uploading", "queued", "running", "paused", "solved", "failed", "cancelled"]
+State = Literal["uploading", "queued", "running", "paused", "solved", "failed", "cancelled", "unknown"]
 T = TypeVar("T")
 
 
@@ -136,6 +136,15 @@ class Status:
                               f"refined in {last.passes} passes over A") for last in self.attempts[-1:]),
                 ("time", ", ".join(f"{key} {seconds:.1f} s" for key, seconds in self.seconds.items())),
                 ("result sha256", self.result_sha256 or "")]
+
+
+def status_of_withheld(entry: Json) -> Status:
+    return Status(id=entry["id"], owner="", state="unknown", reason=entry["reason"], n=0, rhs_count=0,
+                  dtype="", matrix_dtype="", phase="", step=0, steps=0, fraction=None,
+                  estimated_start_s=None, estimated_remaining_s=None, stored_at_sites=[],
+                  backward_error=None, componentwise_error=None, forward_error_estimate=None,
+                  condition_estimate=None, growth=None, warning="", result_sha256=None, seconds={},
+                  attempts=[], recoveries=[], document=entry, acknowledged=False)
 
 
 def _measure(value: float | None) -> str:

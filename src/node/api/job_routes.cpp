@@ -18,6 +18,7 @@ constexpr double kMaxWaitS = 30;
 constexpr Index kMostWorkersInDetail = 32;  // unless a caller asks
 constexpr Index kMostTimelineBins = 1000;
 constexpr std::size_t kMostUploadsMeasured = 8;  // in one list
+constexpr char kWithheldReason[] = "its state cannot be put on record, since the workers' disks are full";
 
 // Null if the queue cannot be read.
 Json queue_counts_at(Worker& worker) {
@@ -73,15 +74,22 @@ HttpReply Api::list(const HttpRequest& request) {
       parse_number<Index>("limit", parameter(request, "limit", std::to_string(kLargestNumber)));
   if (limit == 0) throw Failure(error(Code::invalid, "limit must be above 0"));
   const auto is_readable = [&](const pb::Job& job) { return may_read(request.caller, job); };
-  JobPage page = worker_.jobs().list(is_readable, parameter(request, "after"), limit).value();
+  // A client that does not know of `withheld` would take those jobs for deleted.
+  const bool may_withhold = parameter(request, "withhold") == "1";
+  JobPage page = worker_.jobs().list(is_readable, parameter(request, "after"), limit, may_withhold).value();
   measure_uploads(page.views);
   const Json queue = queue_counts_at(worker_);
   HttpReply reply;
   offload(Lane::io, [&] {
     Json jobs = Json::array();
     for (const JobView& view : page.views) jobs.push_back(job_document(view, request.caller));
-    reply = reply_with(
-        {{"jobs", jobs}, {"queue", queue}, {"next", page.next.empty() ? Json() : Json(page.next)}});
+    Json withheld = Json::array();
+    for (const std::string& id : page.withheld)
+      withheld.push_back({{"id", name_for(request.caller, id)}, {"reason", kWithheldReason}});
+    reply = reply_with({{"jobs", jobs},
+                        {"withheld", withheld},
+                        {"queue", queue},
+                        {"next", page.next.empty() ? Json() : Json(page.next)}});
   });
   reply.held_until_sent = permit;
   return reply;

@@ -139,7 +139,7 @@ void Jobs::explain_waits(std::span<JobView> views) {
 }
 
 Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, const std::string& after,
-                           Index limit) {
+                           Index limit, bool may_withhold) {
   return capture([&] {
     JobPage page;
     if (const Status quorum = members_.quorum().check(); !quorum) {
@@ -155,9 +155,13 @@ Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, co
     };
     std::vector<pb::Job> jobs = table_.list_after(after, limit, matters).value();
     if (std::ssize(jobs) == limit) page.next = jobs.back().id();
+    std::set<std::string> withheld;
     for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) {
-      records_.secure(jobs[i]).value();
+      if (!may_withhold) return records_.secure(jobs[i]).value();
+      if (!records_.secure_if_room(jobs[i]).value()) withheld.insert(jobs[i].id());
     }).value();
+    std::erase_if(jobs, [&](const pb::Job& job) { return withheld.contains(job.id()); });
+    page.withheld.assign(withheld.begin(), withheld.end());
     std::ranges::stable_sort(jobs, {}, [](const pb::Job& job) { return job.timing().created_at_s(); });
     for (pb::Job& job : jobs) {
       if (job.state() != pb::DELETED) page.views.push_back({std::move(job)});

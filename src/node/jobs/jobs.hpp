@@ -32,6 +32,9 @@ struct JobView {
 struct JobPage {
   std::vector<JobView> views;
   std::string next;  // the id after which there may be more, or empty
+  // The ids of those whose record finds no room. Their state could still be undone, and yet a client may have
+  // seen it, so neither it nor an earlier one can be shown.
+  std::vector<std::string> withheld;
 };
 
 // What keeps a request that comes late from undoing what its client has done since.
@@ -60,9 +63,10 @@ class Jobs {
   // or has ended.
   Result<pb::Job> glance(const std::string& id);
   // Those of the first `limit` ids after `after`, oldest first. Without a quorum there is one page, of all
-  // the unfinished jobs, and `wanted` is shown them as shared with nobody.
+  // the unfinished jobs, and `wanted` is shown them as shared with nobody. Unless it `may_withhold`, it
+  // fails where it would.
   Result<JobPage> list(const std::function<bool(const pb::Job&)>& wanted, const std::string& after,
-                       Index limit);
+                       Index limit, bool may_withhold = false);
   // A job that has ended stays as it is.
   Result<pb::Job> cancel(const std::string& id, const Intent& intent = {});
   Status erase(const std::string& id, const Intent& intent = {});

@@ -155,6 +155,14 @@ Status Records::secure(const pb::Job& job) {
   return *writing->outcome;
 }
 
+Result<bool> Records::secure_if_room(const pb::Job& job) {
+  if (!needs_record(job)) return true;
+  const auto writing = begin_writing(job);
+  writing->ended.wait([&] { return writing->outcome.has_value(); });
+  if (writing->outcome->ok() || writing->lacked_room) return !writing->lacked_room;
+  return writing->outcome->error();
+}
+
 Status Records::secure_again(pb::Job job) {
   job.clear_recorded_state();
   return secure(job);
@@ -203,7 +211,11 @@ std::shared_ptr<Records::Writing> Records::begin_writing(const pb::Job& job) {
   if (const auto begun = writings_.find(block.digest); begun != writings_.end()) return begun->second;
   const auto writing = writings_[block.digest] = std::make_shared<Writing>();
   scope_.spawn([=, this] {
-    writing->outcome = write(job, block, bytes);
+    const Status written = write(job, block, bytes);
+    writing->lacked_room = !written && written.error().code == Code::no_space;
+    writing->outcome = written ? written
+                               : error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
+                                       written.error().message);
     writing->ended.notify();
     if (writing->outcome->ok()) sleep_for(kWritingRemembered);
     writings_.erase(block.digest);
@@ -236,10 +248,7 @@ Status Records::write(const pb::Job& job, const store::BlockId& block, const std
         .value();
   };
   const Status stored = members_.history().anchor(control::kJobs.key(job.id()), is_decided, put);
-  if (!stored) {
-    return error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
-                 stored.error().message);
-  }
+  if (!stored) return stored;
   // Nobody need wait for the note: without it, the record is only written once more.
   scope_.spawn([this, id = job.id(), state] {
     std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {

@@ -44,6 +44,8 @@ class Records {
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
+  // The same, but gives false in place of an error if it is room on the disks that is lacking.
+  Result<bool> secure_if_room(const pb::Job& job);
   // For a mark that has come since the job was put on record, and that must outlive the voters too.
   Status secure_again(pb::Job job);
   // As secure(), for what every worker may be asked at once. A record takes a call to every worker and voter,
@@ -62,6 +64,7 @@ class Records {
  private:
   struct Writing {
     std::optional<Status> outcome;
+    bool lacked_room = false;
     Signal ended;
   };
 

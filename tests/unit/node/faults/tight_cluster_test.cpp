@@ -379,11 +379,45 @@ TEST_F(TightCluster, AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmpty
     for (Index k = 0; k < kOneByOne; ++k) end(k);
     for_each_index(kEmpty - kOneByOne, kEmpty, [&](Index k) { end(kOneByOne + k); }).value();
     const auto list = [](Worker& worker) {
-      return worker.jobs().list([](const pb::Job&) { return true; }, "", 100);
+      return worker.jobs().list([](const pb::Job&) { return true; }, "", 100, true);
     };
-    EXPECTED_TO_FAIL("bug 779: an ending that finds no page stops the list",
-                     EXPECT_TRUE(cluster.once_at("b1", list)));
+    const JobPage page = cluster.once_at("b1", list).value();
+    EXPECT_FALSE(page.withheld.empty());
+    EXPECT_EQ(page.views.at(0).job.id(), "job");
+    EXPECT_EQ(page.views.at(0).job.state(), pb::SOLVED);
     EXPECT_TRUE(cluster.once_at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }));
+  });
+}
+
+TEST_F(TightCluster, AJobThatFailsOnFullDisksIsWithheldFromTheListUntilThereIsRoom) {
+  const auto fail = [](pb::Job& job) { return job.set_state(pb::FAILED), Status(); };
+  const auto list = [&](bool may_withhold) {
+    return cluster.once_at("b1", [&](Worker& worker) {
+      return worker.jobs().list([](const pb::Job&) { return true; }, "", 100, may_withhold);
+    });
+  };
+  cluster.run([&] {
+    for (const char* id : {"cancelled", "failed"})
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().create(id, {8}); }).value();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().cancel("cancelled"); }).value();
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(drive(name).space().total);
+    // So that it fits into no page that has been begun.
+    const auto explain = [](pb::Job& job) {
+      return job.set_reason(std::string(4 * kPageSize, 'x')), Status();
+    };
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("failed", explain); }).value();
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("failed", fail); }).value();
+
+    const JobPage page = list(true).value();
+    ASSERT_EQ(page.views.size(), 1);
+    EXPECT_EQ(page.views[0].job.state(), pb::CANCELLED);
+    EXPECT_EQ(page.withheld, std::vector<std::string>{"failed"});
+    const auto whole = list(false);
+    EXPECT_TRUE(!whole && whole.error().code == Code::unavailable);
+
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(0);
+    ASSERT_TRUE(eventually([&] { return list(true)->withheld.empty(); }));
+    EXPECT_EQ(list(false)->views.at(1).job.state(), pb::FAILED);
   });
 }
 
