@@ -590,8 +590,8 @@ components:
       name: version
       in: query
       description: |
-        From `GET /v1/version`. If any request has set these shares, this user or this worker since, even an earlier copy of
-        this one, nothing is changed, with conflict: ask again. Give it, and a request that is carried out late undoes nothing.
+        From `GET /v1/version`. If another request has set these shares, this user or this worker since,
+        nothing is changed, with conflict: ask again. Give it, and a request that is carried out late undoes nothing.
       schema: {type: string}
     declare:
       name: declare

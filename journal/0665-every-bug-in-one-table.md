@@ -109,7 +109,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 776 | [An upload gave way in a job's place](0776-an-upload-gave-way-in-a-jobs-place.md) | fixed | `AnUploadGivesWayInAJobsPlaceOnlyIfItsCommitFoundNoRoom` |  |
 | 777 | [The suite overloaded a slow host](0777-the-suite-overloaded-a-slow-host.md) | mended in part | `test_every_promise_holds_under_load_and_random_faults` | The suite takes longer on a quick machine. |
 | 778 | [Tiles that were set aside were blamed on a running job](0778-tiles-set-aside-were-blamed-on-a-running-job.md) | fixed | `FullProcess.HasTheTilesOfAJobThatIsSetAsideEvictedBeforeItBlamesARunningJob` | The low-rank job is paused, on many workers perhaps several times, or an `auto` job goes dense. |
-| 779 | [A cancellation on full disks stopped the list](0779-a-cancellation-on-full-disks-stopped-the-list.md) | fixed in part | `TightCluster.JobsAreListedAndDeletedOnFullDisksAfterManyCancellations` | Cancelling a job that has no result asks every worker for its room. |
+| 779 | [A cancellation on full disks stopped the list](0779-a-cancellation-on-full-disks-stopped-the-list.md) | fixed | `TightCluster.JobsAreListedAndDeletedOnFullDisksAfterManyCancellations` | Cancelling a job that has no result asks every worker for its room. |
 | 780 | [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md) | fixed | `test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id` | None without a conflict. |
 | 781 | [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md) | fixed | `test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id` | One more look at each number, and one more request where there is such an upload. |
 | 782 | [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md) | fixed | `test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload` | None. |
@@ -164,7 +164,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 890 | [Tiles were set aside only by a hint](0890-tiles-were-set-aside-only-by-a-hint.md) | fixed | `SetAside.AJobKeepsItsWorkAlthoughTheNewsOfItsPauseIsLost` | Only such a worker reads from its nearest voter, for three seconds at most. |
 | 891 | [A token in another spelling reached the audit log](0891-a-token-in-another-spelling.md) | fixed | `AuditLog.KeepsNoTokenInAnotherSpelling` | None. |
 | 892 | [Python took an alarm for an unreadable file](0892-an-alarm-was-taken-for-an-unreadable-file.md) | fixed | `test_an_alarm_is_not_taken_for_an_unreadable_file` | None. |
-| 900 | [A frozen worker carried out an abandoned request](0900-a-frozen-worker-carried-out-an-abandoned-request.md) | fixed in part | `LateRequests` | One more request for each cancel and delete. |
+| 900 | [A frozen worker carried out an abandoned request](0900-a-frozen-worker-carried-out-an-abandoned-request.md) | fixed | `LateRequests` | One more request for each cancel and delete. |
 | 910 | [Retired workers take the audit log along](0910-retired-workers-take-the-audit-log-along.md) | open | `test_the_audit_log_outlives_workers_that_are_retired_one_by_one` |  |
 | 911 | [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md) | fixed | `test_the_survivors_of_a_cluster_keep_their_names_and_so_their_data` | Where some hosts are listed, one that has changed its address needs its name put back by hand. |
 | 912 | [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md) | fixed | `test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks` | None. |

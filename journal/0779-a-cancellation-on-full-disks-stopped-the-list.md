@@ -19,5 +19,5 @@ It also made many cancellations through twelve workers at once. Each saw a page 
 Each disk now keeps the last half itself. Only a job that has stored something gets those, on a second try. In the tester's case the result can now be deleted.
 `TightCluster.AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce` fails without that. It costs a field in `StoreWrite`.
 
-**What is open.** Endings that lose such a race wait until room is made for them, and so does the list. Deleting one small result was not enough in that case. The same test marks this as expected to fail.
-By reading, a job that *fails* on such disks stops the list too, as does one that is cancelled with some 800 MB of b, until a job is deleted.
+**Endings that find no page.** Those that lose such a race wait until room is made for them, as does a job that *fails* on such disks, or is cancelled with some 800 MB of b.
+[The list goes on without their states](0921-a-list-withholds-what-is-not-on-record.md).

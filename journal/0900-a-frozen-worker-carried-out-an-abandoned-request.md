@@ -19,8 +19,7 @@ and was applied to whatever the worker read on waking.
 
 Commits and parts are not checked. A commit is to go on when its client dies, and it cannot replace an acknowledged job.
 
-**What is left.** A change of a share, a user or a worker names no earlier state. It can still come late if the request reached the worker's machine
-and the hang-up did not, as when the whole machine is suspended. `LateRequests.AWorkerThatNeverHearsOfTheHangUpUndoesNothing` is expected to fail.
+A change of a share, a user or a worker [names its version](0920-a-change-names-its-version.md), for when the whole machine is suspended and the hang-up never arrives.
 
 **Tests.** `LateRequests` in the node's unit tests, and `tests/cluster/test_late_requests.py`.
 

@@ -416,3 +416,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0911 [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md)
 - 0912 [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md)
 - 0913 [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md)
+- 0920 [A change of a share, a user or a worker names its version](0920-a-change-names-its-version.md)
+- 0921 [A list withholds only the job that is not on record](0921-a-list-withholds-what-is-not-on-record.md)

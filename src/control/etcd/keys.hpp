@@ -41,7 +41,7 @@ inline constexpr char kEpochKey[] = "epoch";              // the highest so far,
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's Calibration
 
-// Under "version/" are the random marks of node/api/versioned_change.hpp.
+// Under "version/" are the marks of node/api/versioned_change.hpp.
 
 // RememberedWorkers, with only the names of those that the latest recovery heard or gave up.
 inline constexpr char kRecoveredWithKey[] = "recovered-with";

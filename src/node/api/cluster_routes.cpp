@@ -80,7 +80,9 @@ HttpReply Api::drain(const HttpRequest& request) {
 
 HttpReply Api::remove_worker(const HttpRequest& request) {
   check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
-  const VersionedChange change(worker_.etcd(), request, VersionedChange::of_worker(request.path[2]));
+  // No copy may follow another, since the worker may have come back in between.
+  const VersionedChange change(worker_.etcd(), request, VersionedChange::of_worker(request.path[2]),
+                               std::to_string(this_runtime().random()));
   worker_.members().remove(request.path[2], change.check(), change.puts()).value();
   return reply_with();
 }

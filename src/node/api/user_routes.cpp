@@ -51,9 +51,9 @@ const std::string& self_or_managed(const HttpRequest& request) {
   throw Failure(error(Code::denied, "only an admin may do that for another user"));
 }
 
-Status change_user(Worker& worker, const HttpRequest& request,
+Status change_user(Worker& worker, const HttpRequest& request, const std::string& body,
                    const std::function<void(pb::Accounts&)>& edit) {
-  const VersionedChange change(worker.etcd(), request, VersionedChange::of_user(request.path[2]));
+  const VersionedChange change(worker.etcd(), request, VersionedChange::of_user(request.path[2]), body);
   return worker.accounts().change([&](pb::Accounts& all) { change.check()(), edit(all); }, change.puts());
 }
 
@@ -96,14 +96,14 @@ HttpReply Api::users(const HttpRequest&) {
 HttpReply Api::put_user(const HttpRequest& request) {
   const Document document = read_document(request);
   const std::string& name = request.path[2];
-  change_user(worker_, request, [&](pb::Accounts& all) {
+  change_user(worker_, request, document.json.dump(), [&](pb::Accounts& all) {
     apply_user_document(document.json, name, all);
   }).value();
   return describe_user(name);
 }
 
 HttpReply Api::remove_user(const HttpRequest& request) {
-  change_user(worker_, request, [&](pb::Accounts& all) {
+  change_user(worker_, request, "", [&](pb::Accounts& all) {
     control::remove_user(all, request.path[2]);
   }).value();
   return reply_with();

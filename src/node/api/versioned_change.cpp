@@ -1,5 +1,7 @@
 #include "node/api/versioned_change.hpp"
 
+#include <fmt/ranges.h>
+
 #include "control/etcd/keys.hpp"
 #include "core/runtime/fiber.hpp"
 
@@ -19,14 +21,22 @@ std::string version_in(const control::Outcome& seen) {
   return to_hex(sha256(seen.single(0).value + '/' + seen.single(1).value)).substr(0, kVersionLength);
 }
 
+std::string mark_of(const HttpRequest& request, const std::string& detail) {
+  const auto named = request.query.find("version");
+  if (named == request.query.end()) return std::to_string(this_runtime().random());
+  return to_hex(sha256(
+      fmt::format("{} {} {} {}", named->second, request.method, fmt::join(request.path, "/"), detail)));
+}
+
 }  // namespace
 
 std::string VersionedChange::current_version(control::KeyValue& etcd, const std::string& key) {
   return version_in(read_mark(etcd, key));
 }
 
-VersionedChange::VersionedChange(control::KeyValue& etcd, const HttpRequest& request, std::string key)
-    : etcd_(etcd), request_(request), mark_{std::move(key), std::to_string(this_runtime().random())} {}
+VersionedChange::VersionedChange(control::KeyValue& etcd, const HttpRequest& request, std::string key,
+                                 const std::string& detail)
+    : etcd_(etcd), request_(request), mark_{std::move(key), mark_of(request, detail)} {}
 
 std::function<void()> VersionedChange::check() const {
   return [this] {
@@ -34,7 +44,6 @@ std::function<void()> VersionedChange::check() const {
     const auto named = request_.query.find("version");
     if (named == request_.query.end()) return;
     const control::Outcome seen = read_mark(etcd_, mark_.key);
-    // A write can be applied and still be reported as not held.
     if (seen.single(0).value == mark_.value || version_in(seen) == named->second) return;
     throw Failure(error(Code::conflict, "another change has come since that version; ask for it again"));
   };

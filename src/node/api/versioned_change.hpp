@@ -12,7 +12,8 @@ namespace farsolve::node {
 // Keeps a request that comes late from undoing a later one, even if its worker never hears of the hang-up.
 //
 // A job's shares, a user and a worker each have a mark in etcd, which every request replaces, also one that
-// finds nothing to change. A request that names a version is refused unless the mark is still that one.
+// finds nothing to change. A request that names a version is refused unless the mark is still that one,
+// or its own.
 // A mark is written only together with its subject's own key. So a write that is conditional on that key, as
 // it was read before check(), cannot follow another request's.
 //
@@ -26,7 +27,10 @@ class VersionedChange {
 
   static std::string current_version(control::KeyValue& etcd, const std::string& key);
 
-  VersionedChange(control::KeyValue& etcd, const HttpRequest& request, std::string key);
+  // Copies of one request leave the same mark, and may follow each other: the first may have failed halfway.
+  // `detail` is whatever tells requests apart besides their method, path and version.
+  VersionedChange(control::KeyValue& etcd, const HttpRequest& request, std::string key,
+                  const std::string& detail = {});
 
   // To be called between each read of the subject and the write, for as long as this object lives.
   std::function<void()> check() const;

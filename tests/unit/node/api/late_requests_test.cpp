@@ -175,7 +175,9 @@ TEST_F(LateRequests, ARequestThatWasNeverRepeatedYieldsToALaterOneThatChangedNot
       const auto late = send("a1", call);
       EXPECT_TRUE(!late && late.error().code == Code::conflict) << call.method << ' ' << call.target;
       EXPECT_FALSE(deed.is_in_effect()) << call.method << ' ' << call.target;
-      EXPECT_TRUE(send("a1", versioned(deed.call, deed.subject)));
+      const Call afresh = versioned(deed.call, deed.subject);
+      EXPECT_TRUE(send("a1", afresh));
+      EXPECT_TRUE(send("b1", afresh)) << "it can be repeated";
       EXPECT_TRUE(deed.is_in_effect()) << call.method << ' ' << call.target;
     }
   });
