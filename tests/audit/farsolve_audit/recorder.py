@@ -39,7 +39,8 @@ def _digest_output(call: Call, stdout: str) -> None:
         call.malformed = "one JSON document"
         return
     if isinstance(document, list):
-        call.listing = {job["id"]: job["state"] for job in document if "state" in job}
+        # A state that is withheld on full disks tells as little as "paused" does.
+        call.listing = {job["id"]: job["state"] or "paused" for job in document if "state" in job}
     elif "token_id" in document:
         call.token_id = document["token_id"]
     elif "state" in document:
