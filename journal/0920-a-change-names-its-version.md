@@ -18,8 +18,8 @@ The worker refuses with 409 if another request has replaced the mark since. A cl
 
 A request without `version` is served as before, and replaces the mark too. So earlier clients and workers work with these, but only the hang-up protects their requests.
 
-**Tests.** `LateRequests.AWorkerThatNeverHearsOfTheHangUpUndoesNothing` is no longer expected to fail. It now sends the version, as the clients do, and covers seven kinds of request.
+**Tests.** `LateRequests.AWorkerThatNeverHearsOfTheHangUpUndoesNothing` is no longer expected to fail. It now sends the version, as the clients do, and covers seven kinds of request. It fails without the check.
 Three more tests of `LateRequests` cover requests that change nothing, and tokens. `test_a_late_share_undoes_no_unshare_without_any_hang_up` replays what the command line and Python sent.
 
 **Cost.** One more request and two more rounds among the voters for each such change, and a write where nothing changes. One small key stays in etcd for each job, user and worker that was ever changed so.
-Changes of one subject at the same moment take turns, and a client that is overtaken 100 times exits 3. No protocol or data format is raised.
+Changes of one subject at the same moment take turns (16 shares of one job took 7 s), and a client that is overtaken 100 times exits 3. No protocol or data format is raised.

@@ -15,6 +15,8 @@ Three other answers were rejected:
 - An earlier state could take an ending back. The job table is told of a record only after clients may have seen it, and a tombstone does not know how its job had ended.
 - Leaving the job out without a word would look like a deletion. For that reason a client must ask with `withhold=1`, and earlier clients still get 503.
 
-**Tests.** `TightCluster.AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce` no longer has an expected failure. `AJobThatFailsOnFullDisksIsWithheldFromTheListUntilThereIsRoom` is new.
+**Tests.** `TightCluster.AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce` no longer has an expected failure. `AJobThatFailsOnFullDisksIsWithheldFromTheListUntilThereIsRoom` is new. Both fail without the fix.
 
-**Cost.** A script that reads `list --json` can meet an entry with only `id`, `reason` and a null `state`, where it used to get exit 3. `status` of that one job still exits 3 until there is room.
+**The case again.** A tester had stopped the list with one cancellation of an upload with rows, while another program took whatever was freed. Now the list names that job and shows the rest, and the results can be deleted.
+
+**Cost.** Each list tries those records again, 16 at a time, which took 4 s with one of them on eight workers. A script that reads `list --json` can meet an entry with only `id`, `reason` and a null `state`, where it used to get exit 3. `status` of that one job still exits 3 until there is room.
