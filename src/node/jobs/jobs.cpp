@@ -139,7 +139,7 @@ void Jobs::explain_waits(std::span<JobView> views) {
 }
 
 Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, const std::string& after,
-                           Index limit) {
+                           Index limit, bool may_withhold) {
   return capture([&] {
     JobPage page;
     if (const Status quorum = members_.quorum().check(); !quorum) {
@@ -155,9 +155,13 @@ Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, co
     };
     std::vector<pb::Job> jobs = table_.list_after(after, limit, matters).value();
     if (std::ssize(jobs) == limit) page.next = jobs.back().id();
+    std::set<std::string> withheld;
     for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) {
-      records_.secure(jobs[i]).value();
+      if (!may_withhold) return records_.secure(jobs[i]).value();
+      if (!records_.secure_if_room(jobs[i]).value()) withheld.insert(jobs[i].id());
     }).value();
+    std::erase_if(jobs, [&](const pb::Job& job) { return withheld.contains(job.id()); });
+    page.withheld.assign(withheld.begin(), withheld.end());
     std::ranges::stable_sort(jobs, {}, [](const pb::Job& job) { return job.timing().created_at_s(); });
     for (pb::Job& job : jobs) {
       if (job.state() != pb::DELETED) page.views.push_back({std::move(job)});
@@ -238,7 +242,8 @@ Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bo
     return job.state() == pb::DELETED || (std::ranges::count(job.shared_with(), reader) > 0) == shared;
   };
   return capture([&] {
-    const pb::Job job = doubting_absence([&] { return table_.update_after_a_lull(id, edit); }).value();
+    const pb::Job job =
+        doubting_absence([&] { return table_.update_after_a_lull(id, edit, intent.also); }).value();
     members_.history().anchor(control::kJobs.key(id), is_decided).value();
     return shown(job);
   });
