@@ -20,6 +20,6 @@ The late voters' logs ended in a later term than the others', so they won the ne
 A second tester showed that one slow answer, or an election among the others, let a late voter start. A voter that is ahead of most others now waits up to 10 s for them to commit:
 `ADiskFromALaterTermWaitsOutTheOthersElection`. A start can cost that much more.
 
-**What is left.** If both histories end in the same term, or the others have no leader for those 10 s, as when all restart together,
-a late voter can still win an election before it is replaced. etcd then stops again, and the voters have to be rebuilt as in docs/control.md. No job is lost.
-Waiting for ever is no cure: an honest voter that is ahead looks the same, and the others may need its vote. `ADiskWithALostHistoryDoesNotVoteWhileTheOthersHaveNoLeader` is expected to fail.
+**What was left**, until [0925](0925-voters-compare-their-logs.md) mended most of it. If both histories end in the same term, or the others have no leader for those 10 s, as when all restart together,
+a late voter could still win an election before it was replaced. etcd then stopped again, and the voters had to be rebuilt as in docs/control.md. No job was lost.
+Waiting for ever is no cure: an honest voter that is ahead looks the same, and the others may need its vote.

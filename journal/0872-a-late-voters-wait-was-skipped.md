@@ -12,5 +12,5 @@
 
 **Cost.** Such a start can take 10 s more after each interruption.
 
-**The rest of 0841 stays open.** If the others have applied an entry of an earlier term at or beyond this voter's last index, that would prove its history lost, without a leader.
-But it proves nothing while they have not come so far, or if both histories end in one term. It was not built.
+**The rest of 0841 stayed open** until [0925](0925-voters-compare-their-logs.md). If the others have applied an entry of an earlier term at or beyond this voter's last index, that would prove its history lost, without a leader.
+But it proves nothing while they have not come so far, or if both histories end in one term.

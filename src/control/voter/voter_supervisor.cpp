@@ -23,6 +23,7 @@ constexpr Seconds kEarlyExit{30};
 constexpr Index kEarlyExitsThatCondemn = 3;
 constexpr Seconds kTimeToAnswer{2}, kTimeToCommit{10};
 constexpr Seconds kStuckLookInterval{3};
+constexpr Seconds kCompareLogsEvery{5};
 constexpr Index kLooksThatShowStuck = 8;
 // etcd has room for one learner. One whose supervisor has been silent for this time, or that has not caught
 // up in the longer one, is taken for dead; if it is not, it simply asks again.
@@ -60,7 +61,7 @@ VoterSupervisor::VoterSupervisor(EventLoop& loop, const NodeConfig& config, Rpc&
       transport_(transport),
       members_(transport, config),
       witness_(rpc, disk, config.name, peers_of(config), has_etcd_log()),
-      log_mark_(disk, fmt::format("{}/member/wal", kEtcdFolder)) {}
+      log_mark_(disk, kEtcdLogFolder) {}
 
 void VoterSupervisor::run() {
   Instant next_complaint = now() + kComplainEvery / 4;
@@ -109,6 +110,13 @@ void VoterSupervisor::watch_etcd() {
   beside.spawn([&] { report_status(); });
   beside.spawn([&] {
     if (is_stuck_at_start()) damaged = true;
+  });
+  // It may have started before the others, or have been cut off and never stopped.
+  beside.spawn([&] {
+    do sleep_for(kCompareLogsEvery);
+    while (!witness_.is_contradicted());
+    spdlog::warn("{} holds another history than a majority of the voters", self_.name);
+    damaged = true;
   });
   while (etcd_->running()) {
     if (damaged) return set_database_aside();
@@ -327,7 +335,7 @@ void VoterSupervisor::win_vote(std::uint64_t id) {
 }
 
 void VoterSupervisor::launch(std::vector<VoterConfig> members, bool joining) {
-  if (!has_etcd_log()) log_mark_.forget();
+  if (!has_etcd_log()) log_mark_.forget(), witness_.forget_log();
   const std::filesystem::path folder = absolute(config_.data_dir / kEtcdFolder).lexically_normal();
   etcd_.emplace(loop_, EtcdLaunch{.self = self_,
                                   .folder = folder,
@@ -342,8 +350,6 @@ bool VoterSupervisor::is(const pb::etcd::Member& member, const VoterConfig& vote
 }
 
 // etcd renames this folder into place once it is whole.
-bool VoterSupervisor::has_etcd_log() {
-  return !disk_.list(fmt::format("{}/member/wal", kEtcdFolder)).value().empty();
-}
+bool VoterSupervisor::has_etcd_log() { return !disk_.list(kEtcdLogFolder).value().empty(); }
 
 }  // namespace farsolve::control

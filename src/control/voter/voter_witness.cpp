@@ -24,6 +24,12 @@ constexpr Seconds kLongestLapse{3};
 constexpr Seconds kStatusLasts{2};  // less than an election takes
 // A replaced voter leaps ahead, past any tick of its predecessor that only an absent voter knows.
 constexpr Index kLeap = 1'000'000;
+constexpr Seconds kTimeToReadLog{2};
+
+// An old disk that a majority has taken in is old no more, but voters that were away may know later ticks of
+// it, from the history that was lost. So it leaps to a tick that they cannot know. Whatever the clock says,
+// ticks only rise: a wrong one just makes no leap.
+Index tick_of_today() { return Index(std::clamp(this_runtime().unix_time_s() * 1e3, 0.0, 1e15)); }
 
 bool same_cluster(const State& a, const State& b) {
   return !a.founders().empty() && std::ranges::equal(a.founders(), b.founders());
@@ -49,7 +55,12 @@ Address supervisor_address(const VoterConfig& voter) {
 
 VoterWitness::VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::vector<Peer> voters,
                            bool has_etcd_log)
-    : rpc_(rpc), disk_(disk), voters_(std::move(voters)), majority_(std::ssize(voters_) / 2 + 1) {
+    : rpc_(rpc),
+      disk_(disk),
+      voters_(std::move(voters)),
+      majority_(std::ssize(voters_) / 2 + 1),
+      heard_(voters_.size()),
+      log_(disk, kEtcdLogFolder) {
   std::ranges::sort(voters_, {}, &Peer::address);
   me_ = int(std::ranges::find(voters_, self, &Peer::name) - voters_.begin());
   require(me_ < std::ssize(voters_), "a voter is among the voters");
@@ -79,6 +90,13 @@ VoterWitness::VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::v
     reply.message.set_may_lead(now() >= known_to_follow_until_);
     return reply;
   });
+  log_service_ = rpc_.serve<pb::ShowCommittedEntry, pb::CommittedEntry>(
+      [this](const pb::ShowCommittedEntry& request, Buffer) {
+        if (state_.standing() != State::MEMBER || !std::ranges::equal(request.founders(), state_.founders()))
+          return With<pb::CommittedEntry>{};
+        log_.read_on();
+        return With{log_.nearest_to(request.index())};
+      });
 }
 
 VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Trial& trial) {
@@ -95,6 +113,7 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Tri
 
   // Any majority has a voter that is neither wiped nor rolled back, and that would have objected.
   if (witnesses_of(state_, census) + 1 < majority_) return Verdict::wait;
+  if (is_contradicted()) return Verdict::diverged;
 
   // A leader that was frozen may have been succeeded. Old disks must not give it back its majority, since the
   // workers look for lost history only after an election. So one that cannot commit has to step down first.
@@ -129,13 +148,37 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Tri
 void VoterWitness::note_status(std::uint64_t term, bool leads, Instant asked_at) {
   state_.set_term(term);
   ahead_since_.reset();
+  if (!std::exchange(has_joined_, true)) owes_leap_ = true;  // etcd answers only from then on
   known_to_follow_until_ = leads ? Instant::min() : Instant(asked_at + kStatusLasts);
+}
+
+void VoterWitness::note_exit() {
+  known_to_follow_until_ = Instant::max();
+  has_joined_ = owes_leap_ = false;
+}
+
+bool VoterWitness::is_contradicted() {
+  if (std::ranges::count(heard_, true) < majority_ || !capture([&] { log_.read_on(); })) return false;
+  pb::ShowCommittedEntry request;
+  *request.mutable_founders() = state_.founders();
+  request.set_index(log_.last().index());
+  if (request.index() == 0) return false;
+  Index against = 0;
+  const auto ask = [&](Index voter) {
+    if (!heard_[voter]) return;
+    const auto reply = rpc_.call<pb::CommittedEntry>(voters_[voter].address, request, kTimeToReadLog);
+    if (reply && log_.contradicts(reply->message)) ++against;
+  };
+  for_each_index(std::ssize(voters_), std::ssize(voters_), ask).value();
+  return against >= majority_;
 }
 
 bool VoterWitness::while_running(bool has_etcd_log) {
   if (rolled_back()) return false;
   // On a full disk the tick stands still, and so does etcd.
-  std::ignore = tick(state_.ticks(me_) + 1, has_etcd_log ? State::MEMBER : state_.standing());
+  const bool leaps = owes_leap_;
+  const Index next = std::max(state_.ticks(me_) + 1, leaps ? tick_of_today() : 0);
+  if (tick(next, has_etcd_log ? State::MEMBER : state_.standing()) && leaps) owes_leap_ = false;
   find_cluster(exchange());
   return in_good_standing(state_);
 }
@@ -149,6 +192,7 @@ VoterWitness::Census VoterWitness::exchange() {
   const auto ask = [&](Index voter) {
     if (voter == me_) return;
     const auto reply = rpc_.call<State>(voters_[voter].address, state_, kTimeout);
+    heard_[voter] = reply.ok();
     if (!reply || reply->message.voter_list() != state_.voter_list()) return;
     learn_from(reply->message);
     census.push_back(reply->message);

@@ -5,12 +5,16 @@
 #include <string>
 #include <vector>
 
+#include "control/voter/committed_log.hpp"
 #include "core/config.hpp"
 #include "core/disk/disk.hpp"
 #include "core/runtime/rpc.hpp"
 #include "farsolve/voter.pb.h"
 
 namespace farsolve::control {
+
+// In a voter's data folder.
+inline constexpr char kEtcdLogFolder[] = "etcd/member/wal";
 
 // Where a voter's supervisor listens: on its peer address, 1,000 ports up.
 Address supervisor_address(const VoterConfig& voter);
@@ -42,7 +46,13 @@ class VoterWitness {
       bool has_etcd_log, const Trial& trial = [] { return std::nullopt; });
   // What its running etcd has answered. These two never wait.
   void note_status(std::uint64_t term, bool leads, Instant asked_at);
-  void note_exit() { known_to_follow_until_ = Instant::max(); }
+  void note_exit();
+  // Before etcd starts without a log.
+  void forget_log() { log_.forget(); }
+  // Whether a majority of the voters have committed other entries than this one has. That cannot happen
+  // within one history, however far some lag, and they need no vote of this one. May be called beside the
+  // others.
+  bool is_contradicted();
   // Ticks, and returns false if the disk turns out to be old after all.
   bool while_running(bool has_etcd_log);
   Status condemn();
@@ -72,7 +82,11 @@ class VoterWitness {
   Instant known_to_follow_until_ = Instant::max();  // an etcd starts as a follower
   std::optional<Instant> ahead_since_;              // of voters that have not shown that they commit
   Instant ahead_until_;                             // when that was last seen
-  Rpc::Registration service_;
+  bool has_joined_ = false;                         // its etcd has committed something since it started
+  bool owes_leap_ = false;
+  std::vector<bool> heard_;  // by voter, when it was last asked
+  CommittedLog log_;
+  Rpc::Registration service_, log_service_;
 };
 
 }  // namespace farsolve::control

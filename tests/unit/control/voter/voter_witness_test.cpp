@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/unit/control/voter/log_writer.hpp"
 #include "tests/world/expected_failure.hpp"
 #include "tests/world/world.hpp"
 
@@ -35,6 +36,9 @@ class Witnesses : public testing::Test {
       voter(i).disk().sync("log").value();
       for (; witness.while_running(true); sleep_for(Seconds(0.5))) {
         if (i != hung) witness.note_status(term, i == leader, now());
+        if (!witness.is_contradicted()) continue;
+        verdicts[i] = Verdict::diverged;
+        world::sleep_forever();
       }
       verdicts[i] = Verdict::replace;
       world::sleep_forever();
@@ -46,6 +50,14 @@ class Witnesses : public testing::Test {
       voter(i).restart();
       verdicts[i] = Verdict::wait;
     }
+  }
+
+  // After ten entries that all have in common.
+  void commit(std::initializer_list<int> voters, std::uint64_t last, std::uint64_t in_term,
+              const std::string& text) {
+    const LogWriter log =
+        LogWriter().entries(1, 10, 1, "common").entries(11, last, in_term, text).commit(last);
+    for (const int i : voters) voter(i).run([&] { log.save(voter(i).disk()); });
   }
 
   // After a long while, a letter for each voter.
@@ -199,16 +211,73 @@ TEST_F(Witnesses, ADiskThatIsAheadGivesItsVoteInTheEndThoughAnswersAreLostNowAnd
 TEST_F(Witnesses, ADiskWithALostHistoryDoesNotVoteWhileTheOthersHaveNoLeader) {
   term = 5, leader = 7;
   with_cluster([&] {
+    commit({1, 3, 5}, 30, 5, "lost");
     for (const int i : {1, 3, 5}) voter(i).lose_power();
     committing_in = term = 3;  // the other five have gone back, and go on from there
+    commit({0, 2, 4, 6, 7}, 20, 3, "new");
     ASSERT_EQ(verdicts_later(), "v-v-v-vv");
     leader = -1, committing_in.reset();
     sleep_for(Seconds(1));
     restart({1});
     const std::string letters = verdicts_later();
     ASSERT_EQ(letters.substr(2), "v-v-vv");
-    EXPECTED_TO_FAIL("bug 841: a lost history can win the election, and then nothing is committed",
+    EXPECT_NE(letters[1], 'v');
+  });
+}
+
+TEST_F(Witnesses, ALostHistoryOfTheSameTermGivesWayThoughItStartedFirst) {
+  with_cluster([&] {
+    commit({1, 3, 5}, 30, 1, "lost");
+    for (const int i : {1, 3, 5}) voter(i).lose_power();
+    commit({0, 2, 4, 6, 7}, 20, 1, "new");
+    for (const int i : {0, 2, 4, 6, 7}) voter(i).lose_power();
+    restart({0, 1, 2, 3, 4, 5, 6});
+    ASSERT_EQ(verdicts_later(), "vvvvvvv-");
+    restart({7});
+    EXPECT_EQ(verdicts_later(), "vdvdvdvv");
+  });
+}
+
+TEST_F(Witnesses, ALostHistoryDoesNotVoteThoughPowerFailedDuringTheOthersFirstCommit) {
+  with_cluster([&] {
+    commit({1, 3, 5}, 30, 5, "lost");
+    for (const int i : {1, 3, 5}) voter(i).lose_power();
+    commit({0, 2, 4, 6}, 11, 3, "new");
+    commit({7}, 10, 1, "");
+    restart({0, 1, 2, 3, 4, 5, 6, 7});
+    const std::string letters = verdicts_later();
+    EXPECTED_TO_FAIL("bug 841: it can win the fifth over, and then neither history has a majority",
                      EXPECT_NE(letters[1], 'v'));
+  });
+}
+
+TEST_F(Witnesses, NoDiskGivesWayToVotersThatOnlyLagOrToHalfOfThem) {
+  with_cluster([&] {
+    commit({1, 3, 5}, 30, 5, "kept");
+    commit({0, 2, 4, 6, 7}, 10, 1, "");
+    restart({0, 1, 2, 3, 4, 5, 6, 7});
+    EXPECT_EQ(verdicts_later(), "vvvvvvvv");
+    commit({7}, 30, 5, "kept");
+    commit({0, 2, 4, 6}, 40, 6, "other");
+    restart({0, 1, 2, 3, 4, 5, 6, 7});
+    EXPECT_EQ(verdicts_later(), "vvvvvvvv");
+  });
+}
+
+TEST_F(Witnesses, OldDisksThatAMajorityHasTakenInAreNotCondemnedByLateVotersAtARestart) {
+  with_cluster([&] {
+    std::map<int, world::Drive::Snapshot> old;
+    for (const int i : {0, 2, 4}) old[i] = voter(i).drive().snapshot();
+    for (const int i : {6, 7}) voter(i).lose_power();
+    sleep_for(Seconds(100));
+    commit({1, 3, 5}, 30, 1, "lost");
+    for (int i = 0; i < 6; ++i) voter(i).lose_power();
+    for (const int i : {0, 2, 4}) voter(i).drive().roll_back(old[i]);
+    restart({0, 2, 4, 6, 7});
+    ASSERT_EQ(verdicts_later(), "v-v-v-vv");
+    commit({0, 2, 4, 6, 7}, 20, 1, "new");
+    restart({0, 1, 2, 3, 4, 5, 6, 7});
+    EXPECT_EQ(verdicts_later(), "vdvdvdvv");
   });
 }
 
