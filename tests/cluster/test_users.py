@@ -342,7 +342,6 @@ def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Ne
     assert [each["request"] for each in boss.ask("audit", user="bob")["entries"]][0] == "PUT /v1/jobs/model"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 910: nothing copies the audit log again")
 def test_the_audit_log_outlives_workers_that_are_retired_one_by_one(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=8, rtt_ms=2)
     cluster.add_user("mallory", admin=True, via="worker1")

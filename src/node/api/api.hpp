@@ -54,6 +54,8 @@ class Api {
   HttpReply drain(const HttpRequest&);
   HttpReply remove_worker(const HttpRequest&);
   HttpReply recover(const HttpRequest&);
+  std::map<std::string, ClusterLog::Handover> hand_over_logs(const std::set<std::string>& leaving,
+                                                             Seconds timeout);
 
   // In job_routes.cpp.
   HttpReply list(const HttpRequest&);

@@ -12,6 +12,9 @@
 namespace farsolve::node {
 namespace {
 
+constexpr Index kHandoversAtOnce = 64;
+constexpr Seconds kTimeToLookAtHandover{2}, kTimeToHandOver{8};
+
 std::set<std::string> names_in(const HttpRequest& request, const std::string& list) {
   std::set<std::string> names;
   std::istringstream text(parameter(request, list));
@@ -37,10 +40,44 @@ HttpReply Api::health(const HttpRequest&) {
                      {"without_quorum_s", quorum.held() ? 0 : (now() - lost_at).count()}});
 }
 
-HttpReply Api::cluster(const HttpRequest&) { return reply_with(cluster_document(worker_)); }
+// Of those among them that are live workers.
+std::map<std::string, ClusterLog::Handover> Api::hand_over_logs(const std::set<std::string>& leaving,
+                                                                Seconds timeout) {
+  const std::vector<Member> workers = worker_.members().workers();
+  std::map<std::string, ClusterLog::Handover> outcomes;
+  for_each_index(std::ssize(workers), kHandoversAtOnce, [&](Index i) {
+    if (workers[i].live && leaving.contains(workers[i].name))
+      outcomes.emplace(workers[i].name, log_.ask_to_hand_over(workers[i], leaving, timeout));
+  }).value();
+  return outcomes;
+}
+
+HttpReply Api::cluster(const HttpRequest&) {
+  Json document = cluster_document(worker_);
+  std::set<std::string> drained;
+  for (const Json& node : document["nodes"]) {
+    if (node["state"] == "drained") drained.insert(node["name"].get<std::string>());
+  }
+  if (drained.empty()) return reply_with(document);
+  for (const auto& [name, outcome] : hand_over_logs(drained, kTimeToLookAtHandover)) {
+    if (outcome == ClusterLog::Handover::done) drained.erase(name);
+  }
+  for (Json& node : document["nodes"]) {
+    if (drained.contains(node["name"].get<std::string>())) node["state"] = "draining";
+  }
+  return reply_with(document);
+}
 
 HttpReply Api::may_stop(const HttpRequest& request) {
-  const std::string objection = objection_to_stopping(names_in(request, "nodes"), worker_);
+  const std::set<std::string> names = names_in(request, "nodes");
+  std::string objection = objection_to_stopping(names, worker_);
+  // Their disks may be about to be replaced. But a handover that fails, as on full disks, forbids no restart.
+  if (objection.empty()) {
+    for (const auto& [name, outcome] : hand_over_logs(names, kTimeToHandOver)) {
+      if (outcome == ClusterLog::Handover::under_way)
+        objection = fmt::format("{} is still handing over its audit log", name);
+    }
+  }
   return reply_with({{"may_stop", objection.empty()}, {"reason", objection}});
 }
 
@@ -79,6 +116,12 @@ HttpReply Api::drain(const HttpRequest& request) {
 HttpReply Api::remove_worker(const HttpRequest& request) {
   check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
   worker_.members().remove(request.path[2], request.check_client_waits).value();
+  // It may have died before it handed its logs over, and any other worker may have the only copies left.
+  scope_.spawn([this] {
+    for (const Member& other : worker_.members().workers()) {
+      if (other.live) log_.ask_to_hand_over(other, {}, kTimeToHandOver);
+    }
+  });
   return reply_with();
 }
 

@@ -108,6 +108,8 @@ class Cluster {
 
   Settings settings{.founding_workers = 1};  // of the workers that start from now on
   Bytes memory = kGiB;                       // likewise
+  // What it returns lives in the worker's process, as long as the worker does.
+  std::function<std::shared_ptr<void>(Worker&)> beside_worker;
   world::World world;
   world::SimulatedEtcd etcd;
 
@@ -123,6 +125,7 @@ class Cluster {
     config.settings = settings;
     wait_until_disk_works(node.disk());
     Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, config, memory);
+    const std::shared_ptr<void> beside = beside_worker ? beside_worker(worker) : nullptr;
     Worker*& entry = workers_[node.name()];
     const std::shared_ptr<void> listed(entry = &worker, [&entry](void*) { entry = nullptr; });
     worker.wait_until_disk_is_dead();

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <charconv>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -17,6 +19,12 @@ using Json = nlohmann::ordered_json;
 constexpr char kFolder[] = "audit";
 constexpr char kOlder[] = ".older";
 constexpr Bytes kFileSize = 512 * kKiB;
+// What others have handed over lies in a third file, so that it pushes out no newer entries.
+constexpr char kInherited[] = ".inherited";
+constexpr char kMergedFile[] = ".merged";  // until it is whole
+constexpr std::size_t kMostInherited = 4 * kMiB;
+constexpr Index kHeirs = 2, kMostRefusals = 4;
+constexpr Seconds kTimeoutWithHeir{30};
 constexpr Seconds kFlushInterval{0.5};
 constexpr Seconds kTimeoutWithWorker{5};
 constexpr Seconds kTimeoutToSettle{1};
@@ -108,6 +116,47 @@ class Selection {
   std::set<std::pair<double, std::string>> entries_;
 };
 
+std::string ring_of(std::string file) {
+  for (const std::string_view ending : {kOlder, kInherited}) {
+    if (file.ends_with(ending)) file.resize(file.size() - ending.size());
+  }
+  return file;
+}
+
+// With their seals, and without what a crash has torn or a disk has damaged.
+std::string sound_lines(std::string_view lines, bool of_job) {
+  std::string sound;
+  std::istringstream text{std::string(lines)};
+  for (std::string line; std::getline(text, line);) {
+    line.erase(std::min(line.find('\0'), line.size()));
+    if (line.starts_with('{') && is_well_formed(Json::parse(unsealed(line), nullptr, false), of_job))
+      sound += "\n" + line;
+  }
+  return sound;
+}
+
+// Each line once, in the order of time, and only the latest if they are too many.
+std::string merged(const std::string& lines) {
+  constexpr std::string_view kTime = R"("time_s":)";
+  std::set<std::pair<double, std::string>> entries;
+  std::size_t size = 0;
+  std::istringstream text(lines);
+  for (std::string line; std::getline(text, line);) {
+    const std::size_t at = line.find(kTime);
+    double time_s = NAN;
+    if (at != line.npos) std::from_chars(line.data() + at + kTime.size(), line.data() + line.size(), time_s);
+    if (std::isfinite(time_s) && entries.emplace(time_s, line).second) size += line.size() + 1;
+  }
+  std::string latest;
+  for (const auto& [time_s, line] : entries) {
+    if (size > kMostInherited)
+      size -= line.size() + 1;
+    else
+      latest += "\n" + line;
+  }
+  return latest;
+}
+
 // Of a file that could not be examined at the start. Throws Failure while that lasts.
 Bytes size_of(Disk& disk, const std::string& file) {
   const std::vector<Disk::Entry> files = disk.list(kFolder).value();
@@ -123,13 +172,21 @@ ClusterLog::ClusterLog(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& 
     : rpc_(rpc), disk_(disk), directory_(directory), scope_(runtime) {
   const std::vector<Disk::Entry> files = disk.list(kFolder).value();
   for (const Disk::Entry& file : files) sizes_[file.name] = file.size;
-  services_ = {rpc.serve<pb::KeepAudit, pb::AuditKept>([this](const pb::KeepAudit& copy, Buffer) {
-                 if (copy.ring().find('/') == std::string::npos) append(copy.ring(), copy.lines());
-                 return With<pb::AuditKept>{};
-               }),
-               rpc.serve<pb::ReadAudit, pb::AuditLines>([this](const pb::ReadAudit& query, Buffer) {
-                 return With<pb::AuditLines>{{}, Buffer::copy_of(read_own(query))};
-               })};
+  sizes_.erase(kMergedFile);
+  services_ = {
+      rpc.serve<pb::KeepAudit, pb::AuditKept>([this](const pb::KeepAudit& copy, Buffer) {
+        if (copy.ring().find('/') == std::string::npos)
+          copy.inherited() ? inherit(copy.ring(), copy.lines()) : append(copy.ring(), copy.lines());
+        return With<pb::AuditKept>{};
+      }),
+      rpc.serve<pb::ReadAudit, pb::AuditLines>([this](const pb::ReadAudit& query, Buffer) {
+        With<pb::AuditLines> reply;
+        if (query.leaving().empty())
+          reply.payload = Buffer::copy_of(read_own(query));
+        else
+          reply.message.set_not_handed_over(!hand_over({query.leaving().begin(), query.leaving().end()}));
+        return reply;
+      })};
   scope_.spawn([this] {
     for (;; flush()) {
       woken_.wait([&] { return has_news_; });
@@ -189,6 +246,8 @@ void ClusterLog::send_copy(const std::string& ring, const std::string& lines) {
   const Member& self = directory_.self();
   std::vector<Member> keepers = directory_.workers();
   std::erase_if(keepers, [&](const Member& worker) { return !worker.live || worker.site == self.site; });
+  if (!std::ranges::all_of(keepers, &Member::draining))
+    std::erase_if(keepers, [](const Member& worker) { return worker.draining; });
   if (keepers.empty()) return;
   pb::KeepAudit copy;
   copy.set_ring(ring);
@@ -213,6 +272,114 @@ std::string ClusterLog::read_own(const pb::ReadAudit& query) {
     offload(Lane::io, [&] { selection.add(lines->view()); });
   }
   return fmt::format("{}", fmt::join(selection.lines(), "\n"));
+}
+
+ClusterLog::Handover ClusterLog::ask_to_hand_over(const Member& worker, const std::set<std::string>& leaving,
+                                                  Seconds timeout) {
+  pb::ReadAudit request;
+  request.set_user("/");  // a release that knows no handover finds nothing to read
+  request.add_leaving(worker.name);
+  for (const std::string& name : leaving) request.add_leaving(name);
+  const Instant asked_at = now();
+  const auto reply = rpc_.call<pb::AuditLines>(worker.address, request, timeout);
+  if (!reply) return now() - asked_at > timeout / 2 ? Handover::under_way : Handover::failed;
+  return reply->message.not_handed_over() ? Handover::failed : Handover::done;
+}
+
+bool ClusterLog::hand_over(const std::set<std::string>& leaving) {
+  const Instant asked_at = now();
+  const auto turn = handing_over_.acquire();
+  if (last_handover_.began > asked_at && last_handover_.leaving == leaving) return last_handover_.done;
+  const Instant began = now();
+  flush();
+  std::vector<Member> heirs = directory_.workers();
+  std::erase_if(heirs, [&](const Member& other) {
+    return !other.live || other.draining || leaving.contains(other.name);
+  });
+  std::set<std::string> names;
+  for (const auto& [file, size] : sizes_) {
+    if (file.find(kDetails) == file.npos) names.insert(ring_of(file));
+  }
+  const std::vector<std::string> rings(names.begin(), names.end());
+  bool done = true;
+  for_each_index(std::ssize(rings), kRingsAtOnce, [&](Index i) {
+    const auto handed = capture([&] { return hand_over_ring(rings[i], heirs); });
+    if (handed && handed.value()) return;
+    spdlog::warn("The log {} cannot be handed over: {}", rings[i],
+                 handed ? "no other worker takes it" : handed.error().message);
+    done = false;
+  }).value();
+  last_handover_ = {began, leaving, done};
+  return done;
+}
+
+// All workers choose the same heirs for a ring, so its entries do not spread further with every handover.
+bool ClusterLog::hand_over_ring(const std::string& ring, std::vector<Member> heirs) {
+  const std::string text = read_ring(ring);
+  std::ranges::sort(heirs, {}, [&](const Member& heir) { return sha256(ring + "/" + heir.name); });
+  Index taken = 0;
+  for (Index refusals = 0; !heirs.empty() && taken < kHeirs && refusals < kMostRefusals;) {
+    const Member heir = heirs.front();
+    heirs.erase(heirs.begin());
+    if (!bequeath(ring, text, heir)) {
+      ++refusals;
+      continue;
+    }
+    ++taken;
+    std::ranges::stable_partition(heirs, [&](const Member& other) { return other.site != heir.site; });
+  }
+  return taken > 0;
+}
+
+// The oldest file first, so that new entries only lengthen the text.
+std::string ClusterLog::read_ring(const std::string& ring) {
+  const auto turn = files_.acquire();
+  std::string text;
+  for (const std::string& file : {ring + kInherited + kOlder, ring + kInherited, ring + kOlder, ring})
+    text += "\n" + read_file(file);
+  return text;
+}
+
+std::string ClusterLog::read_file(const std::string& file) {
+  const auto known = sizes_.find(file);
+  if (known == sizes_.end()) return "";
+  if (known->second < 0) known->second = size_of(disk_, file);
+  if (known->second == 0) return "";
+  const auto lines = disk_.read(path_of(file), 0, known->second);
+  return !lines && lines.error().code == Code::not_found ? "" : std::string(lines->view());
+}
+
+// Sends only what that heir has not had.
+bool ClusterLog::bequeath(const std::string& ring, std::string_view text, const Member& heir) {
+  Bequest& last = bequests_[{ring, heir.name}];
+  const bool continues = last.disk_mark == heir.disk_mark && last.size <= text.size() &&
+                         last.checksum == checksum(text.substr(0, last.size));
+  pb::KeepAudit copy;
+  copy.set_ring(ring + kInherited);
+  copy.set_inherited(true);
+  offload(Lane::io, [&] {
+    copy.set_lines(sound_lines(text.substr(continues ? last.size : 0), ring.ends_with(kJobs)));
+  });
+  if (!copy.lines().empty() && !rpc_.call<pb::AuditKept>(heir.address, copy, kTimeoutWithHeir)) return false;
+  last = {heir.disk_mark, checksum(text), text.size()};
+  return true;
+}
+
+void ClusterLog::inherit(const std::string& file, const std::string& lines) {
+  const auto turn = files_.acquire();
+  const std::string before = read_file(file);
+  std::string after;
+  offload(Lane::io, [&] { after = merged(before + "\n" + lines); });
+  if (after == before) return;
+  const Status saved = capture([&] {
+    disk_.remove(path_of(kMergedFile)).value();
+    disk_.write(path_of(kMergedFile), 0, {Buffer::copy_of(after)}, Reuse::soon).value();
+    disk_.sync(path_of(kMergedFile)).value();
+    sizes_[file] = -1;  // until it is known which of the two is there
+    disk_.rename(path_of(kMergedFile), path_of(file)).value();
+  });
+  if (!saved) std::ignore = disk_.remove(path_of(kMergedFile)), saved.value();
+  sizes_[file] = std::ssize(after);
 }
 
 ClusterLog::Extract ClusterLog::read(const pb::ReadAudit& query) {

@@ -16,7 +16,8 @@ namespace farsolve::node {
 // Keeps the entries of the audit log and of the jobs' logs, and reads them from all workers. An entry is a
 // line of JSON with a time_s. Each worker writes its own to its disk, and to that of one worker at another
 // site. They lie in rings of a fixed size, named for a user and a kind, so nobody can push out another's
-// entries. Make it in a fiber.
+// entries. A worker that is about to leave hands its rings over to their *heirs*, two other workers for each.
+// Make it in a fiber.
 class ClusterLog {
  public:
   // The kinds of ring for jobs. Every worker of a job has details to tell, so they get no second copy.
@@ -41,6 +42,11 @@ class ClusterLog {
   // Of the whole cluster. Waits in a fiber, but not for workers that are listed as down.
   Extract read(const pb::ReadAudit& query);
 
+  enum class Handover { done, under_way, failed };
+  // Has that worker hand over what it has not yet, to others than those that are leaving. It goes on after
+  // the timeout.
+  Handover ask_to_hand_over(const Member& worker, const std::set<std::string>& leaving, Seconds timeout);
+
   const std::string& worker() const { return directory_.self().name; }
 
  private:
@@ -48,6 +54,12 @@ class ClusterLog {
   void append(const std::string& ring, const std::string& lines);
   void send_copy(const std::string& ring, const std::string& lines);
   std::string read_own(const pb::ReadAudit& query);
+  bool hand_over(const std::set<std::string>& leaving);
+  bool hand_over_ring(const std::string& ring, std::vector<Member> heirs);
+  std::string read_ring(const std::string& ring);
+  std::string read_file(const std::string& file);
+  bool bequeath(const std::string& ring, std::string_view text, const Member& heir);
+  void inherit(const std::string& file, const std::string& lines);
 
   Rpc& rpc_;
   Disk& disk_;
@@ -59,6 +71,18 @@ class ClusterLog {
   Signal woken_;
   Semaphore flushing_{1};
   Semaphore files_{1};
+  Semaphore handing_over_{1};
+  struct {
+    Instant began = Instant::min();
+    std::set<std::string> leaving;
+    bool done = false;
+  } last_handover_;
+  // What a ring held when an heir last took it, and which disk the heir had then.
+  struct Bequest {
+    std::uint64_t disk_mark = 0, checksum = 0;
+    std::size_t size = 0;
+  };
+  std::map<std::pair<std::string, std::string>, Bequest> bequests_;  // by ring and heir
   std::vector<Rpc::Registration> services_;
   Scope scope_;
 };

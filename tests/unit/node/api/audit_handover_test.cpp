@@ -1,0 +1,181 @@
+// The audit log outlives the workers and the disks that leave by the runbook.
+
+#include <gtest/gtest.h>
+
+#include "control/accounts/account_edits.hpp"
+#include "node/api/api.hpp"
+#include "node/http/target.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+const std::string kToken = "fs_" + to_hex(sha256("admin"));
+
+class AuditHandover : public testing::Test {
+ protected:
+  void run(const std::function<void()>& body) {
+    cluster.beside_worker = [&](Worker& worker) -> std::shared_ptr<void> {
+      const auto api = std::make_shared<Api>(this_runtime(), worker);
+      apis[worker.config().name] = api.get();
+      return api;
+    };
+    cluster.run([&] {
+      const auto add_admin = [](pb::Accounts& accounts) {
+        control::enrol(accounts, "admin").set_admin(true);
+        pb::Token token;
+        token.set_sha256(sha256(kToken));
+        control::add_token(accounts, "admin", token);
+      };
+      cluster.at("a1", [&](Worker& worker) { return worker.accounts().change(add_admin); }).value();
+      sleep_for(Seconds(10));
+      send("PUT", "/v1/users/mallory", "a2");
+      sleep_for(Seconds(2));
+      ASSERT_EQ(holders().size(), 2);
+      body();
+    });
+  }
+
+  // Through a worker that is up, unless one is named.
+  Json send(const std::string& method, const std::string& target, std::string via = "") {
+    for (const auto& [name, api] : apis) {
+      if (via.empty() && cluster.world.node(name).up()) via = name;
+    }
+    const auto handle = [&](Worker&) {
+      return capture([&] {
+        HttpRequest request{.method = method, .token = kToken, .content_length = 2};
+        request.read_body = [] { return Buffer::copy_of("{}"); };
+        request.check_client_waits = [] {};
+        parse_target(target, request);
+        return Json::parse(apis.at(via)->handle(request).body.view());
+      });
+    };
+    return cluster.at(via, handle).value();
+  }
+
+  std::vector<std::string> holders() {
+    std::vector<std::string> names;
+    const auto has_entry = [](const auto& file) {
+      return file.first.starts_with("audit/") && file.second.bytes.find("mallory") != std::string::npos;
+    };
+    for (const auto& [name, api] : apis) {
+      world::Node& node = cluster.world.node(name);
+      if (node.up() && std::ranges::any_of(node.drive().files(), has_entry)) names.push_back(name);
+    }
+    return names;
+  }
+
+  Index entries() {
+    const Json log = send("GET", "/v1/audit?limit=10000");
+    return std::ranges::count_if(
+        log["entries"], [](const Json& entry) { return entry["request"] == "PUT /v1/users/mallory"; });
+  }
+
+  bool comes_to_be(const std::string& name, const std::string& state) {
+    for (int look = 0; look < 120; ++look, sleep_for(Seconds(1))) {
+      const Json document = send("GET", "/v1/cluster");
+      for (const Json& node : document["nodes"]) {
+        if (node["name"] == name && node["state"] == state) return true;
+      }
+    }
+    return false;
+  }
+
+  void stop_and_remove(const std::string& name) {
+    cluster.world.node(name).crash();
+    ASSERT_TRUE(comes_to_be(name, "down"));
+    send("DELETE", "/v1/workers/" + name);
+  }
+
+  void wait_until_may_stop(const std::string& name) {
+    for (int look = 0; send("GET", "/v1/may-stop?nodes=" + name)["may_stop"] != true; ++look) {
+      ASSERT_LT(look, 120);
+      sleep_for(Seconds(1));
+    }
+  }
+
+  std::map<std::string, Api*> apis;
+  Cluster cluster{1, 3};
+};
+
+TEST_F(AuditHandover, OutlivesWorkersThatAreRetiredAndTheirHeirsToo) {
+  run([&] {
+    for (int round = 0; round < 4; ++round) {
+      ASSERT_FALSE(holders().empty());
+      const std::string name = holders().front();
+      send("POST", "/v1/workers/" + name + "/drain");
+      ASSERT_TRUE(comes_to_be(name, "drained"));
+      EXPECT_GE(holders().size(), 3);
+      stop_and_remove(name);
+    }
+    EXPECT_EQ(entries(), 1);
+  });
+}
+
+TEST_F(AuditHandover, OutlivesTheReplacementOfEveryDiskAndDoesNotSpread) {
+  run([&] {
+    for (const auto& [name, api] : apis) {
+      wait_until_may_stop(name);
+      EXPECT_LE(holders().size(), 5);
+      cluster.world.node(name).wipe();
+      cluster.world.node(name).restart();
+      sleep_for(Seconds(15));
+      EXPECT_GE(holders().size(), 2);
+    }
+    EXPECT_EQ(entries(), 1);
+  });
+}
+
+TEST_F(AuditHandover, IsCopiedAgainOnceADeadWorkerIsRemoved) {
+  run([&] {
+    for (int round = 0; round < 2; ++round) {
+      stop_and_remove(holders().front());
+      sleep_for(Seconds(10));
+      ASSERT_GE(holders().size(), 2);
+    }
+    EXPECT_EQ(entries(), 1);
+  });
+}
+
+TEST_F(AuditHandover, OnFullDisksHoldsUpADrainButNoRestart) {
+  run([&] {
+    const auto fill_others = [&](Bytes taken) {
+      for (const auto& [name, api] : apis) {
+        if (name != "a2") cluster.world.node(name).drive().set_taken_by_others(taken);
+      }
+    };
+    fill_others(32 * kGiB);
+    wait_until_may_stop("a2");
+    send("POST", "/v1/workers/a2/drain");
+    EXPECT_FALSE(comes_to_be("a2", "drained"));
+    fill_others(0);
+    EXPECT_TRUE(comes_to_be("a2", "drained"));
+  });
+}
+
+TEST_F(AuditHandover, KeepsTheLatestOfTooManyAndPushesOutNoOthers) {
+  run([&] {
+    const auto flood = [&](Worker& worker) -> Status {
+      pb::KeepAudit copy;
+      copy.set_ring("admin+changes.inherited");
+      copy.set_inherited(true);
+      for (int i = 0; i < 6000; ++i) {
+        *copy.mutable_lines() += fmt::format("\n{{\"time_s\":{},\"request\":\"{:x>1000}\"}}", 6000 - i, "");
+      }
+      return capture([&] {
+        worker.services()
+            .rpc.call<pb::AuditKept>(cluster.world.node("a2").address(), copy, Seconds(60))
+            .value();
+      });
+    };
+    cluster.at("a1", flood).value();
+    const auto& files = cluster.world.node("a2").drive().files();
+    const std::string& inherited = files.at("audit/admin+changes.inherited").bytes;
+    EXPECT_LE(std::ssize(inherited), 4 * kMiB);
+    EXPECT_NE(inherited.find(":6000,"), inherited.npos);
+    EXPECT_EQ(holders().front(), "a2");
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
