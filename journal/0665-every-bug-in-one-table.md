@@ -165,8 +165,11 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 891 | [A token in another spelling reached the audit log](0891-a-token-in-another-spelling.md) | fixed | `AuditLog.KeepsNoTokenInAnotherSpelling` | None. |
 | 892 | [Python took an alarm for an unreadable file](0892-an-alarm-was-taken-for-an-unreadable-file.md) | fixed | `test_an_alarm_is_not_taken_for_an_unreadable_file` | None. |
 | 900 | [A frozen worker carried out an abandoned request](0900-a-frozen-worker-carried-out-an-abandoned-request.md) | fixed | `LateRequests` | One more request for each cancel and delete. |
-| 910 | [Retired workers take the audit log along](0910-retired-workers-take-the-audit-log-along.md) | open | `test_the_audit_log_outlives_workers_that_are_retired_one_by_one` |  |
+| 910 | [Retired workers took the audit log along](0910-retired-workers-take-the-audit-log-along.md) | fixed | `AuditHandover` | `may-stop` for a worker sends its rings twice over the links, and can take 8 s longer. |
 | 911 | [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md) | fixed | `test_the_survivors_of_a_cluster_keep_their_names_and_so_their_data` | Where some hosts are listed, one that has changed its address needs its name put back by hand. |
 | 912 | [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md) | fixed | `test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks` | None. |
 | 913 | [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md) | fixed | `test_renewal_does_not_overwrite_the_authority_s_key_if_its_certificate_is_missing` | None. |
 | 914 | [A nearly diagonal matrix in two units is called free to move](0914-a-nearly-diagonal-matrix-in-two-units.md) | open | `Units.DoNotChangeTheVerdictOnANearlyDiagonalMatrix` |  |
+| 920 | [A change of a share, a user or a worker names its version](0920-a-change-names-its-version.md) | fixed | `LateRequests.AWorkerThatNeverHearsOfTheHangUpUndoesNothing` | One more request and two more rounds among the voters for each such change, and a write where nothing changes. |
+| 921 | [A list withholds only the job that is not on record](0921-a-list-withholds-what-is-not-on-record.md) | fixed | `TightCluster.AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce` | Each list tries those records again, 16 at a time, which took 4 s with one of them on eight workers. |
+| 925 | [Voters compare their logs](0925-voters-compare-their-logs.md) | fixed in part | `CommittedLogs` | A supervisor reads up to 128 MB of log once, and then what is added, and keeps 1.6 MB. |

@@ -412,8 +412,11 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0891 [A token in another spelling reached the audit log](0891-a-token-in-another-spelling.md)
 - 0892 [Python took an alarm for an unreadable file](0892-an-alarm-was-taken-for-an-unreadable-file.md)
 - 0900 [A frozen worker carried out an abandoned request](0900-a-frozen-worker-carried-out-an-abandoned-request.md)
-- 0910 [Retired workers take the audit log along (open)](0910-retired-workers-take-the-audit-log-along.md)
+- 0910 [Retired workers took the audit log along](0910-retired-workers-take-the-audit-log-along.md)
 - 0911 [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md)
 - 0912 [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md)
 - 0913 [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md)
 - 0914 [A nearly diagonal matrix in two units is called free to move (open)](0914-a-nearly-diagonal-matrix-in-two-units.md)
+- 0920 [A change of a share, a user or a worker names its version](0920-a-change-names-its-version.md)
+- 0921 [A list withholds only the job that is not on record](0921-a-list-withholds-what-is-not-on-record.md)
+- 0925 [Voters compare their logs](0925-voters-compare-their-logs.md)
