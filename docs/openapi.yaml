@@ -591,7 +591,7 @@ components:
       in: query
       description: |
         From `GET /v1/version`. If another request has set these shares, this user or this worker since,
-        nothing is changed, with conflict: ask again. Give it, and a request that is carried out late undoes nothing.
+        or has been refused, nothing is changed, with conflict: ask again. Give it, and a request that is carried out late undoes nothing.
       schema: {type: string}
     declare:
       name: declare

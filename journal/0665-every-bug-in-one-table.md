@@ -172,4 +172,5 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 914 | [A nearly diagonal matrix in two units is called free to move](0914-a-nearly-diagonal-matrix-in-two-units.md) | open | `Units.DoNotChangeTheVerdictOnANearlyDiagonalMatrix` |  |
 | 920 | [A change of a share, a user or a worker names its version](0920-a-change-names-its-version.md) | fixed | `LateRequests.AWorkerThatNeverHearsOfTheHangUpUndoesNothing` | One more request and two more rounds among the voters for each such change, and a write where nothing changes. |
 | 921 | [A list withholds only the job that is not on record](0921-a-list-withholds-what-is-not-on-record.md) | fixed | `TightCluster.AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce` | Each list tries those records again, 16 at a time, which took 4 s with one of them on eight workers. |
+| 922 | [A request that had been refused was carried out later](0922-a-refused-request-was-carried-out-later.md) | fixed | `LateRequests.AShareThatWasRefusedStaysSoOnceTheJobOrTheUserExists` | Two more rounds among the voters for such a refusal, and a small key for each unknown name that an admin gives. |
 | 925 | [Voters compare their logs](0925-voters-compare-their-logs.md) | fixed in part | `CommittedLogs` | A supervisor reads up to 128 MB of log once, and then what is added, and keeps 1.6 MB. |

@@ -21,5 +21,7 @@ A request without `version` is served as before, and replaces the mark too. So e
 **Tests.** `LateRequests.AWorkerThatNeverHearsOfTheHangUpUndoesNothing` is no longer expected to fail. It now sends the version, as the clients do, and covers seven kinds of request. It fails without the check.
 Three more tests of `LateRequests` cover requests that change nothing, and tokens. `test_a_late_share_undoes_no_unshare_without_any_hang_up` replays what the command line and Python sent.
 
+**The attack.** Another tester's late copies undid nothing, also after rebuilt voters and in a mixed cluster. But [those of refused requests were carried out](0922-a-refused-request-was-carried-out-later.md).
+
 **Cost.** One more request and two more rounds among the voters for each such change, and a write where nothing changes. One small key stays in etcd for each job, user and worker that was ever changed so.
 Changes of one subject at the same moment take turns (16 shares of one job took 7 s), and a client that is overtaken 100 times exits 3. No protocol or data format is raised.

@@ -19,4 +19,7 @@ Three other answers were rejected:
 
 **The case again.** A tester had stopped the list with one cancellation of an upload with rows, while another program took whatever was freed. Now the list names that job and shows the rest, and the results can be deleted.
 
+**The attack.** Another tester found that Python called such a job unacknowledged, which it no longer does (`test_a_withheld_job_is_not_called_unacknowledged`),
+and that the audit took a withheld state for "paused". The audit now counts such a list as no answer, as it did when the list failed.
+
 **Cost.** Each list tries those records again, 16 at a time, which took 4 s with one of them on eight workers. A script that reads `list --json` can meet an entry with only `id`, `reason` and a null `state`, where it used to get exit 3. `status` of that one job still exits 3 until there is room.

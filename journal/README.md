@@ -419,4 +419,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0914 [A nearly diagonal matrix in two units is called free to move (open)](0914-a-nearly-diagonal-matrix-in-two-units.md)
 - 0920 [A change of a share, a user or a worker names its version](0920-a-change-names-its-version.md)
 - 0921 [A list withholds only the job that is not on record](0921-a-list-withholds-what-is-not-on-record.md)
+- 0922 [A request that had been refused was carried out later](0922-a-refused-request-was-carried-out-later.md)
 - 0925 [Voters compare their logs](0925-voters-compare-their-logs.md)

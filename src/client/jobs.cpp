@@ -5,6 +5,7 @@
 #include <cctype>
 #include <thread>
 
+#include "core/api/overtaken.hpp"
 #include "core/digest.hpp"
 #include "core/fork_guard.hpp"
 #include "core/validation.hpp"
@@ -82,20 +83,17 @@ Result<Json> erase(Failover& cluster, const std::string& id) { return end_job(cl
 
 Result<Json> change(Failover& cluster, std::string_view kind, const std::string& name,
                     const Request& request) {
-  std::optional<Result<Json>> reply;
-  std::string named;
   for (int overtakings = 0; overtakings < kMostOvertakings; ++overtakings) {
     const auto seen = cluster.call({"GET", fmt::format("/v1/version?{}={}", kind, escape(name))});
     if (!seen && seen.error().code == Code::unavailable) return seen;
     // A worker of an earlier release has no versions. After any other refusal, the request gets its own.
     if (!seen && seen.error().code == Code::not_found) return cluster.call(request);
     const std::string version = seen ? seen->value("version", "0") : "0";
-    if (reply && version == named) return *reply;  // the conflict has another cause
-    named = version;
     Request versioned = request;
-    versioned.target += "?version=" + escape(named);
-    reply = cluster.call(versioned);
-    if (reply->ok() || reply->error().code != Code::conflict) return *reply;
+    versioned.target += "?version=" + escape(version);
+    const auto reply = cluster.call(versioned);
+    // Without a version, asking again would not help.
+    if (reply || !is_overtaken(reply.error()) || !seen) return reply;
   }
   return error(Code::unavailable, "too many others are changing {} {}; try again", kind, name);
 }

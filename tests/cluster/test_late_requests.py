@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import farsolve
+from farsolve.status import status_of_withheld
 from farsolve_lab import Cluster
 
 
@@ -105,3 +106,8 @@ def test_a_late_share_undoes_no_unshare_without_any_hang_up(recorder: Recorder) 
         assert cluster.request(method, target).status == 409
     assert cluster.request("GET", path).json["shared_with"] == []
     assert cluster.request("DELETE", path).status == 200
+
+
+def test_a_withheld_job_is_not_called_unacknowledged() -> None:
+    """A script that deletes or resubmits what is not acknowledged would hit it."""
+    assert status_of_withheld({"id": "a", "reason": "no room"}).acknowledged

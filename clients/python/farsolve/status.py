@@ -144,7 +144,7 @@ def status_of_withheld(entry: Json) -> Status:
                   estimated_start_s=None, estimated_remaining_s=None, stored_at_sites=[],
                   backward_error=None, componentwise_error=None, forward_error_estimate=None,
                   condition_estimate=None, growth=None, warning="", result_sha256=None, seconds={},
-                  attempts=[], recoveries=[], document=entry, acknowledged=False)
+                  attempts=[], recoveries=[], document=entry)
 
 
 def _measure(value: float | None) -> str:

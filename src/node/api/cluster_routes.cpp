@@ -103,24 +103,29 @@ HttpReply Api::discard(const HttpRequest& request) {
 
 HttpReply Api::drain(const HttpRequest& request) {
   const bool draining = request.method == "POST";
-  // Only so that no drain waits for ever. The store keeps on whom it needs, whatever gets past this.
-  if (draining) {
-    std::vector<Member> workers = worker_.members().member_snapshot()->workers;
-    store::check_may_drain(request.path[2], workers).value();
-    std::erase_if(workers, [](const Member& worker) { return worker.draining; });
-    check_layout_without(request.path[2], workers);
-  }
-  const VersionedChange change(worker_.etcd(), request, VersionedChange::of_worker(request.path[2]));
-  worker_.members().set_draining(request.path[2], draining, change.check(), change.puts()).value();
+  const std::string key = VersionedChange::of_worker(request.path[2]);
+  VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
+    // Only so that no drain waits for ever. The store keeps on whom it needs, whatever gets past this.
+    if (draining) {
+      std::vector<Member> workers = worker_.members().member_snapshot()->workers;
+      store::check_may_drain(request.path[2], workers).value();
+      std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+      check_layout_without(request.path[2], workers);
+    }
+    const VersionedChange change(worker_.etcd(), request, key);
+    worker_.members().set_draining(request.path[2], draining, change.check(), change.puts()).value();
+  });
   return reply_with();
 }
 
 HttpReply Api::remove_worker(const HttpRequest& request) {
-  check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
-  // No copy may follow another, since the worker may have come back in between.
-  const VersionedChange change(worker_.etcd(), request, VersionedChange::of_worker(request.path[2]),
-                               std::to_string(this_runtime().random()));
-  worker_.members().remove(request.path[2], change.check(), change.puts()).value();
+  const std::string key = VersionedChange::of_worker(request.path[2]);
+  VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
+    check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
+    // No copy may follow another, since the worker may have come back in between.
+    const VersionedChange change(worker_.etcd(), request, key, std::to_string(this_runtime().random()));
+    worker_.members().remove(request.path[2], change.check(), change.puts()).value();
+  });
   // It may have died before it handed its logs over, and any other worker may have the only copies left.
   scope_.spawn([this] {
     for (const Member& other : worker_.members().workers()) {

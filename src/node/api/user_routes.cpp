@@ -53,8 +53,15 @@ const std::string& self_or_managed(const HttpRequest& request) {
 
 Status change_user(Worker& worker, const HttpRequest& request, const std::string& body,
                    const std::function<void(pb::Accounts&)>& edit) {
-  const VersionedChange change(worker.etcd(), request, VersionedChange::of_user(request.path[2]), body);
-  return worker.accounts().change([&](pb::Accounts& all) { change.check()(), edit(all); }, change.puts());
+  const std::string key = VersionedChange::of_user(request.path[2]);
+  const VersionedChange change(worker.etcd(), request, key, body);
+  return capture([&] {
+    VersionedChange::spend_if_refused(worker.etcd(), request, key, [&] {
+      worker.accounts()
+          .change([&](pb::Accounts& all) { change.check()(), edit(all); }, change.puts())
+          .value();
+    });
+  });
 }
 
 // Tokens need no version: one that was revoked can never be added again.
@@ -148,9 +155,13 @@ HttpReply Api::revoke_token(const HttpRequest& request) {
 HttpReply Api::share(const HttpRequest& request) {
   const std::string id = managed_job(request), reader = request.path[4];
   const bool shared = request.method == "PUT";
-  if (shared && reader != control::kEveryone) check_user_exists(reader);
-  const VersionedChange change(worker_.etcd(), request, VersionedChange::of_shares(id));
-  const pb::Job job = worker_.jobs().share(id, reader, shared, {change.check(), {}, change.puts()}).value();
+  const std::string key = VersionedChange::of_shares(id);
+  pb::Job job;
+  VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
+    if (shared && reader != control::kEveryone) check_user_exists(reader);
+    const VersionedChange change(worker_.etcd(), request, key);
+    job = worker_.jobs().share(id, reader, shared, {change.check(), {}, change.puts()}).value();
+  });
   return reply_with(job_document({job}, request.caller));
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "control/etcd/keys.hpp"
+#include "core/api/overtaken.hpp"
 #include "core/runtime/fiber.hpp"
 
 namespace farsolve::node {
@@ -13,12 +14,23 @@ using control::KeyRange;
 constexpr std::size_t kVersionLength = 16;
 
 control::Outcome read_mark(control::KeyValue& etcd, const std::string& key) {
-  return etcd.commit({.reads = {{KeyRange::only(key)}, {KeyRange::only(control::kLineageKey)}}}).value();
+  std::vector<control::Read> reads{{KeyRange::only(key)}, {KeyRange::only(control::kLineageKey)}};
+  if (const std::string shares = VersionedChange::of_shares(""); key.starts_with(shares))
+    reads.push_back({KeyRange::only(control::kJobs.key(key.substr(shares.size())))});
+  return etcd.commit({.reads = reads}).value();
+}
+
+bool is_of_shares(const control::Outcome& seen) { return seen.reads.size() > 2; }
+
+// A version of shares is for one job, and not for a later one under its id.
+std::string job_suffix(const control::Outcome& seen) {
+  return is_of_shares(seen) ? fmt::format(".{}", seen.single(2).created) : "";
 }
 
 // Voters that were rebuilt or have gone back in time have lost marks, but they have another lineage.
 std::string version_in(const control::Outcome& seen) {
-  return to_hex(sha256(seen.single(0).value + '/' + seen.single(1).value)).substr(0, kVersionLength);
+  return to_hex(sha256(seen.single(0).value + '/' + seen.single(1).value)).substr(0, kVersionLength) +
+         job_suffix(seen);
 }
 
 std::string mark_of(const HttpRequest& request, const std::string& detail) {
@@ -34,6 +46,22 @@ std::string VersionedChange::current_version(control::KeyValue& etcd, const std:
   return version_in(read_mark(etcd, key));
 }
 
+void VersionedChange::spend_if_refused(control::KeyValue& etcd, const HttpRequest& request,
+                                       const std::string& key, const std::function<void()>& handle) {
+  const Status outcome = capture(handle);
+  if (!outcome && request.query.contains("version") &&
+      exit_code_of(outcome.error().code) != int(Code::unavailable) && !is_overtaken(outcome.error())) {
+    // An id without a job gets no mark, or any user could fill etcd. Creating the job changes the version.
+    if (const control::Outcome seen = read_mark(etcd, key);
+        !is_of_shares(seen) || seen.single(2).created != 0) {
+      etcd.commit({.conditions = {{key, seen.single(0).modified}},
+                   .puts = {{key, std::to_string(this_runtime().random())}}})
+          .value();
+    }
+  }
+  outcome.value();
+}
+
 VersionedChange::VersionedChange(control::KeyValue& etcd, const HttpRequest& request, std::string key,
                                  const std::string& detail)
     : etcd_(etcd), request_(request), mark_{std::move(key), mark_of(request, detail)} {}
@@ -44,8 +72,9 @@ std::function<void()> VersionedChange::check() const {
     const auto named = request_.query.find("version");
     if (named == request_.query.end()) return;
     const control::Outcome seen = read_mark(etcd_, mark_.key);
-    if (seen.single(0).value == mark_.value || version_in(seen) == named->second) return;
-    throw Failure(error(Code::conflict, "another change has come since that version; ask for it again"));
+    if (version_in(seen) == named->second) return;
+    if (seen.single(0).value == mark_.value && named->second.ends_with(job_suffix(seen))) return;
+    throw Failure(overtaken());
   };
 }
 

@@ -15,7 +15,7 @@ namespace farsolve::node {
 // finds nothing to change. A request that names a version is refused unless the mark is still that one,
 // or its own.
 // A mark is written only together with its subject's own key. So a write that is conditional on that key, as
-// it was read before check(), cannot follow another request's.
+// it was read before check(), cannot follow another request's. The exception is spend_if_refused().
 //
 // Calls wait in a fiber, and throw Failure.
 class VersionedChange {
@@ -26,6 +26,11 @@ class VersionedChange {
   static std::string of_worker(const std::string& name) { return "version/worker/" + name; }
 
   static std::string current_version(control::KeyValue& etcd, const std::string& key);
+
+  // Runs `handle`. If that refuses the request, its version is used up first: a late copy must not be carried
+  // out once the reason for the refusal has passed.
+  static void spend_if_refused(control::KeyValue& etcd, const HttpRequest& request, const std::string& key,
+                               const std::function<void()>& handle);
 
   // Copies of one request leave the same mark, and may follow each other: the first may have failed halfway.
   // `detail` is whatever tells requests apart besides their method, path and version.

@@ -38,9 +38,10 @@ def _digest_output(call: Call, stdout: str) -> None:
     except ValueError:
         call.malformed = "one JSON document"
         return
-    if isinstance(document, list):
-        # A state that is withheld on full disks tells as little as "paused" does.
-        call.listing = {job["id"]: job["state"] or "paused" for job in document if "state" in job}
+    if isinstance(document, list) and any(job.get("state", "") is None for job in document):
+        call.exit, call.error = 3, "a job's state is withheld"  # so it counts as no answer
+    elif isinstance(document, list):
+        call.listing = {job["id"]: job["state"] for job in document if "state" in job}
     elif "token_id" in document:
         call.token_id = document["token_id"]
     elif "state" in document:

@@ -139,7 +139,9 @@ class Call:
             reply = json.loads(self._out.read())
         except ValueError:
             reply, entry["no_json"] = {}, True
-        if isinstance(reply, list):
+        if isinstance(reply, list) and any(job["state"] is None for job in reply):
+            entry["code"] = 3  # a list that withholds a state counts as no answer
+        elif isinstance(reply, list):
             entry["listed"] = {f"{job['owner']}/{job['id'].split('/')[-1]}": job["state"] for job in reply}
         elif "state" in reply:
             entry["doc"] = {key: reply.get(key) for key in KEPT}

@@ -183,6 +183,39 @@ TEST_F(LateRequests, ARequestThatWasNeverRepeatedYieldsToALaterOneThatChangedNot
   });
 }
 
+TEST_F(LateRequests, AShareThatWasRefusedStaysSoOnceTheJobOrTheUserExists) {
+  run([&] {
+    const Call of_no_job = versioned({"PUT", "/v1/jobs/later/shares/bob"}, "job=later");
+    EXPECT_EQ(send("b1", of_no_job).error().code, Code::not_found);
+    cluster.upload("a1", System("later", 2, 1)).value();
+    EXPECT_FALSE(send("a1", of_no_job));
+
+    const Call with_nobody = versioned({"PUT", "/v1/jobs/job/shares/eve"}, "job=job");
+    EXPECT_EQ(send("b1", with_nobody).error().code, Code::invalid);
+    send("b1", {"PUT", "/v1/users/eve", "{}"}).value();
+    EXPECT_FALSE(send("a1", with_nobody));
+    EXPECT_TRUE(job().shared_with().empty());
+  });
+}
+
+TEST_F(LateRequests, ARefusalUsesTheVersionUpUnlessItWasForTheVersion) {
+  const std::vector<std::pair<Call, std::string>> refused{{{"DELETE", "/v1/workers/d2"}, "worker=d2"},
+                                                          {{"POST", "/v1/workers/z9/drain"}, "worker=z9"},
+                                                          {{"DELETE", "/v1/users/admin"}, "user=admin"}};
+  run([&] {
+    for (const auto& [call, subject] : refused) {
+      const Call first = versioned(call, subject);
+      EXPECT_FALSE(send("b1", first));
+      EXPECT_NE(versioned(call, subject).target, first.target);
+    }
+    const Call promote{"PUT", "/v1/users/bob", R"({"admin": true})"}, late = versioned(promote, "user=bob");
+    send("b1", {"PUT", promote.target, "{}"}).value();
+    const Call current = versioned(promote, "user=bob");
+    EXPECT_FALSE(send("a1", late));
+    EXPECT_TRUE(send("a1", current));
+  });
+}
+
 // That is what stops a write whose worker was suspended after it had checked the version.
 TEST_F(LateRequests, ARequestThatChangesNothingStillFailsEarlierConditions) {
   const std::map<std::string, std::string> keys{{"job=job", control::kJobs.key("job")},

@@ -383,6 +383,7 @@ TEST_F(TightCluster, AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmpty
     };
     const JobPage page = cluster.once_at("b1", list).value();
     EXPECT_FALSE(page.withheld.empty());
+    EXPECT_GE(page.views.size() + page.withheld.size(), 21);
     EXPECT_EQ(page.views.at(0).job.id(), "job");
     EXPECT_EQ(page.views.at(0).job.state(), pb::SOLVED);
     EXPECT_TRUE(cluster.once_at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }));
