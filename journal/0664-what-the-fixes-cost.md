@@ -14,3 +14,14 @@ The command is `bench/run solve -n 32000 --example dam --pin --scratch /dev/shm`
 
 The first run of 0cc5034 was the machine's first. About 1.1 s of the cost is outside both the upload and the solve, which fits [the first pass over A](0617-input-that-changes.md). The low-rank upload's 1.2 s were not traced.
 Memory and the bytes between sites are as before. A small local cluster takes about a quarter more processor time, mostly at the voters. Nothing was measured on separate machines, or at the full size.
+
+**Measured again at 3fdf80e**, which has nearly all of the fixes, in the same way, after one run of each that was not counted:
+
+| seconds | 0cc5034 | 3fdf80e | medians |
+|---|---|---|---|
+| low rank: upload | 4.8, 4.8, 4.8 | 6.2, 6.0, 6.1 | +27% |
+| solve | 8.8, 8.5, 8.7 | 8.7, 8.5, 8.3 | the same |
+| dense: upload | 8.6, 8.4, 8.4 | 9.6, 9.0, 9.3 | +11% |
+| solve | 26.6, 27.7, 25.2 | 30.1, 27.8, 29.1 | +9% |
+| both commands whole, with the clusters' starts and the checks | 95, 95, 94 | 108, 103, 105 | **+10%** |
+| their processor time | 1,232, 1,229, 1,198 | 1,447, 1,378, 1,434 | +17% |
