@@ -3,6 +3,7 @@
 #include "numeric/unit_free_scaling.hpp"
 
 #include <numeric>
+#include <optional>
 
 #include "core/validation.hpp"
 
@@ -93,16 +94,16 @@ Logarithms least_squares_scales(const ScalingPasses& passes, const ColumnTally& 
   return scales;
 }
 
-// Towards a matrix whose magnitudes sum to 1 in every row and column.
-Logarithms after_sweeps(const ScalingPasses& passes, Logarithms scales) {
+// Towards a matrix whose magnitudes sum to 1 in every row and column. Returns whether it got there.
+bool sweep_to_balance(const ScalingPasses& passes, Logarithms& scales) {
   for (int sweep = 0; sweep < kMostSweeps; ++sweep) {
     const ColumnTally tally = passes.tally(scales);
     std::vector<double> sums;
     for (Index j = 0; j < passes.n; ++j) sums.push_back(double(logarithm(double(tally[j].shares) + 1)));
     scales = moved(scales, -1, sums);
-    if (std::ranges::max(sums) - std::ranges::min(sums) < kSettledSweep) break;
+    if (std::ranges::max(sums) - std::ranges::min(sums) < kSettledSweep) return true;
   }
-  return scales;
+  return false;
 }
 
 // Then by maxima, so that every row's and every column's largest entry is in [1, 2), as in ordinary scales.
@@ -175,27 +176,101 @@ std::vector<Index> sparse_part(const ColumnTally& tally, Index n) {
   return columns;
 }
 
-// The same doubt, for a sparse part beside a full one. If it may hold noise, and its own unknowns show no
-// sign of mixed units, its columns keep their ordinary scales but for a common factor. So nothing in it is
-// lifted.
+// The stored columns' scales after one sweep by maxima, which takes out all units of the side that it begins
+// with. The ordinary one begins with the equations.
+class SweepsByMaxima {
+ public:
+  SweepsByMaxima(const ScalingPasses& passes, const ColumnTally& unscaled, const Scaling* of_transpose)
+      : passes_(passes), unscaled_(unscaled), of_transpose_(of_transpose) {}
+
+  bool transposed() const { return of_transpose_ != nullptr; }
+  Logarithms by_equations() const { return transposed() ? columns_first(*of_transpose_) : rows_first(); }
+  Logarithms by_unknowns() const {
+    return transposed() ? rows_first() : columns_first(passes_.scaling_of_transpose());
+  }
+
+ private:
+  Logarithms rows_first() const {
+    Logarithms scales;
+    for (Index j = 0; j < passes_.n; ++j) scales.push_back(-unscaled_[j].top * kOneBit);
+    return scales;
+  }
+  static Logarithms columns_first(const Scaling& of_transpose) {
+    Logarithms scales;
+    for (const int exponent : of_transpose.row_exponents) scales.push_back(exponent * kOneBit);
+    return scales;
+  }
+
+  const ScalingPasses& passes_;
+  const ColumnTally& unscaled_;
+  const Scaling* of_transpose_;
+};
+
+// How some of the stored columns look in given scales.
+struct Look {
+  Logarithms scales;              // of all columns
+  int column_spread, row_spread;  // of their scales, and of their sparse rows' largest entries, in bits
+  Index faint_columns;            // those with an entry that may be noise
+  bool balanced;                  // as by Sinkhorn's sweeps
+};
+
+Look look_at(const ScalingPasses& passes, const std::vector<Index>& columns, Logarithms scales) {
+  const ColumnTally tally = passes.tally(scales);
+  int least = kMostTop, greatest = -kMostTop;
+  Index faint_columns = 0;
+  Logarithms own, sums;
+  for (const Index j : columns) {
+    least = std::min(least, tally[j].least_unit), greatest = std::max(greatest, tally[j].greatest_unit);
+    faint_columns += tally[j].faintest <= -kFaint;
+    own.push_back(scales[j]), sums.push_back(logarithm(double(tally[j].shares) + 1));
+  }
+  const auto range = [](const Logarithms& all) { return std::ranges::max(all) - std::ranges::min(all); };
+  return {std::move(scales), int(range(own) >> kFractionBits), greatest - least, faint_columns,
+          range(sums) < kSettledSweep};
+}
+
+// Entries that fall away by a hundred orders rule the least squares, and lead them further than Sinkhorn's
+// sweeps come back. If the unknowns' maxima alone give the balance that those missed, they serve instead.
+Logarithms balanced_scales(const ScalingPasses& passes, const ColumnTally& unscaled,
+                           const SweepsByMaxima& sweeps) {
+  Logarithms scales = least_squares_scales(passes, unscaled);
+  if (sweep_to_balance(passes, scales)) return scales;
+  std::vector<Index> all(passes.n);
+  std::iota(all.begin(), all.end(), 0);
+  const Look simple = look_at(passes, all, sweeps.by_unknowns());
+  return simple.balanced ? simple.scales : scales;
+}
+
+// The same doubt as in may_blame_units(), for a sparse part. If its units are mixed on one side at most, the
+// sweep that begins there shows it as it was assembled. Returns that sweep's scales if it may hold noise.
+std::optional<Logarithms> scales_as_assembled(const ScalingPasses& passes, const std::vector<Index>& part,
+                                              const SweepsByMaxima& sweeps, const Logarithms& found) {
+  const Look first = look_at(passes, part, sweeps.by_equations());
+  if ((sweeps.transposed() ? first.row_spread : first.column_spread) <= kLikeUnitsSpread)
+    return first.faint_columns > 0 ? std::optional(first.scales) : std::nullopt;
+
+  const Look second = look_at(passes, part, sweeps.by_unknowns());
+  const int of_equations = sweeps.transposed() ? second.column_spread : second.row_spread;
+  if (of_equations > kLikeUnitsSpread || second.faint_columns == 0) return std::nullopt;
+  if (second.balanced) return second.scales;
+  // Equations in two units can look alike too, but leave a faint entry in most columns.
+  if (2 * second.faint_columns >= std::ssize(part)) return std::nullopt;
+  // This sweep can lift noise itself, so it replaces only scales that lift more.
+  if (look_at(passes, part, found).faint_columns >= second.faint_columns) return std::nullopt;
+  return second.scales;
+}
+
+// Such a part's columns keep those scales but for a common factor. So nothing in it is lifted.
 Logarithms without_lifting_noise(const ScalingPasses& passes, const ColumnTally& unscaled,
-                                 const Scaling& ordinary, bool transposed, Logarithms scales) {
+                                 const SweepsByMaxima& sweeps, Logarithms scales) {
   const std::vector<Index> part = sparse_part(unscaled, passes.n);
   if (part.size() < 2) return scales;
-  const std::vector<int>& exponents = transposed ? ordinary.row_exponents : ordinary.col_exponents;
-  Logarithms stated, shifts;
-  for (const int exponent : exponents) stated.push_back(exponent * kOneBit);
-  const ColumnTally tally = passes.tally(stated);
-  int faintest = 0, least = kMostTop, greatest = -kMostTop;
-  for (const Index j : part) {
-    faintest = std::min(faintest, tally[j].faintest);
-    least = std::min(least, transposed ? tally[j].least_unit : exponents[j]);
-    greatest = std::max(greatest, transposed ? tally[j].greatest_unit : exponents[j]);
-    shifts.push_back(scales[j] - stated[j]);
-  }
-  if (faintest > -kFaint || greatest - least > kLikeUnitsSpread) return scales;
+  const auto kept = scales_as_assembled(passes, part, sweeps, scales);
+  if (!kept) return scales;
+  Logarithms shifts;
+  for (const Index j : part) shifts.push_back(scales[j] - (*kept)[j]);
   std::ranges::sort(shifts);
-  for (const Index j : part) scales[j] = stated[j] + shifts[shifts.size() / 2];
+  for (const Index j : part) scales[j] = (*kept)[j] + shifts[shifts.size() / 2];
   return scales;
 }
 
@@ -293,7 +368,7 @@ ScalingPasses ScalingPasses::of(RowBlock<E> a) {
     numeric::measure_rows(of_columns, a, std::span(rows));
     return rows;
   };
-  return {a.n, tally, measure};
+  return {a.n, tally, measure, [a] { return TransposedScaling::of(a).of_transpose; }};
 }
 
 UnitFreeScaling unit_free_scaling(const ScalingPasses& passes, const Scaling* of_transpose) {
@@ -301,9 +376,9 @@ UnitFreeScaling unit_free_scaling(const ScalingPasses& passes, const Scaling* of
   for (Index j = 0; j < passes.n; ++j) validate(unscaled[j].count > 0, "no column is all zeros");
   const Scaling ordinary = of_transpose ? *of_transpose : ordinary_scaling(passes, unscaled);
 
-  const Logarithms balanced = after_sweeps(passes, least_squares_scales(passes, unscaled));
+  const SweepsByMaxima sweeps(passes, unscaled, of_transpose);
   Scaling stored = column_scaling(
-      passes, without_lifting_noise(passes, unscaled, ordinary, of_transpose != nullptr, balanced));
+      passes, without_lifting_noise(passes, unscaled, sweeps, balanced_scales(passes, unscaled, sweeps)));
   const std::vector<RowSize> rows = checked(passes.measure_rows(stored));
   const double norm1 =
       of_transpose ? std::ranges::max(rows, {}, &RowSize::sum).sum : largest_column_norm(passes, stored);

@@ -48,6 +48,7 @@ struct ScalingPasses {
   Index n;
   std::function<ColumnTally(std::span<const Logarithm> scales)> tally;
   std::function<std::vector<RowSize>(const Scaling& of_columns)> measure_rows;
+  std::function<Scaling()> scaling_of_transpose;  // TransposedScaling's
 
   // `a` must outlive it.
   template <Entry E>
@@ -61,7 +62,7 @@ struct UnitFreeScaling {
   bool differs;
 };
 
-// Some fifteen passes for a full matrix, and under seventy for any. If the system is that of Aᵀ,
+// Some fifteen passes for a full matrix, and under eighty for any. If the system is that of Aᵀ,
 // `of_transpose` is its ordinary Scaling; otherwise it is null.
 UnitFreeScaling unit_free_scaling(const ScalingPasses& passes, const Scaling* of_transpose);
 

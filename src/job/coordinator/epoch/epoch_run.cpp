@@ -121,7 +121,8 @@ const numeric::UnitFreeScaling& EpochRun::unit_free_scaling() {
   const numeric::ScalingPasses passes{
       job.n(),
       [&](std::span<const numeric::Logarithm> scales) { return count(), matrix_.tally_columns(scales); },
-      [&](const numeric::Scaling& of_columns) { return count(), matrix_.measure_rows(of_columns); }};
+      [&](const numeric::Scaling& of_columns) { return count(), matrix_.measure_rows(of_columns); },
+      [&] { return count(), transposed_scaling().of_transpose; }};
   return carried_.unit_free_scaling.emplace(numeric::unit_free_scaling(
       passes, job.options().transpose() ? &transposed_scaling().of_transpose : nullptr));
 }

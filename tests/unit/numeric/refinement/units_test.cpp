@@ -208,14 +208,17 @@ TEST(Units, AreNotBlamedForRoundingNoiseInPlaceOfZeros) {
   }
 }
 
-// With its unknowns in very different units, the beam does get unit-free scales, and is well conditioned.
+// With equations and unknowns in very different units, the beam's noise is lifted, and it is well
+// conditioned.
 Answer<double> answer_for_beam_in_mixed_units(double sideways, double down) {
-  const Problem beam = Units(15, 0, 40, 1).of(beam_on_rollers(5, sideways, down));
+  const Problem beam = Units(15, 40, 40, 1).of(beam_on_rollers(5, sideways, down));
   return climb_ladder(side_by_side(Problem("dam", 90), beam), false);
 }
 
 TEST(Units, DoNotExcuseALargeResidualInALoadedEquationOfAWellConditionedMatrix) {
-  EXPECT_EQ(answer_for_beam_in_mixed_units(1e3, 1e3).verdict, Verdict::singular);
+  const Answer<double> answer = answer_for_beam_in_mixed_units(1e3, 1e3);
+  EXPECT_EQ(answer.verdict, Verdict::singular);
+  EXPECT_LT(answer.condition_estimate, 1e8);
 }
 
 TEST(Units, AnAnswerThatNeedsOtherScalesHasAWarning) {
@@ -308,19 +311,54 @@ TEST(Units, TheCompliancesOfStiffBarsAreNotTakenForRoundingNoise) {
                    expect_solved({1e-12, 1e-13, 1e-14}));
 }
 
-TEST(Units, DoNotChangeTheVerdictOnANearlyDiagonalMatrix) {
-  const auto verdict_with = [](double unit) {
-    const Problem model(12);
-    for (Index i = 0; i < model.n; ++i) {
-      for (Index j = 0; j < model.n; ++j)
-        model.a(i, j) = std::exp(-3.0 * double((i - j) * (i - j))) * (j == 10 ? 1 : unit);
-      model.b(i, 0) = i == 3;
+TEST(Units, OfEquationsThatLookAlikeAreNotTakenForRoundingNoise) {
+  const auto refusals = [](double of_equations) {
+    int count = 0;
+    for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+      const Problem chain = Units(19, of_equations, 40, seed).of(chain_of_bars(10, 1e-6));
+      count += climb_ladder(chain, seed % 2 == 0).verdict != Verdict::solved;
     }
-    return climb_ladder(model, false).verdict;
+    return count;
   };
-  ASSERT_EQ(verdict_with(1), Verdict::solved);
-  EXPECTED_TO_FAIL("bug 914: the unit-free scales make it ill-conditioned",
-                   EXPECT_EQ(verdict_with(1e-30), Verdict::solved));
+  EXPECT_EQ(refusals(0), 0);
+  EXPECTED_TO_FAIL("bug 792: entries that are faint for their equations' units are taken for noise",
+                   EXPECT_EQ(refusals(10), 0));
+}
+
+// Its entries fall to 1e-158, and its condition is 1.2.
+Problem nearly_diagonal() {
+  const Problem model(12);
+  for (Index i = 0; i < model.n; ++i) {
+    for (Index j = 0; j < model.n; ++j) model.a(i, j) = std::exp(-3.0 * double((i - j) * (i - j)));
+    model.b(i, 0) = i == 3;
+  }
+  return model;
+}
+
+TEST(Units, DoNotChangeTheVerdictOnANearlyDiagonalMatrix) {
+  const Problem model = nearly_diagonal(),
+                body = Units(102, 0, 40, 1).of(constrained(Problem("dam", 90), Constraints::ties));
+  const Answer<double> wanted = climb_ladder(model, false);
+  ASSERT_EQ(wanted.verdict, Verdict::solved);
+  for (const double unit : {1e-20, 1e-30}) {
+    Units units(model.n, 0, 0, 1);
+    for (Index j = 0; j < model.n; ++j) units.unknowns[j] = j == 10 ? 1 : unit;
+    for (const Problem& whole : {units.of(model), side_by_side(units.of(model), body)}) {
+      for (const bool transpose : {false, true}) {
+        const Answer<double> answer = climb_ladder(whole, transpose);
+        ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+        for (Index j = 0; j < model.n; ++j)
+          EXPECT_NEAR(answer.x(j, 0) * units.unknowns[j], wanted.x(j, 0), 1e-14);
+      }
+    }
+  }
+}
+
+TEST(Units, OfBothSidesDoNotChangeTheVerdictOnANearlyDiagonalMatrix) {
+  int refusals = 0;
+  for (std::uint64_t seed = 1; seed <= 60; ++seed)
+    refusals += climb_ladder(Units(12, 40, 40, seed).of(nearly_diagonal()), false).verdict != Verdict::solved;
+  EXPECTED_TO_FAIL("bug 914: the unit-free scales make it ill-conditioned", EXPECT_EQ(refusals, 0));
 }
 
 // Normals that are computed from coordinates have this much.
@@ -334,6 +372,34 @@ TEST(Units, AreNotBlamedForNoiseOfManyRoundings) {
 }
 
 TEST(Units, AreNotBlamedForRoundingNoiseAmongUnknownsInMixedUnits) {
+  const Problem dam("dam", 90), tied = Units(102, 0, 40, 1).of(constrained(dam, Constraints::ties));
+  for (const auto& [sideways, down] : {std::pair(1e3, 1e3), {1e3, 0}, {0, 1e3}}) {
+    for (const Index nodes : {5, 40}) {
+      const Problem beam = Units(3 * nodes, 0, 40, 1).of(beam_on_rollers(nodes, sideways, down));
+      for (const Problem& model : {beam, side_by_side(dam, beam), side_by_side(tied, beam)}) {
+        for (const bool transpose : {false, true}) {
+          EXPECT_NE(climb_ladder(model, transpose).verdict, Verdict::solved)
+              << model.n << " unknowns, loads " << sideways << " and " << down
+              << ", transposed: " << transpose;
+        }
+      }
+    }
+  }
+}
+
+TEST(Units, OfItsUnknownsDoNotChangeTheAnswerOfAHeldBeamWithRoundingNoise) {
+  const Problem beam = beam_on_rollers(5, 1e3, 1e3);
+  beam.a(6, beam.n - 2) = 1, beam.a(7, beam.n - 2) = std::cos(std::numbers::pi / 2);
+  const Answer<double> wanted = climb_ladder(beam, false);
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const Units units(beam.n, 0, 40, seed);
+    const Answer<double> answer = climb_ladder(units.of(beam), seed % 2 == 0);
+    ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+    for (Index j = 0; j < beam.n; ++j) EXPECT_NEAR(answer.x(j, 0) * units.unknowns[j], wanted.x(j, 0), 1e-6);
+  }
+}
+
+TEST(Units, AreNotBlamedForRoundingNoiseAmongEquationsAndUnknownsInMixedUnits) {
   const Answer<double> answer = answer_for_beam_in_mixed_units(1e3, 0);
   EXPECT_TRUE(answer.verdict != Verdict::solved || !answer.warning.empty());
   EXPECTED_TO_FAIL("bug 792: noise that holds a body is taken for a support in small units",
