@@ -77,21 +77,54 @@ void strike_off(const std::vector<NodeConfig>& nodes, Inventory& inventory, cons
   }
 }
 
-// A worker's data folder follows its name. If every host has changed, the inventory's order is all that
-// tells.
-void keep_names(Plan& plan, const Inventory& inventory, const InitOptions& options) {
-  const auto endpoints = client::read_endpoints(client_config_file(options.folder));
-  if (!endpoints) return;
-  const auto host_at = [](const client::Endpoint& endpoint) { return split_address(endpoint.address)->host; };
-  const auto is_listed = [&](const client::Endpoint& endpoint) {
+struct FormerWorker {
+  std::string host, name;
+};
+
+[[noreturn]] void reject_client_file(const std::filesystem::path& file, std::string_view reason) {
+  throw Failure(error(Code::invalid,
+                      "{}. Mend it or put a copy back: {} has the admin's token and the names "
+                      "by which workers find their data",
+                      reason, file.filename().string()));
+}
+
+// Those that were left out when the cluster was planned anew.
+std::vector<FormerWorker> absent_workers(const std::filesystem::path& file) {
+  if (!exists(file)) return {};
+  const auto document = capture([&] { return parse(file); });
+  if (!document) reject_client_file(file, document.error().message);
+  std::vector<FormerWorker> workers;
+  if (const toml::array* tables = document.value()[kAbsentWorkers].as_array()) {
+    for (const toml::node& node : *tables) {
+      const toml::node_view table(node);
+      workers.push_back({table["host"].value_or(""), table["name"].value_or("")});
+    }
+  }
+  return workers;
+}
+
+// If every host has changed, the inventory's order is all that tells, and none is returned.
+std::vector<FormerWorker> workers_before_rebuild(const std::filesystem::path& file,
+                                                 const Inventory& inventory) {
+  const auto endpoints = client::read_endpoints(file);
+  if (!endpoints) reject_client_file(file, endpoints.error().message);
+  std::vector<FormerWorker> workers;
+  for (const client::Endpoint& endpoint : endpoints.value()) {
+    const auto address = split_address(endpoint.address);
+    if (!address || endpoint.name == endpoint.address) {
+      reject_client_file(file, fmt::format("the endpoint {} in {} needs its worker's name, a host and a port",
+                                           endpoint.address, file.string()));
+    }
+    workers.push_back({address->host, endpoint.name});
+  }
+  std::ranges::copy(absent_workers(file), std::back_inserter(workers));
+  const auto is_listed = [&](const FormerWorker& worker) {
     return std::ranges::any_of(std::views::values(inventory.hosts_by_site), [&](const Words& hosts) {
-      return std::ranges::count(hosts, host_at(endpoint)) > 0;
+      return std::ranges::count(hosts, worker.host) > 0;
     });
   };
-  if (std::ranges::none_of(endpoints.value(), is_listed)) return;
-  for (const client::Endpoint& endpoint : endpoints.value()) {
-    if (endpoint.name != endpoint.address) plan.keep_name(host_at(endpoint), endpoint.name);
-  }
+  if (std::ranges::none_of(workers, is_listed)) workers.clear();
+  return workers;
 }
 
 // Only the sites that get workers, so that a cluster which is uneven already can be renewed, and evened out.
@@ -126,8 +159,12 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   for (NodeConfig& node : earlier) node.settings = parse_settings(options.settings, node.settings);
   Plan plan(inventory.data_dir, settings, earlier);
   earlier.empty() ? plan_voters(plan, inventory) : strike_off(earlier, inventory, options);
-  const bool is_rebuilt = earlier.empty() && exists(client_config_file(options.folder));
-  if (is_rebuilt) keep_names(plan, inventory, options);
+  const std::filesystem::path client_file = client_config_file(options.folder);
+  const bool is_rebuilt = earlier.empty() && exists(client_file);
+  // A worker's data folder follows its name.
+  for (const auto& [host, name] :
+       is_rebuilt ? workers_before_rebuild(client_file, inventory) : absent_workers(client_file))
+    plan.keep_name(host, name);
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (const std::string& host : hosts) plan.add_worker(site, host, host);
   }

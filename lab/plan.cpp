@@ -27,14 +27,18 @@ constexpr int kPortsPerKind = 1000;
 constexpr mode_t kSecret = 0600, kPublic = 0644;
 constexpr std::string_view kWorker = "worker";
 
-std::string client_toml(const std::vector<NodeConfig>& nodes, const std::string& token) {
-  toml::array endpoints;
+std::string client_toml(const std::vector<NodeConfig>& nodes, const std::string& token,
+                        const std::multimap<std::string, std::string>& absent_by_host) {
+  toml::array endpoints, absent;
   for (const NodeConfig& node : nodes) {
     if (node.role != Role::worker) continue;
     endpoints.push_back(toml::table{{"name", node.name}, {"site", node.site}, {"address", node.api_address}});
   }
   toml::table document{{"token", token}, {"endpoints", endpoints}};
   if (const std::string& ca = nodes.front().tls.ca; !ca.empty()) document.insert("ca", ca);
+  for (const auto& [host, name] : absent_by_host)
+    absent.push_back(toml::table{{"name", name}, {"host", host}});
+  if (!absent.empty()) document.insert(kAbsentWorkers, absent);
   std::ostringstream text;
   text << document << '\n';
   return text.str();
@@ -104,7 +108,7 @@ void Plan::note_name_as_taken(const std::string& name) {
 }
 
 void Plan::keep_name(const std::string& host, const std::string& name) {
-  kept_names_.emplace(host, name);
+  if (std::ranges::count(nodes_, name, &NodeConfig::name) == 0) kept_names_.emplace(host, name);
   note_name_as_taken(name);
 }
 
@@ -153,7 +157,8 @@ void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
   if (settings_.encrypt) certify(folder, certificate_life);
   for (; written_ < nodes_.size(); ++written_)
     replace_file(node_config_file(folder, nodes_[written_].name), to_toml(nodes_[written_]));
-  replace_file(client_config_file(folder), client_toml(nodes_, token), kSecret, caller_of_sudo());
+  replace_file(client_config_file(folder), client_toml(nodes_, token, kept_names_), kSecret,
+               caller_of_sudo());
 }
 
 void Plan::certify(const fs::path& folder, std::chrono::days life) {

@@ -10,6 +10,7 @@ namespace farsolve::lab {
 // Five of eight voters then span three of four sites, with one to spare when a site is lost.
 inline constexpr int kVotersPerSite = 2;
 inline constexpr std::chrono::days kCertificateLife{3 * 365};
+inline constexpr char kAbsentWorkers[] = "absent_workers";  // tables of a name and a host
 
 // Gives nodes their names, ports, folders and certificates, and writes their configuration. Nodes may share
 // a host.
@@ -21,7 +22,8 @@ class Plan {
   // Every node's file lists all the voters, so they come first.
   void add_voter(const std::string& site, const std::string& host);
   void add_worker(const std::string& site, const std::string& host, const std::string& api_host);
-  // Of workers that have run before: the next one at that host gets the name, and no other does.
+  // Of workers that have run before: the next one at that host gets the name, and no other does. A name that
+  // is left over goes into client.toml, under kAbsentWorkers.
   void keep_name(const std::string& host, const std::string& name);
 
   const std::vector<NodeConfig>& nodes() const { return nodes_; }

@@ -3,6 +3,7 @@
 import tomllib
 from pathlib import Path
 
+import pytest
 from common import BAD_INPUT
 
 from farsolve_lab import Json, Reply, farsolve
@@ -126,6 +127,45 @@ def test_the_survivors_of_a_cluster_keep_their_names_and_so_their_data(scratch: 
     assert sorted(after) == ["worker3", "worker4", "worker5"]
     for name, file in after.items():
         assert (file["address"], file["data_dir"]) == (before[name]["address"], before[name]["data_dir"])
+
+
+def plan_anew(old: Path, new: Path) -> Path:
+    new.mkdir(parents=True)
+    for name in ("ca.pem", "ca.key", "client.toml"):
+        (new / name).write_bytes((old / name).read_bytes())
+    return new
+
+
+@pytest.mark.parametrize("is_planned_anew_again", [False, True])
+def test_a_survivor_that_is_listed_later_keeps_its_name(scratch: Path, is_planned_anew_again: bool) -> None:
+    def names_after(south: list[str], west: list[str]) -> dict[str, str]:
+        (scratch / "survivors.toml").write_text(f"[sites]\nsouth = {south}\nwest = {west}\n")
+        nodes = farsolve("init", scratch / "survivors.toml", folder, "--json").checked().json
+        return {node["host"]: node["name"] for node in nodes if node["name"].startswith("worker")}
+
+    init(scratch, ["n1", "n2"]).checked()
+    folder = plan_anew(scratch / "plan", scratch / "second")
+    names_after(["10.0.0.1"], ["10.0.1.1"])
+    if is_planned_anew_again:
+        folder = plan_anew(folder, scratch / "third")
+    assert names_after(["10.0.0.1", "10.0.0.2"], ["10.0.1.1", "new"])["new"] == "worker7"
+    assert names_after(["10.0.0.1", "10.0.0.2", "n2"], ["10.0.1.1", "10.0.1.2", "new"]) == {
+        "n2": "worker2", "10.0.0.1": "worker3", "10.0.0.2": "worker4", "10.0.1.1": "worker5",
+        "10.0.1.2": "worker6", "new": "worker7"}
+
+
+@pytest.mark.parametrize("is_planned_anew, intact, damaged", [
+    (False, "[[endpoints]]", "[[endpoints]"), (True, "[[endpoints]]", "[[endpoints]"),
+    (True, "[[endpoints]]", "[[endpoint]]"), (True, "name =", "nome ="), (True, ":12000", ":")])
+def test_a_damaged_client_file_is_refused_and_kept(scratch: Path, is_planned_anew: bool, intact: str,
+                                                   damaged: str) -> None:
+    init(scratch, ["n1", "n2"]).checked()
+    folder = plan_anew(scratch / "plan", scratch / "new") if is_planned_anew else scratch / "plan"
+    (folder / "client.toml").write_text((folder / "client.toml").read_text().replace(intact, damaged))
+    before = {file: file.read_bytes() for file in folder.rglob("*.toml")}
+    reply = farsolve("init", scratch / "inventory.toml", folder)
+    assert reply.code == BAD_INPUT and "put a copy back" in reply.stderr
+    assert {file: file.read_bytes() for file in folder.rglob("*.toml")} == before
 
 
 def test_a_site_with_most_of_the_workers_is_refused_at_first_and_later(scratch: Path) -> None:
