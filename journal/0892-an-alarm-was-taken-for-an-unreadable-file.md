@@ -11,6 +11,6 @@
 **Test.** `test_an_alarm_is_not_taken_for_an_unreadable_file`, whose three cases fail without the fix.
 
 **What a tester found.** `os.path.isfile` swallowed the alarm too, and a handler that is a callable object was not recognised. Both are mended, and five more cases of the test fail without that.
-Python's own `tempfile` can still swallow one, in the moment in which a Matrix Market file's spool is made.
+Python's own `tempfile` swallowed one too: see [0937](0937-tempfile-swallowed-an-alarm.md).
 
 **Cost.** None.

@@ -198,6 +198,34 @@ def test_an_alarm_is_not_taken_for_an_unreadable_file(scratch: Path, step: str, 
         signal.signal(signal.SIGUSR1, usual)
 
 
+@pytest.mark.parametrize("knows_folder", [False, True])
+def test_an_alarm_is_not_lost_while_a_temporary_file_is_made(scratch: Path, knows_folder: bool) -> None:
+    def ring(*_: object) -> None:
+        raise TimeoutError("the alarm")
+
+    def open_during_alarm(*_: object) -> None:
+        patch.setattr(os, "open", usual_open)
+        signal.raise_signal(signal.SIGUSR1)
+
+    file, usual_open = matrix_market(scratch / "A", A), os.open
+    usual = signal.signal(signal.SIGUSR1, ring)
+    try:
+        with (ExitStack() as open_files, pytest.raises(TimeoutError, match="^the alarm$"),
+              pytest.MonkeyPatch.context() as patch):
+            patch.setattr("tempfile.tempdir", str(scratch) if knows_folder else None)
+            patch.setattr(os, "open", open_during_alarm)
+            open_file(file, open_files, square=True)
+    finally:
+        signal.signal(signal.SIGUSR1, usual)
+
+
+def test_text_is_converted_although_tmpdir_is_missing(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tempfile.tempdir", None)
+    monkeypatch.setenv("TMPDIR", str(scratch / "missing"))
+    with ExitStack() as open_files:
+        assert open_file(matrix_market(scratch / "A", A), open_files, square=True).shape == A.shape
+
+
 def test_a_call_does_not_share_the_cache_of_one_that_has_the_earlier_file_open(scratch: Path) -> None:
     file = model(scratch / "model.h5", 1)
     os.utime(file, (0, 0))

@@ -33,6 +33,23 @@ def _is_file(path: str) -> bool:
         return False
 
 
+def _temporary_file() -> IO[bytes]:
+    """Where tempfile.TemporaryFile() would make it. That, and gettempdir(), would swallow an alarm too."""
+    named = [os.environ[key] for key in ("TMPDIR", "TEMP", "TMP") if os.environ.get(key)]
+    problems = []
+    for folder in [tempfile.tempdir] if tempfile.tempdir else [*named, "/tmp", "/var/tmp", os.curdir]:
+        try:
+            descriptor, path = tempfile.mkstemp(dir=folder)
+        except OSError as problem:
+            if is_from_signal_handler(problem):
+                raise
+            problems.append(problem)
+        else:
+            os.unlink(path)
+            return open(descriptor, "w+b")
+    raise problems[0]
+
+
 @dataclass(frozen=True)
 class _FileName:
     path: Path
@@ -84,7 +101,7 @@ def _by_first_bytes(data: IO[bytes], name: _FileName, open_files: ExitStack, squ
             raise InvalidInput(f"{name.path} describes itself: leave out what follows the colon")
         if start.startswith(np.lib.format.MAGIC_PREFIX):
             return _npy(data, name)
-        spool = open_files.enter_context(tempfile.TemporaryFile())
+        spool = open_files.enter_context(_temporary_file())
         return matrix_market.read_matrix_market(data, str(name.path), spool)
     if hdf5.has_signature(name.path):
         if start.startswith(JULIA_BANNERS) and "order" not in name.options:
