@@ -10,6 +10,7 @@ Tiles that a load case had replayed on restarted workers were dropped unsaved to
 **Fix.** Before it makes room for a job, a worker reads the paused jobs if it has dense tiles in doubt: those of a job that it has stopped and has not heard to be solved, or those that it first got in a load case.
 
 **Tests.** `SetAside.AJobKeepsItsWorkAlthoughTheNewsOfItsPauseIsLost` and `SetAside.AJobKeepsTheTilesThatALoadCaseHasPutOnRestartedWorkers`. Both lose those tiles without the fix, and pass on twelve seeds with it.
+`Stall.AJobThatIsPausedForRepeatedFailureKeepsItsWorkAlthoughTheNewsIsLost` loses all 96 tiles if that cause of a pause is not looked up.
 
 **Cost.** Only such a worker reads from its nearest voter, for three seconds at most.
 

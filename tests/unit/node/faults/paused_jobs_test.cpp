@@ -93,6 +93,23 @@ class Life : public testing::TestWithParam<int> {
     }
   }
 
+  auto losing_news_of_the_pause() {
+    return [this](const Address&, const Address&, Packet& packet) {
+      constexpr std::size_t kEnvelopeSize = 17;
+      constexpr char kOneWay = 1;
+      const google::protobuf::LogSilencer about_other_messages;
+      pb::JobNews news;
+      if (!packet.header.starts_with(kOneWay) || !news.ParseFromString(packet.header.substr(kEnvelopeSize)) ||
+          news.job().id() != "job" || !control::is_paused(news.job()))
+        return true;
+      ++lost_news;
+      news.mutable_job()->clear_pause();  // a packet that vanished would be noticed
+      packet.header = packet.header.substr(0, kEnvelopeSize) + news.SerializeAsString();
+      return true;
+    };
+  }
+
+  Index lost_news = 0;
   Cluster cluster{std::uint64_t(GetParam()), 4};
   System system;
 };
@@ -190,8 +207,9 @@ TEST_P(LostInput, AJobThatEndedWhilePausedIsNotRescued) {
 // The workers answer every poll, and the rows that they wait for never come.
 class Stall : public Life {
  protected:
-  void lose_pieces_while(std::function<bool()> condition) {
-    cluster.world.links().set_filter([condition](const Address&, const Address&, Packet& packet) {
+  void lose_pieces_while(std::function<bool()> condition, bool and_news = false) {
+    cluster.world.links().set_filter([=, this](const Address& from, const Address& to, Packet& packet) {
+      if (and_news) losing_news_of_the_pause()(from, to, packet);
       constexpr std::size_t kEnvelopeSize = 17;
       job::wire::Piece piece;
       if (packet.payload.empty() || !piece.ParseFromString(packet.header.substr(kEnvelopeSize)) ||
@@ -261,6 +279,28 @@ TEST_P(Stall, AJobThatIsPausedForRepeatedFailureGivesItsMemoryToAnotherAndKeepsI
     EXPECT_GT(probe_counts()["solve.saved_evicted_tile"], saved);
     ASSERT_TRUE(gets_solved());
     const pb::Recovery last = *job().recoveries().rbegin();
+    EXPECT_EQ(last.replayed_tiles(), last.restored_tiles());
+  });
+}
+
+TEST_P(Stall, AJobThatIsPausedForRepeatedFailureKeepsItsWorkAlthoughTheNewsIsLost) {
+  cluster.settings.stall_timeout_s = 10;
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 16) / 16;
+  cluster.run([&] {
+    start();
+    lose_pieces_while([] { return true; }, true);
+    ASSERT_TRUE(gets_paused());
+    ASSERT_EQ(job().pause().cause(), pb::Pause::REPEATED_FAILURE);
+    ASSERT_TRUE(eventually([&] { return lost_news > 0; }));
+    cluster.world.links().set_filter(losing_news_of_the_pause());
+    System other("other", 96, 2);
+    other.submission.options = system.submission.options;
+    cluster.upload(coordinator(), other).value();
+    cluster.commit(coordinator(), other).value();
+    EXPECT_TRUE(gets_solved("other", Seconds(40)));
+    ASSERT_TRUE(gets_solved());
+    const pb::Recovery last = *job().recoveries().rbegin();
+    EXPECT_GT(last.restored_tiles(), 0);
     EXPECT_EQ(last.replayed_tiles(), last.restored_tiles());
   });
 }
@@ -441,20 +481,7 @@ TEST_P(SetAside, AJobKeepsTheTilesThatALoadCaseHasPutOnRestartedWorkers) {
 
 TEST_P(SetAside, AJobKeepsItsWorkAlthoughTheNewsOfItsPauseIsLost) {
   cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
-  Index lost_news = 0;
-  cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
-    constexpr std::size_t kEnvelopeSize = 17;
-    constexpr char kOneWay = 1;
-    const google::protobuf::LogSilencer about_other_messages;
-    pb::JobNews news;
-    if (!packet.header.starts_with(kOneWay) || !news.ParseFromString(packet.header.substr(kEnvelopeSize)) ||
-        news.job().id() != "job" || !control::is_paused(news.job()))
-      return true;
-    ++lost_news;
-    news.mutable_job()->clear_pause();  // a packet that vanished would be noticed
-    packet.header = packet.header.substr(0, kEnvelopeSize) + news.SerializeAsString();
-    return true;
-  });
+  cluster.world.links().set_filter(losing_news_of_the_pause());
   cluster.run([&] { EXPECT_LE(share_of_tiles_lost([&] { solve_one_that_needs_the_memory(); }), 0.5); });
   EXPECT_GT(lost_news, 0);
 }
