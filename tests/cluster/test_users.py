@@ -1,7 +1,9 @@
 """Users on a real cluster: tokens, ids of their own, sharing, the admin's role, quotas and the audit log."""
 
 import hashlib
+import os
 import secrets
+import signal
 import stat
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -39,6 +41,29 @@ def test_a_token_is_stored_nowhere_but_in_a_private_client_file(cluster: Cluster
         for file in cluster.folder.glob(pattern):
             contents = b"" if file.suffix == ".new" else file.read_bytes()
             assert not any(form in contents for form in forms), file
+
+
+def test_a_token_in_place_of_a_name_is_refused_and_reaches_no_voter(cluster: Cluster) -> None:
+    name, user = new_user(cluster)
+    token, harmless = user.token, "fs_" + secrets.token_hex(32)
+    requests: list[tuple[str, str, bytes | Json]] = [
+        ("PUT", f"/v1/jobs/{name}", {"n": 1, key: token}) for key in ("matrix_of", "user", "label")]
+    requests.append(("POST", f"/v1/users/{name}/tokens", {"sha256": secrets.token_hex(32), "label": token}))
+    for text in token, token.upper(), token[3:], "a" + token[3:], token + "a":
+        requests += [("GET", f"/v1/version?{kind}={text}", b"") for kind in ("user", "job", "worker")]
+        requests += [("GET", f"/v1/jobs/{text}", b""), ("PUT", f"/v1/jobs/{text}", {"n": 1}),
+                     ("DELETE", f"/v1/users/{text}?version=0", b"")]
+    replies = [cluster.request(*request) for request in requests]
+    assert cluster.request("PUT", f"/v1/jobs/{harmless}", {"n": 1}).status == 200
+    assert cluster.request("DELETE", f"/v1/jobs/{harmless}").status == 200
+
+    def logs_with(text: str) -> list[Path]:
+        logs = cluster.folder.glob("data/voter1/etcd/**/*.wal")
+        return [log for log in logs if text.encode() in log.read_bytes().lower()]
+
+    wait_until(lambda: logs_with(harmless), "the voter to log a later request")
+    assert logs_with(token[3:]) == []
+    assert {reply.status for reply in replies} == {400}
 
 
 def test_a_token_works_at_once_on_every_worker_and_so_does_its_revocation(cluster: Cluster) -> None:
@@ -286,6 +311,19 @@ def test_the_audit_log_outlasts_a_clean_stop_and_keeps_no_token(new_cluster: New
     entries = cluster.ask("audit", limit=1000)["entries"]
     assert any('"admin":true' in each["detail"] for each in entries)
     assert f"DELETE /v1/users/{name}/tokens/fs_(hidden)" in [each["request"] for each in entries]
+
+
+def test_a_worker_that_is_stopped_right_after_a_request_has_logged_it(new_cluster: NewCluster) -> None:
+    """The signal comes well before the routine flush."""
+    cluster = new_cluster(workers=4)
+    name, user = new_user(cluster)
+    worker = next(node for node in cluster.nodes("worker") if node.name == "worker2")
+    assert worker.pid
+    assert user.request("GET", "/v1/users", via=worker.name).status == 403
+    os.kill(worker.pid, signal.SIGTERM)
+    cluster.stop(worker.name)  # which waits for its end, but would begin too late
+    kept = "".join(file.read_text() for file in cluster.folder.glob(f"data/worker2/audit/{name}*"))
+    assert "GET /v1/users" in kept
 
 
 def test_a_recovered_cluster_notes_what_is_taken_from_users_that_it_does_not_know(

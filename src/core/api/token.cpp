@@ -2,6 +2,8 @@
 
 #include <openssl/rand.h>
 
+#include <cctype>
+
 namespace farsolve {
 namespace {
 
@@ -21,6 +23,24 @@ std::string new_token() {
 bool is_token(std::string_view text) {
   return text.size() == kPrefix.size() + 2 * kSecretSize && text.starts_with(kPrefix) &&
          from_hex(text.substr(kPrefix.size()));
+}
+
+std::vector<std::string> possible_tokens(std::string_view text) {
+  constexpr std::size_t kLongestName = 512, kDigits = 2 * kSecretSize;
+  std::vector<std::string> tokens;
+  std::string digits;
+  for (const unsigned char c : std::string(text.substr(0, kLongestName)) + ' ') {
+    if (std::isxdigit(c)) {
+      digits.push_back(char(std::tolower(c)));
+      continue;
+    }
+    // Only at the ends of a longer run, so that a request cannot ask for thousands of hashes.
+    if (digits.size() >= kDigits) tokens.push_back(std::string(kPrefix) + digits.substr(0, kDigits));
+    if (digits.size() > kDigits)
+      tokens.push_back(std::string(kPrefix) + digits.substr(digits.size() - kDigits));
+    digits.clear();
+  }
+  return tokens;
 }
 
 std::string token_id(const Digest& digest) { return to_hex(digest.substr(0, kIdSize)); }

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/digest.hpp"
 
@@ -10,6 +11,8 @@ namespace farsolve {
 
 std::string new_token();
 bool is_token(std::string_view text);
+// Those that the start of a text could be spelling out: in any case, and with or without the prefix.
+std::vector<std::string> possible_tokens(std::string_view text);
 // Names a token in lists and logs, given its digest.
 std::string token_id(const Digest& digest);
 

@@ -43,6 +43,18 @@ AuditLog::Event event_of(const HttpRequest& request, const Result<HttpReply>& re
           .outcome = std::string(reply ? "ok" : http_error_of(reply.error().code).name)};
 }
 
+// Names and labels end up in the voters' logs, even if they are only looked up. Only a token that works is
+// refused, so no harmless id can be taken for one.
+void refuse_token_in(std::string_view text, Worker& worker) {
+  if (worker.services().settings.authenticate == 0) return;
+  for (const std::string& token : possible_tokens(text)) {
+    if (!worker.accounts().recognise(token)) continue;
+    throw Failure(error(Code::invalid,
+                        "the request has a token in place of a name, an id or a label; that token's id is {}",
+                        token_id(sha256(token))));
+  }
+}
+
 // For the audit log.
 std::string summary_of(const Json& document) {
   Json summary = Json::object();
@@ -139,6 +151,10 @@ HttpReply Api::handle(HttpRequest request) {
   reply = capture([&] {
     admit(request, found ? route->access : Access::user);
     admitted = true;
+    if (!request.caller.name.empty()) {
+      for (const std::string& segment : request.path) refuse_token_in(segment, worker_);
+      for (const auto& [name, value] : request.query) refuse_token_in(value, worker_);
+    }
     if (found) return serve(*route, request);
     throw Failure(
         error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
@@ -208,6 +224,10 @@ Api::Document Api::read_document(const HttpRequest& request) {
   }
   offload(Lane::io, [&] { document.json = parse_document(body.view()); });
   request.remark(summary_of(document.json));
+  for (const char* key : {"matrix_of", "user", "label"}) {
+    if (const auto text = document.json.find(key); text != document.json.end() && text->is_string())
+      refuse_token_in(text->get_ref<const std::string&>(), worker_);
+  }
   return document;
 }
 
