@@ -116,7 +116,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 783 | [A whole matrix from a pipe was refused, and `upload` exited 0](0783-a-refused-pipe-exited-0.md) | fixed | `test_a_whole_matrix_from_a_pipe_is_refused_under_a_taken_id` | Repeating such an upload after its commit is exit 4 too. |
 | 790 | [Two limits of "free to move" that no solver can lift](0790-two-limits-that-no-solver-can-lift.md) | open | `Units.AFloatingBodyWithInexactEntriesIsRefusedOrHasAWarning` |  |
 | 791 | [Rounding noise was taken for units, and a floating beam got an x](0791-noise-taken-for-units.md) | fixed | `Units.AreNotBlamedForRoundingNoiseInPlaceOfZeros` | A sparse, supported model that fails in its ordinary scales, and whose unknowns look alike, is refused as it was before 0646. |
-| 792 | [Noise beside a full matrix passed for a support (open in mixed units)](0792-noise-beside-a-full-matrix.md) | fixed in part | `Units.AreNotBlamedForRoundingNoiseBesideAFullMatrix` | One more pass for a refused matrix that has a sparse part, and 56 bytes for each column in those passes, not 40. |
+| 792 | [Noise beside a full matrix passed for a support (open if both sides have mixed units)](0792-noise-beside-a-full-matrix.md) | fixed in part | `Units.AreNotBlamedForRoundingNoiseBesideAFullMatrix` | One more pass for a refused matrix that has a sparse part, and 56 bytes for each column in those passes, not 40. |
 | 803 | [The exceptions to the ten minutes (two open)](0803-the-exceptions-to-the-ten-minutes.md) | open | `LostWork.LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart` |  |
 | 804 | [A load case took the protection from tiles that were set aside](0804-a-load-case-unprotects-tiles-set-aside.md) | fixed | `SetAside.AJobKeepsItsWorkAlthoughALoadCaseHasUsedItsTiles` | As in 0651, also after a load case. |
 | 805 | [Saved right-hand sides did not count as progress](0805-saved-batches-were-no-progress.md) | fixed | `Blame.NewlySavedRightHandSidesAreACheckpoint` | A job that kills its coordinators, but saves a batch under each, is not set aside. |
@@ -169,8 +169,12 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 911 | [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md) | fixed | `test_the_survivors_of_a_cluster_keep_their_names_and_so_their_data` | Where some hosts are listed, one that has changed its address needs its name put back by hand. |
 | 912 | [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md) | fixed | `test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks` | None. |
 | 913 | [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md) | fixed | `test_renewal_does_not_overwrite_the_authority_s_key_if_its_certificate_is_missing` | None. |
-| 914 | [A nearly diagonal matrix in two units is called free to move](0914-a-nearly-diagonal-matrix-in-two-units.md) | open | `Units.DoNotChangeTheVerdictOnANearlyDiagonalMatrix` |  |
+| 914 | [A nearly diagonal matrix in two units was called free to move (open if both sides have mixed units)](0914-a-nearly-diagonal-matrix-in-two-units.md) | fixed in part | `Units.DoNotChangeTheVerdictOnANearlyDiagonalMatrix` | Three more passes over a refused matrix whose sweeps do not settle. |
 | 920 | [A change of a share, a user or a worker names its version](0920-a-change-names-its-version.md) | fixed | `LateRequests.AWorkerThatNeverHearsOfTheHangUpUndoesNothing` | One more request and two more rounds among the voters for each such change, and a write where nothing changes. |
 | 921 | [A list withholds only the job that is not on record](0921-a-list-withholds-what-is-not-on-record.md) | fixed | `TightCluster.AResultCanBeDeletedOnFullDisksAfterAllWorkersHaveEndedEmptyUploadsAtOnce` | Each list tries those records again, 16 at a time, which took 4 s with one of them on eight workers. |
 | 922 | [A request that had been refused was carried out later](0922-a-refused-request-was-carried-out-later.md) | fixed | `LateRequests.AShareThatWasRefusedStaysSoOnceTheJobOrTheUserExists` | Two more rounds among the voters for such a refusal, and a small key for each unknown name that an admin gives. |
 | 925 | [Voters compare their logs](0925-voters-compare-their-logs.md) | fixed in part | `CommittedLogs` | A supervisor reads up to 128 MB of log once, and then what is added, and keeps 1.6 MB. |
+| 935 | [`init` still lost the names of survivors](0935-init-forgot-names.md) | fixed | `test_a_damaged_client_file_is_refused_and_kept` | `client.toml` has one more table, which clients ignore. |
+| 936 | [A token in place of a name reached the voters' disks](0936-a-token-as-a-name-reached-the-voters.md) | fixed | `test_a_token_in_place_of_a_name_is_refused_and_reaches_no_voter` | One or two hashes for each run of 64 hex digits or more, in the first 512 characters of a name. |
+| 937 | [`tempfile` swallowed an alarm](0937-tempfile-swallowed-an-alarm.md) | fixed | `test_an_alarm_is_not_lost_while_a_temporary_file_is_made` | The file has a name for a moment, so an interruption just then leaves an empty file. |
+| 938 | [Uploads beside a dense job can exceed a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md) | open | `test_uploads_beside_a_dense_job_keep_a_worker_within_its_memory` |  |

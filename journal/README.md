@@ -363,7 +363,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0783 [A whole matrix from a pipe was refused, and `upload` exited 0](0783-a-refused-pipe-exited-0.md)
 - 0790 [Two limits of "free to move" that no solver can lift](0790-two-limits-that-no-solver-can-lift.md)
 - 0791 [Rounding noise was taken for units, and a floating beam got an x](0791-noise-taken-for-units.md)
-- 0792 [Noise beside a full matrix passed for a support (open in mixed units)](0792-noise-beside-a-full-matrix.md)
+- 0792 [Noise beside a full matrix passed for a support (open if both sides have mixed units)](0792-noise-beside-a-full-matrix.md)
 - 0803 [The exceptions to the ten minutes (two open)](0803-the-exceptions-to-the-ten-minutes.md)
 - 0804 [A load case took the protection from tiles that were set aside](0804-a-load-case-unprotects-tiles-set-aside.md)
 - 0805 [Saved right-hand sides did not count as progress](0805-saved-batches-were-no-progress.md)
@@ -416,8 +416,12 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0911 [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md)
 - 0912 [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md)
 - 0913 [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md)
-- 0914 [A nearly diagonal matrix in two units is called free to move (open)](0914-a-nearly-diagonal-matrix-in-two-units.md)
+- 0914 [A nearly diagonal matrix in two units was called free to move (open if both sides have mixed units)](0914-a-nearly-diagonal-matrix-in-two-units.md)
 - 0920 [A change of a share, a user or a worker names its version](0920-a-change-names-its-version.md)
 - 0921 [A list withholds only the job that is not on record](0921-a-list-withholds-what-is-not-on-record.md)
 - 0922 [A request that had been refused was carried out later](0922-a-refused-request-was-carried-out-later.md)
 - 0925 [Voters compare their logs](0925-voters-compare-their-logs.md)
+- 0935 [`init` still lost the names of survivors](0935-init-forgot-names.md)
+- 0936 [A token in place of a name reached the voters' disks](0936-a-token-as-a-name-reached-the-voters.md)
+- 0937 [`tempfile` swallowed an alarm](0937-tempfile-swallowed-an-alarm.md)
+- 0938 [Uploads beside a dense job can exceed a worker's memory (open)](0938-uploads-beside-a-dense-job-exceed-the-memory.md)
