@@ -95,13 +95,15 @@ System System::with_other_rhs(Index count, Random& rng) const {
   return other;
 }
 
-// Equilibration takes a power of two out again.
+// Or negated, if that would overflow. The condition stays as it is.
 System System::with_doubled_matrix() const {
   System other = *this;
   other.a = Buffer::copy_of(a.view());
   const bool would_overflow =
       std::ranges::any_of(a.as<const double>(), [](double number) { return std::isinf(2 * number); });
   for (double& number : other.a.as<double>()) number *= would_overflow ? -1 : 2;
+  other.scaled = matrix_dtype == pb::COMPLEX128 ? equilibrated<Complex>(other.a, n).buffer()
+                                                : equilibrated<double>(other.a, n).buffer();
   for (Index index = 0; index < std::ssize(part_digests); ++index)
     other.part_digests[index] = sha256(other.part(index).view());
   return other;
