@@ -84,7 +84,8 @@ void VoterSupervisor::take_turn() {
     case VoterWitness::Verdict::wait:
       throw Failure(error(Code::unavailable,
                           "Too few voters can vouch for this disk. A new cluster needs all of them, and a "
-                          "restart a majority. If half are lost for good, see docs/control.md."));
+                          "restart a majority with the same history. If half are lost for good, or all are "
+                          "up and none votes, see docs/control.md."));
     case VoterWitness::Verdict::vote:
       launch(config_.voters, false);
       break;

@@ -113,7 +113,8 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Tri
 
   // Any majority has a voter that is neither wiped nor rolled back, and that would have objected.
   if (witnesses_of(state_, census) + 1 < majority_) return Verdict::wait;
-  if (is_contradicted()) return Verdict::diverged;
+  const auto logs = compare_logs();
+  if (logs && logs->against >= majority_) return Verdict::diverged;
 
   // A leader that was frozen may have been succeeded. Old disks must not give it back its majority, since the
   // workers look for lost history only after an election. So one that cannot commit has to step down first.
@@ -138,6 +139,9 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log, const Tri
       if (now() - *ahead_since_ < kTimeToShowProgress) return Verdict::wait;
     }
   }
+  // etcd matches entries by index and term alone, so it would splice two histories that met in an election.
+  // This one takes part only if it can have a majority of its own.
+  if (logs && logs->compatible + 1 < majority_) return Verdict::wait;
   if (state_.standing() == State::FOUNDING && std::ranges::any_of(census, is_first_and_unstarted))
     return Verdict::wait;
   if (!tick(state_.ticks(me_) + 1, state_.standing())) return Verdict::wait;
@@ -158,19 +162,29 @@ void VoterWitness::note_exit() {
 }
 
 bool VoterWitness::is_contradicted() {
-  if (std::ranges::count(heard_, true) < majority_ || !capture([&] { log_.read_on(); })) return false;
+  if (std::ranges::count(heard_, true) < majority_) return false;
+  const auto logs = compare_logs();
+  return logs && logs->against >= majority_;
+}
+
+std::optional<VoterWitness::Comparison> VoterWitness::compare_logs() {
+  if (!capture([&] { log_.read_on(); })) return std::nullopt;
   pb::ShowCommittedEntry request;
   *request.mutable_founders() = state_.founders();
   request.set_index(log_.last().index());
-  if (request.index() == 0) return false;
-  Index against = 0;
+  if (request.index() == 0) return std::nullopt;
+  Comparison logs;
   const auto ask = [&](Index voter) {
     if (!heard_[voter]) return;
+    const Instant asked_at = now();
     const auto reply = rpc_.call<pb::CommittedEntry>(voters_[voter].address, request, kTimeToReadLog);
-    if (reply && log_.contradicts(reply->message)) ++against;
+    if (reply)
+      ++(log_.contradicts(reply->message) ? logs.against : logs.compatible);
+    else if (now() - asked_at < kTimeToReadLog / 2)  // an earlier release refuses, and will never tell
+      ++logs.compatible;
   };
   for_each_index(std::ssize(voters_), std::ssize(voters_), ask).value();
-  return against >= majority_;
+  return logs;
 }
 
 bool VoterWitness::while_running(bool has_etcd_log) {
@@ -192,7 +206,7 @@ VoterWitness::Census VoterWitness::exchange() {
   const auto ask = [&](Index voter) {
     if (voter == me_) return;
     const auto reply = rpc_.call<State>(voters_[voter].address, state_, kTimeout);
-    heard_[voter] = reply.ok();
+    heard_[voter] = reply && in_good_standing(reply->message) && same_cluster(state_, reply->message);
     if (!reply || reply->message.voter_list() != state_.voter_list()) return;
     learn_from(reply->message);
     census.push_back(reply->message);

@@ -26,7 +26,7 @@ Address supervisor_address(const VoterConfig& voter);
 class VoterWitness {
  public:
   enum class Verdict {
-    wait,      // too few of the others answer
+    wait,      // too few of the others answer, or have a log that goes with this one
     vote,      // start etcd on this disk
     replace,   // leave the cluster and join it anew
     diverged,  // it holds a history that the others have lost, and have gone on without
@@ -63,7 +63,13 @@ class VoterWitness {
  private:
   using Census = std::vector<pb::VoterState>;  // of the others that answered
 
+  // How many of the others' logs contradict this one, and how many do not. Silent voters are in neither.
+  struct Comparison {
+    Index against = 0, compatible = 0;
+  };
+
   Census exchange();
+  std::optional<Comparison> compare_logs();  // empty if this log shows nothing committed
   void learn_from(const pb::VoterState& other);
   void find_cluster(const Census& census);
   void join_cluster_of(const pb::VoterState& other, pb::VoterState::Standing standing);
@@ -84,7 +90,7 @@ class VoterWitness {
   Instant ahead_until_;                             // when that was last seen
   bool has_joined_ = false;                         // its etcd has committed something since it started
   bool owes_leap_ = false;
-  std::vector<bool> heard_;  // by voter, when it was last asked
+  std::vector<bool> heard_;  // by voter: it answered in good standing when it was last asked
   CommittedLog log_;
   Rpc::Registration service_, log_service_;
 };

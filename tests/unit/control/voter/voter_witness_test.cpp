@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "control/etcd/sealed_file.hpp"
 #include "tests/unit/control/voter/log_writer.hpp"
 #include "tests/world/expected_failure.hpp"
 #include "tests/world/world.hpp"
@@ -225,14 +226,74 @@ TEST_F(Witnesses, ADiskWithALostHistoryDoesNotVoteWhileTheOthersHaveNoLeader) {
   });
 }
 
-TEST_F(Witnesses, ALostHistoryOfTheSameTermGivesWayThoughItStartedFirst) {
+TEST_F(Witnesses, ALostHistoryOfTheSameTermNeverVotesBesideTheNewOne) {
   with_cluster([&] {
     commit({1, 3, 5}, 30, 1, "lost");
     for (const int i : {1, 3, 5}) voter(i).lose_power();
     commit({0, 2, 4, 6, 7}, 20, 1, "new");
     for (const int i : {0, 2, 4, 6, 7}) voter(i).lose_power();
-    restart({0, 1, 2, 3, 4, 5, 6});
-    ASSERT_EQ(verdicts_later(), "vvvvvvv-");
+    restart({0, 1, 2, 3, 5});
+    ASSERT_EQ(verdicts_later(), "wwww-w--");
+    restart({4, 6});
+    ASSERT_EQ(verdicts_later(), "wwwwwww-");
+    restart({7});
+    EXPECT_EQ(verdicts_later(), "vdvdvdvv");
+  });
+}
+
+TEST_F(Witnesses, NoMinorityThatIsDownOrHasAnotherHistoryHoldsUpAStart) {
+  with_cluster([&] {
+    commit({1, 3, 5}, 30, 1, "lost");
+    commit({0, 2, 4}, 20, 1, "new");
+    commit({6, 7}, 15, 1, "new");
+    for (const auto& others : {std::vector<int>{}, {1}, {1, 3}, {1, 3, 5}}) {
+      for (int i = 0; i < 8; ++i) voter(i).lose_power();
+      for (const int i : others) restart({i});
+      restart({0, 2, 4, 6, 7});
+      sleep_for(Seconds(1.5));
+      for (const int i : {0, 2, 4, 6, 7}) EXPECT_EQ(verdicts[i], Verdict::vote) << i;
+      for (const int i : others) EXPECT_EQ(verdicts[i], Verdict::diverged) << i;
+    }
+  });
+}
+
+TEST_F(Witnesses, VotersThatAreSlowToShowTheirLogsAreWaitedForAndThoseThatCannotAreNot) {
+  with_cluster([&] {
+    commit({0}, 20, 1, "new");
+    for (const bool slow : {true, false}) {
+      for (int i = 0; i < 8; ++i) voter(i).lose_power();
+      for (int i = 1; i < 5; ++i) {
+        voter(i).boot([this, i, slow] {
+          pb::VoterState state;
+          ASSERT_TRUE(state.ParseFromString(load_sealed(voter(i).disk(), "voter-state").value()));
+          const auto witness = voter(i).rpc().serve<pb::VoterState, pb::VoterState>(
+              [&](const pb::VoterState&, Buffer) { return With<pb::VoterState>{state}; });
+          Rpc::Registration log;
+          if (slow) {
+            log = voter(i).rpc().serve<pb::ShowCommittedEntry, pb::CommittedEntry>(
+                [](const pb::ShowCommittedEntry&, Buffer) {
+                  sleep_for(Seconds(5));
+                  return With<pb::CommittedEntry>{};
+                });
+          }
+          world::sleep_forever();
+        });
+      }
+      restart({0, 1, 2, 3, 4});
+      EXPECT_EQ(verdicts_later()[0], slow ? 'w' : 'v');
+    }
+  });
+}
+
+TEST_F(Witnesses, ALostHistoryDoesNotWinOverTheLastToRecordTheOthersFirstCommit) {
+  with_cluster([&] {
+    commit({1, 3, 5}, 30, 5, "lost");
+    for (const int i : {1, 3, 5}) voter(i).lose_power();
+    commit({0, 2, 4, 6}, 11, 3, "new");
+    commit({7}, 10, 1, "");
+    restart({0, 1, 2, 3, 4, 5, 6, 7});
+    ASSERT_EQ(verdicts_later(), "vwvwvwvv");
+    commit({7}, 11, 3, "new");
     restart({7});
     EXPECT_EQ(verdicts_later(), "vdvdvdvv");
   });
@@ -242,12 +303,30 @@ TEST_F(Witnesses, ALostHistoryDoesNotVoteThoughPowerFailedDuringTheOthersFirstCo
   with_cluster([&] {
     commit({1, 3, 5}, 30, 5, "lost");
     for (const int i : {1, 3, 5}) voter(i).lose_power();
-    commit({0, 2, 4, 6}, 11, 3, "new");
-    commit({7}, 10, 1, "");
+    commit({0, 2, 4}, 11, 3, "new");
+    commit({6, 7}, 10, 1, "");
     restart({0, 1, 2, 3, 4, 5, 6, 7});
     const std::string letters = verdicts_later();
-    EXPECTED_TO_FAIL("bug 841: it can win the fifth over, and then neither history has a majority",
+    EXPECTED_TO_FAIL("bug 841: it can win one of the two over, and then neither history has a majority",
                      EXPECT_NE(letters[1], 'v'));
+  });
+}
+
+TEST_F(Witnesses, ALostHistoryThatNeverStoppedGivesWayBeforeTheOthersElect) {
+  with_cluster([&] {
+    world.partition({"1", "3", "5"});
+    sleep_for(Seconds(3));
+    commit({1, 3, 5}, 30, 1, "lost");
+    commit({0, 2, 4, 6, 7}, 20, 1, "new");
+    for (const int i : {0, 2, 4, 6, 7}) voter(i).lose_power();
+    world.heal();
+    sleep_for(Seconds(10));
+    restart({0, 2, 4, 6, 7});
+    ASSERT_TRUE(world::eventually([&] { return verdicts[0] == Verdict::vote; }));
+    const auto voting =
+        std::ranges::count_if(std::array{1, 3, 5}, [&](int i) { return verdicts[i] == Verdict::vote; });
+    EXPECTED_TO_FAIL("bug 841: it votes until its next comparison", EXPECT_EQ(voting, 0));
+    EXPECT_EQ(verdicts_later(), "vdvdvdvv");
   });
 }
 
@@ -260,7 +339,7 @@ TEST_F(Witnesses, NoDiskGivesWayToVotersThatOnlyLagOrToHalfOfThem) {
     commit({7}, 30, 5, "kept");
     commit({0, 2, 4, 6}, 40, 6, "other");
     restart({0, 1, 2, 3, 4, 5, 6, 7});
-    EXPECT_EQ(verdicts_later(), "vvvvvvvv");
+    EXPECT_EQ(verdicts_later(), "wwwwwwww");
   });
 }
 
