@@ -24,7 +24,7 @@ constexpr char kInherited[] = ".inherited";
 constexpr char kMergedFile[] = ".merged";  // until it is whole
 constexpr std::size_t kMostInherited = 4 * kMiB;
 constexpr Index kHeirs = 2, kMostRefusals = 4;
-constexpr Seconds kTimeoutWithHeir{30};
+constexpr Seconds kTimeoutWithHeir{30}, kRefusalLasts{60};
 constexpr Seconds kFlushInterval{0.5};
 constexpr Seconds kTimeoutWithWorker{5};
 constexpr Seconds kTimeoutToSettle{1};
@@ -264,12 +264,10 @@ std::string ClusterLog::read_own(const pb::ReadAudit& query) {
   flush();
   const auto turn = files_.acquire();
   Selection selection(query);
-  for (auto& [file, size] : sizes_) {
+  for (const auto& [file, size] : sizes_) {
     if (size == 0 || !is_wanted(file, query)) continue;
-    if (size < 0) size = size_of(disk_, file);
-    const auto lines = disk_.read(path_of(file), 0, size);
-    if (!lines && lines.error().code == Code::not_found) continue;  // an operator has taken it away
-    offload(Lane::io, [&] { selection.add(lines->view()); });
+    const std::string lines = read_file(file);
+    offload(Lane::io, [&] { selection.add(lines); });
   }
   return fmt::format("{}", fmt::join(selection.lines(), "\n"));
 }
@@ -317,12 +315,17 @@ bool ClusterLog::hand_over(const std::set<std::string>& leaving) {
 bool ClusterLog::hand_over_ring(const std::string& ring, std::vector<Member> heirs) {
   const std::string text = read_ring(ring);
   std::ranges::sort(heirs, {}, [&](const Member& heir) { return sha256(ring + "/" + heir.name); });
+  std::ranges::stable_partition(heirs, [&](const Member& heir) {
+    const auto last = bequests_.find({ring, heir.name});
+    return last == bequests_.end() || now() >= last->second.shunned_until;
+  });
   Index taken = 0;
   for (Index refusals = 0; !heirs.empty() && taken < kHeirs && refusals < kMostRefusals;) {
     const Member heir = heirs.front();
     heirs.erase(heirs.begin());
     if (!bequeath(ring, text, heir)) {
       ++refusals;
+      bequests_[{ring, heir.name}].shunned_until = now() + kRefusalLasts;
       continue;
     }
     ++taken;
@@ -335,8 +338,11 @@ bool ClusterLog::hand_over_ring(const std::string& ring, std::vector<Member> hei
 std::string ClusterLog::read_ring(const std::string& ring) {
   const auto turn = files_.acquire();
   std::string text;
-  for (const std::string& file : {ring + kInherited + kOlder, ring + kInherited, ring + kOlder, ring})
-    text += "\n" + read_file(file);
+  for (const std::string& file : {ring + kInherited + kOlder, ring + kInherited, ring + kOlder, ring}) {
+    // No waiting would get it back, and its entries have another copy.
+    if (const Status read = capture([&] { text += "\n" + read_file(file); }); !read)
+      spdlog::warn("The log {} is unreadable, and is not handed over: {}", file, read.error().message);
+  }
   return text;
 }
 
@@ -345,7 +351,12 @@ std::string ClusterLog::read_file(const std::string& file) {
   if (known == sizes_.end()) return "";
   if (known->second < 0) known->second = size_of(disk_, file);
   if (known->second == 0) return "";
-  const auto lines = disk_.read(path_of(file), 0, known->second);
+  auto lines = disk_.read(path_of(file), 0, known->second);
+  if (!lines && lines.error().code == Code::corrupt) {  // it has been cut short
+    known->second = size_of(disk_, file);
+    lines = disk_.read(path_of(file), 0, known->second);
+  }
+  // An operator may have taken it away.
   return !lines && lines.error().code == Code::not_found ? "" : std::string(lines->view());
 }
 

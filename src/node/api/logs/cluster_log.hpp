@@ -81,6 +81,7 @@ class ClusterLog {
   struct Bequest {
     std::uint64_t disk_mark = 0, checksum = 0;
     std::size_t size = 0;
+    Instant shunned_until = Instant::min();  // after a refusal
   };
   std::map<std::pair<std::string, std::string>, Bequest> bequests_;  // by ring and heir
   std::vector<Rpc::Registration> services_;

@@ -153,6 +153,40 @@ TEST_F(AuditHandover, OnFullDisksHoldsUpADrainButNoRestart) {
   });
 }
 
+TEST_F(AuditHandover, OfARingThatWasCutShortHoldsUpNoDrain) {
+  run([&] {
+    world::Drive& drive = cluster.world.node("a2").drive();
+    world::Drive::Snapshot damaged = drive.snapshot();
+    auto& ring = damaged.files.at("audit/admin+changes");
+    ring.bytes.resize(ring.bytes.size() - 10);
+    ring.synced_size = std::ssize(ring.bytes);
+    drive.roll_back(damaged);
+    send("POST", "/v1/workers/a2/drain", "a1");
+    EXPECT_TRUE(comes_to_be("a2", "drained"));
+    EXPECT_EQ(entries(), 1);
+  });
+}
+
+TEST_F(AuditHandover, IsNotOfferedToAFullHeirAtEveryLook) {
+  run([&] {
+    std::map<std::string, std::string> heirs;
+    for (const auto& [name, api] : apis) {
+      if (name != "a2") heirs[sha256("admin+changes/" + name)] = name;
+    }
+    world::Node& full = cluster.world.node(heirs.begin()->second);
+    full.drive().set_taken_by_others(32 * kGiB);
+    Index offers = 0;
+    cluster.world.links().set_filter([&](const Address&, const Address& to, Packet& packet) {
+      offers += to == full.address() && packet.header.find("admin+changes.inherited") != std::string::npos;
+      return true;
+    });
+    send("POST", "/v1/workers/a2/drain");
+    for (int look = 0; look < 5; ++look) EXPECT_TRUE(comes_to_be("a2", "drained"));
+    cluster.world.links().set_filter({});
+    EXPECT_EQ(offers, 1);
+  });
+}
+
 TEST_F(AuditHandover, KeepsTheLatestOfTooManyAndPushesOutNoOthers) {
   run([&] {
     const auto flood = [&](Worker& worker) -> Status {
