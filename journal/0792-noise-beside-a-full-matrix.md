@@ -36,6 +36,12 @@ We compared 33,768 small systems before and after: the real families, beams, tru
 **The cost** is 52 of 1,512 trusses, which are now refused. All have unknowns over at least ten orders, and equations in mixed units that happen to look alike. A wrong x is worse, so the fix stays, and
 `Units.OfEquationsThatLookAlikeAreNotTakenForRoundingNoise` is expected to fail. A refused matrix with a sparse part is read up to four times more. Factors that the previous release made in scales that have now changed fail the gate, and are made again.
 
+**The attack on that.** An independent tester compared 108,000 other systems. 1,928 floating ones lost their x, but three gained one: the second sweep had lifted part of their noise.
+Its scales are now taken only if the unit-free ones have under half as many faint columns. That refuses the three and keeps 1,806 of the gains. It is a threshold fitted to those cases, and no proof.
+`Units.AreNotTakenOutByASweepThatLiftsHalfOfTheNoise` fails without it. The cost is wider than trusses: 235 of 17,493 regular systems are newly refused, about a quarter of which dgesvx solves, and 22 newly solved.
+They are held beams, tridiagonal matrices and bodies that carry stiff bars, all with mixed units on both sides. None of 12,048 boundary-element models with constraints changed.
+Before and after, 4 of 782 bodies that carry a sparse structure were refused with only their unknowns scaled.
+
 **What is open, and why.** The beam still gets a huge x and the warning if both the equations and the unknowns of the sparse part differ in scale by over 2²⁰, or if its unknowns do and half of its columns have noise.
 For the first, two demands contradict each other: that units change no verdict,
 and that every floating body that was refused stays refused. Take the beam on vertical rollers, multiply its horizontal equations by 10¹⁶, and divide the columns of its axial forces by as much.

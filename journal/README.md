@@ -427,3 +427,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0938 [Uploads beside a dense job can exceed a worker's memory (open)](0938-uploads-beside-a-dense-job-exceed-the-memory.md)
 - 0950 [Three things that were not explained](0950-three-things-that-were-not-explained.md)
 - 0951 [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md)
+- 0960 [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md)
+- 0961 [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md)

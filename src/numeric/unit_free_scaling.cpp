@@ -255,8 +255,8 @@ std::optional<Logarithms> scales_as_assembled(const ScalingPasses& passes, const
   if (second.balanced) return second.scales;
   // Equations in two units can look alike too, but leave a faint entry in most columns.
   if (2 * second.faint_columns >= std::ssize(part)) return std::nullopt;
-  // This sweep can lift noise itself, so it replaces only scales that lift more.
-  if (look_at(passes, part, found).faint_columns >= second.faint_columns) return std::nullopt;
+  // This sweep can lift noise itself, so it replaces only scales that lift much more.
+  if (2 * look_at(passes, part, found).faint_columns >= second.faint_columns) return std::nullopt;
   return second.scales;
 }
 
