@@ -6,7 +6,7 @@ enable_language(Fortran)
 file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp)
 set(from_core api/matrix_pieces api/part_assembly api/parts buffer digest error probe)
 set(from_tls context openssl session vector_gcm)
-set(from_client http/connection http/endpoints http/failover http/reply jobs rows/array_view
+set(from_client http/connection http/endpoints http/failover http/idle_connections http/reply jobs rows/array_view
                 rows/parallel rows/row_source upload/block_upload upload/draft_memory upload/send_queue
                 upload/upload upload/uploader)
 foreach(folder core net/tls client)

@@ -87,6 +87,9 @@ int run(int argc, char** argv) {
     return print_error(invocation, {Code::invalid, problem.what()});
   } catch (const Json::exception& problem) {
     return print_error(invocation, error(Code::unavailable, "an unexpected reply: {}", problem.what()));
+  } catch (const std::exception& problem) {  // out of memory or of threads, say
+    return print_error(invocation,
+                       error(Code::unavailable, "the command could not be completed: {}", problem.what()));
   }
 }
 

@@ -151,12 +151,17 @@ class Connection::State {
 };
 
 Connection::Connection(Address address, Login login)
-    : state_(std::make_unique<State>(std::move(address), std::move(login))) {}
+    : address_(std::move(address)), login_(std::move(login)) {}
 
 Connection::~Connection() = default;
 
 Result<Reply> Connection::exchange(const Request& request, const WaitPolicy& policy) {
-  return state_->exchange(request, policy);
+  try {
+    if (!state_) state_ = std::make_unique<State>(address_, login_);
+    return state_->exchange(request, policy);
+  } catch (const boost::system::system_error& problem) {  // the process is out of files, say
+    return error(Code::unavailable, "{}: {}", address_, problem.code().message());
+  }
 }
 
 }  // namespace farsolve::client

@@ -53,6 +53,8 @@ class Connection {
 
  private:
   class State;
+  const Address address_;
+  const Login login_;
   std::unique_ptr<State> state_;
 };
 

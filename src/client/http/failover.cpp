@@ -35,15 +35,16 @@ constexpr Seconds kReplyTimeout{300};
 constexpr Seconds kAvoidance{15};
 constexpr Seconds kDiscoveryStagger{0.02};
 constexpr std::size_t kDiscoverySize = 32;
-constexpr std::size_t kMaxIdleConnections = 64;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
 Result<Json> health_of(const Address& address, const Login& login, Seconds timeout,
-                       std::stop_token stop = {}) {
+                       std::stop_token stop = {}) try {
   const auto reply =
       Connection(address, login).exchange({"GET", "/v1/health"}, {.silence = timeout, .stop = stop});
   return reply ? decode_health(reply.value()) : reply.error();
+} catch (const std::exception& problem) {  // in a thread of its own, it would end the process
+  return error(Code::unavailable, "{}: {}", address, problem.what());
 }
 
 }  // namespace
@@ -61,7 +62,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   for (Index failures = 0;; ++failures) {
     const Instant started = now();
     Choice choice{choose_known(preferred)};
-    if (!choice.worker) choice = discover();
+    if (!choice.worker) choice = discover_together();
     Result<Json> answer = choice.worker
                               ? ask(*choice.worker, request)
                               : error(Code::unavailable, "no worker can be reached; {}", choice.obstacle);
@@ -113,6 +114,22 @@ Failover::Worker* Failover::choose_known(const Endpoint& preferred) {
   return candidates.empty() ? nullptr : candidates[random_() % candidates.size()];
 }
 
+// A discovery for each of an upload's threads would take more files than a process may usually have.
+Failover::Choice Failover::discover_together() {
+  std::unique_lock lock(mutex_);
+  if (const std::shared_future<Choice> under_way = discovery_; under_way.valid()) {
+    lock.unlock();
+    return under_way.get();
+  }
+  std::packaged_task<Choice()> task([this] { return discover(); });
+  const std::shared_future<Choice> own = discovery_ = task.get_future();
+  lock.unlock();
+  task();
+  lock.lock();
+  discovery_ = {};
+  return own.get();
+}
+
 // Asks workers for their health, one a little after the other, until one has a quorum.
 Failover::Choice Failover::discover() {
   std::vector<Worker*> candidates;
@@ -148,7 +165,12 @@ Failover::Choice Failover::discover() {
   const auto settled = [&] { return !best.outage || finished == checks.size(); };
   for (Worker* worker : candidates) {
     if (!best.outage) break;
-    checks.emplace_back(check, worker);
+    try {
+      checks.emplace_back(check, worker);
+    } catch (const std::system_error& problem) {
+      best.obstacle = fmt::format("no thread can be started: {}", problem.what());
+      break;
+    }
     changed.wait_for(lock, kDiscoveryStagger, settled);
   }
   changed.wait(lock, settled);
@@ -181,27 +203,14 @@ Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
               !is_alive(worker, std::max(std::exchange(timeout, kLaterHealthTimeout), least_timeout));
     return !gave_up;
   };
-  for (auto connection = take_idle(address);; connection = nullptr) {
+  for (auto connection = idle_.take(address);; connection = nullptr) {
     const bool reused = connection != nullptr;
     if (!reused) connection = std::make_unique<Connection>(address, login_);
     auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting});
     if (!reply && reused && !gave_up) continue;  // the worker closes idle connections
-    if (reply) {
-      const std::lock_guard lock(mutex_);
-      if (idle_.size() == kMaxIdleConnections) idle_.pop_front();
-      idle_.emplace_back(address, std::move(connection));
-    }
+    if (reply) idle_.keep(address, std::move(connection));
     return reply;
   }
-}
-
-std::unique_ptr<Connection> Failover::take_idle(const Address& address) {
-  const std::lock_guard lock(mutex_);
-  const auto found = std::ranges::find(idle_, address, [](auto& idle) { return idle.first; });
-  if (found == idle_.end()) return nullptr;
-  auto connection = std::move(found->second);
-  idle_.erase(found);
-  return connection;
 }
 
 void Failover::note(Worker& worker, bool answered) {

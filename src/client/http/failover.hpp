@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -12,6 +13,7 @@
 
 #include "client/http/connection.hpp"
 #include "client/http/endpoints.hpp"
+#include "client/http/idle_connections.hpp"
 #include "client/http/liveness.hpp"
 #include "client/http/reply.hpp"
 
@@ -57,11 +59,11 @@ class Failover {
   };
 
   Worker* choose_known(const Endpoint& preferred);
+  Choice discover_together();
   Choice discover();
   Result<Json> ask(Worker& worker, const Request& request);
   bool is_alive(Worker& worker, Seconds timeout);
   Result<Reply> exchange(Worker& worker, const Request& request);
-  std::unique_ptr<Connection> take_idle(const Address& address);
   void note(Worker& worker, bool answered);
 
   const Login login_;
@@ -72,7 +74,8 @@ class Failover {
   std::function<void(const std::string&)> on_outage_;
   std::mutex mutex_;
   std::deque<Worker> workers_;
-  std::deque<std::pair<Address, std::unique_ptr<Connection>>> idle_;
+  std::shared_future<Choice> discovery_;  // the one under way, if any
+  IdleConnections idle_;
   std::mt19937 random_{std::random_device()()};
 };
 

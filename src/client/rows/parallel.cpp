@@ -2,33 +2,39 @@
 
 #include <algorithm>
 #include <atomic>
+#include <exception>
 #include <map>
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <vector>
-
-#include "core/error.hpp"
 
 namespace farsolve::client {
 
 void in_parallel(Index count, Index threads, const std::function<void(Index)>& body) {
   std::atomic<Index> next = 0;
   std::mutex mutex;
-  std::map<Index, Error> errors;
+  std::map<Index, std::exception_ptr> errors;
   const auto work = [&] {
     for (Index i = next++; i < count; i = next++) {
-      const Status outcome = capture([&] { body(i); });
-      if (outcome) continue;
-      next = count;
-      const std::lock_guard lock(mutex);
-      errors.emplace(i, outcome.error());
+      try {
+        body(i);
+      } catch (...) {
+        next = count;
+        const std::lock_guard lock(mutex);
+        errors.emplace(i, std::current_exception());
+      }
     }
   };
   {
     std::vector<std::jthread> pool;
-    for (Index t = 0; t < std::min(threads, count); ++t) pool.emplace_back(work);
+    try {
+      for (Index t = 0; t < std::min(threads, count); ++t) pool.emplace_back(work);
+    } catch (const std::system_error&) {  // there are no more threads to be had
+      work();
+    }
   }
-  if (!errors.empty()) throw Failure(errors.begin()->second);
+  if (!errors.empty()) std::rethrow_exception(errors.begin()->second);
 }
 
 Index threads_within_memory(Bytes each, Bytes memory) { return std::clamp<Index>(memory / each, 1, 48); }

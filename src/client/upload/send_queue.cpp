@@ -47,6 +47,7 @@ SendQueue::~SendQueue() {
 void SendQueue::await_room(Bytes size) {
   std::unique_lock lock(mutex_);
   if (state_ == State::failure_reported) state_ = State::sending, ++round_, work_came_.notify_all();
+  if (threads_.empty() && unfinished_ > 0) start_thread();
   work_ended_.wait(lock,
                    [&] { return state_ == State::failed || held_ == 0 || held_by_all_ + size <= memory_; });
   if (state_ != State::failed) return;
@@ -58,8 +59,14 @@ void SendQueue::add(Bytes size, std::function<void()> send) {
   const std::lock_guard lock(mutex_);
   held_ += size, held_by_all_ += size;
   waiting_.push_back({size, std::move(send)});
-  if (std::ssize(threads_) < std::min(++unfinished_, kMostThreads)) threads_.emplace_back([this] { work(); });
+  if (std::ssize(threads_) < std::min(++unfinished_, kMostThreads)) start_thread();
   work_came_.notify_one();
+}
+
+// One thread is enough. With none, sending has failed.
+void SendQueue::start_thread() {
+  const Status started = run_safely([this] { threads_.emplace_back([this] { work(); }); });
+  if (threads_.empty() && state_ == State::sending) state_ = State::failed, failure_ = started;
 }
 
 void SendQueue::work() {

@@ -36,6 +36,7 @@ class SendQueue {
   };
   enum class State { sending, failed, failure_reported, closing };
 
+  void start_thread();
   void work();
 
   const Bytes memory_;
