@@ -23,6 +23,18 @@ template <class... Args>
 
 const char* kind_of(Dtype dtype) { return dtype == pb::COMPLEX128 ? "complex" : "real"; }
 
+// Whatever it throws: a want of memory is no Failure.
+template <class Step>
+void note_failure_in(std::atomic<bool>& failed, Step step) {
+  try {
+    step();
+  } catch (...) {
+    failed = true;
+    throw;
+  }
+  failed = false;
+}
+
 }  // namespace
 
 OpenJob::OpenJob(const std::string& id)
@@ -84,9 +96,7 @@ void OpenJob::fill(const Fill& fill) {
               StridedRange::consecutive(fill.first_col, fill.cols));
   // The rest may be another process's, which a commit cannot ask.
   if (fill.rows < n || fill.cols < n) blocks().declare_not_rereadable();
-  const Status filled = capture([&] { compute_and_put(fill, fill.first_row, fill.first_row + fill.rows); });
-  broken_off_ = !filled;
-  filled.value();
+  note_failure_in(broken_off_, [&] { compute_and_put(fill, fill.first_row, fill.first_row + fill.rows); });
   const std::lock_guard lock(mutex_);
   fills_.push_back(fill);
 }
@@ -161,10 +171,10 @@ void OpenJob::set(std::string_view option, const std::string& value) {
 }
 
 void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
-  const Status outcome = capture([&] { try_to_commit(checked_b()); });
-  if (outcome) committed_ = true;
-  commit_failed_ = !outcome;
-  outcome.value();
+  note_failure_in(commit_failed_, [&] {
+    try_to_commit(checked_b());
+    committed_ = true;
+  });
 }
 
 void OpenJob::try_to_commit(const ArrayView& b) {
