@@ -8,6 +8,7 @@
 #include <pthread.h>
 
 #include <boost/beast/http/field.hpp>
+#include <cfenv>
 #include <cstring>
 
 #include "client/jobs.hpp"
@@ -93,8 +94,29 @@ Handles& handles() {
   return *own_handles;
 }
 
+// The caller's rounding mode would change the numbers that are read from a reply, such as the time that tells
+// one job from another. So a call, and each thread that it starts, has the default one, and no traps.
+class OwnArithmetic {
+ public:
+  OwnArithmetic() { enter(); }
+  ~OwnArithmetic() { leave(); }
+
+  static void enter() { std::fegetenv(&callers_), std::fesetenv(FE_DFL_ENV); }
+  static void leave() { std::fesetenv(&callers_); }
+
+ private:
+  static inline thread_local std::fenv_t callers_;
+};
+
+// For a callback.
+struct CallersArithmetic {
+  CallersArithmetic() { OwnArithmetic::leave(); }
+  ~CallersArithmetic() { OwnArithmetic::enter(); }
+};
+
 template <class Body>
 int as_code(Body body) noexcept {
+  const OwnArithmetic arithmetic;
   try {
     std::string warning;
     if constexpr (std::is_void_v<decltype(body())>) {
@@ -256,6 +278,7 @@ int farsolve_fill(farsolve_job job, int64_t first_row, int64_t first_col, int64_
                   int order, farsolve_callback callback, void* context) {
   const auto compute = [=](Index row, const ArrayView& block) {
     const int type = block.dtype == pb::FLOAT64 ? FARSOLVE_REAL : FARSOLVE_COMPLEX;
+    const CallersArithmetic arithmetic;
     const int outcome =
         callback(context, row, first_col,
                  {block.data, block.rows, block.cols, block.row_stride, block.col_stride, type});

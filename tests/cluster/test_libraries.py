@@ -1,9 +1,11 @@
 """Programs in C, C++, Fortran, Octave and Python, built against the libraries as their users would."""
 
+import platform
 import re
 import shutil
 import subprocess
 import sys
+import textwrap
 from pathlib import Path
 
 import numpy as np
@@ -141,3 +143,65 @@ def test_one_program_gets_the_same_answers_from_scalapack_and_after_relinking() 
 def test_the_stand_in_sets_info_and_says_why_if_it_has_no_cluster() -> None:
     outcome = run(f"unset FARSOLVE_CONFIG; {EXAMPLES['circle_scalapack.f90']}", 1)
     assert "set FARSOLVE_CONFIG" in outcome.stderr and "pdgesv failed" in outcome.stderr
+
+
+def run_in_a_process_of_its_own(script: str) -> None:
+    Path("caller.py").write_text(f"import sys\nsys.path[:0] = {sys.path!r}\n" + textwrap.dedent("""
+        import ctypes, resource, numpy as np, pytest, c_library as c, farsolve
+        from common import new_id
+        libm = ctypes.CDLL("libm.so.6")
+        HARD = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    """) + textwrap.dedent(script))
+    run(f"{sys.executable} caller.py")
+
+
+def test_handles_that_are_kept_leave_a_program_its_files() -> None:
+    run_in_a_process_of_its_own("""
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, HARD))
+        jobs = []
+        for k in range(1, 13):
+            jobs.append(c.Job(new_id(), 200, c.REAL))
+            jobs[-1].put(0, 0, k * np.eye(200))
+            jobs[-1].commit(np.full(200, float(k)))
+        own_files = [open("/dev/null") for _ in range(512)]
+        for job in jobs:
+            job.result(x := np.zeros(200))
+            assert np.allclose(x, 1)
+    """)
+
+
+def test_a_commit_without_files_fails_and_leaves_no_x_of_another_b() -> None:
+    run_in_a_process_of_its_own("""
+        first = c.Job(name := new_id(), 8, c.REAL)
+        first.put(0, 0, np.eye(8))
+        first.solve(np.ones(8))
+        c.Job(name + "-case", name, how="open_on").solve(np.ones(8))
+        again = c.Job(name + "-case", name, how="open_on")
+        others = [c.Job(name, how="attach") for _ in range(64)]  # they take the place of its idle connection
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, HARD))
+        try:
+            again.commit(np.full(8, 2.0))
+        except c.Refusal as refusal:
+            told = str(refusal)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (HARD, HARD))
+        assert told.startswith(f"{c.UNAVAILABLE}: "), told
+        with pytest.raises(c.Refusal, match=f"^{c.CONFLICT}: .*latest commit"):
+            again.result(np.zeros(8))
+    """)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the rounding modes are its own")
+def test_the_callers_rounding_mode_changes_no_jobs_name_and_stays_the_callers() -> None:
+    run_in_a_process_of_its_own("""
+        seen = []
+        note_mode = c.CALLBACK(lambda *_: seen.append(libm.fegetround()) or 1)
+        for mode in [0x400, 0x800] * 6:
+            libm.fesetround(mode)
+            job = c.Job(new_id(), 8, c.REAL)
+            with pytest.raises(c.Refusal, match="the callback returned 1"):
+                job.fill(0, 0, 8, 8, c.ROW_MAJOR, note_mode, None)
+            job.delete()
+            assert seen.pop() == libm.fegetround() == mode
+            c.Job(name := new_id(), 8, c.REAL)
+            farsolve.Client().attach(name).delete()
+    """)

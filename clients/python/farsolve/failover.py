@@ -13,6 +13,7 @@ import weakref
 from collections import deque
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass
+from decimal import Decimal
 from time import monotonic
 from typing import Any
 
@@ -60,9 +61,19 @@ class _Elsewhere(Exception):
     """Another worker may do better."""
 
 
+def _nearest_float(text: str) -> float:
+    """float() follows the process's rounding mode, and a job is told from another by the exact time that it
+    was created at. Integers of more than 53 bits are divided without the processor's rounding."""
+    rough = float(text)
+    if not 1e-300 < abs(rough) < 1e300:
+        return rough
+    numerator, denominator = Decimal(text).as_integer_ratio()
+    return (numerator << 64) / (denominator << 64)
+
+
 def _document(body: bytearray) -> Json:
     try:
-        document = json.loads(body)
+        document = json.loads(body, parse_float=_nearest_float)
     except ValueError:
         document = None
     if not isinstance(document, dict):
