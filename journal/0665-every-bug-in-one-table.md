@@ -177,4 +177,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 935 | [`init` still lost the names of survivors](0935-init-forgot-names.md) | fixed | `test_a_damaged_client_file_is_refused_and_kept` | `client.toml` has one more table, which clients ignore. |
 | 936 | [A token in place of a name reached the voters' disks](0936-a-token-as-a-name-reached-the-voters.md) | fixed | `test_a_token_in_place_of_a_name_is_refused_and_reaches_no_voter` | One or two hashes for each run of 64 hex digits or more, in the first 512 characters of a name. |
 | 937 | [`tempfile` swallowed an alarm](0937-tempfile-swallowed-an-alarm.md) | fixed | `test_an_alarm_is_not_lost_while_a_temporary_file_is_made` | The file has a name for a moment, so an interruption just then leaves an empty file. |
-| 938 | [Uploads beside a dense job can exceed a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md) | open | `test_uploads_beside_a_dense_job_keep_a_worker_within_its_memory` |  |
+| 938 | [Uploads beside a dense job exceeded a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md) | fixed | `test_uploads_beside_a_dense_job_keep_a_worker_within_its_memory` | A worker with less than 432 MiB to spare takes one part at a time. |

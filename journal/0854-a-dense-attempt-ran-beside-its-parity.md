@@ -19,4 +19,4 @@ The first rerun of the tester's case, on an overloaded machine, ran out of time 
 
 **Afterwards** the tester's case ran to its end, and holds: the job is solved, no worker dies, and the fullest has 680 of its 752 MiB.
 Another job's upload and parity beside a dense attempt, at the same order, raised the fullest worker by about 180 MiB. It stayed within `memory_mb` in both runs: 626 of 1,090 MiB on four workers, and 672 of 752 MiB on four of seven.
-Nothing reserves that memory, and it does not always fit: [0938](0938-uploads-beside-a-dense-job-exceed-the-memory.md).
+Nothing reserves that memory, and it did not always fit: [0938](0938-uploads-beside-a-dense-job-exceed-the-memory.md).

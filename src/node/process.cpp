@@ -13,10 +13,12 @@
 #include "core/disk/folder_disk.hpp"
 #include "core/idle_buffers.hpp"
 #include "core/memory_limit.hpp"
+#include "core/memory_shortage.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "core/runtime/log.hpp"
 #include "core/runtime/watchdog.hpp"
 #include "diagnostics/examiner.hpp"
+#include "job/worker/session/held_factors.hpp"
 #include "job/worker/session/process_memory.hpp"
 #include "net/hello.hpp"
 #include "net/tcp_network.hpp"
@@ -26,6 +28,7 @@
 #include "node/data_folder.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
 #include "numeric/kernels/split_product.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -34,6 +37,10 @@ namespace {
 constexpr unsigned kStopTimeoutS = 5;
 // So that a disk that passes its test and then fails again does not keep interrupting jobs.
 constexpr Seconds kRestAfterDeadDisk{10};
+// What uploads at full speed may take: parts as they arrive, on their way out, and waiting for the disk.
+constexpr Bytes kRoomForUploads = 432 * kMiB;
+// What a worker takes beside cached factors while it runs no job.
+constexpr Bytes kIdleMemory = 128 * kMiB;
 
 void check_certificate(const NodeConfig& config) {
   constexpr std::chrono::days kNotice{60};
@@ -83,6 +90,17 @@ bool outgrows(Bytes limit) {
   return anonymous_memory() > limit;
 }
 
+bool leaves_uploads_short(const job::Worker& solver, Bytes memory) {
+  bool running = false;
+  Bytes held = 0;
+  solver.inspect([&](const job::HeldFactors& factors, Epoch) {
+    running = running || factors.in_use;
+    held += factors.in_use ? std::max(factors.memory_while_factoring(), factors.memory_while_refining())
+                           : factors.memory_at_rest();
+  });
+  return held + (running ? scheduler::kFixedWorkingMemory : kIdleMemory) + kRoomForUploads > memory;
+}
+
 // Returns the kernels' speed.
 scheduler::Speed set_up_kernels(const Settings& settings) {
   const Index bits = settings.own_kernels == 0 ? 0 : settings.most_vector_bits;
@@ -120,6 +138,12 @@ class RealWorker {
         api_(loop, worker_) {
     server_.emplace(loop, config.api_address, net::tls::Context::for_api(config.tls),
                     [this](const HttpRequest& request) { return api_.handle(request); });
+    memory_is_short = [this] {
+      return leaves_uploads_short(worker_.solver(), worker_.members().self().memory);
+    };
+  }
+  ~RealWorker() {
+    memory_is_short = [] { return false; };
   }
 
   void leave() {

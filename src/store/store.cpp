@@ -146,7 +146,8 @@ Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& h
                                                     .home_site = home,
                                                     .home_worker = home_worker,
                                                     .purpose = purpose_of(redundancy),
-                                                    .precedence = precedence});
+                                                    .precedence = precedence,
+                                                    .uploaded = is_input(id)});
   if (!outcome) return outcome.error();
   return outcome->receipt;
 }

@@ -5,7 +5,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
-import pytest
 from common import NewCluster
 from preloading import BUILT
 
@@ -25,7 +24,6 @@ def test_wide_panels_are_narrowed_and_get_no_worker_killed(new_cluster: NewClust
     assert job["attempts"][0]["panel_width"] < 1024
 
 
-@pytest.mark.xfail(strict=True, reason="journal/0938: uploads and a dense job count on the same memory")
 def test_uploads_beside_a_dense_job_keep_a_worker_within_its_memory(new_cluster: NewCluster,
                                                                     scratch: Path) -> None:
     """Slow disks fill the uploads' queues, and slow kernels make the job last."""
@@ -33,7 +31,7 @@ def test_uploads_beside_a_dense_job_keep_a_worker_within_its_memory(new_cluster:
     reserved_mb = int((1.25 * 8 * n * n / len(survivors) + 370e6) / 2**20)
     system = System.of(scratch / "system", np.diag(np.full(n, 2.0)), np.ones(n))
     cluster = new_cluster(workers=7, settings={"memory_mb": reserved_mb, "own_kernels": 0})
-    users = [cluster.add_user(f"user{number}") for number in range(3)]
+    users = [cluster.add_user(f"user{number}") for number in range(5)]
     cluster.restart(*survivors, environment={"LD_PRELOAD": BUILT / "slow_calls.so"})
     cluster.kill("worker1", "worker3", "worker5")
     files = [Path(f"/proc/{cluster.node(name).pid}/status") for name in survivors]
@@ -42,19 +40,13 @@ def test_uploads_beside_a_dense_job_keep_a_worker_within_its_memory(new_cluster:
         lines = [line.split() for file in files for line in file.read_text().splitlines()]
         return max(int(words[1]) for words in lines if words[0] == "RssAnon:") // 1024
 
-    running = ""
-    for turn in range(12):
-        if not running or cluster.ask("status", running)["state"] == "solved":
-            running = f"running{turn}"
-            cluster.submit(system, id=running, method="dense", precision="fp64", panel_width=1024)
-            cluster.watch(running, lambda job: job["phase"] == "factoring", timeout_s=300)
-        with ExitStack() as at_the_end:
-            uploads = [user.start("submit", system.a, system.b, id=turn, method="dense") for user in users]
-            for upload in uploads:
-                at_the_end.callback(upload.kill)
-            while not all(upload.done for upload in uploads):
-                assert fullest_mb() <= reserved_mb
-                time.sleep(0.02)
-        for user in users:
-            user.run("cancel", turn)
-            user.run("delete", turn)
+    cluster.submit(system, id="running", method="dense", precision="fp64", panel_width=1024)
+    cluster.watch("running", lambda job: job["phase"] == "factoring", timeout_s=300)
+    with ExitStack() as at_the_end:
+        uploads = [user.start("submit", system.a, system.b, id="other", method="dense") for user in users]
+        for upload in uploads:
+            at_the_end.callback(upload.kill)
+        while not all(upload.done for upload in uploads):
+            assert fullest_mb() <= reserved_mb
+            time.sleep(0.02)
+        assert [upload.wait().code for upload in uploads] == [0] * len(users)

@@ -3,6 +3,7 @@
 #include <map>
 #include <ranges>
 
+#include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"
@@ -81,7 +82,7 @@ class Worker::State {
     for (const auto& [id, factors] : factor_cache_.all()) held += factors->memory_at_rest();
     const Index workers = std::ranges::count(services_.directory.workers(), true, &Member::live);
     const Bytes share = matrix_size / std::max<Index>(workers, 1), memory = services_.directory.self().memory;
-    if (share < kLeastWarmShare || held > kLeastWarmShare ||
+    if (share < kLeastWarmShare || held > kLeastWarmShare || memory_is_short() ||
         share + scheduler::working_memory(share) > memory)
       return;
     // Enough for FP32 tiles and a slab. An FP64 slab would add to the engine's peak.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::node {
@@ -34,6 +35,8 @@ bool FairPool::grant_one() {
   for (auto& [name, user] : users_) {
     if (!user.waiting.empty()) line.push_back(&user);
   }
+  if (line.empty()) return false;
+  main_.capacity = capacity_if_short_ < capacity_ && memory_is_short() ? capacity_if_short_ : capacity_;
   std::ranges::sort(line, {}, [](User* user) { return std::pair(user->held, user->since); });
   for (User* user : line) {
     Ticket& ticket = *user->waiting.front();

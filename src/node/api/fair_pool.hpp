@@ -15,7 +15,10 @@ namespace farsolve::node {
 class FairPool {
  public:
   // A request above the capacity has it to itself.
-  FairPool(Index capacity, Index reserve) : main_{capacity}, reserve_{reserve} {}
+  FairPool(Index capacity, Index reserve) : FairPool(capacity, reserve, capacity) {}
+  // While memory is short it has the smaller capacity, and the same reserve.
+  FairPool(Index capacity, Index reserve, Index capacity_if_short)
+      : capacity_(capacity), capacity_if_short_(capacity_if_short), main_{capacity}, reserve_{reserve} {}
 
   [[nodiscard]] Semaphore::Permit acquire(const std::string& user, Index amount = 1);
 
@@ -38,6 +41,7 @@ class FairPool {
   void release(const std::string& name, Ticket& ticket);
   bool grant_one();
 
+  const Index capacity_, capacity_if_short_;
   Stock main_, reserve_;
   std::map<std::string, User> users_;
   Index clock_ = 0;

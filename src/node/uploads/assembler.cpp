@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "node/uploads/declarations.hpp"
@@ -188,6 +189,7 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
     const Index at_once = upload.parts.count() / (kLeastRounds * std::ssize(takers(directory_)));
     cost = std::max(cost, kAssemblyMemory / std::max<Index>(1, at_once));
   }
+  if (memory_is_short()) cost = std::max(cost, upload.parts.size(part) * (kAssemblyMemory / kMaxPartBytes));
   const auto permit = memory_.acquire(cost);
   const GatheredPart gathered = gather_part({rpc_, directory_, store_, staged_}, request);
   const Digest& digest = gathered.outcome.digest();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <list>
 
+#include "core/idle_buffers.hpp"
+#include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "store/coding/plan.hpp"
 
@@ -12,6 +14,8 @@ namespace {
 // Three of the largest blocks. A put waits for the slowest of many workers, so fewer leave the link idle.
 // More only queue up in the network, where they delay the pings.
 constexpr Bytes kMemoryInFlight = 176 * kMiB;
+// Of uploaded bytes, while memory is short: one of the largest blocks.
+constexpr Bytes kUploadedIfShort = 16 * kMiB;
 // A block in flight takes about this many times its size here and on its receivers, or more in a fat code...
 constexpr double kExpansion = 3;
 // ...and this much for each call.
@@ -291,7 +295,11 @@ class Delivery {
 }  // namespace
 
 BlockWriter::BlockWriter(Runtime& runtime, Peers& peers, Fetcher& fetcher)
-    : peers_(peers), fetcher_(fetcher), memory_(kMemoryInFlight), scope_(runtime) {}
+    : peers_(peers),
+      fetcher_(fetcher),
+      memory_(kMemoryInFlight),
+      uploads_if_short_(kUploadedIfShort),
+      scope_(runtime) {}
 
 Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
   const Bytes leave_free = block_write.precedence == Precedence::yields && promised_ ? promised_() : 0;
@@ -302,10 +310,15 @@ Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
                            ? size + 2 * kMemoryPerCall
                            : Bytes(expansion * double(size)) + kMemoryPerCall * cluster_map->width();
   struct Underway {
-    Semaphore::Permit permit;
+    Semaphore::Permit turn, permit;
     std::optional<Delivery> delivery;
   };
   auto underway = std::make_shared<Underway>();
+  // First, so that a job's own blocks find no line of uploads before them.
+  if (block_write.uploaded && memory_is_short()) {
+    underway->turn = uploads_if_short_.acquire(size);
+    release_idle_buffers();
+  }
   underway->permit = memory_.acquire(memory);
   const auto outcome =
       underway->delivery.emplace(peers_, fetcher_, std::move(block_write), leave_free).protect();

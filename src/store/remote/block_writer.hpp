@@ -16,7 +16,13 @@ struct BlockWrite {
   std::string home_worker = {};
   Purpose purpose = Purpose::put;
   Precedence precedence = Precedence::usual;
+  bool uploaded = false;  // just now, by a client
 };
+
+// Whether the block is one of those that clients upload.
+inline bool is_input(const BlockId& id) {
+  return id.bucket.starts_with("matrix.") || id.bucket.starts_with("rhs.");
+}
 
 // Sends out pieces until a block is fully protected: both put and repair. It only ever adds.
 class BlockWriter {
@@ -37,6 +43,7 @@ class BlockWriter {
   Fetcher& fetcher_;
   std::function<Bytes()> promised_;
   Semaphore memory_;
+  Semaphore uploads_if_short_;
   Scope scope_;
 };
 

@@ -1,9 +1,11 @@
 #include "store/remote/local_store_service.hpp"
 
+#include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "store/coding/checks.hpp"
 #include "store/coding/erasure.hpp"
+#include "store/remote/block_writer.hpp"
 #include "store/remote/bucket_shards.hpp"
 #include "store/remote/inventory.hpp"
 
@@ -11,6 +13,8 @@ namespace farsolve::store {
 namespace {
 
 constexpr Bytes kMostWaitingForDisk = 128 * kMiB;
+// For input, while memory is short. Its senders may have memory to spare.
+constexpr Bytes kMostWaitingIfShort = 48 * kMiB;
 constexpr Seconds kReadIsShared{1};
 
 }  // namespace
@@ -59,7 +63,8 @@ LocalStoreService::LocalStoreService(Rpc& rpc, LocalStore& local_store)
 pb::StoreWritten LocalStoreService::write(const pb::StoreWrite& request, Buffer bytes) {
   validate(is_sound(request), "a piece is one of a block");
   pb::StoreWritten reply;
-  reply.set_busy(is_busy());
+  const bool gives_way = is_input(from_message(request.piece().block())) && memory_is_short();
+  reply.set_busy(is_busy(gives_way ? kMostWaitingIfShort : kMostWaitingForDisk));
   if (reply.busy()) return reply;
   if (!request.neighbour().empty()) {
     const auto stretch = from_neighbour(request);
@@ -82,13 +87,13 @@ pb::StoreWritten LocalStoreService::write(const pb::StoreWriteFragments& request
     offset += piece.size();
   }
   pb::StoreWritten reply;
-  reply.set_busy(is_busy());
+  reply.set_busy(is_busy(kMostWaitingForDisk));
   if (!reply.busy()) check_and_write(pieces, {});
   return reply;
 }
 
-bool LocalStoreService::is_busy() const {
-  if (waiting_for_disk_ < kMostWaitingForDisk) return false;
+bool LocalStoreService::is_busy(Bytes most_waiting) const {
+  if (waiting_for_disk_ < most_waiting) return false;
   probe("store.too_busy_to_write");
   return true;
 }

@@ -15,7 +15,7 @@ class LocalStoreService {
  private:
   pb::StoreWritten write(const pb::StoreWrite& request, Buffer bytes);
   pb::StoreWritten write(const pb::StoreWriteFragments& request, const Buffer& bytes);
-  bool is_busy() const;
+  bool is_busy(Bytes most_waiting) const;
   void check_and_write(const std::vector<LoadedPiece>& pieces, LocalStore::Terms terms);
   void offer_and_write(const LoadedPiece& loaded, LocalStore::Terms terms);
   Result<Buffer> from_neighbour(const pb::StoreWrite& request);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "store/remote/local_store_service.hpp"
@@ -53,6 +54,19 @@ void ParitySender::order(const std::vector<BlockId>& blocks, const Inventory& in
 
 pb::StoreSent ParitySender::send(const pb::StoreSendParity& order) {
   validate(order.blocks_size() <= kMostFragmentsAtOnce, "a batch has few blocks");
+  if (!memory_is_short()) return send_together(order);
+  // With few workers live, a batch and its fragments take several times its size.
+  pb::StoreSent sent;
+  for (const pb::StoreSendParity::Block& block : order.blocks()) {
+    pb::StoreSendParity single;
+    *single.add_blocks() = block;
+    const auto turn = sending_if_short_.acquire();
+    sent.set_wan_bytes(sent.wan_bytes() + send_together(single).wan_bytes());
+  }
+  return sent;
+}
+
+pb::StoreSent ParitySender::send_together(const pb::StoreSendParity& order) {
   auto turn = encoding_.acquire();
   const auto cluster_map = peers_.cluster_map();
   std::vector<Block> blocks = read_and_plan(order, *cluster_map);

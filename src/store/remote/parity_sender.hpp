@@ -27,6 +27,7 @@ class ParitySender {
   };
 
   pb::StoreSent send(const pb::StoreSendParity& order);
+  pb::StoreSent send_together(const pb::StoreSendParity& order);
   std::vector<Block> read_and_plan(const pb::StoreSendParity& order, const ClusterMap& cluster_map);
   static std::vector<FragmentBatch> encode_for(std::span<const Member* const> workers,
                                                const std::vector<Block>& blocks);
@@ -34,7 +35,7 @@ class ParitySender {
 
   Peers& peers_;
   LocalStore& local_store_;
-  Semaphore encoding_{1};
+  Semaphore encoding_{1}, sending_if_short_{1};
   Semaphore in_flight_;
   Rpc::Registration service_;
 };

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/memory_shortage.hpp"
 #include "node/api/fair_pool.hpp"
 #include "node/http/connection_table.hpp"
 #include "tests/world/world.hpp"
@@ -23,6 +24,19 @@ TEST(FairPool, ServesOneRequestOfEveryUserWhileAnotherHoldsEverything) {
     EXPECT_TRUE(bobs && cats);
     EXPECT_FALSE(at_once(pool, "bob", 1));
     EXPECT_FALSE(at_once(pool, "dan", 1));
+  });
+}
+
+TEST(FairPool, ShrinksWhileMemoryIsShortAndStillServesEveryUser) {
+  world::World().run([] {
+    FairPool pool(4, 4, 1);
+    const auto usual = std::exchange(memory_is_short, [] { return true; });
+    const auto anns = at_once(pool, "ann", 1);
+    EXPECT_TRUE(anns);
+    EXPECT_FALSE(at_once(pool, "ann", 1));
+    EXPECT_TRUE(at_once(pool, "bob", 1));
+    memory_is_short = usual;
+    EXPECT_TRUE(at_once(pool, "ann", 3));
   });
 }
 
