@@ -6,7 +6,7 @@ Suspected in [0854](0854-a-dense-attempt-ran-beside-its-parity.md), and shown by
 
 | n | workers up | other uploads | fullest worker before, MiB | after | `memory_mb` |
 |---|---|---|---|---|---|
-| 14,000 | 4 of 7 | 3 | **885** | 687 | 827 |
+| 14,000 | 4 of 7 | 3 | **885** | 687 to 777 in four runs, and 684 with no upload | 827 |
 | 6,000 | 4 of 7, with slow disks | 3, of three users | 420 to **556** | 235 | 438 |
 | 6,000 | the same | 5, of five users | **449** and **459** | 255 | 438 |
 
@@ -26,5 +26,5 @@ No stage waits for memory to become free, only for the part before, so uploads e
 
 **Cost.** Uploads to such workers are slower: the last row's took 21 s in place of 15. Workers with less than 560 MiB are always short. No format or protocol changes.
 
-**Not covered.** The narrow stages are not reserved either. They fit into what jobs have left of their working memory in these runs, by 140 MiB or more.
+**Not covered.** The narrow stages are not reserved either. They fit into what jobs have left of their working memory in these runs, by 50 MiB or more.
 Pieces that a worker is sent to hold are bounded only by their senders.
