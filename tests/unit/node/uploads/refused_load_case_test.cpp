@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -164,6 +165,26 @@ TEST_P(ACacheOfTwoCopies, OutlivesDisksThatAreReplacedAsSoonAsThatIsAllowed) {
     solve();
     for (const char* name : workers) replace_disk(name);
     EXPECT_EQ(parts().size(), all);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, OutlivesDisksThatAreReplacedInPairsAsSoonAsThatIsAllowed) {
+  cluster.run([&] {
+    solve();
+    for (std::size_t i = 0; i < workers.size() && parts().size() == all; ++i) {
+      for (std::size_t j = 0; j < i && parts().size() == all; ++j) {
+        const auto ask = [&](Worker& w) {
+          return capture([&] { return objection_to_stopping({workers[i], workers[j]}, w); });
+        };
+        if (!world::eventually([&] { return cluster.at("a1", ask)->empty(); })) continue;
+        for (const char* name : {workers[i], workers[j]}) cluster.world.node(name).wipe();
+        for (const char* name : {workers[i], workers[j]}) cluster.world.node(name).restart();
+        ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+        sleep_for(Seconds(30));
+      }
+    }
+    EXPECTED_TO_FAIL("bug 975: may-stop allows two workers that hold both copies",
+                     EXPECT_EQ(parts().size(), all));
   });
 }
 
