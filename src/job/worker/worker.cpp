@@ -374,7 +374,10 @@ class Worker::State {
     for (const auto& [job_id, job_entry] : std::map(job_entries_)) {
       const bool runs = std::ranges::count(fence.running_jobs(), job_id) > 0;
       const bool older = job_entry->epoch < fence.epoch() || now() - job_entry->heard > kOrphaned;
-      if (!older || job_entry->ended || (runs && job_entry->factors != fence.factors())) continue;
+      const bool gives_way = older && (!runs || job_entry->factors == fence.factors());
+      // Voters that went back in time can give an epoch out again, and requests find their session by it.
+      const bool had_this_epoch = job_entry->epoch == fence.epoch() && job_id != fence.job_id();
+      if (job_entry->ended || !(gives_way || had_this_epoch)) continue;
       job_entry->enter(fence.epoch());
       const auto permit = job_entry->changing_session.acquire();
       if (job_entry->epoch != fence.epoch()) continue;

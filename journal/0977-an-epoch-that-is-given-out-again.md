@@ -1,0 +1,14 @@
+# An epoch that is given out again
+
+An independent tester found that epochs repeat if one backup of the voters is restored twice: `recover` raises only the restored counter. That job was solved correctly.
+
+**For the same job** we found no harm, by reading. A fence ends the job's session whatever its epoch, and tiles are adopted by their history. A lower epoch is refused only until the worker has heard nothing for a minute.
+
+**For another job** a worker could have two sessions with one epoch, and requests name only the epoch. So the old job's session could answer for the new job, products with A included.
+We did not produce a wrong x that way, but nothing ruled it out.
+
+**Fix.** A fence ends any other job's session that has its epoch.
+
+**Test.** `AnEpochThatIsGivenAgain.IsNotServedByTheSessionOfTheJobThatHadItBefore` sends such a fence to a busy worker.
+
+**Cost.** None while epochs are unique. They can still repeat.
