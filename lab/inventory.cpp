@@ -8,6 +8,7 @@
 
 #include "client/http/endpoints.hpp"
 #include "core/address.hpp"
+#include "core/api/token.hpp"
 #include "core/site_sizes.hpp"
 
 namespace farsolve::lab {
@@ -93,6 +94,13 @@ std::vector<FormerWorker> absent_workers(const std::filesystem::path& file) {
   if (!exists(file)) return {};
   const auto document = capture([&] { return parse(file); });
   if (!document) reject_client_file(file, document.error().message);
+  // Or the admin would get a new token, which the cluster does not know. Early releases wrote none.
+  const auto login = client::read_login(file);
+  if (!login) reject_client_file(file, login.error().message);
+  if (!login->token.empty() && !is_token(login->token))
+    reject_client_file(file, fmt::format("the token in {} is malformed", file.string()));
+  if (const auto endpoints = client::read_endpoints(file); !endpoints)
+    reject_client_file(file, endpoints.error().message);
   std::vector<FormerWorker> workers;
   if (const toml::array* tables = document.value()[kAbsentWorkers].as_array()) {
     for (const toml::node& node : *tables) {
