@@ -116,6 +116,13 @@ void add_user(Invocation& invocation, const Options& options) {
       throw Failure(
           error(Code::conflict, "there is a user {0} already; try `farsolve token add {0}`", options.name));
     }
+    // Without a token, the user may be left from an attempt that was cut short, or be somebody who has gone.
+    if (earlier && earlier->at("admin") && !options.admin.has_value()) {
+      throw Failure(error(Code::conflict,
+                          "there is an admin {0} already, without a token; add --admin or --no-admin, or try "
+                          "`farsolve token add {0}`",
+                          options.name));
+    }
     put_user(cluster, options);
   });
 }

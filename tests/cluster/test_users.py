@@ -66,6 +66,24 @@ def test_a_token_in_place_of_a_name_is_refused_and_reaches_no_voter(cluster: Clu
     assert {reply.status for reply in replies} == {400}
 
 
+def test_a_new_user_does_not_inherit_the_rights_of_an_admin_without_tokens(cluster: Cluster) -> None:
+    name = "former-admin"
+    cluster.ask("token", "revoke", name, cluster.ask("user", "add", name, "--admin")["token_id"])
+    assert cluster.run("user", "add", name).code == 4
+    assert cluster.ask("token", "list", name)["tokens"] == []
+    token = cluster.ask("user", "add", name, "--no-admin")["token"]
+    assert cluster.request("GET", "/v1/users", token=token).status == 403
+
+
+def test_a_token_without_its_prefix_is_not_in_the_audit_log(cluster: Cluster) -> None:
+    name, user = new_user(cluster)
+    digits = user.token[3:]
+    assert cluster.request("PUT", f"/v1/jobs/{digits}", {"n": 1}).status == 400
+    assert cluster.request("PUT", f"/v1/jobs/{name}", {"n": 1, "matrix_of": digits}).status == 400
+    log = cluster.run("audit", json=True).checked().stdout
+    assert f"PUT /v1/jobs/{name}" in log and digits not in log
+
+
 def test_a_token_works_at_once_on_every_worker_and_so_does_its_revocation(cluster: Cluster) -> None:
     def answers(token: str) -> set[int]:
         return {cluster.request("GET", "/v1/jobs", token=token, via=via).status for via in cluster.workers()}

@@ -35,11 +35,11 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
 }
 
-AuditLog::Event event_of(const HttpRequest& request, const Result<HttpReply>& reply) {
+AuditLog::Event event_of(const HttpRequest& request, std::string asked, const Result<HttpReply>& reply) {
   return {.user = request.caller.name,
           .token_id = is_token(request.token) ? token_id(sha256(request.token)) : "",
           .address = request.peer,
-          .request = fmt::format("{} /{}", request.method, fmt::join(request.path, "/")),
+          .request = std::move(asked),
           .outcome = std::string(reply ? "ok" : http_error_of(reply.error().code).name)};
 }
 
@@ -53,6 +53,18 @@ void refuse_token_in(std::string_view text, Worker& worker) {
                         "the request has a token in place of a name, an id or a label; that token's id is {}",
                         token_id(sha256(token))));
   }
+}
+
+// The audit log itself knows a token only by its prefix.
+std::string without_tokens(std::string text, Worker& worker) {
+  if (worker.services().settings.authenticate == 0) return text;
+  const auto is_same = [](unsigned char c, char digit) { return std::tolower(c) == digit; };
+  for (const std::string& token : possible_tokens(text)) {
+    if (!worker.accounts().recognise(token)) continue;
+    const auto found = std::ranges::search(text, token.substr(token.find('_') + 1), is_same);
+    if (!found.empty()) text.replace(found.begin(), found.end(), "(hidden)");
+  }
+  return text;
 }
 
 // For the audit log.
@@ -136,14 +148,16 @@ HttpReply Api::handle(HttpRequest request) {
     return one.method == request.method && matches(one.pattern, request.path);
   });
   const bool found = route != kRoutes.end();
+  const std::string asked =
+      without_tokens(fmt::format("{} /{}", request.method, fmt::join(request.path, "/")), worker_);
   std::string remark;
-  request.remark = [&](std::string text) { remark = std::move(text); };
+  request.remark = [&](std::string text) { remark = without_tokens(std::move(text), worker_); };
   bool admitted = false;
   Result<HttpReply> reply = Error{Code::unavailable};
   // Also when cancelled, or a user could hide a deed by having its connection displaced.
   const std::shared_ptr<void> audit_at_exit(nullptr, [&](void*) {
     if (!is_audited(request, found ? route->pattern : "", reply)) return;
-    AuditLog::Event event = event_of(request, reply);
+    AuditLog::Event event = event_of(request, asked, reply);
     event.detail = remark;
     event.changes = admitted && request.method != "GET" && (reply || reply.error().code == Code::unavailable);
     audit_.note(event);
