@@ -185,3 +185,8 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 965 | [A client ran out of files](0965-a-client-ran-out-of-files.md) | fixed | `Scarcity` | Threads that waited for one discovery all turn to the worker that it found. |
 | 966 | [A commit failed unnoted](0966-a-commit-failed-unnoted.md) | fixed | `test_a_commit_without_files_fails_and_leaves_no_x_of_another_b` | None. |
 | 967 | [The caller's rounding mode](0967-the-callers-rounding-mode.md) | fixed | `test_the_callers_rounding_mode_changes_no_jobs_name_and_stays_the_callers` | A call saves and restores the environment. |
+| 975 | [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md) | fixed | `ACacheOfTwoCopies.OutlivesDisksThatAreReplacedInPairsAsSoonAsThatIsAllowed` | `may-stop` for several workers waits until the blocks that only they hold are copied. |
+| 976 | [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md) | fixed | `test_a_new_user_does_not_inherit_the_rights_of_an_admin_without_tokens` | `user add` for an admin without tokens needs `--admin` or `--no-admin`. |
+| 977 | [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md) | fixed | `AnEpochThatIsGivenAgain.IsNotServedByTheSessionOfTheJobThatHadItBefore` | None while epochs are unique. |
+| 978 | [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md) | fixed | `test_a_damaged_client_file_is_refused_and_kept` | A damaged `client.toml` must be mended first. |
+| 979 | [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md) | fixed | `test_a_token_without_its_prefix_is_not_in_the_audit_log` | One or two more hashes for each run of 64 hex digits. |

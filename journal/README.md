@@ -432,3 +432,8 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0965 [A client ran out of files](0965-a-client-ran-out-of-files.md)
 - 0966 [A commit failed unnoted](0966-a-commit-failed-unnoted.md)
 - 0967 [The caller's rounding mode](0967-the-callers-rounding-mode.md)
+- 0975 [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md)
+- 0976 [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md)
+- 0977 [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md)
+- 0978 [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md)
+- 0979 [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md)

@@ -115,7 +115,8 @@ Status Store::open() {
   Parts& parts = *parts_;
   if (const Status opened = parts.local_store.open(); !opened) return opened;
   parts.service.emplace(parts.rpc, parts.local_store);
-  parts.repairer.emplace(parts.rpc, parts.peers, parts.fetcher, parts.block_writer, parts.pace);
+  parts.repairer.emplace(parts.rpc, parts.peers, parts.local_store, parts.fetcher, parts.block_writer,
+                         parts.pace);
   parts.parity_sender.emplace(parts.rpc, parts.peers, parts.local_store);
   return {};
 }
@@ -437,18 +438,29 @@ std::vector<std::string> Store::drained_workers() {
   return all_safe ? names : std::vector<std::string>();
 }
 
-bool Store::is_copying_caches(const std::string& prefix, const std::vector<Member>& holders) {
+bool Store::is_copying_caches(const std::string& prefix, const std::vector<Member>& holders,
+                              const std::function<bool(const std::string& bucket)>& is_lent) {
   require(parts_->repair_scanner.has_value(), "maintenance has started");
   pb::StoreList request;
   request.set_prefix(prefix);
   const Listing listing = list_buckets(parts_->peers, holders, request);
   const std::vector<std::string> buckets(listing.buckets.begin(), listing.buckets.end());
   bool is_copying = false;
+  std::vector<Holding> at_risk;
   for_each_index(std::ssize(buckets), kCachesAtOnce, [&](Index i) {
     if (is_copying) return;
     const auto retention = parts_->retention(buckets[i], Retention::drop);
-    if (!retention || retention.value() != Retention::cache) return;
-    if (parts_->cache_keeper->blocks_to_copy(take_inventory(parts_->peers, buckets[i], {})).empty()) return;
+    if (!retention || retention.value() == Retention::drop) return;
+    const bool is_cache = retention.value() == Retention::cache, are_several = holders.size() > 1;
+    if (!is_cache && !(are_several && is_lent(buckets[i]))) return;
+    const auto wait = are_several ? Peers::Wait::for_failure_timeout : Peers::Wait::unless_silent;
+    const Inventory found = take_inventory(parts_->peers, buckets[i], {.wait = wait});
+    if (!is_cache || parts_->cache_keeper->blocks_to_copy(found).empty()) {
+      if (!are_several) return;
+      const std::vector<Holding> blocks = parts_->cache_keeper->held_only_by(holders, buckets[i], found);
+      at_risk.insert(at_risk.end(), blocks.begin(), blocks.end());
+      return;
+    }
     is_copying = true;
     // There may have been no room at the scanner's last look.
     pb::StoreAlert alert;
@@ -456,7 +468,7 @@ bool Store::is_copying_caches(const std::string& prefix, const std::vector<Membe
     parts_->peers.ask<pb::StoreDone>(repair_scanners(*parts_->peers.cluster_map()), alert,
                                      Peers::Wait::unless_silent);
   }).value();
-  return is_copying;
+  return is_copying || parts_->cache_keeper->copy_away(holders, at_risk);
 }
 
 }  // namespace farsolve::store

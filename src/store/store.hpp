@@ -121,8 +121,10 @@ class Store {
   // far as there is room. Needs maintain().
   std::vector<std::string> drained_workers();
   // Whether repair has yet to copy blocks of some cache that starts with `prefix`, and of which `holders`
-  // have pieces. Needs maintain().
-  bool is_copying_caches(const std::string& prefix, const std::vector<Member>& holders);
+  // have pieces. Blocks that several `holders` have all to themselves get a copy elsewhere now, and count
+  // until that is done. That goes for a kept bucket too if it `is_lent`, which may wait. Needs maintain().
+  bool is_copying_caches(const std::string& prefix, const std::vector<Member>& holders,
+                         const std::function<bool(const std::string& bucket)>& is_lent);
 
  private:
   struct Parts;

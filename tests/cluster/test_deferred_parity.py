@@ -207,6 +207,18 @@ def test_a_commit_does_not_take_the_rows_of_a_sender_that_has_gone(new_cluster: 
     late.kill()
 
 
+def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: NewCluster,
+                                                                  example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    cluster.solve(system, id="quick", **SLOWLY)
+    holders = holders_of_first_row(cluster, system)
+    cluster.ask("may-stop", *holders, wait=True, timeout=120)
+    cluster.wipe(*holders)
+    cluster.restart(*holders)
+    cluster.ask("may-stop", "voter1", wait=True, timeout=120)
+    cluster.finish(cluster.ask("submit", system.b, matrix_of="quick", **SLOWLY)["id"], system)
+
+
 def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
     job = cluster.solve(system, id="quick", **SLOWLY)

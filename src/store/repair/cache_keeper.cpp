@@ -2,11 +2,30 @@
 
 #include <algorithm>
 
+#include "core/probe.hpp"
+
 namespace farsolve::store {
 namespace {
 
 // Both copies may be new, and few blocks fill the disks unevenly.
 constexpr Index kSharesForCopies = 4;
+constexpr Index kCopiesAtOnce = 8;
+constexpr Seconds kTimeToCopyAway{5}, kCopyTimeout{60};
+
+bool is_among(const std::vector<Member>& workers, const std::string& name) {
+  return std::ranges::count(workers, name, &Member::name) > 0;
+}
+
+// A release that keeps no spares takes it for a block that is to have two copies.
+pb::StoreRepair request_to_keep(const Holding& block) {
+  pb::StoreRepair request;
+  *request.mutable_block() = to_message(block.id);
+  request.set_keep_spare(true);
+  request.set_only_copies(true);
+  request.set_has_home(true);
+  request.mutable_holders()->Assign(block.holders.begin(), block.holders.end());
+  return request;
+}
 
 }  // namespace
 
@@ -21,7 +40,7 @@ std::vector<BlockId> CacheKeeper::blocks_to_copy(const Inventory& found) const {
     block_size = std::max(block_size, health.block_size());
     if (!health.is_readable() || health.has_its_copies(cluster_map, Purpose::copies)) continue;
     if (!health.has_home()) homeless.push_back(id);
-    if (!health.has_home() || health.tolerance() < 1) fragile.push_back(id);
+    if (!health.has_home() || health.tolerance() < 1 || !health.has_fragments()) fragile.push_back(id);
   }
   if (fragile.empty()) return {};
 
@@ -42,6 +61,74 @@ std::vector<BlockId> CacheKeeper::blocks_to_copy(const Inventory& found) const {
   };
   if (would_stay(fragile, LocalStore::Portion::spares)) return fragile;
   return would_stay(homeless, LocalStore::Portion::everything) ? homeless : std::vector<BlockId>();
+}
+
+std::vector<Holding> CacheKeeper::held_only_by(const std::vector<Member>& leaving, const std::string& bucket,
+                                               const Inventory& found) const {
+  std::vector<Holding> blocks;
+  const auto stays = [&](const std::string& name) {
+    return !is_among(leaving, name) && !found.cluster_map->find(name)->draining;
+  };
+  bool some_have_fragments = false;
+  for (const auto& [id, health] : found.block_health) {
+    if (!health.is_readable() || health.tolerance() >= std::ssize(leaving)) continue;
+    if (std::ranges::any_of(health.holders(), stays)) continue;
+    some_have_fragments |= health.has_fragments();
+    const Bytes size = health.holders().empty() ? kBlobBlockSize : health.block_size();
+    blocks.push_back({.id = id, .holders = health.holders(), .size = size});
+  }
+  if (!some_have_fragments) return blocks;
+
+  // An inventory does not say whose the fragments are.
+  std::vector<std::string> others;
+  std::ranges::copy_if(found.answered, std::back_inserter(others), stays);
+  const Inventory rest = take_inventory(peers_, bucket, {.workers = others});
+  std::erase_if(blocks, [&](const Holding& block) {
+    return rest.block_health.contains(block.id) && rest.block_health.at(block.id).is_readable();
+  });
+  return blocks;
+}
+
+bool CacheKeeper::copy_away(const std::vector<Member>& leaving, const std::vector<Holding>& blocks) const {
+  if (blocks.empty()) return false;
+  const auto cluster_map = peers_.cluster_map();
+  std::vector<Member> takers;
+  for (const Member* worker : cluster_map->ring()) {
+    if (!is_among(leaving, worker->name)) takers.push_back(*worker);
+  }
+  const auto rooms = peers_.ask<pb::StoreRoom>(takers, pb::StoreAskRoom(), Peers::Wait::unless_silent);
+  std::map<std::string, Bytes> room_for_spares;
+  for (const auto& [name, room] : rooms) {
+    room_for_spares[name] =
+        room.free() - collector_.kept_free(LocalStore::Portion::spares, cluster_map->find(name)->disk_total);
+  }
+
+  const Instant deadline = now() + kTimeToCopyAway;
+  bool some_are_silent = rooms.size() < takers.size(), has_copied = false, is_unfinished = false;
+  for_each_index(std::ssize(blocks), kCopiesAtOnce, [&](Index i) {
+    const Bytes size = blocks[i].size + 2 * kPageSize;
+    // Refusals alone are gone through to their end, or every call would stop at the same place.
+    while (now() < deadline || !(has_copied || some_are_silent)) {
+      std::vector<const Member*> roomy;
+      for (const Member& worker : takers) {
+        if (room_for_spares[worker.name] >= size) roomy.push_back(&worker);
+      }
+      if (roomy.empty()) return void(is_unfinished |= some_are_silent);
+      const Member& taker = *roomy[checksum(blocks[i].id.digest, blocks[i].id.index) % roomy.size()];
+      room_for_spares[taker.name] -= size;
+      const auto reply =
+          peers_.call_while_heard<pb::StoreSent>(taker, request_to_keep(blocks[i]), kCopyTimeout);
+      if (reply && reply->kept()) {
+        probe("store.cache_copied_away");
+        return void(has_copied = true);
+      }
+      if (!reply && reply.error().code == Code::not_found) return;
+      if (!reply && reply.error().code == Code::unavailable) some_are_silent = true;
+      room_for_spares[taker.name] = 0;
+    }
+    is_unfinished = true;
+  }).value();
+  return is_unfinished;
 }
 
 }  // namespace farsolve::store

@@ -12,8 +12,15 @@ class CacheKeeper {
   CacheKeeper(Peers& peers, const GarbageCollector& collector) : peers_(peers), collector_(collector) {}
 
   // Those without a home copy on a worker that stays and, while second copies are not evicted, those that one
-  // more loss would take. If there are any, it asks the workers for their room.
+  // more loss of a worker or a site would take. If there are any, it asks the workers for their room.
   std::vector<BlockId> blocks_to_copy(const Inventory& found) const;
+
+  // The blocks of `bucket` that would be lost with the disks of `leaving`.
+  std::vector<Holding> held_only_by(const std::vector<Member>& leaving, const std::string& bucket,
+                                    const Inventory& found) const;
+  // Has other workers keep a copy of each, as far as they have room for spares. It gives up after a few
+  // seconds, and returns whether another call could do more.
+  bool copy_away(const std::vector<Member>& leaving, const std::vector<Holding>& blocks) const;
 
  private:
   Peers& peers_;

@@ -17,12 +17,16 @@ constexpr Bytes kLargestRecord = 16 * kKiB;
 
 }  // namespace
 
-Repairer::Repairer(Rpc& rpc, Peers& peers, Fetcher& fetcher, BlockWriter& block_writer,
-                   const MaintenanceThrottle& throttle)
-    : peers_(peers), fetcher_(fetcher), block_writer_(block_writer), throttle_(throttle) {
+Repairer::Repairer(Rpc& rpc, Peers& peers, LocalStore& local_store, Fetcher& fetcher,
+                   BlockWriter& block_writer, const MaintenanceThrottle& throttle)
+    : peers_(peers),
+      local_store_(local_store),
+      fetcher_(fetcher),
+      block_writer_(block_writer),
+      throttle_(throttle) {
   service_ = serve<pb::StoreRepair>(rpc, [this](const pb::StoreRepair& request) {
     const auto turn = (request.throttled() ? throttled_turns_ : turns_).acquire();
-    return repair(request);
+    return request.keep_spare() ? keep_spare(request) : repair(request);
   });
 }
 
@@ -75,6 +79,16 @@ Placement Repairer::find_pieces(const pb::StoreRepair& request) {
   Placement held;
   for (const std::string& holder : request.holders()) held.copies[holder] = {.home = request.has_home()};
   return held;
+}
+
+pb::StoreSent Repairer::keep_spare(const pb::StoreRepair& request) {
+  const std::vector<std::string> holders(request.holders().begin(), request.holders().end());
+  LoadedPiece copy = fetcher_.fetch(from_message(request.block()), holders).value();
+  copy.piece.label.home = false;
+  local_store_.write(copy).value();
+  pb::StoreSent sent;
+  sent.set_kept(true);
+  return sent;
 }
 
 pb::StoreSent Repairer::repair(const pb::StoreRepair& request) {

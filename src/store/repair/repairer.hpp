@@ -14,7 +14,7 @@ class Repairer {
   // At full speed somebody waits for the promise, as for a put. Throttled, it is repair.
   enum class Pace { full_speed, throttled };
 
-  Repairer(Rpc& rpc, Peers& peers, Fetcher& fetcher, BlockWriter& block_writer,
+  Repairer(Rpc& rpc, Peers& peers, LocalStore& local_store, Fetcher& fetcher, BlockWriter& block_writer,
            const MaintenanceThrottle& throttle);
 
   // Tries all of `blocks`, which are in `inventory`, and adds what that sent between sites. Returns the last
@@ -26,9 +26,11 @@ class Repairer {
   Result<pb::StoreSent> order(const BlockId& id, const Inventory& inventory, Pace pace,
                               Redundancy redundancy);
   pb::StoreSent repair(const pb::StoreRepair& request);
+  pb::StoreSent keep_spare(const pb::StoreRepair& request);
   Placement find_pieces(const pb::StoreRepair& request);
 
   Peers& peers_;
+  LocalStore& local_store_;
   Fetcher& fetcher_;
   BlockWriter& block_writer_;
   const MaintenanceThrottle& throttle_;

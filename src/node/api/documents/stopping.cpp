@@ -78,10 +78,18 @@ std::string objection_of_store(Index stopping, const store::Protection& protecti
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);
 }
 
-std::string objection_of_caches(const std::vector<Member>& stopping, store::Store& store) {
+std::string objection_of_caches(const std::vector<Member>& stopping, store::Store& store,
+                                control::JobTable& table) {
+  // An open load case keeps the matrix of a job that has ended, but gives it no parity.
+  const auto is_lent = [&](const std::string& bucket) {
+    const auto name = parse_bucket_name(bucket);
+    if (!name) return false;
+    const auto job = table.get(name->job_id);
+    return job ? control::has_ended(job->state()) : job.error().code != Code::not_found;
+  };
   bool is_copying = false;
   for_each_index(std::ssize(kCachedKinds), std::ssize(kCachedKinds), [&](Index i) {
-    if (store.is_copying_caches(bucket_name(kCachedKinds[i], ""), stopping)) is_copying = true;
+    if (store.is_copying_caches(bucket_name(kCachedKinds[i], ""), stopping, is_lent)) is_copying = true;
   }).value();
   return is_copying ? "the matrix of a job that has ended is still being copied" : "";
 }
@@ -114,7 +122,7 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   std::erase_if(workers, [&](const Member& member) { return !member.live || !names.contains(member.name); });
   if (workers.empty()) return {};
   std::string objection = objection_of_store(std::ssize(workers), worker.required_data().protection());
-  if (objection.empty()) objection = objection_of_caches(workers, worker.store());
+  if (objection.empty()) objection = objection_of_caches(workers, worker.store(), worker.services().jobs);
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
 }
 

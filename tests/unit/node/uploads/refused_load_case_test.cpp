@@ -3,7 +3,6 @@
 #include "core/probe.hpp"
 #include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -94,6 +93,30 @@ TEST(ACachedMatrix, OutlivesDisksThatAreReplacedOneByOne) {
   });
 }
 
+// Repair gives a cache no parity back, so that wears away.
+TEST(ACachedMatrix, OutlivesDisksThatAreReplacedThreeAtATime) {
+  Cluster cluster(1);
+  const System owner("owner", 640, 1);
+  cluster.run([&] {
+    cluster.upload("a1", owner).value();
+    cluster.commit("a1", owner).value();
+    cluster.result("a1", "owner").value();
+    const std::array workers{"a1", "b1", "c1", "d1", "a2", "b2", "c2", "d2"};
+    for (std::size_t first = 0; first < 24; first += 3) {
+      const std::set<std::string> names{workers[first % 8], workers[(first + 1) % 8],
+                                        workers[(first + 2) % 8]};
+      const auto ask = [&](Worker& w) { return capture([&] { return objection_to_stopping(names, w); }); };
+      ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", ask)->empty(); }));
+      for (const std::string& name : names) cluster.world.node(name).wipe();
+      for (const std::string& name : names) cluster.world.node(name).restart();
+      ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    }
+    const auto look = [](Worker& w) { return w.store().inventory(bucket_name("matrix", "owner")); };
+    const std::size_t left = cluster.at("a1", look)->size();
+    EXPECT_EQ(left, owner.parts.size());
+  });
+}
+
 // A job that is acknowledged by its outcome leaves a matrix without parity.
 class ACacheOfTwoCopies : public testing::TestWithParam<int> {
  protected:
@@ -153,6 +176,22 @@ class ACacheOfTwoCopies : public testing::TestWithParam<int> {
     ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
   }
 
+  std::set<std::string> holders_of_first_part() {
+    const std::vector<std::string> holders = parts().front().holders;
+    return {holders.begin(), holders.end()};
+  }
+
+  bool may_stop(const std::set<std::string>& names) {
+    const auto ask = [&](Worker& w) { return capture([&] { return objection_to_stopping(names, w); }); };
+    return world::eventually([&] { return cluster.at("a1", ask)->empty(); });
+  }
+
+  void replace_disks(const std::set<std::string>& names) {
+    for (const std::string& name : names) cluster.world.node(name).wipe();
+    for (const std::string& name : names) cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+  }
+
   void SetUp() override { cluster.settings.defer_parity_from_n = 0; }
 
   static constexpr std::array workers{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
@@ -183,8 +222,79 @@ TEST_P(ACacheOfTwoCopies, OutlivesDisksThatAreReplacedInPairsAsSoonAsThatIsAllow
         sleep_for(Seconds(30));
       }
     }
-    EXPECTED_TO_FAIL("bug 975: may-stop allows two workers that hold both copies",
-                     EXPECT_EQ(parts().size(), all));
+    EXPECT_EQ(parts().size(), all);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, OutlivesThreeDisksThatAreReplacedAtOnceThoughAnotherIsHalfFull) {
+  cluster.run([&] {
+    solve(640);
+    std::set<std::string> names = holders_of_first_part();
+    const auto is_other = [&](const char* name) { return !names.contains(name); };
+    names.insert(*std::ranges::find_if(workers, is_other));
+    world::Drive& drive = cluster.world.node(*std::ranges::find_if(workers, is_other)).drive();
+    drive.set_taken_by_others(Bytes(0.6 * double(drive.space().total)));
+    sleep_for(Seconds(60));
+    ASSERT_TRUE(may_stop(names));
+    sleep_for(Seconds(60));
+    replace_disks(names);
+    EXPECT_EQ(parts().size(), all);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, OutlivesBothDisksWhileALoadCaseIsOpen) {
+  cluster.run([&] {
+    solve();
+    const std::set<std::string> names = holders_of_first_part();
+    const Shape shape = System("case", 160, 1, "dam").submission.shape;
+    cluster.at("a1", [&](Worker& w) { return w.uploads().create("case", shape, "owner", {}, {}, {true}); })
+        .value();
+    ASSERT_TRUE(may_stop(names));
+    replace_disks(names);
+    EXPECT_EQ(parts().size(), all);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, GetsAThirdOnlyOnceAndOnlyWhereBothAreToStop) {
+  cluster.run([&] {
+    solve(640);
+    const std::set<std::string> names = holders_of_first_part();
+    std::vector<std::size_t> expected, copies;
+    for (const store::Holding& part : parts())
+      expected.push_back(std::set(part.holders.begin(), part.holders.end()) == names ? 3 : 2);
+    for (int ask = 0; ask < 3; ++ask) ASSERT_TRUE(may_stop(names));
+    ASSERT_TRUE(may_stop({"b1", "b2"}));
+    for (const store::Holding& part : parts()) copies.push_back(part.holders.size());
+    EXPECT_EQ(copies, expected);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, IsAtTwoSitesAgainWhenTheOddOneOfThreeIsLost) {
+  cluster.run([&] {
+    solve();
+    const std::string home = parts().front().holders.at(0), away = parts().front().holders.at(1);
+    // So the third goes to the home's site.
+    for (const char* name : workers) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      if (name[0] != home[0] && name != away)
+        drive.set_taken_by_others(Bytes(0.6 * double(drive.space().total)));
+    }
+    ASSERT_TRUE(may_stop({home, away}));
+    ASSERT_EQ(parts().front().holders.size(), 3u);
+    fill_disks(0);
+    replace_disks({away});
+    sleep_for(Seconds(60));
+    EXPECT_TRUE(parts().front().has_its_copies);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, HoldsNoPairUpWhereThereIsNoRoomForAThird) {
+  cluster.run([&] {
+    solve();
+    const std::set<std::string> names = holders_of_first_part();
+    fill_disks(0.6);
+    EXPECT_TRUE(may_stop(names));
+    EXPECT_EQ(parts().front().holders.size(), 1u);
   });
 }
 
