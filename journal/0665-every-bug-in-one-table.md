@@ -178,6 +178,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 936 | [A token in place of a name reached the voters' disks](0936-a-token-as-a-name-reached-the-voters.md) | fixed | `test_a_token_in_place_of_a_name_is_refused_and_reaches_no_voter` | One or two hashes for each run of 64 hex digits or more, in the first 512 characters of a name. |
 | 937 | [`tempfile` swallowed an alarm](0937-tempfile-swallowed-an-alarm.md) | fixed | `test_an_alarm_is_not_lost_while_a_temporary_file_is_made` | The file has a name for a moment, so an interruption just then leaves an empty file. |
 | 938 | [Uploads beside a dense job exceeded a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md) | fixed | `ShortMemory.*` | Uploads to such workers are slower: the last row's took 21 s in place of 15. |
+| 939 | [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md) | fixed | `NarrowedPool.*` | Each slow request can delay those behind it by a second. |
 | 950 | [Three things that were not explained](0950-three-things-that-were-not-explained.md) | one explained, one likely, one not | `ShownProtection.Ignores*` |  |
 | 951 | [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
 | 960 | [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md) | fixed in part | `Witnesses` | Where two histories meet and neither has five voters up, no voter starts. |

@@ -15,7 +15,7 @@ Suspected in [0854](0854-a-dense-attempt-ran-beside-its-parity.md), and shown by
 
 **Fix.** Reserving those 432 MiB would refuse or spill jobs that fit. So a worker that does not have them, beside its running jobs and its cached factors, narrows each stage of an upload:
 
-- It reads 16 MiB of parts at a time, and not 64. The reserve for other users' first parts stays, so a slow client holds up nobody whom it did not before.
+- It reads 16 MiB of parts at a time, and not 64. The reserve for other users' first parts stays. At first this let one slow request block its user's others. Since [0939](0939-one-slow-part-blocked-its-user.md), parts that take over a second to arrive may still fill the 64.
 - It assembles and sends out 16 MiB of uploaded parts at a time. They wait before the bound that they share with snapshots and repair, so these pass them.
 - It answers a write of input with "busy" once 48 MiB wait for its disk, since the sender may have memory to spare. Snapshots and deferred parity keep the usual bound.
 - It makes deferred parity one block at a time, frees its idle buffers before it sends a part, and warms no memory for the next job.
@@ -26,5 +26,5 @@ No stage waits for memory to become free, only for the part before, so uploads e
 
 **Cost.** Uploads to such workers are slower: the last row's took 21 s in place of 15. Workers with less than 560 MiB are always short. No format or protocol changes.
 
-**Not covered.** The narrow stages are not reserved either. They fit into what jobs have left of their working memory in these runs, by 50 MiB or more.
+**Not covered.** The narrow stages are not reserved either. They fit into what jobs have left of their working memory in these runs, by 50 MiB or more, and by 40 or more in those of 0939 with slow clients.
 Pieces that a worker is sent to hold are bounded only by their senders.

@@ -305,3 +305,15 @@ def test_four_users_slow_documents_hold_up_no_fifths_large_one(attack: Attack) -
         attack.trickle([slow], 65536 * b" ")
     document = {"n": 0, "unused": 30_000 * [64 * "0"]}
     assert attack.honest.request("PUT", "/v1/jobs/a", document, via=VIA, timeout_s=60).status == 400
+
+
+def test_three_slow_parts_block_no_fourth_when_memory_is_short(new_cluster: NewCluster,
+                                                               example: Example) -> None:
+    cluster = new_cluster(workers=4, settings={"memory_mb": 500})
+    query = f"n=2000&sha256={hashlib.sha256().hexdigest()}"
+    with Attack(cluster, example) as attack:
+        for line in f"PUT /v1/jobs/a/matrix/0?{query}", "PUT /v1/jobs/a/pieces?n=2000", "PUT /v1/discard":
+            slow = attack.send(line, 16 * MIB, expect=True)
+            assert slow.recv(4096).startswith(b"HTTP/1.1 100")
+            attack.trickle([slow], 32768 * b" ")
+        attack.greedy.solve(example("random", 200), via=VIA, timeout=120)

@@ -97,7 +97,7 @@ HttpReply Api::doctor(const HttpRequest& request) {
 HttpReply Api::discard(const HttpRequest& request) {
   limit_body(request, kMaxPartBytes);
   const auto permit = part_memory_.acquire(request.caller.name, request.content_length);
-  request.read_body();
+  part_memory_.receive(permit, request.read_body);
   return reply_with();
 }
 

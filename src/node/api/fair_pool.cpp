@@ -7,14 +7,38 @@
 #include "core/probe.hpp"
 
 namespace farsolve::node {
+namespace {
+
+// For so long a client that is still sending keeps its turn.
+constexpr Seconds kPatience{1};
+
+}  // namespace
 
 Semaphore::Permit FairPool::acquire(const std::string& user, Index amount) {
-  const std::shared_ptr<Ticket> ticket(
-      new Ticket{amount}, [this, user](Ticket* done) { release(user, *std::unique_ptr<Ticket>(done)); });
+  const std::shared_ptr<Ticket> ticket(new Ticket{user, amount}, [this, user](Ticket* done) {
+    release(user, *std::unique_ptr<Ticket>(done));
+  });
   users_.try_emplace(user, User{.since = ++clock_}).first->second.waiting.push_back(ticket.get());
   while (grant_one()) continue;
   ticket->granted.wait([&] { return ticket->granted_from != nullptr; });
+  wait_for_turn(*ticket);
   return ticket;
+}
+
+Buffer FairPool::receive(const Semaphore::Permit& permit, const std::function<Buffer()>& read) {
+  Ticket& ticket = *static_cast<Ticket*>(permit.get());
+  Buffer body;
+  {
+    Scope timer;
+    if (ticket.turn) timer.spawn([&] { sleep_for(kPatience), ticket.turn.reset(); });
+    body = read();
+  }
+  wait_for_turn(ticket);
+  return body;
+}
+
+void FairPool::wait_for_turn(Ticket& ticket) {
+  if (turns_ && !ticket.turn && memory_is_short()) ticket.turn = turns_->acquire(ticket.user, ticket.amount);
 }
 
 void FairPool::release(const std::string& name, Ticket& ticket) {
@@ -35,8 +59,6 @@ bool FairPool::grant_one() {
   for (auto& [name, user] : users_) {
     if (!user.waiting.empty()) line.push_back(&user);
   }
-  if (line.empty()) return false;
-  main_.capacity = capacity_if_short_ < capacity_ && memory_is_short() ? capacity_if_short_ : capacity_;
   std::ranges::sort(line, {}, [](User* user) { return std::pair(user->held, user->since); });
   for (User* user : line) {
     Ticket& ticket = *user->waiting.front();

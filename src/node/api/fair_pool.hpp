@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
 #include <string>
 
+#include "core/buffer.hpp"
 #include "core/runtime/fiber.hpp"
 
 namespace farsolve::node {
@@ -15,12 +17,16 @@ namespace farsolve::node {
 class FairPool {
  public:
   // A request above the capacity has it to itself.
-  FairPool(Index capacity, Index reserve) : FairPool(capacity, reserve, capacity) {}
-  // While memory is short it has the smaller capacity, and the same reserve.
+  FairPool(Index capacity, Index reserve) : main_{capacity}, reserve_{reserve} {}
+  // While memory is short, a request also needs a turn in a pool of the smaller capacity and the same
+  // reserve.
   FairPool(Index capacity, Index reserve, Index capacity_if_short)
-      : capacity_(capacity), capacity_if_short_(capacity_if_short), main_{capacity}, reserve_{reserve} {}
+      : main_{capacity}, reserve_{reserve}, turns_(std::make_unique<FairPool>(capacity_if_short, reserve)) {}
 
   [[nodiscard]] Semaphore::Permit acquire(const std::string& user, Index amount = 1);
+  // Runs `read`, which lasts as long as a client likes, for the holder of one of this pool's permits. If the
+  // client is slow, the holder gives up its turn meanwhile, and waits for another afterwards.
+  Buffer receive(const Semaphore::Permit& permit, const std::function<Buffer()>& read);
 
  private:
   struct Stock {
@@ -28,9 +34,11 @@ class FairPool {
     Index taken = 0;
   };
   struct Ticket {
+    std::string user;
     Index amount;
     Stock* granted_from = nullptr;
     Signal granted = {};
+    Semaphore::Permit turn = {};
   };
   struct User {
     Index held = 0;
@@ -40,9 +48,10 @@ class FairPool {
 
   void release(const std::string& name, Ticket& ticket);
   bool grant_one();
+  void wait_for_turn(Ticket& ticket);
 
-  const Index capacity_, capacity_if_short_;
   Stock main_, reserve_;
+  std::unique_ptr<FairPool> turns_;  // null if it never narrows
   std::map<std::string, User> users_;
   Index clock_ = 0;
 };

@@ -156,7 +156,7 @@ HttpReply Api::put_part(const HttpRequest& request) {
   const Bytes cost = std::max(request.content_length, kLeastPartCost);
   const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
                                 : part_memory_.acquire(request.caller.name, cost);
-  part.bytes = request.read_body();
+  part.bytes = part_memory_.receive(permit, request.read_body);
   if (of_matrix) {
     bool parity_deferred = false;
     worker_.uploads().put_matrix_part(part, parameter(request, "home_site"), &parity_deferred).value();
@@ -176,7 +176,7 @@ HttpReply Api::pieces(const HttpRequest& request) {
   limit_body(request, only_asks ? kMiB : kMaxPiecesBytes);
   const auto permit =
       part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
-  const Buffer body = request.read_body();
+  const Buffer body = part_memory_.receive(permit, request.read_body);
   if (only_asks) return reply_with({{"missing", worker_.uploads().missing_pieces(upload, body).value()}});
   worker_.uploads().put_pieces(upload, body, parameter(request, "declare") != "0").value();
   worker_.solver().expect(upload.parts.n * upload.parts.row_size());

@@ -40,6 +40,73 @@ TEST(FairPool, ShrinksWhileMemoryIsShortAndStillServesEveryUser) {
   });
 }
 
+class NarrowedPool : public testing::Test {
+ protected:
+  NarrowedPool() {
+    memory_is_short = [] { return true; };
+  }
+  ~NarrowedPool() override {
+    memory_is_short = [] { return false; };
+  }
+
+  struct Requests {
+    void add(const std::string& user, Seconds sending, Seconds storing) {
+      scope.spawn([=, this] {
+        const auto permit = pool.acquire(user);
+        most_in_memory = std::max(most_in_memory, ++in_memory);
+        pool.receive(permit, [&] { return sleep_for(sending), Buffer(); });
+        most_being_stored = std::max(most_being_stored, ++being_stored);
+        sleep_for(storing);
+        --in_memory, --being_stored, ++done[user];
+      });
+    }
+
+    FairPool pool{4, 4, 1};
+    Index in_memory = 0, most_in_memory = 0, being_stored = 0, most_being_stored = 0;
+    std::map<std::string, Index> done;
+    Scope scope;
+  };
+
+  static constexpr Seconds kQuick{0.1}, kSlow{1000};
+};
+
+TEST_F(NarrowedPool, ThreeSlowClientsBlockNoFourthOfTheirUserAndFourNoOtherUser) {
+  world::World().run([] {
+    Requests requests;
+    for (const Seconds sending : {kSlow, kSlow, kSlow, kQuick, kSlow}) requests.add("ann", sending, kQuick);
+    sleep_for(Seconds(5));
+    EXPECT_EQ(requests.done["ann"], 1);
+    for (const char* user : {"bob", "cat", "dan"}) requests.add(user, kSlow, kQuick);
+    requests.add("eve", kQuick, kQuick);
+    sleep_for(Seconds(2));
+    EXPECT_EQ(requests.done["eve"], 1);
+  });
+}
+
+TEST_F(NarrowedPool, AUserWithASlowClientStillTakesTurnsWithABusyUser) {
+  world::World().run([] {
+    Requests requests;
+    requests.add("ann", kSlow, kQuick);
+    for (const char* user : {"bob", "ann"})
+      for (int i = 0; i < 100; ++i) requests.add(user, kQuick, Seconds(1));
+    sleep_for(Seconds(30));
+    EXPECT_GE(requests.done["ann"], 10);
+    EXPECT_GE(requests.done["bob"], 10);
+  });
+}
+
+TEST_F(NarrowedPool, StoresOnePartAtATimeAndReadsMoreOnlyFromSlowClients) {
+  world::World().run([] {
+    for (const Seconds sending : {kQuick, kSlow}) {
+      Requests requests;
+      for (int i = 0; i < 10; ++i) requests.add("ann", sending, Seconds(20));
+      requests.scope.join();
+      EXPECT_EQ(requests.most_in_memory, sending == kQuick ? 1 : 4);
+      EXPECT_EQ(requests.most_being_stored, 1);
+    }
+  });
+}
+
 TEST(FairPool, ALargeRequestPassesTheLongLineOfAnotherUser) {
   world::World().run([] {
     FairPool pool(10, 0);
