@@ -10,4 +10,4 @@ Found by an independent tester of [0892](0892-an-alarm-was-taken-for-an-unreadab
 
 **Test.** `test_an_alarm_is_not_lost_while_a_temporary_file_is_made`, whose two cases fail without the fix. The tester's case now loses none of 865 alarms.
 
-**Cost.** The file has a name for a moment, so an interruption just then leaves an empty file. An alarm at the moment of its creation can leave an empty temporary file, as a tester showed.
+**Cost.** The file has a name for a moment, so an interruption just then leaves an empty file.
