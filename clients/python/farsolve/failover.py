@@ -71,7 +71,7 @@ def _nearest_float(text: str) -> float:
     return (numerator << 64) / (denominator << 64)
 
 
-def _document(body: bytearray) -> Json:
+def read_document(body: bytearray) -> Json:
     try:
         document = json.loads(body, parse_float=_nearest_float)
     except ValueError:
@@ -83,7 +83,7 @@ def _document(body: bytearray) -> Json:
 
 def _refusal(reply: Reply) -> Error | _Elsewhere:
     try:
-        message = _document(reply.body).get("message", f"HTTP status {reply.status}")
+        message = read_document(reply.body).get("message", f"HTTP status {reply.status}")
     except Unavailable as foreign:
         return _Elsewhere(str(foreign))
     return BY_HTTP_STATUS[reply.status](message) if reply.status in BY_HTTP_STATUS else _Elsewhere(message)
@@ -114,7 +114,7 @@ class Failover:
 
     def ask(self, method: str, target: str, deadline: Deadline, document: Json | None = None) -> Json:
         body = b"" if document is None else json.dumps(document).encode()
-        return _document(self.call(Request(method, target, body), deadline))
+        return read_document(self.call(Request(method, target, body), deadline))
 
     def call(self, request: Request, deadline: Deadline, preferred: Endpoint | None = None) -> bytearray:
         """Tries `preferred`, then its site, then the rest. Returns the body or raises the service's error."""
@@ -178,7 +178,7 @@ class Failover:
         timeout = WaitPolicy(deadline, HEALTH_TIMEOUT_S, lambda: monotonic() < end)
         connection = Connection(worker.endpoint.address, self._config)
         try:
-            health = _document(connection.exchange(Request("GET", "/v1/health"), timeout).body)
+            health = read_document(connection.exchange(Request("GET", "/v1/health"), timeout).body)
         except (Broken, Unavailable) as problem:
             self._last_trouble = str(problem)
             return None

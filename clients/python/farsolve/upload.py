@@ -15,7 +15,7 @@ from .config import Endpoint
 from .connection import Request
 from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, JobCancelled, NoSpace, NoSuchJob, PartsLost, Unavailable
-from .failover import Failover, Json
+from .failover import Failover, Json, read_document
 from .inputs import System, check_finite
 from .parts import PIECE_HEADER_BYTES, Part, matrix_parts, rhs_parts, rows_of_piece
 from .progress import ProgressBar
@@ -262,7 +262,7 @@ class Uploader:
         if self._plan["resumed"] and not self._closed:
             query = "" if if_begun is None else f"?if_begun={if_begun}"
             home = None if if_begun is None else self._home_of(if_begun)
-            stored = json.loads(self._call_with_room(Request("GET", f"{self._path}/parts{query}"), home))
+            stored = read_document(self._call_with_room(Request("GET", f"{self._path}/parts{query}"), home))
             for kind in ("matrix", "rhs"):
                 for part in stored[kind]:
                     self._stored[kind, part["part"]].add(part["sha256"])
@@ -349,7 +349,7 @@ class Uploader:
         header = record[:PIECE_HEADER_BYTES]
         question = Request("POST", f"{self._path}/pieces/missing?{query}", header, NUMBERS)
         with self._unless_closed():
-            if not self._plan["resumed"] or json.loads(self._call_with_room(question, home))["missing"]:
+            if not self._plan["resumed"] or read_document(self._call_with_room(question, home))["missing"]:
                 target = f"{self._path}/pieces?{query}&declare=0"
                 self._call_with_room(Request("PUT", target, record, NUMBERS), home)
         self._pieces[part.index] = bytes(header)
@@ -368,7 +368,7 @@ class Uploader:
 
     def _ask_with_room(self, method: str, target: str, document: Json) -> Json:
         request = Request(method, target, json.dumps(document).encode())
-        return json.loads(self._call_with_room(request, shown=True))
+        return read_document(self._call_with_room(request, shown=True))
 
     def _call_with_room(self, request: Request, home: Endpoint | None = None,
                         shown: bool = False) -> bytearray:
