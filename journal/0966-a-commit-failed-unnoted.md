@@ -8,6 +8,6 @@ An independent tester found it.
 
 **Fix.** Both note whatever is thrown. See also [0965](0965-a-client-ran-out-of-files.md), which makes a want of files a `Failure`.
 
-**Test.** `test_a_commit_without_files_fails_and_leaves_no_x_of_another_b`.
+**Tests.** `test_a_commit_without_memory_fails_and_leaves_no_x_of_another_b` fails without this fix alone. `test_a_commit_without_files_fails_and_leaves_no_x_of_another_b` is the tester's case, which either fix cures.
 
 **Cost.** None.

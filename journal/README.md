@@ -432,3 +432,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0965 [A client ran out of files](0965-a-client-ran-out-of-files.md)
 - 0966 [A commit failed unnoted](0966-a-commit-failed-unnoted.md)
 - 0967 [The caller's rounding mode](0967-the-callers-rounding-mode.md)
+- 0968 [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md)
+- 0969 [A client ran out of address space](0969-a-client-ran-out-of-address-space.md)

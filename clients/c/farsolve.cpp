@@ -13,7 +13,9 @@
 
 #include "client/jobs.hpp"
 #include "clients/c/open_job.hpp"
+#include "clients/c/out_of_memory.hpp"
 #include "core/fork_guard.hpp"
+#include "core/headroom.hpp"
 
 namespace farsolve::c_library {
 namespace {
@@ -23,6 +25,7 @@ constexpr farsolve_job kFirstHandle = 0x6661727300000001;
 constexpr Index kLargestStride = Index(1) << 38;
 
 thread_local std::string message;
+thread_local bool lacked_memory = false;  // then there may be none for a message either
 
 struct Singular {
   std::string why;
@@ -42,9 +45,11 @@ class Handles {
   void add(farsolve_job* handle, Open open) {
     check(handle, "the place for the job's handle is NULL");
     *handle = 0;
+    check_headroom(0);
     std::shared_ptr<OpenJob> job = open();
     const std::lock_guard lock(mutex_);
-    jobs_[*handle = next_++] = std::move(job);
+    jobs_[next_] = std::move(job);
+    *handle = next_++;
   }
 
   std::shared_ptr<OpenJob> operator[](farsolve_job handle) {
@@ -84,6 +89,7 @@ Handles* own_handles = nullptr;
 Handles& handles() {
   const ForkGuard guard;
   [[maybe_unused]] static const bool started = [] {
+    check_headroom(0);
     // A program may exit while blocks are being sent, and those threads use OpenSSL.
     OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
     // Beast would make its table of names on first use, under no guard.
@@ -115,8 +121,9 @@ struct CallersArithmetic {
 };
 
 template <class Body>
-int as_code(Body body) noexcept {
+int as_code(Body body) noexcept try {
   const OwnArithmetic arithmetic;
+  lacked_memory = false;
   try {
     std::string warning;
     if constexpr (std::is_void_v<decltype(body())>) {
@@ -132,10 +139,15 @@ int as_code(Body body) noexcept {
   } catch (const Singular& singular) {
     message = singular.why;
     return FARSOLVE_SINGULAR;
+  } catch (const std::bad_alloc&) {
+    throw;
   } catch (const std::exception& problem) {
     message = fmt::format("the call could not be completed: {}", problem.what());
     return FARSOLVE_UNAVAILABLE;
   }
+} catch (const std::bad_alloc&) {
+  lacked_memory = true;
+  return FARSOLVE_UNAVAILABLE;
 }
 
 std::string text_or_empty(const char* text) { return text ? text : ""; }
@@ -207,7 +219,7 @@ std::string field_of(OpenJob& job, const std::string& field) {
 using namespace farsolve;
 using namespace farsolve::c_library;
 
-const char* farsolve_message() { return message.c_str(); }
+const char* farsolve_message() { return lacked_memory ? kOutOfMemory : message.c_str(); }
 
 farsolve_array farsolve_row_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld) {
   return {const_cast<void*>(data), rows, cols, std::max<int64_t>(ld, 0), 1, type};

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "clients/c/farsolve.h"
+#include "clients/c/out_of_memory.hpp"
 
 extern "C" {
 void Cblacs_gridinfo(int context, int* rows, int* columns, int* row, int* column);
@@ -23,6 +24,8 @@ void Cdgebr2d(int context, const char* scope, const char* topology, int m, int n
 }
 
 namespace {
+
+using farsolve::c_library::kOutOfMemory;
 
 // How often the processes hand A over, if the cluster is out of reach or loses some of it.
 constexpr int kRounds = 8;
@@ -130,6 +133,7 @@ class CollectiveSolve {
 
   // Returns INFO.
   int run() {
+    if (grid_.largest(!make_room_for_b())) return a_.rows + 1;
     exchange_b(Way::to_root);
     int code = FARSOLVE_UNAVAILABLE;
     for (int round = 0; round < kRounds && (code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE);
@@ -147,8 +151,8 @@ class CollectiveSolve {
  private:
   enum class Way { to_root, from_root };
 
-  void say(const std::string& sentence) const {
-    std::fprintf(stderr, "farsolve: %s at (%d, %d): %s\n", name_, grid_.row, grid_.col, sentence.c_str());
+  void say(const char* sentence) const {
+    std::fprintf(stderr, "farsolve: %s at (%d, %d): %s\n", name_, grid_.row, grid_.col, sentence);
   }
 
   // A code that is worth another round gives way to one that is not.
@@ -159,11 +163,18 @@ class CollectiveSolve {
     return grid_.largest(passing ? code : kFinal + code) % kFinal;
   }
 
+  bool make_room_for_b() try {
+    whole_b_.resize(std::size_t(b_.rows) * b_.width() * (grid_.is_root() ? b_.cols : 1));
+    return true;
+  } catch (const std::bad_alloc&) {
+    say(kOutOfMemory);
+    return false;
+  }
+
   // A column at a time, so that only the root holds all of b.
   void exchange_b(Way way) {
     const int width = b_.width(), length = b_.rows * width;
     const Share rows = b_.row_share(grid_), cols = b_.col_share(grid_);
-    whole_b_.resize(std::size_t(length) * (grid_.is_root() ? b_.cols : 1));
     int64_t local_col = cols.first_local();
     for (int64_t j = 0; j < b_.cols; ++j) {
       double* const column = &whole_b_[grid_.is_root() ? j * length : 0];
@@ -226,8 +237,11 @@ class CollectiveSolve {
   // Once the job is acknowledged, no outage is a reason to give up.
   int download() const {
     int code;
-    while ((code = farsolve_result(job_, whole_b())) == FARSOLVE_UNAVAILABLE) say(farsolve_message());
-    if (code == FARSOLVE_OK && *farsolve_message()) say(std::string("warning: ") + farsolve_message());
+    while ((code = farsolve_result(job_, whole_b())) == FARSOLVE_UNAVAILABLE &&
+           farsolve_message() != std::string_view(kOutOfMemory))
+      say(farsolve_message());
+    if (code == FARSOLVE_OK && *farsolve_message())
+      say((std::string("warning: ") + farsolve_message()).c_str());
     return code;
   }
 

@@ -14,6 +14,7 @@
 
 #include "core/error.hpp"
 #include "core/fork_guard.hpp"
+#include "core/headroom.hpp"
 #include "core/idle_buffers.hpp"
 
 namespace farsolve {
@@ -24,6 +25,8 @@ constexpr Bytes kLarge = 64 * kKiB;
 constexpr Bytes kHugePage = 2 * kMiB;
 // The pool keeps this much, or one part in so many of what is in use: pieces grow with the job.
 constexpr Bytes kLeastKept = 64 * kMiB, kUsedPerKept = 16;
+// Buffers that left no room for the requests that send them would never be freed.
+[[maybe_unused]] constexpr Bytes kLeftForSending = 16 * kMiB;
 
 // The sanitizer must know where a buffer ends. Its header gives GCC a __has_feature too.
 #if __has_feature(address_sanitizer) || defined(__SANITIZE_ADDRESS__)
@@ -43,6 +46,9 @@ void unmap(Region region) {
 
 Region map(Bytes size) {
   const Bytes slack = size >= kHugePage ? kHugePage : 0;
+#ifdef FARSOLVE_C_LIBRARY
+  check_headroom(size + slack + kLeftForSending);
+#endif
   void* mapped = mmap(nullptr, size + slack, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapped == MAP_FAILED) throw std::bad_alloc();
   auto* start = static_cast<std::byte*>(mapped);
@@ -74,7 +80,7 @@ class Pool {
     return fresh;
   }
 
-  void give_back(Region region) {
+  void give_back(Region region) try {
     const ForkGuard guard;
     std::vector<Region> evicted;
     {
@@ -88,6 +94,7 @@ class Pool {
       }
     }
     std::ranges::for_each(evicted, unmap);
+  } catch (const std::bad_alloc&) {  // in a destructor, it would end the process. The pages are lost.
   }
 
   void release_idle() {

@@ -1,6 +1,7 @@
 #include "core/digest.hpp"
 
 #include <isa-l/crc64.h>
+#include <openssl/err.h>
 #include <openssl/evp.h>
 
 #include <charconv>
@@ -15,20 +16,26 @@ void free_context(EVP_MD_CTX* context) {
   EVP_MD_CTX_free(context);
 }
 
+// Nothing else makes SHA-256 fail.
+void check_memory(bool succeeded) {
+  if (succeeded) return;
+  ERR_clear_error();
+  throw std::bad_alloc();
+}
+
 }  // namespace
 
 Digest sha256(std::string_view bytes) {
   const ForkGuard guard;
   Digest digest(32, '\0');
   auto* out = reinterpret_cast<unsigned char*>(digest.data());
-  require(EVP_Digest(bytes.data(), bytes.size(), out, nullptr, EVP_sha256(), nullptr) == 1,
-          "OpenSSL provides SHA-256");
+  check_memory(EVP_Digest(bytes.data(), bytes.size(), out, nullptr, EVP_sha256(), nullptr) == 1);
   return digest;
 }
 
 RunningDigest::RunningDigest() : context_(EVP_MD_CTX_new(), free_context) {
   const ForkGuard guard;
-  require(EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1, "OpenSSL provides SHA-256");
+  check_memory(context_ && EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1);
 }
 
 void RunningDigest::add(std::string_view bytes) {

@@ -190,6 +190,60 @@ def test_a_commit_without_files_fails_and_leaves_no_x_of_another_b() -> None:
     """)
 
 
+def test_a_commit_without_memory_fails_and_leaves_no_x_of_another_b() -> None:
+    """Unlike a want of files, this is no Failure inside the library."""
+    run_in_a_process_of_its_own("""
+        first = c.Job(name := new_id(), 8, c.REAL)
+        first.put(0, 0, np.eye(8))
+        first.solve(np.ones(8))
+        c.Job(name + "-case", name, how="open_on").solve(np.ones(8))
+        again = c.Job(name + "-case", name, how="open_on")
+        usual = resource.getrlimit(resource.RLIMIT_AS)
+        mapped = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+        with pytest.raises(c.Refusal, match=f"^{c.UNAVAILABLE}: .*out of memory"):
+            resource.setrlimit(resource.RLIMIT_AS, (mapped + (8 << 20), usual[1]))
+            try:
+                again.commit(np.full(8, 2.0))
+            finally:
+                resource.setrlimit(resource.RLIMIT_AS, usual)
+        with pytest.raises(c.Refusal, match=f"^{c.CONFLICT}: .*latest commit"):
+            again.result(np.zeros(8))
+    """)
+
+
+@pytest.mark.parametrize("when", ["", pytest.param("first", marks=pytest.mark.xfail(
+    strict=True, reason="glibc ends a process that cannot register a thread's variables (journal/0969)"))])
+def test_a_call_while_every_allocation_fails_returns_a_code(when: str) -> None:
+    run(f"cc {CALLERS}/without_memory.c $(pkg-config --cflags --libs farsolve)")
+    assert run(f"ulimit -c 0; ./a.out {when}").stdout.endswith("" if when else "out of memory\n")
+
+
+@pytest.mark.parametrize("width", [800, 50])
+def test_a_program_with_little_address_space_gets_its_x_or_a_code(width: int) -> None:
+    run(f"cc {CALLERS}/short_of_memory.c $(pkg-config --cflags --libs farsolve)")
+    assert int(run(f"./a.out 1 {width}").stdout) == 1
+    for spare_mb in (140, 170, 190):
+        run(f"./a.out {spare_mb} {width}")
+    for spare_mb in (300, 600, 1000):
+        assert int(run(f"./a.out {spare_mb} {width}").stdout) == 0
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the rounding modes are its own")
+def test_a_sender_in_python_knows_its_upload_under_any_rounding_mode() -> None:
+    """Downward or upward, float() misreads the time at which the upload was created."""
+    run_in_a_process_of_its_own("""
+        from farsolve import upload
+        read, ask = [], upload.Uploader._ask_with_room
+        upload.Uploader._ask_with_room = lambda *given: read.append(ask(*given)) or read[-1]
+        client, name = farsolve.Client(), new_id()
+        for mode in (0x400, 0x800, 0):
+            libm.fesetround(mode)
+            client.upload(np.eye(8), id=name, n=8, rows=range(8))
+        times = [reply["job"]["created_at_s"] for reply in read if "job" in reply]
+        assert len(times) >= 3 and len(set(times)) == 1, times
+    """)
+
+
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the rounding modes are its own")
 def test_the_callers_rounding_mode_changes_no_jobs_name_and_stays_the_callers() -> None:
     run_in_a_process_of_its_own("""

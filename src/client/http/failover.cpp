@@ -4,6 +4,8 @@
 #include <condition_variable>
 #include <thread>
 
+#include "client/rows/parallel.hpp"
+#include "core/headroom.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::client {
@@ -60,6 +62,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   std::optional<Instant> failing_since;
   Instant outage_since = Instant::max();
   for (Index failures = 0;; ++failures) {
+    check_headroom(0);
     const Instant started = now();
     Choice choice{choose_known(preferred)};
     if (!choice.worker) choice = discover_together();
@@ -145,8 +148,9 @@ Failover::Choice Failover::discover() {
   std::mutex mutex;
   std::condition_variable changed;
   Choice best{nullptr, Seconds(0)};
-  std::size_t finished = 0;
-  const auto check = [&](std::stop_token stop, Worker* worker) {
+  std::size_t begun = 0, finished = 0;
+  std::exception_ptr thrown;
+  const auto ask_health = [&](std::stop_token stop, Worker* worker) {
     const auto health = health_of(worker->endpoint.address, login_, kHealthTimeout, stop);
     const std::lock_guard lock(mutex);
     if (health && best.outage) {
@@ -156,24 +160,35 @@ Failover::Choice Failover::discover() {
       if (health->value("quorum", false)) best = {worker};
     }
     if (!health) best.obstacle = health.error().message;
+  };
+  const auto check = [&](std::stop_token stop, Worker* worker) {
+    std::exception_ptr problem;
+    try {
+      ask_health(stop, worker);
+    } catch (...) {  // even the wording of an error takes memory
+      problem = std::current_exception();
+    }
+    const std::lock_guard lock(mutex);
+    if (problem) thrown = problem;
     ++finished;
     changed.notify_one();
   };
 
   std::vector<std::jthread> checks;
   std::unique_lock lock(mutex);
-  const auto settled = [&] { return !best.outage || finished == checks.size(); };
+  const auto settled = [&] { return !best.outage || finished == begun; };
   for (Worker* worker : candidates) {
     if (!best.outage) break;
-    try {
-      checks.emplace_back(check, worker);
-    } catch (const std::system_error& problem) {
-      best.obstacle = fmt::format("no thread can be started: {}", problem.what());
-      break;
+    ++begun;
+    if (!try_to_start(checks, [&check, worker](std::stop_token stop) { check(stop, worker); })) {
+      lock.unlock();
+      check({}, worker);
+      lock.lock();
     }
     changed.wait_for(lock, kDiscoveryStagger, settled);
   }
   changed.wait(lock, settled);
+  if (thrown && !best.worker) std::rethrow_exception(thrown);
   if (best.worker && best.outage) *best.outage += now() - started;
   outages_seen_ += best.outage.has_value();
   return best;

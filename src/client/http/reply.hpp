@@ -1,12 +1,9 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include "client/http/connection.hpp"
+#include "client/http/json.hpp"
 
 namespace farsolve::client {
-
-using Json = nlohmann::ordered_json;
 
 // Bytes that are not UTF-8, as a command line may hold, are replaced.
 std::string encode(const Json& document, int indent = -1);

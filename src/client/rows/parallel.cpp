@@ -1,40 +1,78 @@
 #include "client/rows/parallel.hpp"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
 #include <exception>
-#include <map>
 #include <mutex>
-#include <system_error>
 #include <thread>
 #include <vector>
 
+#include "core/headroom.hpp"
+
 namespace farsolve::client {
+namespace {
+
+// At a thread's first allocation, malloc maps this much for a heap of its own, and keeps half.
+constexpr Bytes kThreadsHeap = 128 * kMiB;
+// Threads leave this much for the library's buffers and its caller.
+constexpr Bytes kLeftByThreads = 384 * kMiB;
+
+std::atomic<Index> threads_without_heap = 0;
+
+Bytes stack_size() {
+  std::size_t size = 0;
+  if (pthread_attr_t defaults; pthread_getattr_default_np(&defaults) == 0)
+    pthread_attr_getstacksize(&defaults, &size), pthread_attr_destroy(&defaults);
+  return Bytes(size);
+}
+
+}  // namespace
+
+bool try_to_start(std::vector<std::jthread>& threads, const std::function<void(std::stop_token)>& body) {
+  const Index starting = ++threads_without_heap;
+  try {
+    if (const Bytes room = headroom();
+        room == kNoLimit || room >= kLeftByThreads + starting * (kThreadsHeap + stack_size())) {
+      threads.emplace_back([body](std::stop_token stop) {
+        void* volatile first = std::malloc(1);
+        std::free(first);
+        --threads_without_heap;
+        body(stop);
+      });
+      return true;
+    }
+  } catch (const std::exception&) {  // no threads, or no memory
+  }
+  --threads_without_heap;
+  return false;
+}
 
 void in_parallel(Index count, Index threads, const std::function<void(Index)>& body) {
   std::atomic<Index> next = 0;
   std::mutex mutex;
-  std::map<Index, std::exception_ptr> errors;
-  const auto work = [&] {
+  Index first_failed = count;
+  std::exception_ptr first_error;
+  const std::function<void(std::stop_token)> work = [&](std::stop_token) {
     for (Index i = next++; i < count; i = next++) {
       try {
         body(i);
       } catch (...) {
         next = count;
         const std::lock_guard lock(mutex);
-        errors.emplace(i, std::current_exception());
+        if (i < first_failed) first_failed = i, first_error = std::current_exception();
       }
     }
   };
   {
     std::vector<std::jthread> pool;
-    try {
-      for (Index t = 0; t < std::min(threads, count); ++t) pool.emplace_back(work);
-    } catch (const std::system_error&) {  // there are no more threads to be had
-      work();
-    }
+    const Index wanted = std::min(threads, count);
+    while (std::ssize(pool) < wanted && try_to_start(pool, work)) continue;
+    if (std::ssize(pool) < wanted) work({});
   }
-  if (!errors.empty()) std::rethrow_exception(errors.begin()->second);
+  if (first_error) std::rethrow_exception(first_error);
 }
 
 Index threads_within_memory(Bytes each, Bytes memory) { return std::clamp<Index>(memory / each, 1, 48); }

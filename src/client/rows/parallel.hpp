@@ -1,10 +1,16 @@
 #pragma once
 
 #include <functional>
+#include <thread>
+#include <vector>
 
 #include "core/units.hpp"
 
 namespace farsolve::client {
+
+// Adds a thread that runs `body`, unless there is none to be had, or memory is short. The caller must be able
+// to do the work itself.
+bool try_to_start(std::vector<std::jthread>& threads, const std::function<void(std::stop_token)>& body);
 
 // Runs body(0) .. body(count - 1), starting them in order on up to `threads` threads. After an exception
 // no more start, and that of the lowest index is thrown.

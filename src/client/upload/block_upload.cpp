@@ -50,8 +50,8 @@ bool BlockUpload::Draft::extend(const Draft& next) {
     return false;
   const std::optional<StridedRange> columns = joined(piece.columns, next.piece.columns);
   if (!columns) return false;
-  piece.columns = *columns;
   numbers.insert(numbers.end(), next.numbers.begin(), next.numbers.end());
+  piece.columns = *columns;
   return true;
 }
 
@@ -84,7 +84,12 @@ void BlockUpload::despite_expiry(const std::function<void()>& request) {
 
 void BlockUpload::declare_not_rereadable() {
   const std::lock_guard lock(taking_);
-  if (rereadable_.exchange(false)) queue_.add(1, [this] { open_again(); });
+  try {
+    if (rereadable_.exchange(false)) queue_.add(1, [this] { open_again(); });
+  } catch (const std::bad_alloc&) {
+    rereadable_ = true;
+    throw;
+  }
 }
 
 void BlockUpload::put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block) {
@@ -169,8 +174,8 @@ void BlockUpload::send_part(Index index, Buffer bytes) {
     Part part{"matrix", index, cut_.dtype};
     uploader_.send(part, bytes.view());
     const std::lock_guard lock(sending_);
-    const std::string earlier = std::exchange(digests_[index], part.sha256);
-    if (!earlier.empty() && earlier != part.sha256) may_disagree_ = has_replaced_a_part_ = true;
+    std::string& digest = digests_.try_emplace(index, part.sha256).first->second;
+    if (digest != part.sha256) may_disagree_ = has_replaced_a_part_ = true, digest = part.sha256;
     undeclared_.emplace(index, part.sha256);
   });
 }
@@ -185,6 +190,7 @@ void BlockUpload::send_some_drafts(Home& home) {
     if (!batch.empty() && (size + more > kBatchSize || batch.size() == kMostPiecesInBatch)) break;
     batch.push_back(&draft), size += more;
   }
+  if (batch.empty()) return home.parts.clear();  // there was no memory for a part's first draft
   queue_.await_room(size);
 
   const Buffer records = Buffer::allocate(size);
@@ -192,8 +198,15 @@ void BlockUpload::send_some_drafts(Home& home) {
     const Buffer record = records.slice(at, PieceRecord::size_of(draft->piece, cut_.dtype));
     std::memcpy(record.data() + PieceRecord::kDigestSize, &draft->piece, sizeof draft->piece);
     std::ranges::copy(draft->numbers, record.as<double>().begin() + PieceRecord::kHeaderSize / kNumberBytes);
-    at += record.size(), home.cost -= draft->cost();
+    at += record.size();
   }
+  enqueue(size, size - std::ssize(batch) * PieceRecord::kHeaderSize, [this, records] {
+    for (const PieceRecord& record : PieceRecord::split(records, cut_))
+      PieceRecord::seal(record.piece(), record.bytes());
+    uploader_.send_pieces(records);
+  });
+  // Only now: the drafts may be the only copy, and memory may have run out above.
+  for (const Draft* draft : batch) home.cost -= draft->cost();
   for (std::size_t left = batch.size(); left > 0;) {
     Drafts& drafts = home.parts.begin()->second;
     const std::size_t gone = std::min(left, drafts.of_part.size());
@@ -203,11 +216,6 @@ void BlockUpload::send_some_drafts(Home& home) {
   }
   offered_ += std::ssize(batch);
   may_disagree_ = true;
-  enqueue(size, size - std::ssize(batch) * PieceRecord::kHeaderSize, [this, records] {
-    for (const PieceRecord& record : PieceRecord::split(records, cut_))
-      PieceRecord::seal(record.piece(), record.bytes());
-    uploader_.send_pieces(records);
-  });
 }
 
 void BlockUpload::enqueue(Bytes size, Bytes of_matrix, std::function<void()> send) {

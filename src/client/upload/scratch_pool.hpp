@@ -18,13 +18,15 @@ class ScratchPool {
 
   // Waits for one. It comes back when the last copy of the loan is gone, which the pool must outlive.
   Loan borrow() {
+    auto numbers = std::make_unique<std::vector<double>>();  // a ticket that is drawn must be served
     std::unique_lock lock(mutex_);
     const Index ticket = asked_++;
     changed_.wait(lock, [&] { return ticket == served_ && !free_.empty(); });
-    auto numbers = std::make_unique<std::vector<double>>(std::move(free_.back()));
+    *numbers = std::move(free_.back());
     free_.pop_back();
     ++served_;
     changed_.notify_all();
+    lock.unlock();  // a loan that cannot be made comes back at once
     return {numbers.release(), [this](std::vector<double>* lent) { give_back(lent); }};
   }
 

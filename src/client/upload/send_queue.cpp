@@ -4,20 +4,13 @@
 
 #include <utility>
 
+#include "client/rows/parallel.hpp"
 #include "core/fork_guard.hpp"
 
 namespace farsolve::client {
 namespace {
 
 constexpr Index kMostThreads = 48;
-
-Status run_safely(const std::function<void()>& send) {
-  try {
-    return capture(send);
-  } catch (const std::exception& problem) {  // it would end the caller's process
-    return error(Code::unavailable, "sending failed: {}", problem.what());
-  }
-}
 
 // What a forked child's parent was sending takes none of the child's room.
 std::atomic<Bytes>& held_by_this_process() {
@@ -47,26 +40,29 @@ SendQueue::~SendQueue() {
 void SendQueue::await_room(Bytes size) {
   std::unique_lock lock(mutex_);
   if (state_ == State::failure_reported) state_ = State::sending, ++round_, work_came_.notify_all();
-  if (threads_.empty() && unfinished_ > 0) start_thread();
-  work_ended_.wait(lock,
-                   [&] { return state_ == State::failed || held_ == 0 || held_by_all_ + size <= memory_; });
+  const auto settled = [&] {
+    return state_ == State::failed || held_ == 0 || held_by_all_ + size <= memory_;
+  };
+  while (threads_.empty() && !settled()) send_next(lock);
+  work_ended_.wait(lock, settled);
   if (state_ != State::failed) return;
   state_ = State::failure_reported;
-  failure_.value();
+  try {
+    std::rethrow_exception(failure_);
+  } catch (const Failure&) {
+    throw;
+  } catch (const std::exception& problem) {
+    throw Failure(error(Code::unavailable, "sending failed: {}", problem.what()));
+  }
 }
 
 void SendQueue::add(Bytes size, std::function<void()> send) {
   const std::lock_guard lock(mutex_);
-  held_ += size, held_by_all_ += size;
   waiting_.push_back({size, std::move(send)});
-  if (std::ssize(threads_) < std::min(++unfinished_, kMostThreads)) start_thread();
+  held_ += size, held_by_all_ += size;
+  if (std::ssize(threads_) < std::min(++unfinished_, kMostThreads))
+    try_to_start(threads_, [this](std::stop_token) { work(); });
   work_came_.notify_one();
-}
-
-// One thread is enough. With none, sending has failed.
-void SendQueue::start_thread() {
-  const Status started = run_safely([this] { threads_.emplace_back([this] { work(); }); });
-  if (threads_.empty() && state_ == State::sending) state_ = State::failed, failure_ = started;
 }
 
 void SendQueue::work() {
@@ -75,22 +71,33 @@ void SendQueue::work() {
     work_came_.wait(
         lock, [&] { return state_ == State::closing || (state_ == State::sending && !waiting_.empty()); });
     if (state_ == State::closing) return;
-    Send send = std::move(waiting_.front());
-    waiting_.pop_front();
-    const Index round = round_;
-    lock.unlock();
-    const Status outcome = run_safely(send.run);
-    if (outcome) send.run = nullptr;
-    lock.lock();
-    if (outcome) {
-      held_ -= send.size, held_by_all_ -= send.size, --unfinished_;
-    } else {
-      waiting_.push_front(std::move(send));
-      // The caller may have mended the cause since this one set out.
-      if (state_ == State::sending && round == round_) state_ = State::failed, failure_ = outcome;
-    }
-    work_ended_.notify_all();
+    send_next(lock);
   }
+}
+
+// Only the send itself allocates: an exception from the rest would end the caller's process.
+void SendQueue::send_next(std::unique_lock<std::mutex>& lock) {
+  std::list<Send> taken;
+  taken.splice(taken.begin(), waiting_, waiting_.begin());
+  Send& send = taken.front();
+  const Index round = round_;
+  lock.unlock();
+  std::exception_ptr problem;
+  try {
+    send.run();
+    send.run = nullptr;
+  } catch (const std::exception&) {
+    problem = std::current_exception();
+  }
+  lock.lock();
+  if (!problem) {
+    held_ -= send.size, held_by_all_ -= send.size, --unfinished_;
+  } else {
+    waiting_.splice(waiting_.begin(), taken);
+    // The caller may have mended the cause since this one set out.
+    if (state_ == State::sending && round == round_) state_ = State::failed, failure_ = problem;
+  }
+  work_ended_.notify_all();
 }
 
 }  // namespace farsolve::client

@@ -2,8 +2,9 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
+#include <exception>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -14,10 +15,10 @@
 namespace farsolve::client {
 
 // Runs sends in the background, as many at once as fit in some memory, which all queues of a process share.
-// Each may always have one. One thread at a time may call it.
+// Each may always have one. One thread at a time may call it, and that one sends if no other can be started.
 //
 // A send that fails is kept, since it may hold the only copy of its numbers. All sending then stops until a
-// call has thrown that Failure, and begins again with the next call.
+// call has thrown what it threw, and begins again with the next call.
 class SendQueue {
  public:
   explicit SendQueue(Bytes memory);
@@ -25,7 +26,7 @@ class SendQueue {
   ~SendQueue();
 
   void await_room(Bytes size);
-  // `send` holds `size` bytes, for which there is room.
+  // `send` holds `size` bytes, for which there is room. If this throws, it is not added.
   void add(Bytes size, std::function<void()> send);
   void drain() { await_room(memory_); }
 
@@ -36,19 +37,19 @@ class SendQueue {
   };
   enum class State { sending, failed, failure_reported, closing };
 
-  void start_thread();
   void work();
+  void send_next(std::unique_lock<std::mutex>& lock);
 
   const Bytes memory_;
   std::mutex mutex_;
   std::condition_variable work_came_, work_ended_;
-  std::deque<Send> waiting_;
+  std::list<Send> waiting_;
   Bytes held_ = 0;
   std::atomic<Bytes>& held_by_all_;
   Index unfinished_ = 0;
   Index round_ = 0;  // how often sending has begun again
   State state_ = State::sending;
-  Status failure_;
+  std::exception_ptr failure_;
   std::vector<std::jthread> threads_;
 };
 

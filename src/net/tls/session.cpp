@@ -57,7 +57,10 @@ Session::Session(const Context& context, int socket, const std::string& dialled_
     : ssl_((ForkGuard(), SSL_new(context.handle()))), socket_(socket) {
   const ForkGuard guard;
   BIO* const bio = BIO_new(plumbing());
-  require(ssl_ && bio, "there is memory for a connection");
+  if (!ssl_ || !bio) {
+    BIO_free(bio), SSL_free(ssl_), ERR_clear_error();
+    throw std::bad_alloc();
+  }
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_, bio, bio);
   SSL_set_max_cert_list(ssl_, kLargestHandshake);
@@ -169,6 +172,7 @@ Session::Step Session::hindrance() {
 const BIO_METHOD* Session::plumbing() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* const made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "spools");
+    if (!made) throw std::bad_alloc();
     BIO_meth_set_read(made, give_to_openssl);
     BIO_meth_set_write(made, take_from_openssl);
     BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) { return long(command == BIO_CTRL_FLUSH); });

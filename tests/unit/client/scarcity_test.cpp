@@ -1,11 +1,14 @@
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <latch>
 
 #include "client/http/failover.hpp"
 #include "client/rows/parallel.hpp"
+#include "client/upload/send_queue.hpp"
+#include "core/headroom.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -55,6 +58,30 @@ TEST(Scarcity, TheThreadsOfAnUploadLookForAWorkerTogether) {
 
 TEST(Scarcity, AThreadThatRunsOutOfMemoryTellsItsCaller) {
   EXPECT_THROW(in_parallel(4, 2, [](Index) { throw std::bad_alloc(); }), std::bad_alloc);
+}
+
+TEST(Scarcity, WithLittleAddressSpaceTheCallerDoesTheWorkOfThreads) {
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_AS, &usual), 0);
+  rlimit tight{std::min(rlim_t(1) << 62, usual.rlim_max), usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_AS, &tight), 0);
+  tight.rlim_cur -= headroom() - 256 * kMiB;
+  ASSERT_EQ(setrlimit(RLIMIT_AS, &tight), 0);
+
+  std::atomic<Index> done_here = 0;
+  const auto note = [&, caller = std::this_thread::get_id()] {
+    done_here += caller == std::this_thread::get_id();
+  };
+  in_parallel(4, 4, [&](Index) { note(); });
+  SendQueue queue(kMiB);
+  queue.add(1, [&, failed = false]() mutable {
+    if (!std::exchange(failed, true)) throw std::bad_alloc();
+    note();
+  });
+  EXPECT_FALSE(capture([&] { queue.drain(); }));
+  EXPECT_TRUE(capture([&] { queue.drain(); }));
+  EXPECT_EQ(done_here, 5);
+  setrlimit(RLIMIT_AS, &usual);
 }
 
 }  // namespace
