@@ -438,3 +438,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0977 [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md)
 - 0978 [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md)
 - 0979 [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md)
+- 0968 [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md)
+- 0969 [A client ran out of address space](0969-a-client-ran-out-of-address-space.md)
