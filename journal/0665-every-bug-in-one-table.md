@@ -181,15 +181,16 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 939 | [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md) | fixed | `NarrowedPool.*` | Each slow request can delay those behind it by a second. |
 | 950 | [Three things that were not explained](0950-three-things-that-were-not-explained.md) | one explained, one likely, one not | `ShownProtection.Ignores*` |  |
 | 951 | [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
+| 952 | [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md) | test replaced | `test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer` |  |
 | 960 | [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md) | fixed in part | `Witnesses` | Where two histories meet and neither has five voters up, no voter starts. |
 | 961 | [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md) | fixed | `AuditHandover.OfARingThatWasCutShortHoldsUpNoDrain` | When a worker leaves with an unreadable file, the entries in it keep only their other copy. |
 | 965 | [A client ran out of files](0965-a-client-ran-out-of-files.md) | fixed | `Scarcity` | Threads that waited for one discovery all turn to the worker that it found. |
 | 966 | [A commit failed unnoted](0966-a-commit-failed-unnoted.md) | fixed | `test_a_commit_without_memory_fails_and_leaves_no_x_of_another_b` | None. |
 | 967 | [The caller's rounding mode](0967-the-callers-rounding-mode.md) | fixed | `test_the_callers_rounding_mode_changes_no_jobs_name_and_stays_the_callers` | A call saves and restores the environment. |
+| 968 | [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md) | fixed | `test_a_sender_in_python_knows_its_upload_under_any_rounding_mode` | None to speak of. |
+| 969 | [A client ran out of address space](0969-a-client-ran-out-of-address-space.md) | fixed in part | `test_a_program_with_little_address_space_gets_its_x_or_a_code` | Under a limit on memory, a client has fewer threads or none. |
 | 975 | [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md) | fixed | `ACacheOfTwoCopies.OutlivesDisksThatAreReplacedInPairsAsSoonAsThatIsAllowed` | `may-stop` for several workers waits until the blocks that only they hold are copied. |
 | 976 | [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md) | fixed | `test_a_new_user_does_not_inherit_the_rights_of_an_admin_without_tokens` | `user add` for an admin without tokens needs `--admin` or `--no-admin`. |
 | 977 | [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md) | fixed | `AnEpochThatIsGivenAgain.IsNotServedByTheSessionOfTheJobThatHadItBefore` | None while epochs are unique. |
 | 978 | [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md) | fixed | `test_a_damaged_client_file_is_refused_and_kept` | A damaged `client.toml` must be mended first. |
 | 979 | [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md) | fixed | `test_a_token_without_its_prefix_is_not_in_the_audit_log` | One or two more hashes for each run of 64 hex digits. |
-| 968 | [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md) | fixed | `test_a_sender_in_python_knows_its_upload_under_any_rounding_mode` | None to speak of. |
-| 969 | [A client ran out of address space](0969-a-client-ran-out-of-address-space.md) | fixed in part | `test_a_program_with_little_address_space_gets_its_x_or_a_code` | Under a limit on memory, a client has fewer threads or none. |

@@ -428,15 +428,16 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0939 [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md)
 - 0950 [Three things that were not explained](0950-three-things-that-were-not-explained.md)
 - 0951 [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md)
+- 0952 [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md)
 - 0960 [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md)
 - 0961 [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md)
 - 0965 [A client ran out of files](0965-a-client-ran-out-of-files.md)
 - 0966 [A commit failed unnoted](0966-a-commit-failed-unnoted.md)
 - 0967 [The caller's rounding mode](0967-the-callers-rounding-mode.md)
+- 0968 [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md)
+- 0969 [A client ran out of address space](0969-a-client-ran-out-of-address-space.md)
 - 0975 [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md)
 - 0976 [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md)
 - 0977 [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md)
 - 0978 [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md)
 - 0979 [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md)
-- 0968 [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md)
-- 0969 [A client ran out of address space](0969-a-client-ran-out-of-address-space.md)

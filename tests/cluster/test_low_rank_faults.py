@@ -98,10 +98,10 @@ def test_a_job_resumes_from_the_store_when_a_minority_with_its_whole_team_is_wip
 def test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer(trial: Trial) -> None:
     start(trial, tile=200)
     workers = trial.cluster.nodes("worker")
-    before = stored_bytes(workers)
     job = await_checkpoint(trial)
     trial.cluster.pause(*trial.cluster.workers())
-    panels = [content[len(before.get(file, b"")):] for file, content in stored_bytes(workers).items()]
+    bucket = f"panel.{JOB.encode().hex()}".encode()  # a segment has one, which its first record names
+    panels = [content for content in stored_bytes(workers).values() if bucket in content[:256]]
     assert corrupt_copies_in_memory(workers, panels, random.Random(1))
     trial.cluster.resume(*trial.cluster.workers())
     trial.cluster.shape(rtt_ms="25-40", mbit=2000)
