@@ -88,14 +88,19 @@ VoterWitness::VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::v
     learn_from(other);
     With<State> reply{state_};
     reply.message.set_may_lead(now() >= known_to_follow_until_);
+    if (rolled_back()) reply.message.set_standing(State::STALE);  // it may just have heard that
     return reply;
   });
   log_service_ = rpc_.serve<pb::ShowCommittedEntry, pb::CommittedEntry>(
       [this](const pb::ShowCommittedEntry& request, Buffer) {
-        if (state_.standing() != State::MEMBER || !std::ranges::equal(request.founders(), state_.founders()))
-          return With<pb::CommittedEntry>{};
-        log_.read_on();
-        return With{log_.nearest_to(request.index())};
+        const bool is_ours = std::ranges::equal(request.founders(), state_.founders());
+        pb::CommittedEntry entry;
+        if (is_ours && state_.standing() == State::MEMBER) {
+          log_.read_on();
+          entry = log_.nearest_to(request.index());
+        }
+        entry.set_is_stale(!is_ours || !in_good_standing(state_) || rolled_back());
+        return With{entry};
       });
 }
 
@@ -176,11 +181,10 @@ std::optional<VoterWitness::Comparison> VoterWitness::compare_logs() {
   Comparison logs;
   const auto ask = [&](Index voter) {
     if (!heard_[voter]) return;
-    const Instant asked_at = now();
     const auto reply = rpc_.call<pb::CommittedEntry>(voters_[voter].address, request, kTimeToReadLog);
-    if (reply)
+    if (reply && !reply->message.is_stale())
       ++(log_.contradicts(reply->message) ? logs.against : logs.compatible);
-    else if (now() - asked_at < kTimeToReadLog / 2)  // an earlier release refuses, and will never tell
+    else if (!reply && is_not_served(reply.error()))  // an earlier release refuses, and will never tell
       ++logs.compatible;
   };
   for_each_index(std::ssize(voters_), std::ssize(voters_), ask).value();

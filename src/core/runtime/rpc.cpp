@@ -18,6 +18,7 @@ constexpr Bytes kLargestUrgent = 64 * kKiB;
 constexpr Index kMostHandlersOfAType = 4096;
 // A caller does not hear that a reply was lost with a connection that never opened. So it asks now and then.
 constexpr Seconds kRemindAfter{20};
+constexpr char kNotServed[] = "does not serve this request now";  // in every release
 
 enum class Kind : char { one_way = 1, request, reply, failure, reminder };
 
@@ -99,6 +100,10 @@ class Subscribers {
 };
 
 }  // namespace
+
+bool is_not_served(const Error& error) {
+  return error.code == Code::unavailable && error.message.ends_with(kNotServed);
+}
 
 // Shared with registrations and waiting calls, so that they may outlive the Rpc.
 struct Rpc::State {
@@ -202,7 +207,7 @@ struct Rpc::State {
   void accept(const Address& from, const Envelope& envelope, Packet request) {
     const std::shared_ptr<PendingReply> pending_reply(new PendingReply{*this, from, envelope.call});
     const auto found = services.find(envelope.subject);
-    if (found == services.end()) return pending_reply->refuse_as("does not serve this request now");
+    if (found == services.end()) return pending_reply->refuse_as(kNotServed);
     Service& service = *found->second;
     if (service.handlers.size() >= kMostHandlersOfAType) {
       probe("rpc.refused_overload");

@@ -21,6 +21,9 @@ struct With {
 template <class Message>
 With(Message) -> With<Message>;
 
+// Whether a call failed because the peer has no server for its type, as an earlier release may not.
+bool is_not_served(const Error& error);
+
 // Calls and one-way messages between nodes, dispatched by the message's type.
 class Rpc {
  public:

@@ -61,6 +61,19 @@ class Witnesses : public testing::Test {
     for (const int i : voters) voter(i).run([&] { log.save(voter(i).disk()); });
   }
 
+  // From its next start on, the voter tells its saved state, and answers about its log with `show`.
+  void stand_in(int i, const std::function<pb::CommittedEntry()>& show) {
+    voter(i).boot([this, i, show] {
+      pb::VoterState state;
+      ASSERT_TRUE(state.ParseFromString(load_sealed(voter(i).disk(), "voter-state").value()));
+      const auto witness = voter(i).rpc().serve<pb::VoterState, pb::VoterState>(
+          [&](const pb::VoterState&, Buffer) { return With<pb::VoterState>{state}; });
+      const auto log = voter(i).rpc().serve<pb::ShowCommittedEntry, pb::CommittedEntry>(
+          [&](const pb::ShowCommittedEntry&, Buffer) { return With{show()}; });
+      world::sleep_forever();
+    });
+  }
+
   // After a long while, a letter for each voter.
   std::string verdicts_later() {
     sleep_for(Seconds(20));
@@ -282,6 +295,55 @@ TEST_F(Witnesses, VotersThatAreSlowToShowTheirLogsAreWaitedForAndThoseThatCannot
       restart({0, 1, 2, 3, 4});
       EXPECT_EQ(verdicts_later()[0], slow ? 'w' : 'v');
     }
+  });
+}
+
+TEST_F(Witnesses, AVoterThatFailsToShowItsLogIsNotTakenForAnEarlierRelease) {
+  with_cluster([&] {
+    commit({0}, 30, 1, "lost");
+    for (const Code code : {Code::failed, Code::unavailable}) {
+      for (int i = 0; i < 8; ++i) voter(i).lose_power();
+      for (int i = 1; i < 5; ++i)
+        stand_in(i, [code]() -> pb::CommittedEntry { throw Failure(error(code, "The disk fails.")); });
+      restart({0, 1, 2, 3, 4});
+      EXPECT_EQ(verdicts_later()[0], 'w');
+    }
+  });
+}
+
+TEST_F(Witnesses, ADiskThatKnowsItIsRolledBackVouchesForNobody) {
+  with_cluster([&] {
+    const auto old = voter(0).drive().snapshot();
+    sleep_for(Seconds(5));
+    commit({1, 3, 5, 7}, 30, 1, "lost");
+    for (int i = 0; i < 8; ++i) voter(i).lose_power();
+    voter(0).drive().roll_back(old);
+    // It is told of its later ticks, and is held up before it can act on that.
+    voter(0).boot([this] {
+      const VoterWitness witness(voter(0).rpc(), voter(0).disk(), "0", peers, true);
+      world::sleep_forever();
+    });
+    restart({0, 1, 3, 5, 7});
+    EXPECT_EQ(verdicts_later().substr(1), "w-w-w-w");
+  });
+}
+
+TEST_F(Witnesses, ADiskThatIsFoundOutBetweenTwoQuestionsVouchesForNobody) {
+  with_cluster([&] {
+    commit({1}, 30, 1, "lost");
+    for (int i = 0; i < 8; ++i) voter(i).lose_power();
+    for (const int i : {3, 5, 7}) stand_in(i, [] { return pb::CommittedEntry(); });
+    world.partition({"2", "4", "6"});  // so that the first question takes half a second
+    voter(0).boot([this] {
+      VoterWitness witness(voter(0).rpc(), voter(0).disk(), "0", peers, true);
+      sleep_for(Seconds(1.3));
+      witness.condemn().value();
+      world::sleep_forever();
+    });
+    restart({0, 2, 3, 4, 5, 6, 7});
+    sleep_for(Seconds(1));
+    restart({1});
+    EXPECT_EQ(verdicts_later()[1], 'w');
   });
 }
 
