@@ -28,4 +28,4 @@ and a disk is checked before it leaps, so a wrong clock can only leave things as
 **What is left.** If the power fails within about a second of the new history's first commit, two or more of the five may not have recorded it, or some have not leapt. The voters can then end up four against four, or with
 the three old disks condemned. No history has a majority then, and etcd changes its members only with one, so no voter's giving way can help. They have to be rebuilt as in docs/control.md, and no job is lost.
 Giving way to fewer than five would let two halves discard each other. `ALostHistoryDoesNotVoteThoughPowerFailedDuringTheOthersFirstCommit` is expected to fail.
-A voter with the lost history that never stopped has a few seconds in which to win an election: see 0960.
+A voter with the lost history that never stopped could still win an election: see [0963](0963-two-histories-are-kept-apart.md).

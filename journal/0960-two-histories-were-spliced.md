@@ -22,6 +22,6 @@ and `NoMinorityThatIsDownOrHasAnotherHistoryHoldsUpAStart`. The tester's case ho
 **Cost.** Where two histories meet and neither has five voters up, no voter starts. They could have made a quorum only by splicing. Four against four now wait, and have to be rebuilt as before.
 A start waits until four others have read their logs, as their etcd must too. It asks them even if just four answer, which takes one more round.
 
-**What is left.** By reading, and not seen with etcd: voters that have *run on* with the lost history, cut off or frozen, pass through no start. If they reach the five just as those have no leader,
+**What was left**, until [0963](0963-two-histories-are-kept-apart.md) mended most of it. By reading, and not seen with etcd: voters that have *run on* with the lost history, cut off or frozen, pass through no start. If they reach the five just as those have no leader,
 one can be elected in the 5 s before it compares logs, with the same splice. So can a voter of the release before, which compares none.
-To prevent it the five would have to wait for a minority, or etcd's own messages be filtered. `ALostHistoryThatNeverStoppedGivesWayBeforeTheOthersElect` is expected to fail.
+To prevent it the five would have to wait for a minority, or etcd's own messages be filtered.

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -443,6 +444,64 @@ def test_a_frozen_leader_does_not_lead_old_disks_and_late_voters_do_not_depose_t
     wait_until(lambda: cluster.run("recover").code == 0, "the recovery")
     assert cluster.finish("solved", solved)["result_sha256"] == result
     assert cluster.run("status", "deleted").code == NO_SUCH_JOB
+
+
+def test_voters_that_ran_on_with_a_lost_history_do_not_reach_the_others(new_cluster: NewCluster,
+                                                                        example: Example,
+                                                                        scratch: Path) -> None:
+    cluster = new_cluster(workers=4)
+    first, second = (example("random", 200, seed=seed) for seed in (1, 2))
+    absent = cluster.voters("site4")
+    voters = [voter for voter in cluster.voters() if voter not in absent]
+    old, frozen = voters[::2], voters[1::2]
+    members = member_ids(cluster)
+    cluster.kill(*absent)
+    cluster.pause(*old)
+    subprocess.run(["cp", "-a", "--sparse=always", *(cluster.node(voter).data_dir for voter in old), scratch],
+                   check=True)
+    cluster.resume(*old)
+
+    def status_of(voter: str) -> Json:
+        return wait_until(lambda: etcd_status(cluster, voter), f"{voter} to answer")
+
+    def pass_the_lead_on() -> bool:
+        for voter, successor in zip(voters, voters[1:] + voters[:1]):
+            node, member = cluster.node(voter), voting(cluster, successor)["header"]["member_id"]
+            subprocess.run(cluster.inside(node.site, node.etcdctl("move-leader", f"{member:x}")),
+                           capture_output=True)
+        return all(status_of(voter)["raftTerm"] >= lost_term for voter in frozen)
+
+    lost_term = status_of(old[0])["raftTerm"] + 10
+    wait_until(pass_the_lead_on, "ten elections")
+    results = {"first": cluster.solve(first, id="first")["result_sha256"]}
+
+    cluster.pause(*frozen)
+    cluster.kill(*old, *cluster.workers())
+    for voter in old:
+        folder = Path(cluster.node(voter).data_dir)
+        shutil.rmtree(folder)
+        shutil.move(scratch / folder.name, folder)
+    cluster.restart(*old, *absent, *cluster.workers())
+    wait_until(lambda: "gone back in time" in cluster.run("may-stop", "worker1", timeout=1).stderr,
+               "the workers to doubt")
+    wait_until(lambda: cluster.run("recover").code == 0, "the recovery")
+    results["second"] = cluster.solve(second, id="second")["result_sha256"]
+
+    # Four are too few to keep a leader, and to make the three give way.
+    cluster.kill(absent[0])
+    cluster.resume(*frozen)
+    deadline = time.monotonic() + 15  # for two elections and more
+    while time.monotonic() < deadline:
+        leaders = {status_of(voter).get("leader") for voter in (*old, absent[1])}
+        assert not leaders & {members[voter] for voter in frozen}
+
+    cluster.restart(absent[0])
+    wait_until(lambda: all(Path(cluster.node(voter).data_dir, "damaged-etcd/1").exists() for voter in frozen),
+               "the frozen voters to give up their history")
+    member_ids(cluster)
+    assert not any(Path(cluster.node(voter).data_dir, "damaged-etcd").exists() for voter in old + absent)
+    for job_id, system in (("first", first), ("second", second)):
+        assert cluster.finish(job_id, system)["result_sha256"] == results[job_id]
 
 
 def test_workers_reach_a_restarted_voter_while_the_clock_is_set_back(new_cluster: NewCluster) -> None:

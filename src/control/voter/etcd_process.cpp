@@ -138,7 +138,7 @@ EtcdProcess::EtcdProcess(EventLoop& loop, const EtcdLaunch& launch)
       client_proxy_(loop, launch.self.client_address, net::tls::Context::for_etcd(launch.credentials),
                     *run_folder_ / kClientSocket),
       peer_proxy_(loop, launch.self.peer_address, net::tls::Context::for_etcd(launch.credentials),
-                  *run_folder_ / kPeerSocket) {
+                  *run_folder_ / kPeerSocket, launch.gate) {
   auto arguments = command_line(launch);
   auto variables = environment();
   const auto argument_pointers = pointers_to(arguments);

@@ -21,6 +21,7 @@ struct EtcdLaunch {
   std::vector<VoterConfig> members;
   bool joining = false;  // a running cluster, which has added this member
   Credentials credentials = {};
+  EtcdProxy::Gate gate = {};  // at its peer port
 };
 
 // A child process that runs etcd, and the proxies to it. It stays in our process group, and dies with the

@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 
+#include <optional>
+
 #include "core/disk/posix_file.hpp"
 #include "net/tls_listener.hpp"
 // After net/tls_listener.hpp, which supplies what Asio forgets to include.
@@ -20,12 +22,18 @@ using net::ErrorCode;
 constexpr Seconds kProbeAfter{30}, kSilenceLimit{60};
 // A joining etcd asks each member for its version, and would wait for ever for one that is frozen.
 constexpr std::chrono::seconds kTimeToAnswerGet{5};
+// In the head of every request that sends raft messages or asks for them.
+constexpr std::string_view kCallerField = "\r\nX-Peerurls: ";
+constexpr std::size_t kLongestField = kKiB;
 
 // Copies both ways, until either end closes.
 class Relay : public std::enable_shared_from_this<Relay> {
  public:
-  explicit Relay(net::Stream caller)
-      : caller_(std::move(caller)), etcd_(caller_.get_executor()), unanswered_(caller_.get_executor()) {}
+  Relay(net::Stream caller, EtcdProxy::Gate gate)
+      : caller_(std::move(caller)),
+        etcd_(caller_.get_executor()),
+        unanswered_(caller_.get_executor()),
+        gate_(std::move(gate)) {}
 
   void start(const Local::endpoint& socket) {
     net::probe_when_idle(caller_, kProbeAfter);
@@ -42,6 +50,7 @@ class Relay : public std::enable_shared_from_this<Relay> {
     caller_.lowest_layer().close(ignored);
     etcd_.close(ignored);
     unanswered_.cancel();
+    gate_ = nullptr;
   }
 
  private:
@@ -58,21 +67,39 @@ class Relay : public std::enable_shared_from_this<Relay> {
     });
   }
 
+  // A connection may begin with other requests, which name nobody, and a field may come in pieces.
+  std::optional<std::string> find_caller(std::string_view bytes) {
+    recent_ += bytes;
+    if (const std::size_t field = recent_.find(kCallerField); field != std::string::npos) {
+      const std::size_t begin = field + kCallerField.size(), end = recent_.find('\r', begin);
+      if (end != std::string::npos) return recent_.substr(begin, end - begin);
+    }
+    if (recent_.size() > kLongestField) recent_.erase(0, recent_.size() - kLongestField);
+    return std::nullopt;
+  }
+
   template <class From, class To>
   void copy(From& from, To& to, Tray& tray) {
     from.async_read_some(
         asio::buffer(tray), [&, self = shared_from_this()](ErrorCode problem, std::size_t size) {
           if (problem) return close();
           watch_for_answer(&tray == &inward_, {tray.data(), size});
-          asio::async_write(to, asio::buffer(tray, size), [&, self](ErrorCode unsent, std::size_t) {
-            unsent ? close() : copy(from, to, tray);
-          });
+          const auto pass_on = [&, self, size](bool admitted) {
+            if (!admitted) return close();
+            asio::async_write(to, asio::buffer(tray, size), [&, self](ErrorCode unsent, std::size_t) {
+              unsent ? close() : copy(from, to, tray);
+            });
+          };
+          const auto url = gate_ && &tray == &inward_ ? find_caller({tray.data(), size}) : std::nullopt;
+          url ? std::exchange(gate_, nullptr)(*url, pass_on) : pass_on(true);
         });
   }
 
   net::Stream caller_;
   Local::socket etcd_;
   asio::steady_timer unanswered_;
+  EtcdProxy::Gate gate_;  // until it has been asked
+  std::string recent_;    // of what came in before that
   bool has_begun_ = false;
   Tray inward_, outward_;
 };
@@ -81,8 +108,10 @@ class Relay : public std::enable_shared_from_this<Relay> {
 
 class EtcdProxy::State {
  public:
-  State(EventLoop& loop, const Address& address, net::tls::Context tls, const std::filesystem::path& socket)
+  State(EventLoop& loop, const Address& address, net::tls::Context tls, const std::filesystem::path& socket,
+        Gate gate)
       : folder_(opendir(socket.parent_path().c_str()), closedir),
+        gate_(std::move(gate)),
         tls_listener_(loop, address, std::move(tls), {},
                       [this](net::Stream caller) { admit(std::move(caller)); }) {
     if (!folder_) throw_file_error(errno, "open", socket.parent_path());
@@ -99,20 +128,21 @@ class EtcdProxy::State {
  private:
   void admit(net::Stream caller) {
     std::erase_if(relays_, [](const auto& relay) { return relay.expired(); });
-    const auto relay = std::make_shared<Relay>(std::move(caller));
+    const auto relay = std::make_shared<Relay>(std::move(caller), gate_);
     relays_.push_back(relay);
     relay->start(socket_);
   }
 
   const std::unique_ptr<DIR, int (*)(DIR*)> folder_;
+  const Gate gate_;
   Local::endpoint socket_;
   std::vector<std::weak_ptr<Relay>> relays_;
   net::TlsListener tls_listener_;
 };
 
 EtcdProxy::EtcdProxy(EventLoop& loop, const Address& address, net::tls::Context tls,
-                     const std::filesystem::path& socket)
-    : state_(std::make_unique<State>(loop, address, std::move(tls), socket)) {}
+                     const std::filesystem::path& socket, Gate gate)
+    : state_(std::make_unique<State>(loop, address, std::move(tls), socket, std::move(gate))) {}
 
 EtcdProxy::~EtcdProxy() = default;
 

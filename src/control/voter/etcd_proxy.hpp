@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <string>
 
 #include "core/runtime/event_loop.hpp"
 #include "net/tls/context.hpp"
@@ -12,9 +14,13 @@ namespace farsolve::control {
 // listens. etcd's own ports would wait for any number of strangers, for ever. Lives on the loop.
 class EtcdProxy {
  public:
+  // Decides, on the loop and perhaps later, whether a connection may carry the raft messages of the member
+  // with that peer URL.
+  using Gate = std::function<void(const std::string& url, std::function<void(bool admitted)> decide)>;
+
   // The socket need not exist yet, but its folder must. Throws Failure.
   EtcdProxy(EventLoop& loop, const Address& address, net::tls::Context tls,
-            const std::filesystem::path& socket);
+            const std::filesystem::path& socket, Gate gate = {});
   ~EtcdProxy();  // and the connections through it
 
  private:

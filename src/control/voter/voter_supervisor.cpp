@@ -25,6 +25,7 @@ constexpr Seconds kTimeToAnswer{2}, kTimeToCommit{10};
 constexpr Seconds kStuckLookInterval{3};
 constexpr Seconds kCompareLogsEvery{5};
 constexpr Index kLooksThatShowStuck = 8;
+constexpr Index kMostAdmissions = 256;  // they pile up while the disk hangs
 // etcd has room for one learner. One whose supervisor has been silent for this time, or that has not caught
 // up in the longer one, is taken for dead; if it is not, it simply asks again.
 constexpr Seconds kLearnerFallsSilent{20};
@@ -338,12 +339,23 @@ void VoterSupervisor::win_vote(std::uint64_t id) {
 void VoterSupervisor::launch(std::vector<VoterConfig> members, bool joining) {
   if (!has_etcd_log()) log_mark_.forget(), witness_.forget_log();
   const std::filesystem::path folder = absolute(config_.data_dir / kEtcdFolder).lexically_normal();
+  const auto gate = [this](const std::string& url, std::function<void(bool)> decide) {
+    if (admissions_.size() >= kMostAdmissions) return decide(false);
+    admissions_.spawn([this, url, decide = std::move(decide)] { decide(admits(url)); });
+  };
   etcd_.emplace(loop_, EtcdLaunch{.self = self_,
                                   .folder = folder,
                                   .run_folder = folder.parent_path() += ".run",
                                   .members = std::move(members),
                                   .joining = joining,
-                                  .credentials = config_.tls});
+                                  .credentials = config_.tls,
+                                  .gate = gate});
+}
+
+bool VoterSupervisor::admits(const std::string& url) {
+  const auto voter =
+      std::ranges::find(config_.voters, url, [&](const auto& each) { return peer_url(each, config_.tls); });
+  return voter == config_.voters.end() || witness_.may_meet(supervisor_address(*voter));
 }
 
 bool VoterSupervisor::is(const pb::etcd::Member& member, const VoterConfig& voter) const {

@@ -35,6 +35,7 @@ class VoterSupervisor {
   bool supervisor_answers(const pb::etcd::Member& member);
   void win_vote(std::uint64_t id);
   void launch(std::vector<VoterConfig> members, bool joining);
+  bool admits(const std::string& url);
   bool is(const pb::etcd::Member& member, const VoterConfig& voter) const;
   bool has_etcd_log();
 
@@ -47,6 +48,7 @@ class VoterSupervisor {
   EtcdMembers members_;
   VoterWitness witness_;
   LogMark log_mark_;
+  Scope admissions_;  // of the connections that wait at etcd's peer port
   std::optional<EtcdProcess> etcd_;
   Index early_exits_ = 0;  // of etcd, in a row
 };

@@ -172,11 +172,25 @@ bool VoterWitness::is_contradicted() {
   return logs && logs->against >= majority_;
 }
 
-std::optional<VoterWitness::Comparison> VoterWitness::compare_logs() {
-  if (!capture([&] { log_.read_on(); })) return std::nullopt;
+// Its standing does not matter: a learner has to catch up, and so has an old disk that is found out late.
+bool VoterWitness::may_meet(const Address& voter) {
+  if (!capture([&] { log_.read_on(); })) return false;
+  const pb::ShowCommittedEntry request = question_about_log();
+  if (request.index() == 0) return true;
+  const auto reply = rpc_.call<pb::CommittedEntry>(voter, request, kTimeToReadLog);
+  return reply ? !log_.contradicts(reply->message) : is_not_served(reply.error());
+}
+
+pb::ShowCommittedEntry VoterWitness::question_about_log() const {
   pb::ShowCommittedEntry request;
   *request.mutable_founders() = state_.founders();
   request.set_index(log_.last().index());
+  return request;
+}
+
+std::optional<VoterWitness::Comparison> VoterWitness::compare_logs() {
+  if (!capture([&] { log_.read_on(); })) return std::nullopt;
+  const pb::ShowCommittedEntry request = question_about_log();
   if (request.index() == 0) return std::nullopt;
   Comparison logs;
   const auto ask = [&](Index voter) {

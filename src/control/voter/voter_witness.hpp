@@ -53,6 +53,9 @@ class VoterWitness {
   // within one history, however far some lag, and they need no vote of this one. May be called beside the
   // others.
   bool is_contradicted();
+  // Whether etcd may exchange raft messages with that voter's: it has just shown a log that does not
+  // contradict this one. May be called beside the others.
+  bool may_meet(const Address& voter);
   // Ticks, and returns false if the disk turns out to be old after all.
   bool while_running(bool has_etcd_log);
   Status condemn();
@@ -70,6 +73,7 @@ class VoterWitness {
 
   Census exchange();
   std::optional<Comparison> compare_logs();  // empty if this log shows nothing committed
+  pb::ShowCommittedEntry question_about_log() const;
   void learn_from(const pb::VoterState& other);
   void find_cluster(const Census& census);
   void join_cluster_of(const pb::VoterState& other, pb::VoterState::Standing standing);

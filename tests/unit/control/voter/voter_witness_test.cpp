@@ -27,6 +27,7 @@ class Witnesses : public testing::Test {
     voter(i).boot([this, i] {
       const auto has_log = [&] { return voter(i).drive().files().contains("log"); };
       VoterWitness witness(voter(i).rpc(), voter(i).disk(), voter(i).name(), peers, has_log());
+      witnesses[i] = &witness;
       while ((verdicts[i] = witness.before_starting(has_log(), [&] { return committing_in; })) !=
              Verdict::vote) {
         if (verdicts[i] == Verdict::replace && may_rejoin && witness.readmit()) break;
@@ -74,6 +75,17 @@ class Witnesses : public testing::Test {
     });
   }
 
+  // The voters whose etcd may connect to this one's.
+  std::string met_by(int i) {
+    std::string names;
+    voter(i).run([&] {
+      for (int other = 0; other < 8; ++other) {
+        if (other != i && witnesses[i]->may_meet(peers[other].address)) names += peers[other].name;
+      }
+    });
+    return names;
+  }
+
   // After a long while, a letter for each voter.
   std::string verdicts_later() {
     sleep_for(Seconds(20));
@@ -91,6 +103,7 @@ class Witnesses : public testing::Test {
   }
 
   std::vector<VoterWitness::Peer> peers;
+  std::array<VoterWitness*, 8> witnesses{};  // of those that are up
   std::array<Verdict, 8> verdicts{};
   bool may_rejoin = false;
   int leader = -1, hung = -1;  // whose etcd leads, and whose does not answer
@@ -374,7 +387,7 @@ TEST_F(Witnesses, ALostHistoryDoesNotVoteThoughPowerFailedDuringTheOthersFirstCo
   });
 }
 
-TEST_F(Witnesses, ALostHistoryThatNeverStoppedGivesWayBeforeTheOthersElect) {
+TEST_F(Witnesses, ALostHistoryThatNeverStoppedMeetsNoneOfTheOthersAndGivesWay) {
   with_cluster([&] {
     world.partition({"1", "3", "5"});
     sleep_for(Seconds(3));
@@ -385,10 +398,37 @@ TEST_F(Witnesses, ALostHistoryThatNeverStoppedGivesWayBeforeTheOthersElect) {
     sleep_for(Seconds(10));
     restart({0, 2, 4, 6, 7});
     ASSERT_TRUE(world::eventually([&] { return verdicts[0] == Verdict::vote; }));
-    const auto voting =
-        std::ranges::count_if(std::array{1, 3, 5}, [&](int i) { return verdicts[i] == Verdict::vote; });
-    EXPECTED_TO_FAIL("bug 841: it votes until its next comparison", EXPECT_EQ(voting, 0));
+    const std::array met{"2467", "35", "0467", "15", "0267", "13", "0247", "0246"};
+    for (int i = 0; i < 8; ++i) EXPECT_EQ(met_by(i), met[i]) << i;
     EXPECT_EQ(verdicts_later(), "vdvdvdvv");
+  });
+}
+
+TEST_F(Witnesses, ALostHistoryThatReturnsDuringTheOthersFirstCommitMeetsNoneOfThem) {
+  with_cluster([&] {
+    commit({1, 3, 5}, 30, 1, "lost");
+    commit({0, 2, 4}, 11, 1, "new");
+    commit({6, 7}, 10, 1, "");
+    ASSERT_EQ(met_by(0), "2467");
+    const std::string met = met_by(1);
+    EXPECTED_TO_FAIL("bug 960: those that have not recorded it seem only to lag", EXPECT_EQ(met, "35"));
+  });
+}
+
+TEST_F(Witnesses, VotersMeetThoseThatLagOrLearnOrAreOfAnEarlierReleaseButNotThoseThatShowNothing) {
+  with_cluster([&] {
+    commit({0}, 30, 5, "kept");
+    commit({1}, 20, 5, "kept");
+    commit({2}, 10, 1, "");
+    for (const int i : {3, 4, 5, 6}) voter(i).lose_power();
+    voter(3).wipe();
+    voter(4).boot([] { world::sleep_forever(); });
+    stand_in(5, []() -> pb::CommittedEntry { throw Failure(error(Code::failed, "The disk fails.")); });
+    restart({3, 4, 5});
+    ASSERT_EQ(verdicts_later()[3], 'r');
+    EXPECT_EQ(met_by(0), "12347");
+    EXPECT_EQ(met_by(2), "01347");
+    EXPECT_EQ(met_by(3), "0124567");
   });
 }
 
