@@ -27,6 +27,7 @@ class Witnesses : public testing::Test {
     voter(i).boot([this, i] {
       const auto has_log = [&] { return voter(i).drive().files().contains("log"); };
       VoterWitness witness(voter(i).rpc(), voter(i).disk(), voter(i).name(), peers, has_log());
+      witnesses[i] = &witness;
       while ((verdicts[i] = witness.before_starting(has_log(), [&] { return committing_in; })) !=
              Verdict::vote) {
         if (verdicts[i] == Verdict::replace && may_rejoin && witness.readmit()) break;
@@ -61,6 +62,30 @@ class Witnesses : public testing::Test {
     for (const int i : voters) voter(i).run([&] { log.save(voter(i).disk()); });
   }
 
+  // From its next start on, the voter tells its saved state, and answers about its log with `show`.
+  void stand_in(int i, const std::function<pb::CommittedEntry()>& show) {
+    voter(i).boot([this, i, show] {
+      pb::VoterState state;
+      ASSERT_TRUE(state.ParseFromString(load_sealed(voter(i).disk(), "voter-state").value()));
+      const auto witness = voter(i).rpc().serve<pb::VoterState, pb::VoterState>(
+          [&](const pb::VoterState&, Buffer) { return With<pb::VoterState>{state}; });
+      const auto log = voter(i).rpc().serve<pb::ShowCommittedEntry, pb::CommittedEntry>(
+          [&](const pb::ShowCommittedEntry&, Buffer) { return With{show()}; });
+      world::sleep_forever();
+    });
+  }
+
+  // The voters whose etcd may connect to this one's.
+  std::string met_by(int i) {
+    std::string names;
+    voter(i).run([&] {
+      for (int other = 0; other < 8; ++other) {
+        if (other != i && witnesses[i]->may_meet(peers[other].address)) names += peers[other].name;
+      }
+    });
+    return names;
+  }
+
   // After a long while, a letter for each voter.
   std::string verdicts_later() {
     sleep_for(Seconds(20));
@@ -78,6 +103,7 @@ class Witnesses : public testing::Test {
   }
 
   std::vector<VoterWitness::Peer> peers;
+  std::array<VoterWitness*, 8> witnesses{};  // of those that are up
   std::array<Verdict, 8> verdicts{};
   bool may_rejoin = false;
   int leader = -1, hung = -1;  // whose etcd leads, and whose does not answer
@@ -285,6 +311,55 @@ TEST_F(Witnesses, VotersThatAreSlowToShowTheirLogsAreWaitedForAndThoseThatCannot
   });
 }
 
+TEST_F(Witnesses, AVoterThatFailsToShowItsLogIsNotTakenForAnEarlierRelease) {
+  with_cluster([&] {
+    commit({0}, 30, 1, "lost");
+    for (const Code code : {Code::failed, Code::unavailable}) {
+      for (int i = 0; i < 8; ++i) voter(i).lose_power();
+      for (int i = 1; i < 5; ++i)
+        stand_in(i, [code]() -> pb::CommittedEntry { throw Failure(error(code, "The disk fails.")); });
+      restart({0, 1, 2, 3, 4});
+      EXPECT_EQ(verdicts_later()[0], 'w');
+    }
+  });
+}
+
+TEST_F(Witnesses, ADiskThatKnowsItIsRolledBackVouchesForNobody) {
+  with_cluster([&] {
+    const auto old = voter(0).drive().snapshot();
+    sleep_for(Seconds(5));
+    commit({1, 3, 5, 7}, 30, 1, "lost");
+    for (int i = 0; i < 8; ++i) voter(i).lose_power();
+    voter(0).drive().roll_back(old);
+    // It is told of its later ticks, and is held up before it can act on that.
+    voter(0).boot([this] {
+      const VoterWitness witness(voter(0).rpc(), voter(0).disk(), "0", peers, true);
+      world::sleep_forever();
+    });
+    restart({0, 1, 3, 5, 7});
+    EXPECT_EQ(verdicts_later().substr(1), "w-w-w-w");
+  });
+}
+
+TEST_F(Witnesses, ADiskThatIsFoundOutBetweenTwoQuestionsVouchesForNobody) {
+  with_cluster([&] {
+    commit({1}, 30, 1, "lost");
+    for (int i = 0; i < 8; ++i) voter(i).lose_power();
+    for (const int i : {3, 5, 7}) stand_in(i, [] { return pb::CommittedEntry(); });
+    world.partition({"2", "4", "6"});  // so that the first question takes half a second
+    voter(0).boot([this] {
+      VoterWitness witness(voter(0).rpc(), voter(0).disk(), "0", peers, true);
+      sleep_for(Seconds(1.3));
+      witness.condemn().value();
+      world::sleep_forever();
+    });
+    restart({0, 2, 3, 4, 5, 6, 7});
+    sleep_for(Seconds(1));
+    restart({1});
+    EXPECT_EQ(verdicts_later()[1], 'w');
+  });
+}
+
 TEST_F(Witnesses, ALostHistoryDoesNotWinOverTheLastToRecordTheOthersFirstCommit) {
   with_cluster([&] {
     commit({1, 3, 5}, 30, 5, "lost");
@@ -312,7 +387,7 @@ TEST_F(Witnesses, ALostHistoryDoesNotVoteThoughPowerFailedDuringTheOthersFirstCo
   });
 }
 
-TEST_F(Witnesses, ALostHistoryThatNeverStoppedGivesWayBeforeTheOthersElect) {
+TEST_F(Witnesses, ALostHistoryThatNeverStoppedMeetsNoneOfTheOthersAndGivesWay) {
   with_cluster([&] {
     world.partition({"1", "3", "5"});
     sleep_for(Seconds(3));
@@ -323,10 +398,37 @@ TEST_F(Witnesses, ALostHistoryThatNeverStoppedGivesWayBeforeTheOthersElect) {
     sleep_for(Seconds(10));
     restart({0, 2, 4, 6, 7});
     ASSERT_TRUE(world::eventually([&] { return verdicts[0] == Verdict::vote; }));
-    const auto voting =
-        std::ranges::count_if(std::array{1, 3, 5}, [&](int i) { return verdicts[i] == Verdict::vote; });
-    EXPECTED_TO_FAIL("bug 841: it votes until its next comparison", EXPECT_EQ(voting, 0));
+    const std::array met{"2467", "35", "0467", "15", "0267", "13", "0247", "0246"};
+    for (int i = 0; i < 8; ++i) EXPECT_EQ(met_by(i), met[i]) << i;
     EXPECT_EQ(verdicts_later(), "vdvdvdvv");
+  });
+}
+
+TEST_F(Witnesses, ALostHistoryThatReturnsDuringTheOthersFirstCommitMeetsNoneOfThem) {
+  with_cluster([&] {
+    commit({1, 3, 5}, 30, 1, "lost");
+    commit({0, 2, 4}, 11, 1, "new");
+    commit({6, 7}, 10, 1, "");
+    ASSERT_EQ(met_by(0), "2467");
+    const std::string met = met_by(1);
+    EXPECTED_TO_FAIL("bug 960: those that have not recorded it seem only to lag", EXPECT_EQ(met, "35"));
+  });
+}
+
+TEST_F(Witnesses, VotersMeetThoseThatLagOrLearnOrAreOfAnEarlierReleaseButNotThoseThatShowNothing) {
+  with_cluster([&] {
+    commit({0}, 30, 5, "kept");
+    commit({1}, 20, 5, "kept");
+    commit({2}, 10, 1, "");
+    for (const int i : {3, 4, 5, 6}) voter(i).lose_power();
+    voter(3).wipe();
+    voter(4).boot([] { world::sleep_forever(); });
+    stand_in(5, []() -> pb::CommittedEntry { throw Failure(error(Code::failed, "The disk fails.")); });
+    restart({3, 4, 5});
+    ASSERT_EQ(verdicts_later()[3], 'r');
+    EXPECT_EQ(met_by(0), "12347");
+    EXPECT_EQ(met_by(2), "01347");
+    EXPECT_EQ(met_by(3), "0124567");
   });
 }
 
