@@ -90,6 +90,16 @@ std::string listed(const std::vector<std::string>& paths) {
              : fmt::format("{}{}", fmt::join(first, ", "), first.size() < paths.size() ? ", ..." : "");
 }
 
+enum class Kind { scalar_or_text, square, oblong, unreadable };
+
+Kind kind_of(hid_t dataset) {
+  if (holds_containers(dataset)) return Kind::unreadable;
+  const std::vector<Index> size = size_of(dataset);
+  if (holds_text(dataset) || size.empty() || std::ranges::max(size) <= 1) return Kind::scalar_or_text;
+  if (size.size() > 2) return Kind::unreadable;
+  return size.size() == 2 && size[0] == size[1] ? Kind::square : Kind::oblong;
+}
+
 }  // namespace
 
 std::vector<std::string> contents_of(hid_t file) {
@@ -122,15 +132,19 @@ std::optional<std::string> anything_but(hid_t file, const std::string& path) {
 std::string only_candidate(hid_t file, bool matrix) {
   const std::vector<std::string> contents = contents_of(file);
   if (contents.size() == 1) return contents[0];
-  std::vector<std::string> candidates;
+  std::vector<Kind> kinds;
   for (const std::string& path : contents) {
+    const auto kind = capture([&] { return kind_of(open_dataset(file, path)); });
+    kinds.push_back(kind ? kind.value() : Kind::unreadable);
+  }
+  // One square is A. Of several, one may be b.
+  const bool squares_count = matrix || std::ranges::count(kinds, Kind::square) > 1;
+  std::vector<std::string> candidates;
+  for (std::size_t i = 0; i < contents.size(); ++i) {
     // What cannot be read may still be what the user means, so it stands in the way of a guess.
-    const auto size = capture([&] { return size_of(open_dataset(file, path)); });
-    const bool square = size && size->size() == 2 && size.value()[0] == size.value()[1];
-    const bool is_array =
-        size && (size->size() == 1 || size->size() == 2) && std::ranges::max(size.value()) > 1;
-    if (!size || (is_array && square == matrix && !holds_text(open_dataset(file, path))))
-      candidates.push_back(path);
+    if (kinds[i] == Kind::unreadable || (kinds[i] == Kind::square && squares_count) ||
+        (kinds[i] == Kind::oblong && !matrix))
+      candidates.push_back(contents[i]);
   }
   if (candidates.size() == 1) return candidates[0];
   refuse("has {} that could be {}; name one after a colon, as in FILE:NAME. It holds {}",

@@ -160,6 +160,13 @@ bool holds_text(hid_t dataset) {
          (H5Aexists(dataset, "MATLAB_int_decode") > 0 && !is_logical);
 }
 
+bool holds_containers(hid_t dataset) {
+  const Handle type(H5Dget_type(dataset));
+  const H5T_class_t kind = H5Tget_class(type);
+  return kind == H5T_REFERENCE || kind == H5T_VLEN || kind == H5T_ARRAY ||
+         (kind == H5T_COMPOUND && !complex_parts(type));
+}
+
 Dataset::Dataset(Handle dataset, const std::string& name, bool by_columns)
     : dataset_(std::move(dataset)),
       description_(describe(dataset_, name, by_columns)),

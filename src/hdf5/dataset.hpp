@@ -8,8 +8,10 @@
 namespace farsolve::hdf5 {
 
 std::vector<Index> size_of(hid_t dataset);
-// Or references, or MATLAB's objects: what nobody means as A or b. MATLAB stores text as integers.
+// Or references, or MATLAB's objects: what is no array of numbers. MATLAB stores text as integers.
 bool holds_text(hid_t dataset);
+// Each entry may be an array, whatever the shape: MATLAB's cells, records and the like.
+bool holds_containers(hid_t dataset);
 
 // A vector or matrix of numbers. Problems are thrown as by refuse().
 class Dataset {

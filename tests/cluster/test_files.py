@@ -395,3 +395,20 @@ def test_the_death_of_the_hdf5_library_is_reported_as_bad_input(cluster: Cluster
     os.kill(int(wait_until(children.read_text, "the helper", every_s=0.001).split()[0]), signal.SIGSEGV)
     reply = client.wait()
     assert reply.code == 2 and "crashed or hung on m.h5" in reply.stderr
+
+
+@pytest.mark.parametrize("kind", ["cell", "cube", "record", "square"])
+def test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers(cluster: Cluster, kind: str) -> None:
+    with h5py.File("m.h5", "w") as root:
+        root["M"], root["xyz"], root["#refs#/a"] = REAL, B, FORMULA
+        if kind == "cell":
+            root.create_dataset("meant", (1, 1), h5py.ref_dtype)[0, 0] = root["#refs#/a"].ref
+        elif kind == "record":
+            root.create_dataset("meant", (), [("K", float, (N, N))])
+        else:
+            root["meant"] = FORMULA[None] if kind == "cube" else FORMULA
+    for a, b in ("m.h5", "b.npy"), ("m.h5:M", "m.h5"):
+        assert "several datasets" in refusal(cluster, a, b)
+        with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+            farsolve.Client(cluster.config).solve(a, b)
+    assert_solves(cluster, "m.h5:M", REAL, "m.h5:xyz")

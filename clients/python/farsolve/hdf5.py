@@ -139,8 +139,7 @@ def _find_dataset(root: Any, file: Path, name: str | None, square: bool) -> Any:
                         for path, found in list(contents.items())[:20]) or "nothing"
     if name and not _is_sparse(root.get(name)):
         raise InvalidInput(f"{file} has no dataset {name}; it has {listing}")
-    candidates = [name] if name else [path for path, found in contents.items()
-                                      if len(contents) == 1 or _can_be_meant(found, square)]
+    candidates = [name] if name else _candidates(contents, square)
     if len(candidates) != 1:
         raise InvalidInput(f"name the dataset, as in {file}:NAME; the file has {listing}")
     found = root.get(candidates[0])
@@ -195,16 +194,34 @@ def _contents(root: Any) -> dict[str, Any]:
     return contents
 
 
-def _can_be_meant(found: Any, square: bool) -> bool:
+def _candidates(contents: dict[str, Any], square: bool) -> list[str]:
     """What cannot be read may still be what the user means, so it stands in the way of a guess."""
-    if not is_dataset(found):
-        return True
-    is_square = found.ndim == 2 and found.shape[0] == found.shape[1]
-    return found.ndim in (1, 2) and found.size > 1 and is_square == square and not _holds_text(found)
+    kinds = {path: _kind(found) for path, found in contents.items()}
+    wanted = {"unreadable", "square" if square else "oblong"}
+    if list(kinds.values()).count("square") > 1:  # one is A, and another may be b
+        wanted.add("square")
+    return [path for path, kind in kinds.items() if len(kinds) == 1 or kind in wanted]
+
+
+def _kind(found: Any) -> str:
+    if not is_dataset(found) or _holds_containers(found.dtype):
+        return "unreadable"
+    if _holds_text(found) or not found.shape or found.size <= 1:
+        return "scalar or text"
+    if found.ndim > 2:
+        return "unreadable"
+    return "square" if found.ndim == 2 and found.shape[0] == found.shape[1] else "oblong"
+
+
+def _holds_containers(dtype: np.dtype[Any]) -> bool:
+    """Each entry may be an array, whatever the shape: MATLAB's cells, records and the like."""
+    if dtype.kind == "O":
+        return sys.modules["h5py"].check_string_dtype(dtype) is None
+    return bool(dtype.subdtype or (dtype.names and not _is_pair(dtype)))
 
 
 def _holds_text(dataset: Any) -> bool:
-    """Or references, or MATLAB's objects: what nobody means as A or b."""
+    """Or references, or MATLAB's objects: what is no array of numbers."""
     return (dataset.dtype.kind in "SUO" or dataset.attrs.get("MATLAB_class") in (b"char", "char")
             or "MATLAB_object_decode" in dataset.attrs)
 
