@@ -194,3 +194,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 968 | [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md) | fixed | `test_a_sender_in_python_knows_its_upload_under_any_rounding_mode` | None to speak of. |
 | 969 | [A client ran out of address space](0969-a-client-ran-out-of-address-space.md) | fixed in part | `test_a_program_with_little_address_space_gets_its_x_or_a_code` | Under a limit on memory, a client has fewer threads or none. |
 | 985 | [Another dataset was taken for A or b](0985-another-dataset-was-guessed.md) | fixed | `test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers` | More files need their datasets named, such as b beside two square matrices, or either beside a cell. |
+| 986 | [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md) | fixed | `test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused` | A whole file without its last newline is refused, and told to add one. |

@@ -441,3 +441,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0968 [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md)
 - 0969 [A client ran out of address space](0969-a-client-ran-out-of-address-space.md)
 - 0985 [Another dataset was taken for A or b](0985-another-dataset-was-guessed.md)
+- 0986 [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md)

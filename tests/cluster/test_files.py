@@ -412,3 +412,13 @@ def test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers(cluster:
         with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
             farsolve.Client(cluster.config).solve(a, b)
     assert_solves(cluster, "m.h5:M", REAL, "m.h5:xyz")
+
+
+@pytest.mark.parametrize("missing", [1, 2, 5])
+def test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused(
+        cluster: Cluster, missing: int) -> None:
+    scipy.io.mmwrite("b.mtx", 1e-9 * B)
+    Path("cut.mtx").write_bytes(Path("b.mtx").read_bytes()[:-missing])
+    assert "may be truncated" in refusal(cluster, "A.npy", "cut.mtx")
+    with pytest.raises(farsolve.InvalidInput, match="may be truncated"):
+        farsolve.Client(cluster.config).solve("A.npy", "cut.mtx")

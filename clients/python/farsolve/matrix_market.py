@@ -1,5 +1,6 @@
 """Matrix Market's array format: text, a column after the other. scipy.io.mmread would hold it all at once."""
 
+import os
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
@@ -41,6 +42,9 @@ def _columns(text: IO[bytes], name: str, heights: Iterable[int], dtype: np.dtype
         held = held[count:]
     if len(held) or next(chunks, None) is not None:
         raise InvalidInput(f"{name} has more numbers than its size line says")
+    text.seek(-1, os.SEEK_END)
+    if not text.read(1).isspace():
+        raise InvalidInput(f"{name} may be truncated: it ends inside a number; if it is whole, add a newline")
 
 
 def read_matrix_market(text: IO[bytes], name: str, spool: IO[bytes]) -> Rows:

@@ -46,6 +46,9 @@ class Words {
   template <class Number>
   Number next_number() {
     if (next().empty()) refuse(file_, "is truncated: it ends on line {}, before its last entry", line_);
+    if (text_.empty())
+      refuse(file_, "may be truncated: it ends inside a number on line {}; if it is whole, add a newline",
+             line_);
     for (char& c : word_) c = c == 'D' || c == 'd' ? 'e' : c;  // Fortran's exponents
     const char *begin = word_.data() + (word_[0] == '+' && word_[1] != '-'),
                *end = word_.data() + word_.size();
