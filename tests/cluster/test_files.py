@@ -422,3 +422,23 @@ def test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused(
     assert "may be truncated" in refusal(cluster, "A.npy", "cut.mtx")
     with pytest.raises(farsolve.InvalidInput, match="may be truncated"):
         farsolve.Client(cluster.config).solve("A.npy", "cut.mtx")
+
+
+def test_a_pause_in_a_pipe_that_does_not_block_is_not_its_end(cluster: Cluster) -> None:
+    def write(rows: Array) -> None:
+        np.save("rows.npy", rows)
+        os.write(ours, Path("rows.npy").read_bytes())
+
+    (theirs, ours), job_id = os.pipe(), "files-paused-pipe"
+    os.set_blocking(theirs, False)
+    write(REAL[:30])
+    command = subprocess.Popen([program(), "upload", "-", "--id", job_id, "--n", str(N)], stdin=theirs,
+                               env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)})
+    with suppress(subprocess.TimeoutExpired):
+        command.wait(2)
+    write(REAL[30:])
+    os.close(ours)
+    os.close(theirs)
+    assert command.wait() == 0
+    cluster.ask("commit", job_id, "b.npy")
+    np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).attach(job_id).result(), B, atol=1e-9)

@@ -1,5 +1,8 @@
 #include "client/upload/piped_upload.hpp"
 
+#include <poll.h>
+
+#include <cerrno>
 #include <cstdio>
 #include <cstring>
 
@@ -62,11 +65,26 @@ class PipeReader {
   void check_unchanged() const {
     if (stamp_of(::fileno(file())) != stamp_) refuse_as_changed(name_);
   }
-  bool at_end() const { return std::ungetc(std::fgetc(file()), file()) == EOF; }
+
+  // Less than `size` only at the end. Whoever made the pipe may have set it not to block.
+  Bytes read(void* out, Bytes size) const {
+    for (Bytes got = 0;; std::clearerr(file())) {
+      got += Bytes(std::fread(static_cast<char*>(out) + got, 1, size - got, file()));
+      if (got == size || !std::ferror(file())) return got;
+      if (errno != EAGAIN && errno != EINTR) refuse("cannot be read: {}", std::strerror(errno));
+      pollfd readable{::fileno(file()), POLLIN, 0};
+      ::poll(&readable, 1, -1);
+    }
+  }
+
+  bool at_end() const {
+    unsigned char next = 0;
+    return read(&next, 1) == 0 || std::ungetc(next, file()) == EOF;
+  }
 
   std::string read_text(Bytes size) const {
     std::string text(size, '\0');
-    text.resize(std::fread(text.data(), 1, size, file()));
+    text.resize(read(text.data(), size));
     return text;
   }
 
@@ -112,7 +130,7 @@ class PipeReader {
     for (Index count; done < lines && (stretch.rows || !at_end()); done += count) {
       count = std::clamp<Index>(kReadAtOnce / line_size, 1, lines - done);
       numbers.resize(count * length * numbers_per_entry(dtype));
-      const Bytes got = Bytes(std::fread(numbers.data(), 1, count * line_size, file()));
+      const Bytes got = read(numbers.data(), count * line_size);
       check_unchanged();
       if (got % line_size != 0 || (stretch.rows && got < count * line_size))
         refuse("ends too early, inside {} {}", stretch.by_columns ? "column" : "row",
