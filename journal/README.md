@@ -443,3 +443,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0985 [Another dataset was taken for A or b](0985-another-dataset-was-guessed.md)
 - 0986 [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md)
 - 0987 [A pause in a pipe was taken for its end](0987-a-pause-was-taken-for-the-end.md)
+- 0988 [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md)

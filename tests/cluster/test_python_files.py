@@ -2,6 +2,7 @@
 
 import os
 import signal
+import warnings
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -16,6 +17,7 @@ from common import new_id
 
 import farsolve
 from farsolve.files import open_file
+from farsolve.progress import ProgressBar
 from farsolve.upload import Uploader
 from farsolve_lab.system import Array
 
@@ -259,3 +261,23 @@ def shortened(file: Path) -> Path:
 def test_a_bad_file_is_a_value_error(scratch: Path, write: Callable[[Path], Any], message: str) -> None:
     with pytest.raises(farsolve.InvalidInput, match=message):
         farsolve.solve(write(scratch / "a.mat"), B)
+
+
+@pytest.mark.parametrize("step", ["text", "bar"])
+def test_a_call_leaves_the_warning_filters_of_other_threads_alone(scratch: Path, step: str) -> None:
+    def draw() -> None:
+        with ProgressBar(True) as bar:
+            bar.show("solving", 0.5, "")
+
+    file = matrix_market(scratch / "A", A)
+    draw()  # the first imports tqdm
+    with ExitStack() as open_files, pytest.MonkeyPatch.context() as patch:
+        patch.delattr(warnings, "catch_warnings")  # two threads in it restore each other's filters
+        draw() if step == "bar" else open_file(file, open_files, square=True)
+
+
+@pytest.mark.parametrize("word", ["1_0", "1,5", "1.5\0", "0x10", "1e"])
+def test_a_word_that_is_not_a_number_is_refused(scratch: Path, word: str) -> None:
+    (file := scratch / "A").write_text(f"%%MatrixMarket matrix array real general\n1 1\n{word}\n")
+    with ExitStack() as open_files, pytest.raises(farsolve.InvalidInput, match="not a number"):
+        open_file(file, open_files, square=True)

@@ -1,31 +1,31 @@
 """Matrix Market's array format: text, a column after the other. scipy.io.mmread would hold it all at once."""
 
 import os
-import warnings
 from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
 
 import numpy as np
 
-from .errors import InvalidInput
+from .errors import InvalidInput, is_from_signal_handler
 from .mapped import mapped_rows
 from .rows import COMPLEX, REAL, Array, Rows
 
 BANNER = b"%%matrixmarket"
 TEXT_BYTES = 4 << 20  # parsed at a time
-FORTRAN_EXPONENTS = bytes.maketrans(b"dD", b"ee")
+FOR_FLOAT = bytes.maketrans(b"dD_", b"ee?")  # Fortran's exponents are numbers, and Python's 1_000 is not
 MIRRORS: dict[str, Callable[[Array], Array]] = {
     "symmetric": np.positive, "skew-symmetric": np.negative, "hermitian": np.conjugate}
 
 
 def _numbers(text: IO[bytes], name: str) -> Iterator[Array]:
     while chunk := (text.read(TEXT_BYTES) + text.readline()).strip():
-        with warnings.catch_warnings():
-            warnings.simplefilter("error")  # numpy only warns of what is not a number
-            try:
-                numbers = np.fromstring(chunk.translate(FORTRAN_EXPONENTS), sep=" ")
-            except (ValueError, DeprecationWarning):
-                raise InvalidInput(f"{name} has something that is not a number") from None
+        # np.fromstring only warns of what is not a number, and no thread can catch a warning by itself.
+        try:
+            numbers = np.fromiter(map(float, chunk.translate(FOR_FLOAT).split()), REAL)
+        except ValueError as problem:
+            if is_from_signal_handler(problem):
+                raise
+            raise InvalidInput(f"{name} has something that is not a number") from None
         yield numbers
 
 

@@ -1,7 +1,6 @@
 """A progress bar, in a terminal or a notebook."""
 
 import sys
-import warnings
 from typing import Any
 
 LAYOUT = "{desc} {percentage:3.0f}%|{bar}| {elapsed}{postfix}"
@@ -22,9 +21,7 @@ class ProgressBar:
         if not self.visible:
             return
         if self._bar is None:
-            with warnings.catch_warnings():
-                warnings.simplefilter("ignore")  # that a notebook has no widgets, and gets a line of text
-                from tqdm.auto import tqdm
+            from .quiet_tqdm import tqdm
             self._bar = tqdm(desc=label, total=1.0, bar_format=LAYOUT, leave=False, miniters=0)
         relabelled = self._bar.desc != label
         self._bar.set_description_str(label, refresh=False)
