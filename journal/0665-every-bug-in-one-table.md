@@ -197,3 +197,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 986 | [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md) | fixed | `test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused` | A whole file without its last newline is refused, and told to add one. |
 | 987 | [A pause in a pipe was taken for its end](0987-a-pause-was-taken-for-the-end.md) | fixed | `test_a_pause_in_a_pipe_that_does_not_block_is_not_its_end` | None. |
 | 988 | [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md) | fixed | `test_a_call_leaves_the_warning_filters_of_other_threads_alone` | Python holds the words of 4 MiB of text at a time. |
+| 989 | [A full temporary disk killed a Python program](0989-a-full-temporary-disk-killed-python.md) | fixed | `test_a_full_temporary_disk_is_an_error_and_no_signal` | None. |

@@ -444,3 +444,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0986 [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md)
 - 0987 [A pause in a pipe was taken for its end](0987-a-pause-was-taken-for-the-end.md)
 - 0988 [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md)
+- 0989 [A full temporary disk killed a Python program](0989-a-full-temporary-disk-killed-python.md)

@@ -1,5 +1,6 @@
 """What the Python package makes of files. test_files.py compares it with the command line on many more."""
 
+import errno
 import os
 import signal
 import warnings
@@ -281,3 +282,14 @@ def test_a_word_that_is_not_a_number_is_refused(scratch: Path, word: str) -> Non
     (file := scratch / "A").write_text(f"%%MatrixMarket matrix array real general\n1 1\n{word}\n")
     with ExitStack() as open_files, pytest.raises(farsolve.InvalidInput, match="not a number"):
         open_file(file, open_files, square=True)
+
+
+def test_a_full_temporary_disk_is_an_error_and_no_signal(scratch: Path) -> None:
+    def no_room(_descriptor: int, offset: int, size: int) -> None:
+        assert (offset, size) == (0, A.nbytes)
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    with (ExitStack() as open_files, pytest.raises(farsolve.InvalidInput, match="No space.*set TMPDIR"),
+          pytest.MonkeyPatch.context() as patch):
+        patch.setattr(os, "posix_fallocate", no_room)
+        open_file(matrix_market(scratch / "A", A), open_files, square=True)

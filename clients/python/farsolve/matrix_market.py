@@ -1,5 +1,6 @@
 """Matrix Market's array format: text, a column after the other. scipy.io.mmread would hold it all at once."""
 
+import errno
 import os
 from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
@@ -47,6 +48,19 @@ def _columns(text: IO[bytes], name: str, heights: Iterable[int], dtype: np.dtype
         raise InvalidInput(f"{name} may be truncated: it ends inside a number; if it is whole, add a newline")
 
 
+def _reserve(spool: IO[bytes], size: int, name: str) -> None:
+    """A write to a map that finds no room kills the process."""
+    try:
+        if size > 0 and hasattr(os, "posix_fallocate"):
+            os.posix_fallocate(spool.fileno(), 0, size)
+    except OSError as problem:
+        if is_from_signal_handler(problem):
+            raise
+        if problem.errno != errno.EOPNOTSUPP:
+            raise InvalidInput(f"{name} needs {size / 1e9:.2f} GB of scratch space: {problem.strerror}; "
+                               "set TMPDIR to a folder with room") from None
+
+
 def read_matrix_market(text: IO[bytes], name: str, spool: IO[bytes]) -> Rows:
     """Converts the text into `spool`, a temporary file."""
     _, _, layout, field, symmetry = text.readline().decode().lower().split()
@@ -60,6 +74,9 @@ def read_matrix_market(text: IO[bytes], name: str, spool: IO[bytes]) -> Rows:
 
     below = rows - (symmetry == "skew-symmetric")  # which leaves out its diagonal of zeros
     heights = [rows] * columns if symmetry == "general" else range(below, below - columns, -1)
+    if (rows - 1) * columns > os.fstat(text.fileno()).st_size:  # so a few bytes cannot reserve a whole disk
+        raise InvalidInput(f"{name} has fewer numbers than its size line says")
+    _reserve(spool, rows * columns * dtype.itemsize, name)
     matrix = np.memmap(spool, dtype, "w+", shape=(rows, columns), order="F")
     for index, column in enumerate(_columns(text, name, heights, dtype)):
         if symmetry != "general":
