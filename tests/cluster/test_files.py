@@ -395,3 +395,50 @@ def test_the_death_of_the_hdf5_library_is_reported_as_bad_input(cluster: Cluster
     os.kill(int(wait_until(children.read_text, "the helper", every_s=0.001).split()[0]), signal.SIGSEGV)
     reply = client.wait()
     assert reply.code == 2 and "crashed or hung on m.h5" in reply.stderr
+
+
+@pytest.mark.parametrize("kind", ["cell", "cube", "record", "square"])
+def test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers(cluster: Cluster, kind: str) -> None:
+    with h5py.File("m.h5", "w") as root:
+        root["M"], root["xyz"], root["#refs#/a"] = REAL, B, FORMULA
+        if kind == "cell":
+            root.create_dataset("meant", (1, 1), h5py.ref_dtype)[0, 0] = root["#refs#/a"].ref
+        elif kind == "record":
+            root.create_dataset("meant", (), [("K", float, (N, N))])
+        else:
+            root["meant"] = FORMULA[None] if kind == "cube" else FORMULA
+    for a, b in ("m.h5", "b.npy"), ("m.h5:M", "m.h5"):
+        assert "several datasets" in refusal(cluster, a, b)
+        with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+            farsolve.Client(cluster.config).solve(a, b)
+    assert_solves(cluster, "m.h5:M", REAL, "m.h5:xyz")
+
+
+@pytest.mark.parametrize("missing", [1, 2, 5])
+def test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused(
+        cluster: Cluster, missing: int) -> None:
+    scipy.io.mmwrite("b.mtx", 1e-9 * B)
+    Path("cut.mtx").write_bytes(Path("b.mtx").read_bytes()[:-missing])
+    assert "may be truncated" in refusal(cluster, "A.npy", "cut.mtx")
+    with pytest.raises(farsolve.InvalidInput, match="may be truncated"):
+        farsolve.Client(cluster.config).solve("A.npy", "cut.mtx")
+
+
+def test_a_pause_in_a_pipe_that_does_not_block_is_not_its_end(cluster: Cluster) -> None:
+    def write(rows: Array) -> None:
+        np.save("rows.npy", rows)
+        os.write(ours, Path("rows.npy").read_bytes())
+
+    (theirs, ours), job_id = os.pipe(), "files-paused-pipe"
+    os.set_blocking(theirs, False)
+    write(REAL[:30])
+    command = subprocess.Popen([program(), "upload", "-", "--id", job_id, "--n", str(N)], stdin=theirs,
+                               env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)})
+    with suppress(subprocess.TimeoutExpired):
+        command.wait(2)
+    write(REAL[30:])
+    os.close(ours)
+    os.close(theirs)
+    assert command.wait() == 0
+    cluster.ask("commit", job_id, "b.npy")
+    np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).attach(job_id).result(), B, atol=1e-9)

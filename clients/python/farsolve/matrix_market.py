@@ -1,30 +1,32 @@
 """Matrix Market's array format: text, a column after the other. scipy.io.mmread would hold it all at once."""
 
-import warnings
+import errno
+import os
 from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
 
 import numpy as np
 
-from .errors import InvalidInput
+from .errors import InvalidInput, is_from_signal_handler
 from .mapped import mapped_rows
 from .rows import COMPLEX, REAL, Array, Rows
 
 BANNER = b"%%matrixmarket"
 TEXT_BYTES = 4 << 20  # parsed at a time
-FORTRAN_EXPONENTS = bytes.maketrans(b"dD", b"ee")
+FOR_FLOAT = bytes.maketrans(b"dD_", b"ee?")  # Fortran's exponents are numbers, and Python's 1_000 is not
 MIRRORS: dict[str, Callable[[Array], Array]] = {
     "symmetric": np.positive, "skew-symmetric": np.negative, "hermitian": np.conjugate}
 
 
 def _numbers(text: IO[bytes], name: str) -> Iterator[Array]:
     while chunk := (text.read(TEXT_BYTES) + text.readline()).strip():
-        with warnings.catch_warnings():
-            warnings.simplefilter("error")  # numpy only warns of what is not a number
-            try:
-                numbers = np.fromstring(chunk.translate(FORTRAN_EXPONENTS), sep=" ")
-            except (ValueError, DeprecationWarning):
-                raise InvalidInput(f"{name} has something that is not a number") from None
+        # np.fromstring only warns of what is not a number, and no thread can catch a warning by itself.
+        try:
+            numbers = np.fromiter(map(float, chunk.translate(FOR_FLOAT).split()), REAL)
+        except ValueError as problem:
+            if is_from_signal_handler(problem):
+                raise
+            raise InvalidInput(f"{name} has something that is not a number") from None
         yield numbers
 
 
@@ -41,6 +43,22 @@ def _columns(text: IO[bytes], name: str, heights: Iterable[int], dtype: np.dtype
         held = held[count:]
     if len(held) or next(chunks, None) is not None:
         raise InvalidInput(f"{name} has more numbers than its size line says")
+    text.seek(-1, os.SEEK_END)
+    if not text.read(1).isspace():
+        raise InvalidInput(f"{name} may be truncated: it ends inside a number; if it is whole, add a newline")
+
+
+def _reserve(spool: IO[bytes], size: int, name: str) -> None:
+    """A write to a map that finds no room kills the process."""
+    try:
+        if size > 0 and hasattr(os, "posix_fallocate"):
+            os.posix_fallocate(spool.fileno(), 0, size)
+    except OSError as problem:
+        if is_from_signal_handler(problem):
+            raise
+        if problem.errno != errno.EOPNOTSUPP:
+            raise InvalidInput(f"{name} needs {size / 1e9:.2f} GB of scratch space: {problem.strerror}; "
+                               "set TMPDIR to a folder with room") from None
 
 
 def read_matrix_market(text: IO[bytes], name: str, spool: IO[bytes]) -> Rows:
@@ -56,6 +74,9 @@ def read_matrix_market(text: IO[bytes], name: str, spool: IO[bytes]) -> Rows:
 
     below = rows - (symmetry == "skew-symmetric")  # which leaves out its diagonal of zeros
     heights = [rows] * columns if symmetry == "general" else range(below, below - columns, -1)
+    if (rows - 1) * columns > os.fstat(text.fileno()).st_size:  # so a few bytes cannot reserve a whole disk
+        raise InvalidInput(f"{name} has fewer numbers than its size line says")
+    _reserve(spool, rows * columns * dtype.itemsize, name)
     matrix = np.memmap(spool, dtype, "w+", shape=(rows, columns), order="F")
     for index, column in enumerate(_columns(text, name, heights, dtype)):
         if symmetry != "general":
