@@ -74,6 +74,9 @@ class Pool {
       return cut(fit->second, size);
     }
     lock.unlock();
+#ifdef FARSOLVE_C_LIBRARY
+    if (headroom() < size + 64 * kMiB) release_idle();
+#endif
     const Region fresh = map(size);
     lock.lock();
     used_ += size;

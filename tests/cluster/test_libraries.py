@@ -228,6 +228,16 @@ def test_a_program_with_little_address_space_gets_its_x_or_a_code(width: int) ->
         assert int(run(f"./a.out {spare_mb} {width}").stdout) == 0
 
 
+def test_a_program_without_threads_sends_its_blocks_before_it_asks_for_more_memory() -> None:
+    run(f"cc {CALLERS}/large_without_threads.c $(pkg-config --cflags --libs farsolve) && ./a.out")
+
+
+def test_one_failed_allocation_in_a_flush_does_not_end_the_program() -> None:
+    run(f"cc {CALLERS}/one_allocation_fails.c $(pkg-config --cflags --libs farsolve)")
+    for allocation in range(15, 26):
+        run(f"ulimit -c 0; ./a.out {allocation}")
+
+
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the rounding modes are its own")
 def test_a_sender_in_python_knows_its_upload_under_any_rounding_mode() -> None:
     """Downward or upward, float() misreads the time at which the upload was created."""

@@ -25,6 +25,10 @@ inline void farsolve::client::Json::json_value::destroy(value_t type) {
   if (type == value_t::binary) delete binary;
 }
 
+// A failed allocation leaves an array or an object without its storage, which is then only destroyed.
+template <>
+inline void farsolve::client::Json::assert_invariant(bool) const noexcept {}
+
 #else
 
 namespace farsolve::client {

@@ -43,7 +43,7 @@ void SendQueue::await_room(Bytes size) {
   const auto settled = [&] {
     return state_ == State::failed || held_ == 0 || held_by_all_ + size <= memory_;
   };
-  while (threads_.empty() && !settled()) send_next(lock);
+  while (threads_.empty() && state_ != State::failed && !waiting_.empty()) send_next(lock);
   work_ended_.wait(lock, settled);
   if (state_ != State::failed) return;
   state_ = State::failure_reported;
