@@ -193,3 +193,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 979 | [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md) | fixed | `test_a_token_without_its_prefix_is_not_in_the_audit_log` | One or two more hashes for each run of 64 hex digits. |
 | 968 | [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md) | fixed | `test_a_sender_in_python_knows_its_upload_under_any_rounding_mode` | None to speak of. |
 | 969 | [A client ran out of address space](0969-a-client-ran-out-of-address-space.md) | fixed in part | `test_a_program_with_little_address_space_gets_its_x_or_a_code` | Under a limit on memory, a client has fewer threads or none. |
+| 980 | [A lineage's id came back, and jobs were lost](0980-a-lineages-id-came-back.md) | fixed | `SwappedVoters.AreFoundOutOnDisksThatOnceRecoveredTheJobsOfTheOthers` | `recover` takes about a second longer, and an election in that second may have it repeated. |

@@ -440,3 +440,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0979 [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md)
 - 0968 [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md)
 - 0969 [A client ran out of address space](0969-a-client-ran-out-of-address-space.md)
+- 0980 [A lineage's id came back, and jobs were lost](0980-a-lineages-id-came-back.md)

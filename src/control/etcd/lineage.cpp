@@ -34,6 +34,14 @@ Result<std::string> restore_from_bookmark(Disk& disk) {
 
 std::string random_id() { return fmt::format("{:016x}", this_runtime().random()); }
 
+// The etcd named `other` may list the present name as reconciled, and would then take all that is decided
+// from now on for restored. So the name ends here.
+void await_jobs_of(pb::Lineage& lineage, const std::string& other) {
+  lineage.add_unreconciled(other);
+  if (!lineage.id().empty() && lineage.id() != other) lineage.add_unreconciled(lineage.id());
+  lineage.set_id(random_id());
+}
+
 // Returns the entry afterwards, whoever wrote it. An etcd that awaits recovery has no endorsement.
 Entry replace(KeyValue& etcd, const Entry& old, const pb::Lineage& lineage,
               std::optional<Term> endorsed = {}) {
@@ -84,8 +92,7 @@ bool declare_reconciled(KeyValue& etcd, const Entry& entry, const Entry& bookmar
 
 void declare_incomplete(KeyValue& etcd, const Entry& entry, const std::string& id) {
   auto lineage = decode<pb::Lineage>(entry);
-  lineage.add_unreconciled(id);
-  if (lineage.id() == id) lineage.set_id(random_id());
+  await_jobs_of(lineage, id);
   replace(etcd, entry, lineage);
 }
 
@@ -133,11 +140,12 @@ Entry Lineage::settle(Entry entry, std::optional<Term> founding, bool overlooked
   // If another's write comes first, a recovery may have ended since the caller asked was_overlooked().
   const bool reports = !mentions(lineage, remembered);
   while (lineage.id().empty() || (!remembered.empty() && !mentions(lineage, remembered))) {
-    if (lineage.id().empty()) lineage.set_id(random_id());
-    if (!remembered.empty()) {
+    if (remembered.empty()) {
+      lineage.set_id(random_id());
+    } else {
       probe("control.etcd_was_rebuilt");
       spdlog::warn("{}", recovery_pending().message);
-      lineage.add_unreconciled(remembered);
+      await_jobs_of(lineage, remembered);
     }
     entry = replace(etcd_, entry, lineage, founding);
     lineage = decode<pb::Lineage>(entry);

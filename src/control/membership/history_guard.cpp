@@ -98,6 +98,7 @@ struct HistoryGuard::Witnesses {
   std::vector<Member> all, settled;  // sorted by name
   Index plan = 0;
   Index least_answers = 0;  // to a poll
+  Entry lineage;            // that a poll is about
 };
 
 class HistoryGuard::BelievedEtcd final : public KeyValue {
@@ -289,6 +290,7 @@ void HistoryGuard::endorse() {
   if (endorsement_in(old, start.term) != 0) return;
 
   Witnesses witnesses(start.reads[3], start.single(6));
+  witnesses.lineage = lineage;
   // Before the first job, the planned workers count at once. So a history may lack them, and all that they
   // witnessed.
   const Index founders = std::max(lineage_.founding_workers(), witnesses.plan / 2 + 1);
@@ -326,12 +328,25 @@ void HistoryGuard::endorse() {
 // Returns the different bookmarks. If a decision could be known to none of those that have shown one,
 // `lacking` names the others. A new disk may have forgotten, unless it is a newcomer's, but once all have
 // answered there is nobody left to wait for.
+//
+// If too few saw a recovery end, the etcd whose jobs it restored may have been believed again since. Its
+// bookmarks then vouch for nothing, and the recovery is repeated.
 std::vector<pb::Bookmark> HistoryGuard::poll(const Witnesses& witnesses, std::vector<std::string>& lacking) {
   const std::vector<Member>& workers = witnesses.all;
   std::map<std::string, pb::Bookmark> answers;
   Index ended = 0;
   Signal news;
+  const std::string id = decode<pb::Lineage>(witnesses.lineage).id();
+  const auto has_adopted = [&](const Member& worker) {
+    return answers.contains(worker.name) && answers.at(worker.name).lineage() == id;
+  };
+  const auto may_know_more = [&](const Member& worker) {
+    return answers.contains(worker.name) && !has_adopted(worker) &&
+           accounts_for(witnesses.lineage, answers.at(worker.name).lineage()) &&
+           one_fault_takes(workers, has_adopted);
+  };
   const auto is_lacking = [&](const Member& worker) {
+    if (may_know_more(worker)) return true;
     const auto answer = answers.find(worker.name);
     return answer == answers.end() || (may_have_forgotten(answer->second) && witnesses.is_settled(worker));
   };
@@ -352,6 +367,12 @@ std::vector<pb::Bookmark> HistoryGuard::poll(const Witnesses& witnesses, std::ve
   news.wait_for(kTimeToObject, [&] { return ended == std::ssize(workers); });
   news.wait([&] { return ended == std::ssize(workers) || enough(); });
 
+  if (answers.size() == workers.size() && std::ranges::any_of(workers, may_know_more) &&
+      !one_fault_takes(workers, is_lacking)) {
+    spdlog::error("Too few workers saw the last recovery end. {}", recovery_pending().message);
+    declare_incomplete(etcd_, witnesses.lineage, id);
+    throw Failure(recovery_pending());
+  }
   const bool suffices = enough();
   std::map<std::string, pb::Bookmark> different;
   for (const Member& worker : workers) {
@@ -467,6 +488,14 @@ void HistoryGuard::finish_recovery(const Attempt& attempt, const std::set<std::s
   if (seen.term != attempt.term ||
       !declare_reconciled(etcd_, attempt.lineage, seen.single(0), seen.term, workers))
     throw Failure(overtaken());
+  // An election before the workers have heard of it would have the recovery repeated.
+  std::ignore = capture([&] {
+    const Outcome after =
+        etcd_.commit({.reads = {read_of(kEndorsementKey), {kWorkers.all()}, read_of(kCountedKey)}}).value();
+    pb::KeepBookmark news;
+    news.set_endorsement(endorsement_in(after.single(0), after.term));
+    if (news.endorsement() != 0) spread(news, Witnesses(after.reads[1], after.single(2)));
+  });
 }
 
 // Fewer than were planned will do if a majority of the plan have their disks: one of those would know of

@@ -636,6 +636,89 @@ TEST_P(RewoundVoters, DoNotReviveADeletedJob) {
   });
 }
 
+class SwappedVoters : public RewoundVoters {
+ protected:
+  // Returns the history that it replaces.
+  Snapshot swap_for(Snapshot other) {
+    Snapshot replaced = cluster.etcd.snapshot();
+    cluster.etcd.roll_back(std::move(other));
+    sleep_for(kUntilAllIsQuiet);
+    return replaced;
+  }
+
+  void recover_and_rest() {
+    recover().value();
+    sleep_for(kUntilAllIsQuiet);
+  }
+
+  void expect_a_job_to_outlive_a_swap_for(const Snapshot& other) {
+    solve();
+    swap_for(other);
+    expect_recovery();
+  }
+
+  const Snapshot empty = cluster.etcd.snapshot();
+};
+
+TEST_P(SwappedVoters, AreFoundOutOnDisksThatOnceRecoveredTheJobsOfTheOthers) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
+    const Snapshot volumes = swap_for(empty);
+    recover_and_rest();
+    const Snapshot root_disks = swap_for(volumes);
+    recover_and_rest();
+    expect_a_job_to_outlive_a_swap_for(root_disks);
+  });
+}
+
+TEST_P(SwappedVoters, AlsoIfTheOthersWereCopiedWhileTheyAwaitedRecovery) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
+    swap_for(empty);
+    const Snapshot waiting = cluster.etcd.snapshot();
+    recover_and_rest();
+    swap_for(empty);
+    recover_and_rest();
+    const Snapshot later = swap_for(waiting);
+    recover_and_rest();
+    expect_a_job_to_outlive_a_swap_for(later);
+  });
+}
+
+TEST_P(SwappedVoters, AlsoIfNoWorkerSawThatRecoveryEnd) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
+    const Snapshot volumes = swap_for(empty);
+    bool has_ended = false;
+    cluster.etcd.on_write([&](const Address&, const control::Entry& entry) {
+      has_ended |= entry.key == control::kRecoveredWithKey;
+    });
+    Scope recovery;
+    recovery.spawn([&] { std::ignore = capture([&] { recover().value(); }); });
+    while (!has_ended) sleep_for(Seconds(0.0001));
+    cluster.etcd.on_write({});
+    each(all, [](world::Node& node) { node.lose_power(); });
+    const Snapshot root_disks = swap_for(volumes);
+    each(all, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    expect_a_job_to_outlive_a_swap_for(root_disks);
+  });
+}
+
+TEST_P(SwappedVoters, NeedNoSecondRecoveryIfThePowerFailsRightAfterTheFirst) {
+  cluster.run([&] {
+    solve();
+    swap_for(empty);
+    recover().value();
+    each(all, [](world::Node& node) { node.lose_power(); });
+    swap_for(cluster.etcd.snapshot());
+    each(all, &world::Node::restart);
+    EXPECT_TRUE(cluster.result("d1", "job"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SwappedVoters, testing::Range(1, 4));
+
 TEST_P(RewoundVoters, DoNotReviveAShare) {
   cluster.run([&] {
     solve();
