@@ -11,3 +11,15 @@ Found by an independent tester of [0936](0936-a-token-as-a-name-reached-the-vote
 **Test.** `test_a_token_without_its_prefix_is_not_in_the_audit_log`.
 
 **Cost.** One or two more hashes for each run of 64 hex digits.
+
+## The first fix was incomplete
+
+An independent tester gave a new token's digits as an id to a worker that was just starting, and `farsolve audit` showed them, 3 times of 3.
+
+**Cause.** The digits were looked for before the request was admitted, and it is admission that brings a worker's accounts up to date.
+
+**Fix.** They are looked for again when the entry is made. Those of the token that the request presents are hidden even if the worker does not know it.
+
+**Test.** `test_a_token_that_the_worker_does_not_know_is_not_in_the_audit_log`, which needs no race. The tester's restarts now hide the digits, 3 times of 3.
+
+**Cost.** The same hashes once more for an audited request.

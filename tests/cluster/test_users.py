@@ -84,6 +84,13 @@ def test_a_token_without_its_prefix_is_not_in_the_audit_log(cluster: Cluster) ->
     assert f"PUT /v1/jobs/{name}" in log and digits not in log
 
 
+def test_a_token_that_the_worker_does_not_know_is_not_in_the_audit_log(cluster: Cluster) -> None:
+    name, digits = uuid.uuid4().hex, secrets.token_hex(32)
+    assert cluster.request("PUT", f"/v1/jobs/{name}/{digits}", {"n": 1}, token=f"fs_{digits}").status == 401
+    log = cluster.run("audit", json=True).checked().stdout
+    assert f"PUT /v1/jobs/{name}" in log and digits not in log
+
+
 def test_a_token_works_at_once_on_every_worker_and_so_does_its_revocation(cluster: Cluster) -> None:
     def answers(token: str) -> set[int]:
         return {cluster.request("GET", "/v1/jobs", token=token, via=via).status for via in cluster.workers()}

@@ -56,11 +56,11 @@ void refuse_token_in(std::string_view text, Worker& worker) {
 }
 
 // The audit log itself knows a token only by its prefix.
-std::string without_tokens(std::string text, Worker& worker) {
+std::string without_tokens(std::string text, Worker& worker, std::string_view presented = {}) {
   if (worker.services().settings.authenticate == 0) return text;
   const auto is_same = [](unsigned char c, char digit) { return std::tolower(c) == digit; };
   for (const std::string& token : possible_tokens(text)) {
-    if (!worker.accounts().recognise(token)) continue;
+    if (token != presented && !worker.accounts().recognise(token)) continue;
     const auto found = std::ranges::search(text, token.substr(token.find('_') + 1), is_same);
     if (!found.empty()) text.replace(found.begin(), found.end(), "(hidden)");
   }
@@ -157,7 +157,8 @@ HttpReply Api::handle(HttpRequest request) {
   // Also when cancelled, or a user could hide a deed by having its connection displaced.
   const std::shared_ptr<void> audit_at_exit(nullptr, [&](void*) {
     if (!is_audited(request, found ? route->pattern : "", reply)) return;
-    AuditLog::Event event = event_of(request, asked, reply);
+    // Again, since a worker that was behind learns of new tokens only as it admits the request, if then.
+    AuditLog::Event event = event_of(request, without_tokens(asked, worker_, request.token), reply);
     event.detail = remark;
     event.changes = admitted && request.method != "GET" && (reply || reply.error().code == Code::unavailable);
     audit_.note(event);
