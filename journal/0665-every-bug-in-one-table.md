@@ -189,7 +189,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 975 | [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md) | fixed | `ACacheOfTwoCopies.OutlivesDisksThatAreReplacedInPairsAsSoonAsThatIsAllowed` | `may-stop` for several workers waits until the blocks that only they hold are copied. |
 | 976 | [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md) | fixed | `test_a_new_user_does_not_inherit_the_rights_of_an_admin_without_tokens` | `user add` for an admin without tokens needs `--admin` or `--no-admin`. |
 | 977 | [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md) | fixed | `AnEpochThatIsGivenAgain.IsNotServedByTheSessionOfTheJobThatHadItBefore` | None while epochs are unique. |
-| 978 | [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md) | fixed | `test_a_damaged_client_file_is_refused_and_kept` | A damaged `client.toml` must be mended first. |
+| 978 | [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md) | fixed | `test_a_damaged_client_file_is_refused_and_kept` | A damaged `client.toml` must be mended first. Another token in it needs its digest in a node's file. |
 | 979 | [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md) | fixed | `test_a_token_without_its_prefix_is_not_in_the_audit_log`, `test_a_token_that_the_worker_does_not_know_is_not_in_the_audit_log` | Up to four more hashes for each run of 64 hex digits. |
 | 968 | [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md) | fixed | `test_a_sender_in_python_knows_its_upload_under_any_rounding_mode` | None to speak of. |
 | 969 | [A client ran out of address space](0969-a-client-ran-out-of-address-space.md) | fixed in part | `test_a_program_with_little_address_space_gets_its_x_or_a_code` | Under a limit on memory, a client has fewer threads or none. |

@@ -111,6 +111,21 @@ std::vector<FormerWorker> absent_workers(const std::filesystem::path& file) {
   return workers;
 }
 
+// A token can be damaged and keep its form, or be lost from a file that is still valid.
+void check_token(const std::filesystem::path& file, const std::vector<NodeConfig>& nodes) {
+  if (!exists(file)) return;
+  const auto login = client::read_login(file);
+  if (!login) reject_client_file(file, login.error().message);
+  const auto nodes_with = [&](const std::string& digest) {
+    return std::ranges::count(nodes, digest, &NodeConfig::admin_token_sha256);
+  };
+  const std::string digest = to_hex(sha256(login->token));
+  if (nodes_with("") == std::ssize(nodes) || nodes_with(digest) > 0) return;
+  reject_client_file(file, fmt::format("{} lacks the token that the nodes' files have the digest of (to "
+                                       "change it, see docs/users.md)",
+                                       file.string()));
+}
+
 // If every host has changed, the inventory's order is all that tells, and none is returned.
 std::vector<FormerWorker> workers_before_rebuild(const std::filesystem::path& file,
                                                  const Inventory& inventory) {
@@ -173,6 +188,7 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   for (const auto& [host, name] :
        is_rebuilt ? workers_before_rebuild(client_file, inventory) : absent_workers(client_file))
     plan.keep_name(host, name);
+  check_token(client_file, earlier);
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (const std::string& host : hosts) plan.add_worker(site, host, host);
   }

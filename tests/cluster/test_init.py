@@ -158,6 +158,8 @@ def test_a_survivor_that_is_listed_later_keeps_its_name(scratch: Path, is_planne
     (False, "[[endpoints]]", "[[endpoints]"), (True, "[[endpoints]]", "[[endpoints]"),
     (True, "[[endpoints]]", "[[endpoint]]"), (True, "name =", "nome ="), (True, ":12000", ":"),
     (False, "fs_", "fs_0"), (True, "fs_", "fs_0"), (False, "[[endpoints]]", "[[endpoint]]"),
+    (False, "token =", "tokem ="), (False, "token =", "token = 5 #"), (False, "token =", "token = '' #"),
+    pytest.param(False, "token =", f"token = 'fs_{64 * '0'}' #", id="another-token"),
     (False, "BEGIN CERT", "BEGIN CRT"), (True, "BEGIN CERT", "BEGIN CRT")])
 def test_a_damaged_client_file_is_refused_and_kept(scratch: Path, is_planned_anew: bool, intact: str,
                                                    damaged: str) -> None:
