@@ -11,3 +11,13 @@ Found by an independent tester.
 **Test.** `AbsentVoters.LeaveAJobInTheQueueAcknowledged`.
 
 **Cost.** One more read of a queued job by each worker, repeated at each refresh while the job is not on record.
+
+## Still open
+
+An independent tester killed the voters as soon as `submit` had succeeded. All eight workers then said `acknowledged: false`, also the one that had acknowledged the job. With 5 s in between, none did. Nothing is lost.
+
+**Cause.** A worker learns that the job is on record only at its next refresh: within 2 s, or 32 s with 256 workers.
+
+**No fix has been tried.** The workers could be told again once the record is written, before the reply. Or one whose copy cannot tell could answer that it is unavailable.
+
+**Expected to fail.** `AbsentVoters.LeaveAJobAcknowledgedThoughTheyGoAtOnce`.

@@ -1,5 +1,6 @@
 #include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -30,6 +31,25 @@ TEST_P(AbsentVoters, LeaveAJobInTheQueueAcknowledged) {
       EXPECT_TRUE(view.paused && view.job.state() == pb::QUEUED) << name;
       EXPECT_TRUE(view.is_acknowledged()) << name;
     }
+  });
+}
+
+TEST_P(AbsentVoters, LeaveAJobAcknowledgedThoughTheyGoAtOnce) {
+  cluster.run([&] {
+    System slow("slow", 96, 1);
+    slow.submission.options.set_panel_width(1);
+    cluster.upload("a1", slow).value();
+    cluster.commit("a1", slow).value();
+    cluster.world.conditions().work_time = Seconds(0.05);
+    std::ranges::for_each(cluster.etcd.voters(), &world::Node::crash);
+    sleep_for(Seconds(10));
+    Index unacknowledged = 0;
+    for (const std::string& name : all) {
+      const auto view = cluster.once_at(name, [](Worker& w) { return w.jobs().status("slow", Seconds(0)); });
+      if (view && !view->is_acknowledged()) ++unacknowledged;
+    }
+    EXPECTED_TO_FAIL("bug 842: the workers' copies are from before the job was on record",
+                     EXPECT_EQ(unacknowledged, 0));
   });
 }
 
