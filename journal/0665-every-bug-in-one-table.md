@@ -134,7 +134,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 835 | [A handle that was opened on a provisional job sent nothing](0835-a-handle-opened-on-a-provisional-job-sent-nothing.md) | fixed | `test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost` |  |
 | 840 | [gRPC's timers slept by the wall clock](0840-grpc-slept-by-the-wall-clock.md) | fixed | `test_workers_reach_a_restarted_voter_while_the_clock_is_set_back` | One more wake-up a second in each node, and about five attempts a second to reach a dead voter in place of two. |
 | 841 | [A frozen leader led old disks, and late voters stopped etcd](0841-a-frozen-leader-led-old-disks.md) | fixed in part | `NoStartGivesALeaderBackItsMajority` | A voter that restarts while just four others are up waits for their leader to step down, up to 6 s, and for an election. |
-| 842 | [A queued job was shown as not acknowledged](0842-a-queued-job-was-not-acknowledged.md) | fixed | `AbsentVoters.LeaveAJobInTheQueueAcknowledged` | One more read of a queued job by each worker, repeated at each refresh while the job is not on record. |
+| 842 | [A queued job was shown as not acknowledged](0842-a-queued-job-was-not-acknowledged.md) | fixed in part | `AbsentVoters.LeaveAJobInTheQueueAcknowledged` | One more read of a queued job by each worker, repeated at each refresh while the job is not on record. |
 | 850 | [Low-rank factors exceeded a worker's memory](0850-low-rank-factors-exceeded-a-workers-memory.md) | fixed | `TightCluster.LowRankFactorsThatFillTheProcessWhileAMinorityIsDownWaitForIt` | A job that is too large even for all workers waits, and does not fail, until those that are down are back or removed. |
 | 851 | [A token in the audit log, and entries lost at a clean stop](0851-a-token-in-the-audit-log.md) | fixed | `test_the_audit_log_outlasts_a_clean_stop_and_keeps_no_token` | A stop takes up to a second longer if the keeper of the copies is silent. |
 | 852 | [More than 256 open uploads](0852-more-than-256-open-uploads.md) | fixed | `Uploads.ThatAreOpenedAtTheSameMomentKeepTheBound` | One more confirmed read for each new upload of a user who is no admin and has no `--max-jobs`. |
@@ -195,8 +195,8 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 975 | [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md) | fixed | `ACacheOfTwoCopies.OutlivesDisksThatAreReplacedInPairsAsSoonAsThatIsAllowed` | `may-stop` for several workers waits until the blocks that only they hold are copied. |
 | 976 | [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md) | fixed | `test_a_new_user_does_not_inherit_the_rights_of_an_admin_without_tokens` | `user add` for an admin without tokens needs `--admin` or `--no-admin`. |
 | 977 | [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md) | fixed | `AnEpochThatIsGivenAgain.IsNotServedByTheSessionOfTheJobThatHadItBefore` | None while epochs are unique. |
-| 978 | [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md) | fixed | `test_a_damaged_client_file_is_refused_and_kept` | A damaged `client.toml` must be mended first. |
-| 979 | [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md) | fixed | `test_a_token_without_its_prefix_is_not_in_the_audit_log` | One or two more hashes for each run of 64 hex digits. |
+| 978 | [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md) | fixed | `test_a_damaged_client_file_is_refused_and_kept` | A damaged `client.toml` must be mended first. Another token in it needs its digest in a node's file. |
+| 979 | [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md) | fixed | `test_a_token_without_its_prefix_is_not_in_the_audit_log`, `test_a_token_that_the_worker_does_not_know_is_not_in_the_audit_log` | Up to four more hashes for each run of 64 hex digits. |
 | 980 | [A lineage's id came back, and jobs were lost](0980-a-lineages-id-came-back.md) | fixed | `SwappedVoters.AreFoundOutOnDisksThatOnceRecoveredTheJobsOfTheOthers` | `recover` takes about a second longer, and an election in that second may have it repeated. |
 | 985 | [Another dataset was taken for A or b](0985-another-dataset-was-guessed.md) | fixed | `test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers` | More files need their datasets named, such as b beside two square matrices, or either beside a cell. |
 | 986 | [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md) | fixed | `test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused` | A whole file without its last newline is refused, and told to add one. |
