@@ -134,7 +134,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 835 | [A handle that was opened on a provisional job sent nothing](0835-a-handle-opened-on-a-provisional-job-sent-nothing.md) | fixed | `test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost` |  |
 | 840 | [gRPC's timers slept by the wall clock](0840-grpc-slept-by-the-wall-clock.md) | fixed | `test_workers_reach_a_restarted_voter_while_the_clock_is_set_back` | One more wake-up a second in each node, and about five attempts a second to reach a dead voter in place of two. |
 | 841 | [A frozen leader led old disks, and late voters stopped etcd](0841-a-frozen-leader-led-old-disks.md) | fixed in part | `NoStartGivesALeaderBackItsMajority` | A voter that restarts while just four others are up waits for their leader to step down, up to 6 s, and for an election. |
-| 842 | [A queued job was shown as not acknowledged](0842-a-queued-job-was-not-acknowledged.md) | fixed in part | `AbsentVoters.LeaveAJobInTheQueueAcknowledged` | One more read of a queued job by each worker, repeated at each refresh while the job is not on record. |
+| 842 | [A queued job was shown as not acknowledged](0842-a-queued-job-was-not-acknowledged.md) | fixed | `AbsentVoters.LeaveAJobInTheQueueAcknowledged` | One more read of a queued job by each worker, repeated at each refresh while the job is not on record. |
 | 850 | [Low-rank factors exceeded a worker's memory](0850-low-rank-factors-exceeded-a-workers-memory.md) | fixed | `TightCluster.LowRankFactorsThatFillTheProcessWhileAMinorityIsDownWaitForIt` | A job that is too large even for all workers waits, and does not fail, until those that are down are back or removed. |
 | 851 | [A token in the audit log, and entries lost at a clean stop](0851-a-token-in-the-audit-log.md) | fixed | `test_the_audit_log_outlasts_a_clean_stop_and_keeps_no_token` | A stop takes up to a second longer if the keeper of the copies is silent. |
 | 852 | [More than 256 open uploads](0852-more-than-256-open-uploads.md) | fixed | `Uploads.ThatAreOpenedAtTheSameMomentKeepTheBound` | One more confirmed read for each new upload of a user who is no admin and has no `--max-jobs`. |

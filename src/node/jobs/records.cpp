@@ -249,6 +249,7 @@ Status Records::write(const pb::Job& job, const store::BlockId& block, const std
   };
   const Status stored = members_.history().anchor(control::kJobs.key(job.id()), is_decided, put);
   if (!stored) return stored;
+  if (state == pb::QUEUED) unfinished_.announce_on_record(job);
   // Nobody need wait for the note: without it, the record is only written once more.
   scope_.spawn([this, id = job.id(), state] {
     std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {

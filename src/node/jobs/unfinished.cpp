@@ -1,6 +1,7 @@
 #include "node/jobs/unfinished.hpp"
 
 #include <set>
+#include <utility>
 
 #include "farsolve/node.pb.h"
 
@@ -23,6 +24,9 @@ UnfinishedJobs::UnfinishedJobs(Runtime& runtime, Rpc& rpc, const Directory& dire
     announced_at_[news.job().id()] = runtime.now();
     announced_.notify();
   });
+  records_ = rpc.listen<pb::JobOnRecord>([this](const Address&, const pb::JobOnRecord& news, Buffer) {
+    note_on_record(news.id(), news.input_digest());
+  });
   scope_.spawn([this] {
     for (;; refresh())
       sleep_for(
@@ -36,7 +40,26 @@ void UnfinishedJobs::note(const pb::Job& job) {
   if (control::has_ended(job.state()) || unbound) {
     jobs_.erase(job.id());
   } else if (job.state() != pb::UPLOADING) {
-    (jobs_[job.id()] = job).clear_shared_with();  // an unshare would not reach this memory
+    const pb::Job before = std::exchange(jobs_[job.id()], job);
+    jobs_[job.id()].clear_shared_with();  // an unshare would not reach this memory
+    // The table hears of the record last, or never if the quorum goes.
+    if (before.recorded_state() == pb::QUEUED) note_on_record(job.id(), before.input_digest());
+  }
+}
+
+void UnfinishedJobs::note_on_record(const std::string& id, const std::string& input_digest) {
+  const auto known = jobs_.find(id);
+  if (known == jobs_.end() || known->second.input_digest() != input_digest) return;
+  if (!known->second.has_provisional()) known->second.set_recorded_state(pb::QUEUED);
+}
+
+void UnfinishedJobs::announce_on_record(const pb::Job& job) {
+  note_on_record(job.id(), job.input_digest());
+  pb::JobOnRecord news;
+  news.set_id(job.id());
+  news.set_input_digest(job.input_digest());
+  for (const Member& worker : directory_.workers()) {
+    if (worker.live) rpc_.tell(worker.address, news, {}, Priority::urgent);
   }
 }
 

@@ -18,6 +18,8 @@ class UnfinishedJobs {
   void note(const pb::Job& job);
   // Has every worker note it at once: the quorum may go before they next look for themselves.
   void announce(const pb::Job& job);
+  // Without a quorum, a job is shown as acknowledged only by a worker that knows this.
+  void announce_on_record(const pb::Job& job);
   // Returns early once the job is announced, and at once for a moment after that.
   void wait_for_news(const std::string& id, Seconds timeout);
 
@@ -26,6 +28,7 @@ class UnfinishedJobs {
   const std::map<std::string, pb::Job>& all() const { return jobs_; }
 
  private:
+  void note_on_record(const std::string& id, const std::string& input_digest);
   void refresh();
 
   Rpc& rpc_;
@@ -34,7 +37,7 @@ class UnfinishedJobs {
   std::map<std::string, pb::Job> jobs_;
   std::map<std::string, Instant> announced_at_;  // lately
   Signal announced_;
-  Rpc::Registration announcements_;
+  Rpc::Registration announcements_, records_;
   Scope scope_;
 };
 

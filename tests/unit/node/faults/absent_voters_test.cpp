@@ -1,6 +1,5 @@
 #include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -48,8 +47,7 @@ TEST_P(AbsentVoters, LeaveAJobAcknowledgedThoughTheyGoAtOnce) {
       const auto view = cluster.once_at(name, [](Worker& w) { return w.jobs().status("slow", Seconds(0)); });
       if (view && !view->is_acknowledged()) ++unacknowledged;
     }
-    EXPECTED_TO_FAIL("bug 842: the workers' copies are from before the job was on record",
-                     EXPECT_EQ(unacknowledged, 0));
+    EXPECT_EQ(unacknowledged, 0);
   });
 }
 
