@@ -24,3 +24,5 @@ and `test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked`.
 **Cost.** `may-stop` for several workers waits until the blocks that only they hold are copied: for k of w workers, about (k/w)² of each matrix without parity. Those copies stay until the cache goes or room is short.
 
 **Still so.** As for one worker, a cache gets no copy where every other disk is short of room: under half free, and under 16 GiB.
+
+An independent tester could not break it, and left two leads by reading: `may-stop` makes no copy if the named workers fall silent between its count and its listing, or if the look at one job's record fails just then.

@@ -11,3 +11,6 @@ Found by an independent tester.
 **Test.** `test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers`.
 
 **Cost.** More files need their datasets named, such as b beside two square matrices, or either beside a cell.
+
+**Afterwards.** A second independent tester found that Python still passed over a pair of arrays named `real` and `imag`, and now stumbled over a scalar of 128 bits.
+Both are mended: `test_python_guesses_no_dataset_beside_a_pair_of_arrays` and `test_a_scalar_that_numpy_cannot_hold_does_not_count_as_a_dataset`. A MATLAB `string` now blocks a guess, since it cannot be told from a table.

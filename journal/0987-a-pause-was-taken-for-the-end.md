@@ -11,3 +11,5 @@ Found by an independent tester.
 **Test.** `test_a_pause_in_a_pipe_that_does_not_block_is_not_its_end`.
 
 **Cost.** None.
+
+**Afterwards.** A second independent tester found that this made `upload -` wait for ever if standard input was closed, since gRPC takes the free number before `main`. That is now refused: `test_a_closed_standard_input_is_refused`.

@@ -442,3 +442,26 @@ def test_a_pause_in_a_pipe_that_does_not_block_is_not_its_end(cluster: Cluster) 
     assert command.wait() == 0
     cluster.ask("commit", job_id, "b.npy")
     np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).attach(job_id).result(), B, atol=1e-9)
+
+
+def test_a_closed_standard_input_is_refused(cluster: Cluster) -> None:
+    ended = subprocess.run(["sh", "-c", f"exec {program()} upload - --id files-closed --n {N} <&-"],
+                           env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)}, timeout=60)
+    assert ended.returncode == 2
+
+
+def test_python_guesses_no_dataset_beside_a_pair_of_arrays(cluster: Cluster) -> None:
+    with h5py.File("m.h5", "w") as root:
+        root["M"] = REAL
+        root.create_dataset("K", (), [("real", float, (N, N)), ("imag", float, (N, N))])
+    with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+        farsolve.Client(cluster.config).solve("m.h5", "b.npy")
+
+
+def test_a_scalar_that_numpy_cannot_hold_does_not_count_as_a_dataset(cluster: Cluster) -> None:
+    with h5py.File("m.h5", "w") as root:
+        root["K"] = REAL
+        wide = h5py.h5t.STD_I64LE.copy()
+        wide.set_size(16)
+        h5py.h5d.create(root.id, b"count", wide, h5py.h5s.create(h5py.h5s.SCALAR))
+    np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).solve("m.h5", "b.npy"), B, atol=1e-9)

@@ -204,8 +204,12 @@ def _candidates(contents: dict[str, Any], square: bool) -> list[str]:
 
 
 def _kind(found: Any) -> str:
-    if not is_dataset(found) or _holds_containers(found.dtype):
-        return "unreadable"
+    try:
+        if not is_dataset(found) or _holds_containers(found.dtype):
+            return "unreadable"
+    except TypeError:  # numpy has no such type
+        is_number = found.id.get_type().get_class() == sys.modules["h5py"].h5t.INTEGER
+        return "scalar or text" if is_number and not found.shape else "unreadable"
     if _holds_text(found) or not found.shape or found.size <= 1:
         return "scalar or text"
     if found.ndim > 2:
@@ -217,7 +221,9 @@ def _holds_containers(dtype: np.dtype[Any]) -> bool:
     """Each entry may be an array, whatever the shape: MATLAB's cells, records and the like."""
     if dtype.kind == "O":
         return sys.modules["h5py"].check_string_dtype(dtype) is None
-    return bool(dtype.subdtype or (dtype.names and not _is_pair(dtype)))
+    if dtype.names:
+        return not _is_pair(dtype) or any(dtype[name].kind not in "fiu" for name in dtype.names)
+    return bool(dtype.subdtype)
 
 
 def _holds_text(dataset: Any) -> bool:

@@ -1,6 +1,8 @@
 #include "client/upload/piped_upload.hpp"
 
+#include <fcntl.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
@@ -33,6 +35,8 @@ class PipeReader {
         next_row_(upload.first_row) {
     if (upload.pipe.path != "-") opened_.reset(std::fopen(upload.pipe.path.c_str(), "rbe"));
     if (upload.pipe.path != "-" && !opened_) refuse("cannot be read: {}", std::strerror(errno));
+    // What was inherited lacks this flag: a library has taken the free number before main().
+    if (!opened_ && (::fcntl(STDIN_FILENO, F_GETFD) & FD_CLOEXEC)) refuse("is closed");
     stamp_ = stamp_of(::fileno(file()));
   }
 
