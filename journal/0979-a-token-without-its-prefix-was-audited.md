@@ -23,3 +23,6 @@ An independent tester gave a new token's digits as an id to a worker that was ju
 **Test.** `test_a_token_that_the_worker_does_not_know_is_not_in_the_audit_log`, which needs no race. The tester's restarts now hide the digits, 3 times of 3.
 
 **Cost.** The same hashes once more for an audited request.
+
+A third tester presented such digits without their prefix too, and they were logged. Now they are not: `test_digits_that_are_presented_without_their_prefix_are_not_in_the_audit_log`.
+Digits that a worker has never known as a token, and that the request does not present, cannot be told from an id.

@@ -424,3 +424,10 @@ def test_the_audit_log_outlives_workers_that_are_retired_one_by_one(new_cluster:
         wait_until(lambda: state(name) == "down", "the stop", every_s=1)
         cluster.ask("remove", name)
     assert any("/users/mallory" in entry["request"] for entry in cluster.ask("audit")["entries"])
+
+
+def test_digits_that_are_presented_without_their_prefix_are_not_in_the_audit_log(cluster: Cluster) -> None:
+    name, digits = uuid.uuid4().hex, secrets.token_hex(32)
+    assert cluster.request("PUT", f"/v1/jobs/{name}/{digits}", {"n": 1}, token=digits).status == 401
+    log = cluster.run("audit", json=True).checked().stdout
+    assert f"PUT /v1/jobs/{name}" in log and digits not in log

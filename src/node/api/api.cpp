@@ -60,8 +60,9 @@ std::string without_tokens(std::string text, Worker& worker, std::string_view pr
   if (worker.services().settings.authenticate == 0) return text;
   const auto is_same = [](unsigned char c, char digit) { return std::tolower(c) == digit; };
   for (const std::string& token : possible_tokens(text)) {
-    if (token != presented && !worker.accounts().recognise(token)) continue;
-    const auto found = std::ranges::search(text, token.substr(token.find('_') + 1), is_same);
+    const std::string digits = token.substr(token.find('_') + 1);
+    if (token != presented && digits != presented && !worker.accounts().recognise(token)) continue;
+    const auto found = std::ranges::search(text, digits, is_same);
     if (!found.empty()) text.replace(found.begin(), found.end(), "(hidden)");
   }
   return text;
