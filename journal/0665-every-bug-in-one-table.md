@@ -186,6 +186,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 961 | [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md) | fixed | `AuditHandover.OfARingThatWasCutShortHoldsUpNoDrain` | When a worker leaves with an unreadable file, the entries in it keep only their other copy. |
 | 962 | [Voters vouched that should not have](0962-voters-vouched-that-should-not-have.md) | fixed | `Witnesses.ADiskThatKnowsItIsRolledBackVouchesForNobody` | A start that needs such a voter waits. |
 | 963 | [Voters that ran on with a lost history were elected](0963-two-histories-are-kept-apart.md) | fixed in part | `test_voters_that_ran_on_with_a_lost_history_do_not_reach_the_others` | A new connection between two voters' etcd waits for one call between their supervisors. |
+| 964 | [A lagging voter carried a lost history to the others](0964-a-lagging-voter-carried-a-lost-history.md) | fixed in part | `AVoterThatLaggedIsPartedFromOnceItTakesALostHistory` | Each supervisor makes 14 more small calls a second. |
 | 965 | [A client ran out of files](0965-a-client-ran-out-of-files.md) | fixed | `Scarcity` | Threads that waited for one discovery all turn to the worker that it found. |
 | 966 | [A commit failed unnoted](0966-a-commit-failed-unnoted.md) | fixed | `test_a_commit_without_memory_fails_and_leaves_no_x_of_another_b` | None. |
 | 967 | [The caller's rounding mode](0967-the-callers-rounding-mode.md) | fixed | `test_the_callers_rounding_mode_changes_no_jobs_name_and_stays_the_callers` | A call saves and restores the environment. |

@@ -11,8 +11,8 @@ Within 3 s the four followed one of the three. So the danger did not end after 5
 until its supervisor has compared logs with the caller's (`VoterWitness::may_meet`). It closes the connection if they contradict each other, or if the caller shows nothing. etcd then calls again.
 
 - *It takes no majority and no clock.* Each pair decides for itself, and nobody gives anything up. A voter that wakes is checked before its first message.
-- *One check is enough for a connection.* etcd closes one that has been silent for 5 s, so none outlasts a longer freeze or cut.
-- *No covered fault stops the others.* Within one history no two logs contradict each other. One that lags, a learner and an earlier release are all let in, and open connections are never touched.
+- *No connection outlasts a long freeze or cut.* etcd closes one that has been silent for 5 s. But one check was not enough: a lagging voter took a lost history after it had been let in, and with real etcd a confirmed write was overwritten. [0964](0964-a-lagging-voter-carried-a-lost-history.md) checks again.
+- *No covered fault stops the others.* Within one history no two logs contradict each other. One that lags, a learner and an earlier release are all let in, and an open connection is closed only on a contradiction.
 
 Stopping etcd whenever a voter loses its majority was the other way, and was not built. A frozen etcd wakes together with its supervisor, and can speak before it is stopped. And slow supervisors would stop a healthy cluster.
 
@@ -23,5 +23,5 @@ Stopping etcd whenever a voter loses its majority was the other way, and was not
 The proxy relies on etcd's field `X-Peerurls`, and the first test fails if that goes.
 
 **What is left.** A voter that has not recorded the new history's first commit seems only to lag, and must be let in, since that is how a true history comes back. So a lost history that returns within about a second of that commit
-gets connections, keeps them, and can be elected unless five contradict it first. It is the gap that [0925](0925-voters-compare-their-logs.md) has too, and `ALostHistoryThatReturnsDuringTheOthersFirstCommitMeetsNoneOfThem` is expected to fail.
-The proxy of an earlier release checks nobody, so all the voters need this one.
+gets connections to those that have not, and can win them over or be elected. It is the gap that [0925](0925-voters-compare-their-logs.md) has too, and `ALostHistoryThatReturnsDuringTheOthersFirstCommitMeetsNoneOfThem` is expected to fail.
+[0964](0964-a-lagging-voter-carried-a-lost-history.md) leaves a second window. The proxy of an earlier release checks nobody, so all the voters need this one.

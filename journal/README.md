@@ -433,6 +433,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0961 [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md)
 - 0962 [Voters vouched that should not have](0962-voters-vouched-that-should-not-have.md)
 - 0963 [Two histories are kept apart](0963-two-histories-are-kept-apart.md)
+- 0964 [A lagging voter carried a lost history](0964-a-lagging-voter-carried-a-lost-history.md)
 - 0965 [A client ran out of files](0965-a-client-ran-out-of-files.md)
 - 0966 [A commit failed unnoted](0966-a-commit-failed-unnoted.md)
 - 0967 [The caller's rounding mode](0967-the-callers-rounding-mode.md)

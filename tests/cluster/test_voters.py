@@ -23,6 +23,14 @@ from farsolve_lab import Cluster, Json, System, wait_until
 from farsolve_lab.command import Running
 
 
+def copy_once_still(cluster: Cluster, voter: str, copy: Path) -> None:
+    """A voter that was just paused may still finish a call that deletes or renames a file."""
+    command = ["cp", "-a", "--sparse=always", str(cluster.node(voter).data_dir), str(copy)]
+    if subprocess.run(command).returncode != 0:
+        shutil.rmtree(copy)
+        subprocess.run(command, check=True)
+
+
 def etcd_status(cluster: Cluster, voter: str) -> Json | None:
     """Asks etcd itself, not the service."""
     node = cluster.node(voter)
@@ -364,7 +372,7 @@ def test_old_disks_and_absent_voters_do_not_outvote_the_truth(new_cluster: NewCl
     old_disks = {voter: scratch / voter for voter in ("voter1", "voter3", "voter5")}
     cluster.pause(*old_disks)
     for voter, old in old_disks.items():
-        subprocess.run(["cp", "-a", "--sparse=always", cluster.node(voter).data_dir, old], check=True)
+        copy_once_still(cluster, voter, old)
     cluster.resume(*old_disks)
     result = cluster.solve(solved, id="solved")["result_sha256"]
     cluster.run("delete", "deleted").checked()
@@ -399,8 +407,8 @@ def test_a_frozen_leader_does_not_lead_old_disks_and_late_voters_do_not_depose_t
     workers = [worker for worker in cluster.workers() if worker not in frozen]
     old, late = voters[::2], voters[1::2]
     cluster.pause(*frozen, *old)
-    subprocess.run(["cp", "-a", "--sparse=always", *(cluster.node(voter).data_dir for voter in old), scratch],
-                   check=True)
+    for voter in old:
+        copy_once_still(cluster, voter, scratch / Path(cluster.node(voter).data_dir).name)
     cluster.cut(site, keep_clients=True)
     cluster.resume(*old)
 
@@ -457,8 +465,8 @@ def test_voters_that_ran_on_with_a_lost_history_do_not_reach_the_others(new_clus
     members = member_ids(cluster)
     cluster.kill(*absent)
     cluster.pause(*old)
-    subprocess.run(["cp", "-a", "--sparse=always", *(cluster.node(voter).data_dir for voter in old), scratch],
-                   check=True)
+    for voter in old:
+        copy_once_still(cluster, voter, scratch / Path(cluster.node(voter).data_dir).name)
     cluster.resume(*old)
 
     def status_of(voter: str) -> Json:

@@ -39,10 +39,11 @@ class EtcdProcess {
   bool running();
   // Lets a leader hand over first. Waits in a fiber.
   void stop();
+  void hang_up_on(const std::string& url) { peer_proxy_.hang_up_on(url); }
 
  private:
   const std::shared_ptr<const std::filesystem::path> run_folder_;  // removed with it
-  const EtcdProxy client_proxy_, peer_proxy_;
+  EtcdProxy client_proxy_, peer_proxy_;
   pid_t id_ = 0;
   bool reaped_ = false;
 };

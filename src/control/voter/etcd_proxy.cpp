@@ -53,6 +53,8 @@ class Relay : public std::enable_shared_from_this<Relay> {
     gate_ = nullptr;
   }
 
+  bool is_from(const std::string& url) const { return caller_url_ == url; }
+
  private:
   using Tray = std::array<char, 16 * kKiB>;
 
@@ -91,6 +93,7 @@ class Relay : public std::enable_shared_from_this<Relay> {
             });
           };
           const auto url = gate_ && &tray == &inward_ ? find_caller({tray.data(), size}) : std::nullopt;
+          if (url) caller_url_ = url;
           url ? std::exchange(gate_, nullptr)(*url, pass_on) : pass_on(true);
         });
   }
@@ -100,6 +103,7 @@ class Relay : public std::enable_shared_from_this<Relay> {
   asio::steady_timer unanswered_;
   EtcdProxy::Gate gate_;  // until it has been asked
   std::string recent_;    // of what came in before that
+  std::optional<std::string> caller_url_;
   bool has_begun_ = false;
   Tray inward_, outward_;
 };
@@ -125,6 +129,12 @@ class EtcdProxy::State {
     }
   }
 
+  void hang_up_on(const std::string& url) {
+    for (const auto& each : relays_) {
+      if (const auto relay = each.lock(); relay && relay->is_from(url)) relay->close();
+    }
+  }
+
  private:
   void admit(net::Stream caller) {
     std::erase_if(relays_, [](const auto& relay) { return relay.expired(); });
@@ -145,5 +155,7 @@ EtcdProxy::EtcdProxy(EventLoop& loop, const Address& address, net::tls::Context 
     : state_(std::make_unique<State>(loop, address, std::move(tls), socket, std::move(gate))) {}
 
 EtcdProxy::~EtcdProxy() = default;
+
+void EtcdProxy::hang_up_on(const std::string& url) { state_->hang_up_on(url); }
 
 }  // namespace farsolve::control

@@ -23,6 +23,9 @@ class EtcdProxy {
             const std::filesystem::path& socket, Gate gate = {});
   ~EtcdProxy();  // and the connections through it
 
+  // Closes the connections on which the member with that peer URL has named itself to the gate.
+  void hang_up_on(const std::string& url);
+
  private:
   class State;
   std::unique_ptr<State> state_;

@@ -120,6 +120,15 @@ void VoterSupervisor::watch_etcd() {
     spdlog::warn("{} holds another history than a majority of the voters", self_.name);
     damaged = true;
   });
+  for (const VoterConfig& voter : config_.voters) {
+    if (voter.name == self_.name) continue;
+    beside.spawn([&] {
+      for (;;) {
+        witness_.wait_for_contradiction(supervisor_address(voter));
+        if (etcd_) etcd_->hang_up_on(peer_url(voter, config_.tls));
+      }
+    });
+  }
   while (etcd_->running()) {
     if (damaged) return set_database_aside();
     const Instant next = now() + kTick;

@@ -25,6 +25,7 @@ constexpr Seconds kStatusLasts{2};  // less than an election takes
 // A replaced voter leaps ahead, past any tick of its predecessor that only an absent voter knows.
 constexpr Index kLeap = 1'000'000;
 constexpr Seconds kTimeToReadLog{2};
+constexpr Seconds kCompareAgainAfter{0.5};  // far less than a follower waits before it stands for election
 
 // An old disk that a majority has taken in is old no more, but voters that were away may know later ticks of
 // it, from the history that was lost. So it leaps to a tick that they cannot know. Whatever the clock says,
@@ -179,6 +180,17 @@ bool VoterWitness::may_meet(const Address& voter) {
   if (request.index() == 0) return true;
   const auto reply = rpc_.call<pb::CommittedEntry>(voter, request, kTimeToReadLog);
   return reply ? !log_.contradicts(reply->message) : is_not_served(reply.error());
+}
+
+void VoterWitness::wait_for_contradiction(const Address& voter) {
+  for (;;) {
+    sleep_for(kCompareAgainAfter);
+    if (!capture([&] { log_.read_on(); })) continue;
+    const pb::ShowCommittedEntry request = question_about_log();
+    if (request.index() == 0) continue;
+    const auto reply = rpc_.call<pb::CommittedEntry>(voter, request, kTimeToReadLog);
+    if (reply && log_.contradicts(reply->message)) return;
+  }
 }
 
 pb::ShowCommittedEntry VoterWitness::question_about_log() const {

@@ -56,6 +56,10 @@ class VoterWitness {
   // Whether etcd may exchange raft messages with that voter's: it has just shown a log that does not
   // contradict this one. May be called beside the others.
   bool may_meet(const Address& voter);
+  // One that only lagged when they met may take another history later. So this compares again and again, and
+  // returns once that voter shows a contradiction: never for silence or an error. May be called beside the
+  // others.
+  void wait_for_contradiction(const Address& voter);
   // Ticks, and returns false if the disk turns out to be old after all.
   bool while_running(bool has_etcd_log);
   Status condemn();

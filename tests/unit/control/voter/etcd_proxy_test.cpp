@@ -27,17 +27,18 @@ class ProxyGates : public testing::Test {
     ASSERT_EQ(listen(listener, 1), 0);
     EventLoop loop(1);
     block_on(loop, [&] {
-      const EtcdProxy proxy(loop, host + ":23801", net::tls::Context::for_etcd({}), folder / "peer",
-                            [&](const std::string& url, std::function<void(bool)> answer) {
-                              asked.push_back(url);
-                              decide = std::move(answer);
-                            });
+      EtcdProxy proxy(loop, host + ":23801", net::tls::Context::for_etcd({}), folder / "peer",
+                      [&](const std::string& url, std::function<void(bool)> answer) {
+                        asked.push_back(url);
+                        decide = std::move(answer);
+                      });
       sockaddr_in port{.sin_family = AF_INET,
                        .sin_port = htons(23801),
                        .sin_addr = {inet_addr(host.c_str())},
                        .sin_zero = {}};
       ASSERT_EQ(connect(caller, reinterpret_cast<sockaddr*>(&port), sizeof port), 0);
       until([&] { return (etcd = accept(listener, nullptr, nullptr)) >= 0; });
+      hang_up_on = [&](const std::string& url) { proxy.hang_up_on(url); };
       body();
       decide = nullptr;
     });
@@ -65,6 +66,7 @@ class ProxyGates : public testing::Test {
       etcd = -1;
   std::vector<std::string> asked;
   std::function<void(bool)> decide;
+  std::function<void(const std::string&)> hang_up_on;
   std::string heard;
   bool closed = false;
 };
@@ -97,6 +99,21 @@ TEST_F(ProxyGates, AreAskedOnceForAConnection) {
     decide(true);
     until([&] { return heard == request + request; });
     EXPECT_EQ(asked.size(), 1u);
+  });
+}
+
+TEST_F(ProxyGates, HangUpOnAnAdmittedCallerAndOnNoOther) {
+  with_connection([&] {
+    const std::string request = "POST /raft HTTP/1.1\r\nX-Peerurls: http://a:1\r\n\r\nvote for me";
+    say(request);
+    until([&] { return !asked.empty(); });
+    ASSERT_TRUE(decide);
+    decide(true);
+    hang_up_on("http://b:1");
+    say(request);
+    until([&] { return heard == request + request; });
+    hang_up_on("http://a:1");
+    until([&] { return closed; });
   });
 }
 

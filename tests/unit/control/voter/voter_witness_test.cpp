@@ -62,6 +62,13 @@ class Witnesses : public testing::Test {
     for (const int i : voters) voter(i).run([&] { log.save(voter(i).disk()); });
   }
 
+  // Appends to a log that has just those ten.
+  void take_lost_history(int i) {
+    const LogWriter log =
+        LogWriter().entries(1, 10, 1, "common").commit(10).entries(11, 30, 1, "lost").commit(30);
+    voter(i).run([&] { log.save(voter(i).disk()); });
+  }
+
   // From its next start on, the voter tells its saved state, and answers about its log with `show`.
   void stand_in(int i, const std::function<pb::CommittedEntry()>& show) {
     voter(i).boot([this, i, show] {
@@ -84,6 +91,17 @@ class Witnesses : public testing::Test {
       }
     });
     return names;
+  }
+
+  // Whether this voter closes the other's connections within that time.
+  bool parts_from(int i, int other, Seconds time) {
+    bool parts = false;
+    const auto watch = [&] {
+      witnesses[i]->wait_for_contradiction(peers[other].address);
+      parts = true;
+    };
+    voter(i).run([&] { race({watch, [&] { sleep_for(time); }}).value(); });
+    return parts;
   }
 
   // After a long while, a letter for each voter.
@@ -412,6 +430,53 @@ TEST_F(Witnesses, ALostHistoryThatReturnsDuringTheOthersFirstCommitMeetsNoneOfTh
     ASSERT_EQ(met_by(0), "2467");
     const std::string met = met_by(1);
     EXPECTED_TO_FAIL("bug 960: those that have not recorded it seem only to lag", EXPECT_EQ(met, "35"));
+  });
+}
+
+TEST_F(Witnesses, AVoterThatLaggedIsPartedFromOnceItTakesALostHistory) {
+  with_cluster([&] {
+    commit({3, 5}, 30, 1, "lost");
+    commit({0, 2, 4, 6}, 20, 1, "new");
+    commit({1}, 10, 1, "");
+    voter(7).lose_power();
+    ASSERT_EQ(met_by(0), "1246");
+    ASSERT_EQ(met_by(1), "023456");
+    Scope beside;
+    beside.spawn([&] {
+      sleep_for(Seconds(10));
+      take_lost_history(1);
+    });
+    const Instant began = now();
+    EXPECT_TRUE(parts_from(0, 1, Seconds(11)));
+    EXPECT_TRUE(now() - began > Seconds(10));
+    EXPECT_TRUE(parts_from(1, 0, Seconds(1)));
+  });
+}
+
+TEST_F(Witnesses, NoVoterIsPartedFromForLaggingOrSilenceOrAnError) {
+  with_cluster([&] {
+    commit({0}, 30, 5, "kept");
+    commit({1}, 20, 5, "kept");
+    for (const int i : {3, 4, 5, 6}) voter(i).lose_power();
+    voter(3).wipe();
+    voter(4).boot([] { world::sleep_forever(); });
+    stand_in(5, []() -> pb::CommittedEntry { throw Failure(error(Code::failed, "The disk fails.")); });
+    restart({3, 4, 5});
+    world.partition({"7"});
+    for (int other = 1; other < 8; ++other) EXPECT_FALSE(parts_from(0, other, Seconds(10))) << other;
+    EXPECT_FALSE(parts_from(1, 0, Seconds(10)));
+  });
+}
+
+TEST_F(Witnesses, AVoterThatLaggedAndTakesALostHistoryIsPartedFromThoughItShowsNothing) {
+  with_cluster([&] {
+    commit({0, 2, 4, 6, 7}, 20, 1, "new");
+    commit({1}, 10, 1, "");
+    ASSERT_TRUE(met_by(0).starts_with("1"));
+    world.partition({"1"});  // its supervisor's calls, which etcd's do not depend on
+    take_lost_history(1);
+    const bool parts = parts_from(0, 1, Seconds(3));
+    EXPECTED_TO_FAIL("bug 960: silence closes no connection", EXPECT_TRUE(parts));
   });
 }
 
