@@ -16,3 +16,5 @@ So that this is rare, `recover` has the workers save the new lineage before it r
 
 **Cost.** `recover` takes about a second longer. An election in that second may ask for a second `recover`. No format has changed.
 Disks from before this fix may already hold such a pair of lineages, until the next recovery.
+If three of eight workers were given up by `recover`, and return in a power cycle while two others are down, the cluster stalls until those two return or are given up.
+A third way for A to go on is in [0981](0981-two-halves-saw-two-recoveries.md).

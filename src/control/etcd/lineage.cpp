@@ -34,6 +34,9 @@ Result<std::string> restore_from_bookmark(Disk& disk) {
 
 std::string random_id() { return fmt::format("{:016x}", this_runtime().random()); }
 
+// An id is a stem, and after a recovery also a suffix.
+std::string stem_of(const std::string& id) { return id.substr(0, id.find('-')); }
+
 // The etcd named `other` may list the present name as reconciled, and would then take all that is decided
 // from now on for restored. So the name ends here.
 void await_jobs_of(pb::Lineage& lineage, const std::string& other) {
@@ -65,6 +68,10 @@ bool accounts_for(const Entry& entry, const std::string& id) {
   return id == lineage.id() || std::ranges::count(lineage.reconciled(), id) > 0;
 }
 
+bool continues(const Entry& entry, const std::string& id) {
+  return accounts_for(entry, id) && stem_of(id) == stem_of(decode<pb::Lineage>(entry).id());
+}
+
 bool has_predecessor(const Entry& lineage) {
   return awaits_recovery(lineage) || decode<pb::Lineage>(lineage).reconciled_size() > 0;
 }
@@ -80,6 +87,9 @@ bool declare_reconciled(KeyValue& etcd, const Entry& entry, const Entry& bookmar
   auto lineage = decode<pb::Lineage>(entry);
   lineage.mutable_reconciled()->MergeFrom(lineage.unreconciled());
   lineage.clear_unreconciled();
+  // Workers that were given up may know of an etcd that lists the present id as reconciled.
+  lineage.add_reconciled(lineage.id());
+  lineage.set_id(stem_of(lineage.id()) + "-" + random_id());
   pb::RememberedWorkers known;
   known.mutable_names()->Assign(workers.begin(), workers.end());
   const Transaction transaction{

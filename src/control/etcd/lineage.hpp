@@ -18,7 +18,9 @@ inline constexpr char kBookmarkFile[] = "control/bookmark";
 bool awaits_recovery(const Entry& lineage);
 // Whether the etcd is the one named `id`, or has had that one's jobs restored.
 bool accounts_for(const Entry& lineage, const std::string& id);
-// Whether any worker has ever reported that it knew an earlier etcd.
+// Whether it is the one named `id`, renamed at most by recoveries, and so must have that one's bookmarks.
+bool continues(const Entry& lineage, const std::string& id);
+// Whether any worker has ever reported that it knew an earlier etcd, or there has been a recovery.
 bool has_predecessor(const Entry& lineage);
 Error recovery_pending();
 

@@ -51,8 +51,7 @@ bool may_have_forgotten(const pb::Bookmark& bookmark) {
 
 bool is_missing(const pb::Bookmark& bookmark, const Entry& lineage, const Entry& found) {
   if (bookmark.lineage().empty()) return false;
-  if (bookmark.lineage() != decode<pb::Lineage>(lineage).id())
-    return !accounts_for(lineage, bookmark.lineage());
+  if (!continues(lineage, bookmark.lineage())) return !accounts_for(lineage, bookmark.lineage());
   return found.modified != bookmark.revision();
 }
 
@@ -378,7 +377,7 @@ std::vector<pb::Bookmark> HistoryGuard::poll(const Witnesses& witnesses, std::ve
   for (const Member& worker : workers) {
     if (!is_lacking(worker)) {
       different[answers.at(worker.name).SerializeAsString()] = answers.at(worker.name);
-    } else if (!suffices) {
+    } else if (!suffices && !may_know_more(worker)) {  // those are up, and some other is not
       lacking.push_back(worker.name);
     }
   }

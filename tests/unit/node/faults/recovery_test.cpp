@@ -657,6 +657,28 @@ class SwappedVoters : public RewoundVoters {
     expect_recovery();
   }
 
+  // Only the other half of the workers sees it. Returns the history that it replaces.
+  Snapshot swap_and_recover_without(const Names& absent, const Snapshot& other) {
+    each(all, &world::Node::crash);
+    Snapshot replaced = swap_for(other);
+    const Names& present = absent == ones ? twos : ones;
+    each(present, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    const Waiver waiver{{absent.begin(), absent.end()}, true};
+    cluster.once_at(present[0], [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+    sleep_for(kUntilAllIsQuiet);
+    return replaced;
+  }
+
+  void expect_recovery_after_a_restart_on(const Snapshot& other) {
+    each(all, &world::Node::crash);
+    swap_for(other);
+    each(all, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    expect_recovery();
+  }
+
+  const Names ones{"a1", "b1", "c1", "d1"}, twos{"a2", "b2", "c2", "d2"};
   const Snapshot empty = cluster.etcd.snapshot();
 };
 
@@ -702,6 +724,50 @@ TEST_P(SwappedVoters, AlsoIfNoWorkerSawThatRecoveryEnd) {
     each(all, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
     expect_a_job_to_outlive_a_swap_for(root_disks);
+  });
+}
+
+TEST_P(SwappedVoters, AlsoIfEachRecoveryWasSeenByAnotherHalfOfTheWorkers) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
+    const Snapshot volumes = swap_and_recover_without(ones, empty);
+    const Snapshot root_disks = swap_and_recover_without(twos, volumes);
+    solve();
+    expect_recovery_after_a_restart_on(root_disks);
+  });
+}
+
+TEST_P(SwappedVoters, AreFoundOutByWorkersThatWereGivenUpAndKnowBetter) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
+    each(twos, &world::Node::crash);
+    const Snapshot old = cluster.etcd.snapshot();
+    sleep_for(kUntilAllIsQuiet);
+    solve();
+    swap_and_recover_without(ones, old);
+    each(ones, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    expect_recovery();
+  });
+}
+
+TEST_P(SwappedVoters, BlameOnlyTheAbsentAfterARecoveryThatNoWorkerSawEnd) {
+  cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
+    swap_for(empty);
+    bool has_ended = false;
+    cluster.etcd.on_write([&](const Address&, const control::Entry& entry) {
+      has_ended |= entry.key == control::kRecoveredWithKey;
+    });
+    Scope recovery;
+    recovery.spawn([&] { std::ignore = capture([&] { recover().value(); }); });
+    while (!has_ended) sleep_for(Seconds(0.0001));
+    cluster.etcd.on_write({});
+    each(all, [](world::Node& node) { node.lose_power(); });
+    swap_for(cluster.etcd.snapshot());
+    each({"a1", "a2", "b1", "b2", "c1", "c2", "d1"}, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    expect_no_service({"a1"}, "(not d2)");
   });
 }
 
