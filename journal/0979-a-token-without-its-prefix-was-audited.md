@@ -24,5 +24,5 @@ An independent tester gave a new token's digits as an id to a worker that was ju
 
 **Cost.** The same hashes once more for an audited request.
 
-A third tester presented such digits without their prefix too, and they were logged. Now they are not: `test_digits_that_are_presented_without_their_prefix_are_not_in_the_audit_log`.
+A third tester presented such digits without their prefix too, and a fourth in capitals, and they were logged. Now they are not: `test_digits_that_are_presented_without_their_prefix_are_not_in_the_audit_log`.
 Digits that a worker has never known as a token, and that the request does not present, cannot be told from an id.

@@ -15,3 +15,4 @@ The tester also saw that, after a recovery that no worker saw end, the error nam
 
 **Cost.** Each recovery adds an id to the lineage's record, and ids are 33 characters long after one. No format has changed.
 The costs of 0980 now also follow a recovery that only vouched for the voters. A worker with an empty disk that joins just as a recovery ends may have it repeated.
+After a recovery that only vouched for the voters, a second `recover` is no longer refused for want of `--force`, as after any other.

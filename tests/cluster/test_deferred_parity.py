@@ -209,7 +209,8 @@ def test_a_commit_does_not_take_the_rows_of_a_sender_that_has_gone(new_cluster: 
 
 def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: NewCluster,
                                                                   example: Example) -> None:
-    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    # Spare copies need a disk that is half free, or has 16 GiB. The machine's own may be neither.
+    cluster, system = new_cluster(settings=DEFERRING | {"disk_mb": 2000}), example("dam", N)
     cluster.solve(system, id="quick", **SLOWLY)
     holders = holders_of_first_row(cluster, system)
     cluster.ask("may-stop", *holders, wait=True, timeout=120)

@@ -426,8 +426,11 @@ def test_the_audit_log_outlives_workers_that_are_retired_one_by_one(new_cluster:
     assert any("/users/mallory" in entry["request"] for entry in cluster.ask("audit")["entries"])
 
 
-def test_digits_that_are_presented_without_their_prefix_are_not_in_the_audit_log(cluster: Cluster) -> None:
+@pytest.mark.parametrize("in_capitals", [False, True])
+def test_digits_that_are_presented_without_their_prefix_are_not_in_the_audit_log(cluster: Cluster,
+                                                                                 in_capitals: bool) -> None:
     name, digits = uuid.uuid4().hex, secrets.token_hex(32)
+    digits = digits.upper() if in_capitals else digits
     assert cluster.request("PUT", f"/v1/jobs/{name}/{digits}", {"n": 1}, token=digits).status == 401
     log = cluster.run("audit", json=True).checked().stdout
     assert f"PUT /v1/jobs/{name}" in log and digits not in log

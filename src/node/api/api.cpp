@@ -61,7 +61,8 @@ std::string without_tokens(std::string text, Worker& worker, std::string_view pr
   const auto is_same = [](unsigned char c, char digit) { return std::tolower(c) == digit; };
   for (const std::string& token : possible_tokens(text)) {
     const std::string digits = token.substr(token.find('_') + 1);
-    if (token != presented && digits != presented && !worker.accounts().recognise(token)) continue;
+    const bool is_presented = token == presented || std::ranges::equal(presented, digits, is_same);
+    if (!is_presented && !worker.accounts().recognise(token)) continue;
     const auto found = std::ranges::search(text, digits, is_same);
     if (!found.empty()) text.replace(found.begin(), found.end(), "(hidden)");
   }
