@@ -133,8 +133,12 @@ bool Lineage::was_overlooked(const Entry& entry, const std::string& worker) {
   if (const auto lineage = decode<pb::Lineage>(entry);
       std::ranges::count(lineage.reconciled(), remembered) == 0)
     return false;
-  const auto known = decode<pb::RememberedWorkers>(
-      etcd_.commit({.reads = {{KeyRange::only(kRecoveredWithKey)}}}).value().single(0));
+  const Outcome seen =
+      etcd_.commit({.reads = {{KeyRange::only(kRecoveredWithKey)}, {KeyRange::only(kWorkers.key(worker))}}})
+          .value();
+  // No endorsement has asked a removed worker, which may have gone on with that etcd.
+  if (decode<pb::WorkerRecord>(seen.single(1)).removed() && !continues(entry, remembered)) return true;
+  const auto known = decode<pb::RememberedWorkers>(seen.single(0));
   return !known.names().empty() && std::ranges::count(known.names(), worker) == 0;
 }
 

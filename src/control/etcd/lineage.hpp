@@ -47,7 +47,8 @@ class Lineage {
   // rebuilt one, so it founds the lineage only in a `founding` term. An `overlooked` one has the recovery
   // repeated.
   Entry settle(Entry lineage, std::optional<Term> founding, bool overlooked);
-  // Whether this disk's etcd counts as restored, by a recovery that never knew of `worker`. Throws Failure.
+  // Whether this disk's etcd counts as restored, by a recovery that never knew of `worker`, or after which it
+  // was removed. Throws Failure.
   bool was_overlooked(const Entry& lineage, const std::string& worker);
   const std::string& id() const { return id_; }
   // The etcd that this disk belongs to. Empty if the disk is new.

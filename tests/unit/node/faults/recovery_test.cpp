@@ -737,6 +737,34 @@ TEST_P(SwappedVoters, AlsoIfEachRecoveryWasSeenByAnotherHalfOfTheWorkers) {
   });
 }
 
+TEST_P(SwappedVoters, AreFoundOutByRemovedWorkersThatWentOnWithTheOthers) {
+  cluster.run([&] {
+    const Names five{"a1", "b1", "b2", "c1", "d1"}, three{"a2", "c2", "d2"};
+    sleep_for(kUntilAllIsQuiet);
+    each(five, &world::Node::crash);
+    const Snapshot volumes = swap_for(empty);
+    const Waiver waiver{{five.begin(), five.end()}, true};
+    cluster.once_at("a2", [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+    sleep_for(kUntilAllIsQuiet);
+    for (const std::string& name : five)
+      cluster.at("a2", [&](Worker& worker) { return worker.members().remove(name); }).value();
+    each(three, &world::Node::crash);
+    const Snapshot root_disks = swap_for(volumes);
+    each(five, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    solve();
+    each(five, &world::Node::crash);
+    swap_for(root_disks);
+    each(three, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    each(five, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    expect_recovery();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
 TEST_P(SwappedVoters, AreFoundOutByWorkersThatWereGivenUpAndKnowBetter) {
   cluster.run([&] {
     sleep_for(kUntilAllIsQuiet);
