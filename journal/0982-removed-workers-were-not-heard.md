@@ -12,3 +12,6 @@ Then the voters were on B again, and the five returned. Nobody asked for a recov
 **Test.** `SwappedVoters.AreFoundOutByRemovedWorkersThatWentOnWithTheOthers`, which fails without the fix.
 
 **Cost.** One more `recover` when such a worker returns with its disk. Until one of them returns, B cannot know of the job.
+
+**The fix at first caused a loop,** as a second independent tester showed. A removed worker that its full site kept out stayed removed, and had every recovery repeated.
+Now it asks once for each start of its process: `ALargeSite.ThatKeepsARemovedWorkerOutIsNotRecoveredAgainAndAgain`. That recovery does not hear a worker that is kept out.

@@ -137,7 +137,10 @@ bool Lineage::was_overlooked(const Entry& entry, const std::string& worker) {
       etcd_.commit({.reads = {{KeyRange::only(kRecoveredWithKey)}, {KeyRange::only(kWorkers.key(worker))}}})
           .value();
   // No endorsement has asked a removed worker, which may have gone on with that etcd.
-  if (decode<pb::WorkerRecord>(seen.single(1)).removed() && !continues(entry, remembered)) return true;
+  // It says so once: if it is kept out, no recovery will ever know of it.
+  const bool is_removed = decode<pb::WorkerRecord>(seen.single(1)).removed();
+  if (is_removed && had_recovery_repeated_) return false;
+  if (is_removed && !continues(entry, remembered)) return true;
   const auto known = decode<pb::RememberedWorkers>(seen.single(0));
   return !known.names().empty() && std::ranges::count(known.names(), worker) == 0;
 }
@@ -165,6 +168,7 @@ Entry Lineage::settle(Entry entry, std::optional<Term> founding, bool overlooked
     lineage = decode<pb::Lineage>(entry);
   }
 
+  had_recovery_repeated_ |= overlooked && awaits_recovery(entry);
   id_ = remembered.empty() || (!reports && !awaits_recovery(entry)) ? lineage.id() : remembered;
   // A full disk must not keep the worker out.
   if (id_ != *on_disk_ && save_sealed(disk_, kFile, id_)) on_disk_ = id_;

@@ -59,6 +59,7 @@ class Lineage {
   Disk& disk_;
   std::string id_;
   std::optional<std::string> on_disk_;
+  bool had_recovery_repeated_ = false;
 };
 
 }  // namespace farsolve::control

@@ -49,6 +49,25 @@ TEST_F(ALargeSite, WithHalfOfTheWorkersIsCutOffAndAnAcknowledgedJobIsStillSolved
   });
 }
 
+TEST_F(ALargeSite, ThatKeepsARemovedWorkerOutIsNotRecoveredAgainAndAgain) {
+  cluster.run([&] {
+    const auto recover = [&](const Waiver& waiver) {
+      sleep_for(Seconds(30));
+      cluster.once_at("a1", [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+      sleep_for(Seconds(30));
+    };
+    sleep_for(Seconds(30));
+    cluster.world.node("a4").crash();
+    cluster.etcd.rebuild();
+    recover({{"a4"}});
+    remove({"a4", "b2", "b3", "b4", "c2", "c3", "c4", "d2", "d3", "d4"});
+    cluster.world.node("a4").restart();
+    recover({});
+    EXPECT_TRUE(cluster.once_at("a1", [](Worker& worker) { return worker.members().quorum().check(); }));
+    EXPECT_EQ(sizes().at("a"), 3);
+  });
+}
+
 TEST_F(ALargeSite, LetsOnlyAsManyNewcomersInAsLeaveItHalfOfTheWorkers) {
   cluster.run([&] {
     const std::vector<std::string> newcomers{"a2", "a3", "a4"};
