@@ -96,6 +96,22 @@ class Pieces : public testing::TestWithParam<int> {
     }));
   }
 
+  void fill_two_thirds_of_the_disks() {
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_capacity(30 * kGiB), drive.set_taken_by_others(20 * kGiB);
+    }
+  }
+
+  void send_back_into_the_line(const std::string& reason) {
+    const auto change = [&](pb::Job& job) -> Status {
+      job.mutable_claim()->set_state(pb::Claim::WAITING);
+      job.set_reason(reason);
+      return {};
+    };
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("job", change); }).value();
+  }
+
   void wipe_and_restart(const std::vector<std::string>& names) {
     for (const std::string& name : names) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
     ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
@@ -459,6 +475,44 @@ TEST_P(Pieces, ThoseOfACancelledUploadAreCollected) {
     cluster.at("b1", [](Worker& worker) { return worker.jobs().cancel("job"); }).value();
     await_stored_parts();
     EXPECT_EQ(put("a1", columns(30, 70)).error().code, Code::conflict);
+  });
+}
+
+// Each larger shape asks for its room anew, and holds none for a moment.
+TEST_P(Pieces, TheyOutliveOtherShapesOnDisksThatAreMoreThanHalfFull) {
+  fill_two_thirds_of_the_disks();
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    const std::vector<std::string> files = with_files();
+    for (const Instant start = now(); now() - start < Seconds(150);) {
+      for (const Index n : {kOrder + 1, kOrder})
+        cluster.at("b1", [&](Worker& worker) { return worker.uploads().create("job", {n}); }).value();
+    }
+    ASSERT_EQ(with_files(), files);
+    put("a1", columns(30, 70)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, OnSuchDisksTheyGoSoonAfterTheirRoomWasRefused) {
+  fill_two_thirds_of_the_disks();
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    send_back_into_the_line("there is no room");
+    EXPECT_TRUE(world::eventually([&] { return staged_files() == 0; }, Seconds(10)));
+  });
+}
+
+// As when the sender of a larger shape dies together with its worker.
+TEST_P(Pieces, AndInTimeIfNobodyStaysToAskForIt) {
+  fill_two_thirds_of_the_disks();
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    const std::vector<std::string> files = with_files();
+    send_back_into_the_line("");
+    sleep_for(Seconds(50));
+    EXPECT_EQ(with_files(), files);
+    EXPECT_TRUE(world::eventually([&] { return staged_files() == 0; }, Seconds(30)));
   });
 }
 
