@@ -11,7 +11,7 @@ Then the voters were on B again, and the five returned. Nobody asked for a recov
 
 **Test.** `SwappedVoters.AreFoundOutByRemovedWorkersThatWentOnWithTheOthers`, which fails without the fix.
 
-**Cost.** One more `recover` when such a worker returns with its disk. Until one of them returns, B cannot know of the job.
+**Cost.** One more `recover` when such a worker returns with its disk and is let in. Until then, B cannot know of the job.
 
 **The fix at first caused a loop,** as a second independent tester showed. A removed worker that its full site kept out stayed removed, and had every recovery repeated.
-Now it asks once for each start of its process: `ALargeSite.ThatKeepsARemovedWorkerOutIsNotRecoveredAgainAndAgain`. That recovery does not hear a worker that is kept out.
+`ALargeSite.ThatKeepsARemovedWorkerOutIsNotRecoveredAgainAndAgain` guards against that. Having it ask only once ended the loop, but lost jobs: see [0983](0983-a-worker-that-was-kept-out-was-never-heard.md).

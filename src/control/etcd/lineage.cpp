@@ -128,28 +128,27 @@ std::string Lineage::remembered() {
 }
 
 // A recovery by an earlier release has left no names.
-bool Lineage::was_overlooked(const Entry& entry, const std::string& worker) {
+Overlooked Lineage::was_overlooked(const Entry& entry, const std::string& worker) {
   const std::string remembered = this->remembered();
   if (const auto lineage = decode<pb::Lineage>(entry);
       std::ranges::count(lineage.reconciled(), remembered) == 0)
-    return false;
+    return Overlooked::no;
   const Outcome seen =
       etcd_.commit({.reads = {{KeyRange::only(kRecoveredWithKey)}, {KeyRange::only(kWorkers.key(worker))}}})
           .value();
   // No endorsement has asked a removed worker, which may have gone on with that etcd.
-  // It says so once: if it is kept out, no recovery will ever know of it.
   const bool is_removed = decode<pb::WorkerRecord>(seen.single(1)).removed();
-  if (is_removed && had_recovery_repeated_) return false;
-  if (is_removed && !continues(entry, remembered)) return true;
+  if (is_removed && !continues(entry, remembered)) return Overlooked::and_removed;
   const auto known = decode<pb::RememberedWorkers>(seen.single(0));
-  return !known.names().empty() && std::ranges::count(known.names(), worker) == 0;
+  if (known.names().empty() || std::ranges::count(known.names(), worker) > 0) return Overlooked::no;
+  return is_removed ? Overlooked::and_removed : Overlooked::yes;
 }
 
-Entry Lineage::settle(Entry entry, std::optional<Term> founding, bool overlooked) {
+Entry Lineage::settle(Entry entry, std::optional<Term> founding, Overlooked overlooked) {
   const std::string remembered = this->remembered();
   if (entry.modified == 0 && remembered.empty() && !founding) return entry;
   auto lineage = decode<pb::Lineage>(entry);
-  if (overlooked) {
+  if (overlooked == Overlooked::yes) {
     probe("control.overlooked_by_recovery");
     auto& reconciled = *lineage.mutable_reconciled();
     reconciled.erase(std::remove(reconciled.begin(), reconciled.end(), remembered), reconciled.end());
@@ -168,8 +167,8 @@ Entry Lineage::settle(Entry entry, std::optional<Term> founding, bool overlooked
     lineage = decode<pb::Lineage>(entry);
   }
 
-  had_recovery_repeated_ |= overlooked && awaits_recovery(entry);
-  id_ = remembered.empty() || (!reports && !awaits_recovery(entry)) ? lineage.id() : remembered;
+  const bool was_heard = overlooked == Overlooked::no && !reports && !awaits_recovery(entry);
+  id_ = remembered.empty() || was_heard ? lineage.id() : remembered;
   // A full disk must not keep the worker out.
   if (id_ != *on_disk_ && save_sealed(disk_, kFile, id_)) on_disk_ = id_;
   return entry;

@@ -37,6 +37,9 @@ Transaction::Put endorsement_of(Term term);
 // The id of the entry at kEndorsementKey, or 0 unless it is for `term`.
 std::uint64_t endorsement_in(const Entry& entry, Term term);
 
+// A removed worker is no witness, so a recovery that is repeated before it is let in would overlook it again.
+enum class Overlooked { no, yes, and_removed };
+
 // One worker's memory of its etcd.
 class Lineage {
  public:
@@ -45,11 +48,11 @@ class Lineage {
   // Given the entry at kLineageKey: founds the lineage, adopts it, or reports that this disk belongs to
   // another. Returns the entry as it is then. Throws Failure. A new disk cannot tell a new etcd from a
   // rebuilt one, so it founds the lineage only in a `founding` term. An `overlooked` one has the recovery
-  // repeated.
-  Entry settle(Entry lineage, std::optional<Term> founding, bool overlooked);
+  // repeated, or if it is removed too, only goes on belonging to its earlier etcd.
+  Entry settle(Entry lineage, std::optional<Term> founding, Overlooked overlooked);
   // Whether this disk's etcd counts as restored, by a recovery that never knew of `worker`, or after which it
   // was removed. Throws Failure.
-  bool was_overlooked(const Entry& lineage, const std::string& worker);
+  Overlooked was_overlooked(const Entry& lineage, const std::string& worker);
   const std::string& id() const { return id_; }
   // The etcd that this disk belongs to. Empty if the disk is new.
   std::string remembered();
@@ -59,7 +62,6 @@ class Lineage {
   Disk& disk_;
   std::string id_;
   std::optional<std::string> on_disk_;
-  bool had_recovery_repeated_ = false;
 };
 
 }  // namespace farsolve::control

@@ -38,10 +38,13 @@ Index LineageTracker::workers_missing() const {
 void LineageTracker::follow(const Entry& seen, bool may_found) {
   const std::string remembered = lineage_.remembered();
   if (remembered.empty()) newcomer_until_ = now() + failure_timeout_;
-  const bool overlooked = lineage_.was_overlooked(seen, self_);
+  Overlooked overlooked = lineage_.was_overlooked(seen, self_);
+  if (std::exchange(has_room_, false) && overlooked == Overlooked::and_removed) overlooked = Overlooked::yes;
+  has_yet_to_report_ = overlooked == Overlooked::and_removed;
   // First, so that whoever sees that etcd awaits recovery also sees whom to wait for.
-  const bool restores = overlooked || (!remembered.empty() && !accounts_for(seen, remembered) &&
-                                       (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id()));
+  const bool restores =
+      overlooked == Overlooked::yes || (!remembered.empty() && !accounts_for(seen, remembered) &&
+                                        (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id()));
   if (restores) registry_.restore(memory_.recall());
   const Entry settled = lineage_.settle(seen, may_found ? std::optional(term_) : std::nullopt, overlooked);
   recovering_ = awaits_recovery(settled);

@@ -21,6 +21,10 @@ class LineageTracker {
   void observe(const Entry& lineage, Term term);
   // Declares the cluster new, once so many workers have joined that one would have known better.
   void found_if_certain();
+  // Whether this worker is removed, and has yet to report that no recovery has heard its disk. It must not
+  // join before, and does so in the next observe() once it has been told that it may join.
+  bool has_yet_to_report() const { return has_yet_to_report_; }
+  void note_room_to_join() { has_room_ = true; }
   // Keeps the registry on disk for a later etcd, for ever, but not while it is `in_doubt`.
   [[noreturn]] void remember_registry(Seconds interval, const std::function<bool()>& in_doubt);
 
@@ -48,6 +52,8 @@ class LineageTracker {
   std::string etcd_id_;  // empty until a worker has founded the lineage
   Term term_ = 0;
   bool recovering_ = false;
+  bool has_yet_to_report_ = false;
+  bool has_room_ = false;
   Instant newcomer_until_{};
 };
 

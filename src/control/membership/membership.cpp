@@ -341,6 +341,7 @@ class Membership::State {
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
     mark_down_predecessors();
+    if (lineage_tracker.has_yet_to_report()) return ask_for_room();
     if (const Status let_in = registry.announce(self, saw_jobs, lineage_tracker.founding_workers()); !let_in)
       return wait_outside(let_in.error());
     kept_out_.reset();
@@ -349,6 +350,14 @@ class Membership::State {
     self.draining = listed && listed->draining;
     if (!joined) joined_at_ = now();
     joined = joined || (listed && listed->live && listed->address == self.address);
+  }
+
+  void ask_for_room() {
+    const Status fits = registry.check_room_for(self);
+    if (fits) return lineage_tracker.note_room_to_join();
+    wait_outside(error(Code::conflict,
+                       "{}. Its disk may hold jobs that the voters do not know until it joins",
+                       fits.error().message));
   }
 
   void wait_outside(const Error& why) {

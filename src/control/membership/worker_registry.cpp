@@ -136,6 +136,12 @@ void WorkerRegistry::restore(const pb::RememberedWorkers& workers) {
   }
 }
 
+Status WorkerRegistry::check_room_for(const Member& self) const {
+  std::vector<Member> others = workers_;
+  std::erase_if(others, [&](const Member& worker) { return worker.name == self.name; });
+  return check_may_join(site_sizes(others), self.site);
+}
+
 Status WorkerRegistry::announce(const Member& self, bool saw_jobs, Index founding_workers) {
   const Row listed = rows_.contains(self.name) ? rows_.at(self.name) : Row{};
   // The founders come in any order, so their layout is judged when the first job comes.
@@ -143,9 +149,7 @@ Status WorkerRegistry::announce(const Member& self, bool saw_jobs, Index foundin
       listed.modified == 0 ? saw_jobs : listed.record.removed() || listed.record.site() != self.site;
   Transaction transaction;
   if (adds_to_site) {
-    std::vector<Member> others = workers_;
-    std::erase_if(others, [&](const Member& worker) { return worker.name == self.name; });
-    if (const Status fits = check_may_join(site_sizes(others), self.site); !fits) return fits;
+    if (const Status fits = check_room_for(self); !fits) return fits;
     transaction.conditions.push_back({kRegistryKey, members_});  // or several could take the last place
   }
 

@@ -57,6 +57,8 @@ class WorkerRegistry {
   void forget();
   // Lists those of `workers` that etcd has never heard of.
   void restore(const pb::RememberedWorkers& workers);
+  // Whether `self` would leave its site small enough.
+  Status check_room_for(const Member& self) const;
   // Makes the record of `self` say that it is live, and what it has. It is listed as joining if it
   // had been removed, or is new to a cluster in which it saw jobs. Fails, rather than throws, if it would
   // make its site too large.

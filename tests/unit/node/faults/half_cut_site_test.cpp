@@ -58,6 +58,36 @@ TEST_P(HalfCut, ItsWorkersStepBackUntilTheLinksReturnAndEveryOtherWorkerTakesJob
   });
 }
 
+TEST(AHalfCutSite, HasARecoveryRepeatedForItsRemovedWorkerOnlyWhenTheLinksReturn) {
+  Cluster cluster(1);
+  const auto asks = [&] {
+    sleep_for(Seconds(30));
+    return cluster.at("a1", [](Worker& w) { return Result<bool>(w.members().quorum().recovering); }).value();
+  };
+  const auto recover = [&](const Waiver& waiver) {
+    cluster.at("a1", [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+  };
+  cluster.run([&] {
+    cluster.world.partition({"d"}, {"b", "c"});
+    sleep_for(Seconds(25));
+    cluster.at("a1", [](Worker& worker) { return worker.members().remove("d1"); }).value();
+    const auto backup = cluster.etcd.snapshot();
+    const System system("job", 32, 1);
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    cluster.result("a1", "job").value();
+    cluster.etcd.roll_back(backup);
+    ASSERT_TRUE(asks());
+    recover({{"d2"}});
+    EXPECT_FALSE(asks());
+    cluster.world.heal();
+    ASSERT_TRUE(asks());
+    recover({});
+    EXPECT_FALSE(asks());
+    EXPECT_TRUE(cluster.formed());
+  });
+}
+
 TEST(AHalfCutSite, IsNotWhereClientsAreToldToSendTheirParts) {
   const System system("job", 200, 1);
   Index useless = 0;

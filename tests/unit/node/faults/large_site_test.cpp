@@ -89,6 +89,96 @@ TEST_F(ALargeSite, LetsOnlyAsManyNewcomersInAsLeaveItHalfOfTheWorkers) {
   });
 }
 
+// Five of nine are removed by rebuilt voters, and solve a job with the earlier ones. Three of them are
+// destroyed, and the other two return to a site that is full.
+class ALargeSiteWithoutTwoWhoKnowAJob : public ALargeSite {
+ protected:
+  using Names = std::vector<std::string>;
+
+  void each(const Names& names, void (world::Node::*act)()) {
+    for (const std::string& name : names) (cluster.world.node(name).*act)();
+    sleep_for(Seconds(30));
+  }
+
+  void recover(const Waiver& waiver = {}) {
+    cluster.once_at("a3", [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+    sleep_for(Seconds(30));
+  }
+
+  bool asks_for_recovery() {
+    return cluster.once_at("a3", [](Worker& w) { return Result<bool>(w.members().quorum().recovering); })
+        .value();
+  }
+
+  void keep_them_out() {
+    const Names five{"a1", "a2", "b1", "b2", "b3"}, four{"a3", "a4", "c1", "d1"};
+    remove({"b4", "c2", "c3", "c4", "d2", "d3", "d4"});
+    each(five, &world::Node::crash);
+    const auto volumes = cluster.etcd.snapshot();
+    cluster.etcd.rebuild();
+    sleep_for(Seconds(30));
+    recover({{five.begin(), five.end()}, true});
+    for (const std::string& name : five)
+      cluster.at("a3", [&](Worker& worker) { return worker.members().remove(name); }).value();
+    each(four, &world::Node::crash);
+
+    const auto root_disks = cluster.etcd.snapshot();
+    cluster.etcd.roll_back(volumes);
+    each(five, &world::Node::restart);
+    const System system("job", 48, 1);
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    x = cluster.result("a1", "job").value();
+    each(five, &world::Node::crash);
+    each({"b1", "b2", "b3"}, &world::Node::wipe);
+
+    cluster.etcd.roll_back(root_disks);
+    each(four, &world::Node::restart);
+    each({"a1", "a2"}, &world::Node::restart);
+  }
+
+  void expect_the_job_once_there_is_room() {
+    ASSERT_FALSE(asks_for_recovery());
+    for (const std::string name : {"b1", "b2"}) {
+      each({name}, &world::Node::restart);
+      if (asks_for_recovery()) recover();
+      EXPECT_FALSE(asks_for_recovery()) << "after " << name;
+    }
+    EXPECT_EQ(cluster.at("a3", [](Worker& w) { return w.members().member_snapshot(); })->workers.size(), 8);
+    const auto result = cluster.result("a3", "job");
+    ASSERT_TRUE(result) << result.error().message;
+    EXPECT_EQ(result.value(), x);
+  }
+
+  std::string x;
+};
+
+TEST_F(ALargeSiteWithoutTwoWhoKnowAJob, HearsThemWhenTheyAreLetIn) {
+  cluster.run([&] {
+    keep_them_out();
+    for (int i = 0; i < 2 && asks_for_recovery(); ++i) recover();
+    expect_the_job_once_there_is_room();
+  });
+}
+
+TEST_F(ALargeSiteWithoutTwoWhoKnowAJob, AlsoAfterTheirRestartAndAnotherRecovery) {
+  cluster.run([&] {
+    keep_them_out();
+    EXPECT_FALSE(asks_for_recovery());
+    const auto backup = cluster.etcd.snapshot();
+    cluster.upload("a3", System("later", 48, 2)).value();
+    cluster.commit("a3", System("later", 48, 2)).value();
+    cluster.result("a3", "later").value();
+    cluster.etcd.roll_back(backup);
+    sleep_for(Seconds(30));
+    ASSERT_TRUE(asks_for_recovery());
+    recover();
+    each({"a1", "a2"}, &world::Node::crash);
+    each({"a1", "a2"}, &world::Node::restart);
+    expect_the_job_once_there_is_room();
+  });
+}
+
 TEST(ASite, IsAllowedExactlyIfTheOthersCanStoreTheLargestBlockWithoutIt) {
   for (const Index all : {5, 8, 9, 16, 33, 64, 69, 70, 71, 128, 255, 256, 1000}) {
     for (Index large = all * 2 / 5; large < all - 1; ++large) {
