@@ -340,6 +340,8 @@ void Store::make_room(Bytes free_per_worker) {
   parts_->peers.tell_everyone(request);
 }
 
+Bytes Store::room_in_demand() const { return parts_->collector ? parts_->collector->room_in_demand() : 0; }
+
 Room Store::room(const std::vector<std::string>& buckets) {
   pb::StoreAskRoom request;
   request.mutable_buckets()->Assign(buckets.begin(), buckets.end());

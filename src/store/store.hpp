@@ -97,6 +97,8 @@ class Store {
   void keep_room(std::function<Bytes()> promised);
   // Asks every worker to evict caches until this much of its disk is free. Holds for half a minute.
   void make_room(Bytes free_per_worker);
+  // How much of this worker's disk has been asked for in that way, or by a put that did not fit.
+  Bytes room_in_demand() const;
 
   // Asks the workers, so both figures are fresh and agree. One that does not answer has no room.
   Room room(const std::vector<std::string>& buckets);

@@ -66,7 +66,7 @@ Acknowledger::Acknowledger(Runtime& runtime, Rpc& rpc, control::JobTable& table,
       store_(store),
       records_(records),
       settings_(settings),
-      claims_(table, members, store, settings),
+      claims_(rpc, table, members, store, settings),
       scope_(runtime) {
   service_ = rpc.serve<pb::TryToAcknowledge, pb::TriedToAcknowledge>([this](const auto& request, Buffer) {
     const pb::Job job = table_.get(request.job_id()).value();

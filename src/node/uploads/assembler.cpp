@@ -315,14 +315,17 @@ bool Assembler::awaits_answer(const UploadKey& upload, const pb::Job& job) {
   return now() - first.seen_at < kLongestWaitForAnswer;
 }
 
-// Like its parts, the pieces of an upload that has lost its claim are kept only while there is room.
+// Like its parts, the pieces of an upload that has lost its claim are kept only while there is room. So are
+// those of an earlier shape, which its claim does not count.
 void Assembler::collect(const UploadKey& upload) {
   const auto is_needed = [&](const Result<pb::Job>& job) {
     if (!job) return job.error().code != Code::not_found;
+    if (!takes_parts(job.value()) || job->generation() != upload.generation) return false;
     const Disk::Space space = disk_.space();
-    return takes_parts(job.value()) && job->generation() == upload.generation &&
-           (control::holds_room(job->claim()) || space.free > space.total / 2 ||
-            awaits_answer(upload, job.value()));
+    const bool are_in_the_way = space.free < store_.room_in_demand();
+    if (control::holds_room(job->claim()))
+      return !are_in_the_way || (job->n() == upload.parts.n && job->matrix().dtype() == upload.parts.dtype);
+    return (!are_in_the_way && space.free > space.total / 2) || awaits_answer(upload, job.value());
   };
   // A hint is enough to keep something, but not to lose it.
   if (is_needed(table_.peek(upload.job_id)) || is_needed(table_.get(upload.job_id))) return;

@@ -13,6 +13,7 @@
 #include "core/runtime/log.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/promised_room.hpp"
+#include "node/uploads/completion.hpp"
 #include "node/uploads/homes.hpp"
 #include "scheduler/memory_model.hpp"
 
@@ -97,9 +98,10 @@ Seconds touch_interval(const Settings& settings) {
 
 Seconds touch_leeway(const Settings& settings) { return 1.5 * touch_interval(settings); }
 
-Claims::Claims(control::JobTable& table, const Directory& directory, store::Store& store,
+Claims::Claims(Rpc& rpc, control::JobTable& table, const Directory& directory, store::Store& store,
                const Settings& settings)
-    : table_(table),
+    : rpc_(rpc),
+      table_(table),
       directory_(directory),
       store_(store),
       settings_(settings),
@@ -116,7 +118,7 @@ pb::Job Claims::obtain(const pb::Job& job) {
   }
   pb::Claim claim = job.claim();
   claim.set_parity_deferred(job.rereadable());
-  const Status room = find_room(job.id(), claim, counted);
+  const Status room = find_room(job, claim, counted);
   if (!room) {
     probe("node.upload_waits_its_turn");
     lapse_idle(line);
@@ -153,7 +155,7 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   line.waiting_ahead.clear();
   line.stalled_ahead = false;
   line.keeps_room_for_parity = !takes_parity;
-  const Status room = find_room(job.id(), wanted, line);
+  const Status room = find_room(job, wanted, line);
   if (!room) lapse_idle(line);
   room.value();
 }
@@ -196,7 +198,7 @@ bool Claims::may_store_parity(const pb::Job& job) {
     return other.matrix_size() > 0 && holds_room(other) && !lacks_room_for_parity(other);
   };
   const bool alone = line.granted.empty() && line.acknowledged.size() == 1;
-  const bool has_room = find_room(job.id(), job.claim(), line).ok() && !awaits_eviction(job, line);
+  const bool has_room = find_room(job, job.claim(), line).ok() && !awaits_eviction(job, line);
   const bool fits = has_room || alone;
   if (!fits) lapse_idle(line);
   if (!has_room && !could_fit_alone(job, line)) return stand_aside_in_time(job), false;
@@ -326,7 +328,8 @@ Claims::Line Claims::line_of(const std::string& id) {
   return line;
 }
 
-Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Line& line) {
+Status Claims::find_room(const pb::Job& job, const pb::Claim& claim, const Line& line) {
+  const std::string& id = job.id();
   const auto wait = [&](const Line& counted) {
     return error(Code::no_space,
                  "{}: the job needs {:.2f} GB, and {} uploads are ahead of it; it starts when other jobs end "
@@ -369,12 +372,19 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
   if (counted.granted.size() < line.granted.size() ||
       counted.waiting_ahead.size() < line.waiting_ahead.size())
     room = measure(id, claim, counted);
-  const Bytes lacking = disk_needed(claim, counted) - room.stored;
+  Bytes lacking = disk_needed(claim, counted) - room.stored;
+  if (lacking > room.free) lacking -= room_of_pieces(job, claim);
   const Bytes blobs = blobs_to_come(claim, counted), on_each = store_.bytes_per_worker(blobs);
   if (lacking <= room.free && store_.blobs_fit(blobs, room)) return {};
   if (counted.waiting_ahead.empty())
     store_.make_room(std::max(on_each, (lacking + lacking / 8) / std::ssize(takers(directory_))));
   return wait(counted);
+}
+
+// An upload's waiting pieces lie in the room that it claims, and make way for its parts.
+Bytes Claims::room_of_pieces(const pb::Job& job, const pb::Claim& claim) {
+  if (job.state() != pb::UPLOADING || !job.sent_in_pieces() || claim.starts_afresh()) return 0;
+  return 2 * std::min(staged_bytes(rpc_, directory_, job, 0), claim.matrix_size());
 }
 
 void Claims::take_turn_to_measure(const std::string& id) {

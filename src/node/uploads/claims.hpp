@@ -9,6 +9,7 @@
 #include "core/config.hpp"
 #include "core/directory.hpp"
 #include "core/runtime/fiber.hpp"
+#include "core/runtime/rpc.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
@@ -33,7 +34,8 @@ Seconds touch_leeway(const Settings& settings);
 // upload has left under its id.
 class Claims {
  public:
-  Claims(control::JobTable& table, const Directory& directory, store::Store& store, const Settings& settings);
+  Claims(Rpc& rpc, control::JobTable& table, const Directory& directory, store::Store& store,
+         const Settings& settings);
 
   // Returns the job once its claim is granted, or it is past uploading. Until then fails with no_space,
   // and shows the reason in the job.
@@ -75,7 +77,8 @@ class Claims {
   };
 
   Line line_of(const std::string& id);
-  Status find_room(const std::string& id, const pb::Claim& claim, const Line& line);
+  Status find_room(const pb::Job& job, const pb::Claim& claim, const Line& line);
+  Bytes room_of_pieces(const pb::Job& job, const pb::Claim& claim);
   bool awaits_eviction(const pb::Job& job, const Line& line);
   bool may_store_parity(const pb::Job& job);
   void take_turn_to_measure(const std::string& id);
@@ -102,6 +105,7 @@ class Claims {
   void rejoin_line(const pb::Job& job);
   Bytes stored_size(Bytes size, store::Redundancy redundancy = store::Redundancy::full) const;
 
+  Rpc& rpc_;
   control::JobTable& table_;
   const Directory& directory_;
   store::Store& store_;

@@ -183,7 +183,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       records_(records),
       meter_(meter),
       settings_(settings),
-      claims_(table, members, store, settings),
+      claims_(rpc, table, members, store, settings),
       senders_(rpc, members),
       touch_interval_(touch_interval(settings)),
       scope_(runtime),

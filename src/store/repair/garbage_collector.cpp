@@ -58,7 +58,7 @@ Bytes GarbageCollector::room_asked_for() const { return runtime_.now() < room_un
 Bytes GarbageCollector::kept_free(LocalStore::Portion portion, Bytes total) const {
   const Bytes usual =
       portion == LocalStore::Portion::spares ? std::min(total / 2, 16 * kGiB) : std::min(total / 8, 4 * kGiB);
-  return std::max({usual, room_asked_for(), local_store_.room_wanted()});
+  return std::max(usual, room_in_demand());
 }
 
 Bytes GarbageCollector::evictable() const {

@@ -19,6 +19,8 @@ class GarbageCollector {
   Bytes evictable() const;
   // With less free than this, a disk of that size loses this portion of its caches.
   Bytes kept_free(LocalStore::Portion portion, Bytes total) const;
+  // How much of the disk somebody needs to be free just now.
+  Bytes room_in_demand() const { return std::max(room_asked_for(), local_store_.room_wanted()); }
 
  private:
   struct Verdict {

@@ -187,6 +187,84 @@ TEST_F(SharedDisks, AnUploadThatWaitsForAJobToEndIsNotPassed) {
   });
 }
 
+// The disks hold one claim, and not the pieces of most of a matrix beside it. They stay over half free.
+class WaitingPieces : public SharedDisks {
+ protected:
+  static constexpr Index kSent = 600;
+
+  WaitingPieces() { resize_disks(5.5); }
+
+  void leave_pieces() {
+    create("ann/job", {kOrder}).value();
+    put_columns(first, 0, kSent).value();
+  }
+
+  Status finish() {
+    return capture([&] {
+      put_columns(first, kSent, kOrder).value();
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(first.rhs); }).value();
+      Submission unnamed = first.submission;
+      unnamed.matrix_parts.reset();
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().commit(unnamed); }).value();
+    });
+  }
+
+  const System first{"ann/job", kOrder, 1};
+};
+
+TEST_F(WaitingPieces, DoNotStandInTheWayOfTheirOwnUpload) {
+  cluster.run([&] {
+    leave_pieces();
+    for (const Index n : {kOrder + 1, kOrder}) {
+      const auto plan = create("ann/job", {n});
+      ASSERT_TRUE(plan) << plan.error().message;
+      sleep_for(Seconds(15));
+    }
+    const Status finished = finish();
+    EXPECT_TRUE(finished) << finished.error().message;
+  });
+}
+
+TEST_F(WaitingPieces, NorWhenItAsksAgainAfterALapse) {
+  cluster.run([&] {
+    leave_pieces();
+    const auto lapse = [](pb::Job& job) -> Status {
+      job.mutable_claim()->set_state(pb::Claim::LAPSED);
+      return {};
+    };
+    cluster.at("a1", [&](Worker& worker) { return worker.table().update("ann/job", lapse); }).value();
+    sleep_for(Seconds(15));
+    const Status finished = finish();
+    EXPECT_TRUE(finished) << finished.error().message;
+  });
+}
+
+TEST_F(WaitingPieces, OfAnIdleUploadMakeWayForAnotherUser) {
+  cluster.run([&] {
+    leave_pieces();
+    EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1)));
+  });
+}
+
+TEST_F(WaitingPieces, OfAnEarlierShapeMakeWayForTheNewOne) {
+  cluster.run([&] {
+    leave_pieces();
+    EXPECT_TRUE(is_taken(System("ann/job", kOrder + 1, 1)));
+    EXPECT_TRUE(cluster.result("a1", "ann/job"));
+  });
+}
+
+TEST_F(WaitingPieces, OfAnActiveUploadStayWhileAnotherUserWaits) {
+  cluster.run([&] {
+    leave_pieces();
+    for (int i = 0; i < 20; ++i, sleep_for(Seconds(2))) {
+      put_columns(first, kSent + i, kSent + i + 1).value();
+      std::ignore = create("bob/job", {kOrder});
+    }
+    EXPECT_TRUE(succeeds_in_time([&] { finish().value(); }));
+  });
+}
+
 TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
   constexpr Bytes kQuota = 400'000;
   cluster.run([&] {
