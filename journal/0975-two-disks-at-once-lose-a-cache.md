@@ -25,7 +25,7 @@ and `test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked`.
 
 **Still so.** As for one worker, a cache gets no copy where every other disk is short of room: under half free, and under 16 GiB.
 
-An independent tester could not break it, and left two leads by reading: `may-stop` makes no copy if the named workers fall silent between its count and its listing, or if the look at one job's record fails just then.
+An independent tester could not break it, and left two leads by reading: `may-stop` makes no copy if the named workers fall silent between its count and its listing, or if the look at one job's record fails just then. [Both are closed](0997-may-stop-took-a-failed-look-for-a-yes.md).
 
 Its cluster test at first failed on a machine with 13 GB free, where no spare copies are kept. The workers now have `disk_mb`, so the test does not depend on the machine's disk.
 On a file system that is over half full, the old test fails and the new one passes.

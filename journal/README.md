@@ -456,3 +456,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0988 [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md)
 - 0989 [A full temporary disk killed a Python program](0989-a-full-temporary-disk-killed-python.md)
 - 0990 [Opening an upload with a larger size could cost its pieces](0990-a-larger-shape-cost-the-pieces.md)
+- 0992 [`may-stop` let a majority of the workers go](0992-may-stop-let-a-majority-go.md)
+- 0997 [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md)

@@ -444,17 +444,25 @@ bool Store::is_copying_caches(const std::string& prefix, const std::vector<Membe
   pb::StoreList request;
   request.set_prefix(prefix);
   const Listing listing = list_buckets(parts_->peers, holders, request);
+  const bool are_several = holders.size() > 1;
+  const auto lacks_a_holder = [&](const std::set<std::string>& answered) {
+    return are_several && !std::ranges::all_of(
+                              holders, [&](const Member& holder) { return answered.contains(holder.name); });
+  };
+  if (lacks_a_holder(listing.answered)) return true;
   const std::vector<std::string> buckets(listing.buckets.begin(), listing.buckets.end());
   bool is_copying = false;
   std::vector<Holding> at_risk;
   for_each_index(std::ssize(buckets), kCachesAtOnce, [&](Index i) {
     if (is_copying) return;
     const auto retention = parts_->retention(buckets[i], Retention::drop);
+    if (!retention && retention.error().code == Code::unavailable) is_copying = true;
     if (!retention || retention.value() == Retention::drop) return;
-    const bool is_cache = retention.value() == Retention::cache, are_several = holders.size() > 1;
+    const bool is_cache = retention.value() == Retention::cache;
     if (!is_cache && !(are_several && is_lent(buckets[i]))) return;
     const auto wait = are_several ? Peers::Wait::for_failure_timeout : Peers::Wait::unless_silent;
     const Inventory found = take_inventory(parts_->peers, buckets[i], {.wait = wait});
+    if (lacks_a_holder(found.answered)) return void(is_copying = true);
     if (!is_cache || parts_->cache_keeper->blocks_to_copy(found).empty()) {
       if (!are_several) return;
       const std::vector<Holding> blocks = parts_->cache_keeper->held_only_by(holders, buckets[i], found);

@@ -78,6 +78,22 @@ std::string objection_of_store(Index stopping, const store::Protection& protecti
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);
 }
 
+// What is stored now may spare more workers than the next job can. But one worker, or one site, must be able
+// to restart in any cluster, and every block has a copy at another site.
+std::string objection_of_new_jobs(const Names& names, const std::vector<Member>& workers, Index minority) {
+  Index away = 0, stopping = 0;
+  Names sites_away, sites_left;
+  for (const Member& member : workers) {
+    const bool is_named = names.contains(member.name);
+    (is_named ? sites_away : sites_left).insert(member.site);
+    away += is_named;
+    stopping += is_named && member.live;
+  }
+  if (stopping == 1 || sites_away.size() == 1) return {};
+  if (away > minority) return fmt::format("new jobs can spare only {} workers, down ones included", minority);
+  return sites_left.size() < 2 ? "new jobs need workers at two sites" : "";
+}
+
 std::string objection_of_caches(const std::vector<Member>& stopping, store::Store& store,
                                 control::JobTable& table) {
   // An open load case keeps the matrix of a job that has ended, but gives it no parity.
@@ -121,7 +137,10 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   std::vector<Member> workers = member_snapshot.workers;
   std::erase_if(workers, [&](const Member& member) { return !member.live || !names.contains(member.name); });
   if (workers.empty()) return {};
-  std::string objection = objection_of_store(std::ssize(workers), worker.required_data().protection());
+  const store::Protection protection = worker.required_data().protection();
+  std::string objection = objection_of_store(std::ssize(workers), protection);
+  if (objection.empty())
+    objection = objection_of_new_jobs(names, member_snapshot.workers, worker.store().wanted_tolerance());
   if (objection.empty()) objection = objection_of_caches(workers, worker.store(), worker.services().jobs);
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
 }
