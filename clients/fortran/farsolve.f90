@@ -420,7 +420,7 @@ contains
   logical function is_miscompiled(a, type)
     type(*), intent(in) :: a(..)
     integer(c_int), intent(in) :: type
-    integer, parameter :: ENTRY_BYTES = 3, SPAN = 5
+    integer, parameter :: ENTRY_BYTES = 3, RANK_AND_TYPE = 4, SPAN = 5, DERIVED = 5
     integer(c_intptr_t) :: words(SPAN)
     procedure(descriptor_copier), pointer :: copy_descriptor
     type(c_ptr) :: ignored
@@ -429,6 +429,8 @@ contains
     call c_f_procpointer(c_funloc(memcpy), copy_descriptor)
     ignored = copy_descriptor(words, a, c_sizeof(words))
     is_miscompiled = any(words([ENTRY_BYTES, SPAN]) /= merge(8, 16, type == FARSOLVE_REAL))
+    ! For the transpose of a polymorphic array's component, both sizes are those of the declared type.
+    if (ibits(words(RANK_AND_TYPE), 40, 8) == DERIVED) is_miscompiled = .true.
   end function
 
   ! An array of a higher rank gets a size that the library refuses.

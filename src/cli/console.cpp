@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "cli/report.hpp"
+#include "client/rows/files.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -21,6 +22,9 @@ struct Outcome {
   bool printed = false;
   int output_errno = 0;
   Json job = Json::object();
+  // For the timeout.
+  bool is_finishing = false;
+  std::filesystem::path draft;
   // For Ctrl-C.
   Invocation invocation;
   std::string obstacle;
@@ -116,13 +120,23 @@ void enforce_timeout(const Invocation& invocation) {
   std::thread([invocation] {
     std::this_thread::sleep_for(Seconds(std::min(invocation.timeout_s, 1e9)));
     const std::lock_guard lock(outcome.mutex);
-    if (outcome.printed) return;
+    if (outcome.printed || outcome.is_finishing) return;
     print_error_once(invocation,
                      error(Code::unavailable, "timed out after {} s{}; it is safe to repeat the command",
                            invocation.timeout_s, outcome.obstacle),
                      exit_code_of(Code::unavailable));
+    if (!outcome.draft.empty()) ::unlink(outcome.draft.c_str());
     std::_Exit(exit_code_of(Code::unavailable));
   }).detach();
+}
+
+void finish_with(client::OutputFile& file) {
+  file.call_before_naming([] {
+    const std::lock_guard lock(outcome.mutex);
+    outcome.is_finishing = true;
+  });
+  const std::lock_guard lock(outcome.mutex);
+  outcome.draft = file.draft();
 }
 
 void advise_on_interrupt(const std::string& advice) {

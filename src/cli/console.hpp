@@ -6,6 +6,10 @@
 #include "client/http/reply.hpp"
 
 // What a command prints. With --json, standard output gets exactly one document, however the command ends.
+namespace farsolve::client {
+class OutputFile;
+}
+
 namespace farsolve::cli {
 
 using client::Json;
@@ -33,6 +37,9 @@ int print_error(const Invocation& invocation, const Error& error);
 
 // Ends the process with exit 3 after --timeout, whatever it is doing.
 void enforce_timeout(const Invocation& invocation);
+
+// For a file whose naming is the command's last step. A timeout removes its draft, or comes too late.
+void finish_with(client::OutputFile& file);
 
 // Once the options are known.
 void prepare_for_interrupt(const Invocation& invocation);

@@ -27,6 +27,7 @@ void wait(Invocation& invocation, const Options& options) {
 
 void result(Invocation& invocation, const Options& options) {
   client::ArrayWriter output(options.output);
+  finish_with(output.file());
   const auto cluster = connect(invocation);
   const Json job = client::status(*cluster, options.id).value();
   remember_job(job);
@@ -47,6 +48,7 @@ void logs(Invocation& invocation, const Options& options) {
 
 void timeline(Invocation& invocation, const Options& options) {
   client::OutputFile output(options.output, client::check_holds_one_thing);
+  finish_with(output);
   output.write(0, connect(invocation)->call({"GET", client::job_path(options.id) + "/timeline"})->dump());
   output.publish();
   print_outcome(invocation, {{"id", options.id}}, fmt::format("open {} in Perfetto\n", options.output));

@@ -161,6 +161,7 @@ bool same_file(const std::string& one, const std::string& other) {
 void solve(Invocation& invocation, const Options& options) {
   const Input input(options);
   client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
+  finish_with(output.file());
   output.check_columns(input.b->cols());
   if (input.a && same_file(options.files.front(), options.output))
     misuse(fmt::format("{} holds A; write x to a file of its own", options.output));

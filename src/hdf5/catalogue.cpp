@@ -100,6 +100,14 @@ Kind kind_of(hid_t dataset) {
   return size.size() == 2 && size[0] == size[1] ? Kind::square : Kind::oblong;
 }
 
+std::string the_one(const std::vector<std::string>& candidates, const std::vector<std::string>& contents,
+                    std::string_view wanted) {
+  if (candidates.size() == 1) return candidates[0];
+  refuse("has {} that could be {}; name one after a colon, as in FILE:NAME. It holds {}",
+         candidates.empty() ? "no dataset" : "several datasets", wanted,
+         listed(candidates.empty() ? contents : candidates));
+}
+
 }  // namespace
 
 std::vector<std::string> contents_of(hid_t file) {
@@ -146,10 +154,25 @@ std::string only_candidate(hid_t file, bool matrix) {
         (kinds[i] == Kind::oblong && !matrix))
       candidates.push_back(contents[i]);
   }
-  if (candidates.size() == 1) return candidates[0];
-  refuse("has {} that could be {}; name one after a colon, as in FILE:NAME. It holds {}",
-         candidates.empty() ? "no dataset" : "several datasets", matrix ? "A" : "b",
-         listed(candidates.empty() ? contents : candidates));
+  return the_one(candidates, contents, matrix ? "A" : "b");
+}
+
+std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns) {
+  const std::vector<std::string> contents = contents_of(file);
+  if (contents.size() == 1) return contents[0];
+  std::vector<std::string> candidates;
+  for (const std::string& path : contents) {
+    const auto fits = capture([&] {
+      const Handle dataset = open_dataset(file, path);
+      const Kind kind = kind_of(dataset);
+      if (kind == Kind::unreadable || kind == Kind::scalar_or_text) return kind == Kind::unreadable;
+      const std::vector<Index> size = size_of(dataset);
+      if (size.size() != 2 || std::ranges::count(size, columns) == 0) return false;
+      return size[(by_columns ? *by_columns : lies_by_columns(file, path)) ? 0 : 1] == columns;
+    });
+    if (!fits || fits.value()) candidates.push_back(path);
+  }
+  return the_one(candidates, contents, fmt::format("rows of {} entries", columns));
 }
 
 std::string existing(hid_t file, const std::string& path) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "hdf5/dataset.hpp"
 #include "hdf5/library.hpp"
 
 // Finding a dataset in a file, without ever following it to another file.
@@ -16,6 +17,9 @@ std::optional<std::string> anything_but(hid_t file, const std::string& path);
 
 // The only dataset that can be the matrix, or else the right-hand sides.
 std::string only_candidate(hid_t file, bool matrix);
+
+// The only dataset that can be rows of A. Without `by_columns`, each lies as its writer means it.
+std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns);
 
 // Refuses with what the file holds instead, if it has nothing of that name.
 std::string existing(hid_t file, const std::string& path);

@@ -53,9 +53,17 @@ Handle open_file(const std::string& path) {
   return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, access));
 }
 
-[[noreturn]] void serve_reads(const std::string& path, std::string name, bool matrix) {
+// `wanted` is "matrix", "rhs", or the length of a share's rows and any order that was given, as in "500F".
+std::string guess(hid_t file, const std::string& wanted) {
+  if (wanted == "matrix" || wanted == "rhs") return only_candidate(file, wanted == "matrix");
+  std::optional<bool> by_columns;
+  if (wanted.ends_with('F') || wanted.ends_with('C')) by_columns = wanted.ends_with('F');
+  return only_rows(file, std::strtoll(wanted.c_str(), nullptr, 10), by_columns);
+}
+
+[[noreturn]] void serve_reads(const std::string& path, std::string name, const std::string& wanted) {
   const Handle file = open_file(path);
-  name = name.empty() ? only_candidate(file, matrix) : existing(file, name);
+  name = name.empty() ? guess(file, wanted) : existing(file, name);
   const Dataset dataset(open_dataset(file, name), name, lies_by_columns(file, name));
   reply(&dataset.description(), sizeof(Description));
   for (std::vector<char> elements;;) {
@@ -93,7 +101,7 @@ void check_holds_only(const std::string& path, const std::string& name) {
 
 void serve(const std::vector<std::string>& words) {
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-  if (words[0] == "read") serve_reads(words[1], words[2], words.back() == "matrix");
+  if (words[0] == "read") serve_reads(words[1], words[2], words.back());
   words[0] == "write" ? serve_writes(words[1], words[2]) : check_holds_only(words[1], words[2]);
   reply();
 }

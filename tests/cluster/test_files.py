@@ -414,6 +414,76 @@ def test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers(cluster:
     assert_solves(cluster, "m.h5:M", REAL, "m.h5:xyz")
 
 
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_both_clients_upload_the_only_dataset_with_n_columns_or_none(cluster: Cluster, order: str) -> None:
+    def write(**arrays: Array) -> None:
+        with h5py.File("rank.h5", "w") as root:
+            for key, array in arrays.items():
+                root[key] = array.T if order == "F" else array
+
+    client, name, job_id = farsolve.Client(cluster.config), f"rank.h5:order={order}", f"files-rank-{order}"
+    write(K_rows=REAL[:32], M=FORMULA)
+    assert "several datasets" in cluster.run("upload", name, id=job_id, n=N).stderr
+    with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+        client.upload(name, id=job_id, n=N, rows=range(32))
+    write(K=REAL, f=B[:, 0], loads=B)
+    cluster.run("upload", name, id=job_id, n=N)
+    client.upload(name, id=f"{job_id}-python", n=N, rows=range(N))
+    for each in job_id, f"{job_id}-python":
+        assert np.allclose(REAL @ client.commit(each, B).result(), B)
+
+
+# Holds the command after the call, until the thread of its timeout has slept and has had its turn.
+LATE_TIMEOUT = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <semaphore.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+#include <pthread.h>
+static sem_t due, over;
+static pthread_key_t key;
+static void ended(void* unused) { sem_post(&over); }
+__attribute__((constructor)) static void start(void) {
+  sem_init(&due, 0, 0), sem_init(&over, 0, 0), pthread_key_create(&key, ended);
+}
+int nanosleep(const struct timespec* time, struct timespec* left) {
+  int (*real)(const struct timespec*, struct timespec*) = dlsym(RTLD_NEXT, "nanosleep");
+  if (time->tv_sec != 54321) return real(time, left);
+  while (sem_wait(&due)) continue;
+  return pthread_setspecific(key, &key);
+}
+static void strike(const char* call) {
+  if (strcmp(call, getenv("STRIKE_AFTER"))) return;
+  sem_post(&due);
+  while (sem_wait(&over)) continue;
+}
+int rename(const char* from, const char* to) {
+  int (*real)(const char*, const char*) = dlsym(RTLD_NEXT, "rename");
+  const int outcome = real(from, to);
+  return strike("rename"), outcome;
+}
+int fdatasync(int file) { return strike("fdatasync"), fsync(file); }
+"""
+
+
+@pytest.mark.parametrize("call, code", [("fdatasync", 3), ("rename", 0)])
+def test_a_timeout_leaves_no_draft_and_fails_no_command_that_wrote_x(
+        cluster: Cluster, call: str, code: int) -> None:
+    subprocess.run("cc -shared -fPIC -xc - -o late.so".split(), input=LATE_TIMEOUT, text=True, check=True)
+    job_id, output = f"files-timeout-{call}", Path(f"late-{call}.h5")
+    farsolve.Client(cluster.config).solve(REAL, B, id=job_id)
+    output.touch()
+    environment = {"LD_PRELOAD": str(Path("late.so").resolve()), "STRIKE_AFTER": call,
+                   "FARSOLVE_CONFIG": str(cluster.config)}
+    outcome = subprocess.run([program(), "result", job_id, "-o", output, "--timeout", "54321"],
+                             env=os.environ | environment, timeout=600)
+    assert outcome.returncode == code and (output.stat().st_size > 0) == (code == 0)
+    assert not list(Path().glob(".farsolve-*.part"))
+
+
 @pytest.mark.parametrize("missing", [1, 2, 5])
 def test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused(
         cluster: Cluster, missing: int) -> None:

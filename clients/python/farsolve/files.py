@@ -83,7 +83,7 @@ def open_file(given: PathLike, open_files: ExitStack, square: bool, columns: int
         watch = FileWatch(data, name.path)
         with watch.reading():
             rows = (_raw(data, name, square, columns) if name.is_raw
-                    else _by_first_bytes(data, name, open_files, square))
+                    else _by_first_bytes(data, name, open_files, square, columns))
         return SteadyRows(rows, str(name.path), watch)
     except InvalidInput:
         raise
@@ -93,7 +93,8 @@ def open_file(given: PathLike, open_files: ExitStack, square: bool, columns: int
         raise InvalidInput(f"cannot read {given}: {problem}") from problem
 
 
-def _by_first_bytes(data: IO[bytes], name: _FileName, open_files: ExitStack, square: bool) -> Rows:
+def _by_first_bytes(data: IO[bytes], name: _FileName, open_files: ExitStack, square: bool,
+                    columns: int) -> Rows:
     start = data.read(16)
     data.seek(0)
     if start.lower().startswith((np.lib.format.MAGIC_PREFIX.lower(), matrix_market.BANNER)):
@@ -106,7 +107,8 @@ def _by_first_bytes(data: IO[bytes], name: _FileName, open_files: ExitStack, squ
     if hdf5.has_signature(name.path):
         if start.startswith(JULIA_BANNERS) and "order" not in name.options:
             raise InvalidInput(f"{name.path} was written by Julia; add order=F to its name")
-        dataset = hdf5.open_dataset(name.path, name.dataset, square, open_files)
+        wanted = hdf5.Wanted(square, columns, name.options.get("order"))
+        dataset = hdf5.open_dataset(name.path, name.dataset, wanted, open_files)
         return hdf5.rows_of_dataset(dataset, f"{name.path}:{dataset.name}", name.options.get("order"))
     if start.startswith(b"MATLAB 5.0"):
         raise InvalidInput(f"{name.path} is in MATLAB's older format; save it with -v7.3")

@@ -4,7 +4,7 @@ import math
 import sys
 from contextlib import ExitStack
 from pathlib import Path, PurePosixPath
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -18,6 +18,14 @@ SIGNATURE = b"\x89HDF\r\n\x1a\n"
 # the file was overwritten. So we use a driver that others do not, and note which files our calls have open.
 DRIVER = "stdio"
 _being_read: list[FileWatch] = []
+
+
+class Wanted(NamedTuple):
+    """What to look for where no dataset is named: A, rows of so many columns, or else b."""
+
+    square: bool
+    columns: int
+    order: str | None
 
 
 def is_dataset(given: object) -> bool:
@@ -61,9 +69,13 @@ def rows_of_dataset(dataset: Any, name: str, order: str | None = None) -> Rows:
     if _has_undefined_entries(dataset):
         raise InvalidInput(f"{name} has entries that were never written, and no fill value for them")
     dtype = COMPLEX if _is_pair(dataset.dtype) else travels_as(dataset.dtype, name)
-    if order == "C" or not (order or "MATLAB_class" in dataset.attrs or _is_octaves(dataset)):
+    if not _lies_by_columns(dataset, order):
         return ReadRows(dataset.shape, dtype, lambda first, end: _numbers(dataset[first:end]))
     return ReadRows(dataset.shape[::-1], dtype, lambda first, end: _numbers(dataset[..., first:end]).T)
+
+
+def _lies_by_columns(dataset: Any, order: str | None) -> bool:
+    return order != "C" and bool(order or "MATLAB_class" in dataset.attrs or _is_octaves(dataset))
 
 
 def _has_undefined_entries(dataset: Any) -> bool:
@@ -77,7 +89,7 @@ def _has_undefined_entries(dataset: Any) -> bool:
     return bool(dataset.id.get_num_chunks() < due)
 
 
-def open_dataset(file: Path, name: str | None, square: bool, open_files: ExitStack) -> Any:
+def open_dataset(file: Path, name: str | None, wanted: Wanted, open_files: ExitStack) -> Any:
     """As it is on disk now. A traceback that somebody keeps must not hold it open."""
     try:
         import h5py
@@ -86,9 +98,9 @@ def open_dataset(file: Path, name: str | None, square: bool, open_files: ExitSta
     _note_as_being_read(file, open_files)
     common = open_files.enter_context(h5py.File(file, "r"))
     if common.mode == "r":
-        dataset = _find_dataset(open_files.enter_context(h5py.File(file, "r", DRIVER)), file, name, square)
+        dataset = _find_dataset(open_files.enter_context(h5py.File(file, "r", DRIVER)), file, name, wanted)
     else:
-        dataset = _find_flushed(common, file, name, square, open_files)
+        dataset = _find_flushed(common, file, name, wanted, open_files)
     open_files.callback(dataset.id.close)  # a link may have led to another file
     _note_as_being_read(Path(dataset.file.filename), open_files)
     return dataset
@@ -103,12 +115,12 @@ def _note_as_being_read(file: Path, open_files: ExitStack) -> None:
         raise InvalidInput(f"{file} changed while it was read; repeat this once no other call reads it")
 
 
-def _find_flushed(common: Any, file: Path, name: str | None, square: bool, open_files: ExitStack) -> Any:
+def _find_flushed(common: Any, file: Path, name: str | None, wanted: Wanted, open_files: ExitStack) -> Any:
     """This process is writing to the file. If its cache and the disk differ, either may be the newer."""
     try:
         # Other drivers refuse a file of the 1.10 format, which is marked while it is open for writing.
         root = open_files.enter_context(sys.modules["h5py"].File(open_files.enter_context(file.open("rb"))))
-        stored, cached = (_find_dataset(each, file, name, square) for each in (root, common))
+        stored, cached = (_find_dataset(each, file, name, wanted) for each in (root, common))
         open_files.callback(cached.id.close)
         if _are_equal(stored, cached):
             return cached
@@ -129,7 +141,7 @@ def _are_equal(one: Any, other: Any) -> bool:
                for first in range(0, len(one), height))
 
 
-def _find_dataset(root: Any, file: Path, name: str | None, square: bool) -> Any:
+def _find_dataset(root: Any, file: Path, name: str | None, wanted: Wanted) -> Any:
     """Without a name, the only one that can be meant."""
     if name and is_dataset(root.get(name)):
         return _follow(root, name)
@@ -139,7 +151,7 @@ def _find_dataset(root: Any, file: Path, name: str | None, square: bool) -> Any:
                         for path, found in list(contents.items())[:20]) or "nothing"
     if name and not _is_sparse(root.get(name)):
         raise InvalidInput(f"{file} has no dataset {name}; it has {listing}")
-    candidates = [name] if name else _candidates(contents, square)
+    candidates = [name] if name else _candidates(contents, wanted)
     if len(candidates) != 1:
         raise InvalidInput(f"name the dataset, as in {file}:NAME; the file has {listing}")
     found = root.get(candidates[0])
@@ -194,13 +206,21 @@ def _contents(root: Any) -> dict[str, Any]:
     return contents
 
 
-def _candidates(contents: dict[str, Any], square: bool) -> list[str]:
+def _candidates(contents: dict[str, Any], wanted: Wanted) -> list[str]:
     """What cannot be read may still be what the user means, so it stands in the way of a guess."""
     kinds = {path: _kind(found) for path, found in contents.items()}
-    wanted = {"unreadable", "square" if square else "oblong"}
+    if wanted.columns and len(kinds) > 1:
+        return [path for path, kind in kinds.items()
+                if kind == "unreadable" or (kind != "scalar or text" and _has_rows(contents[path], wanted))]
+    fitting = {"unreadable", "square" if wanted.square else "oblong"}
     if list(kinds.values()).count("square") > 1:  # one is A, and another may be b
-        wanted.add("square")
-    return [path for path, kind in kinds.items() if len(kinds) == 1 or kind in wanted]
+        fitting.add("square")
+    return [path for path, kind in kinds.items() if len(kinds) == 1 or kind in fitting]
+
+
+def _has_rows(dataset: Any, wanted: Wanted) -> bool:
+    return bool(dataset.ndim == 2 and wanted.columns in dataset.shape
+                and dataset.shape[0 if _lies_by_columns(dataset, wanted.order) else 1] == wanted.columns)
 
 
 def _kind(found: Any) -> str:

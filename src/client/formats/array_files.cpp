@@ -63,7 +63,7 @@ std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile
     return open_array(file, name, wanted).value();
   if (!name.by_columns && is_from_julia(*file))
     refuse(*file, "was written by Julia; add order=F to its name");
-  return open_hdf5(file, name, wanted);
+  return open_hdf5(file, name, wanted, columns);
 }
 
 // numpy can save one array after another into a file.

@@ -37,6 +37,7 @@ class ArrayWriter {
   // `offset` counts from the first number.
   void write(Bytes offset, std::string_view numbers) const;
   void publish();
+  OutputFile& file() { return file_; }
 
  private:
   std::unique_ptr<RowSource> held(bool transposed) const;

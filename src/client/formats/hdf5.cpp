@@ -23,9 +23,8 @@ constexpr Seconds kPauseForLock{0.05};
 // needed.
 class Helpers {
  public:
-  Helpers(std::shared_ptr<const InputFile> file, const ArrayName& name, Wanted wanted)
-      : file_(std::move(file)),
-        arguments_{"read", Hdf5Helper::kOpenFile, name.dataset, wanted == Wanted::matrix ? "matrix" : "rhs"} {
+  Helpers(std::shared_ptr<const InputFile> file, const ArrayName& name, const std::string& wanted)
+      : file_(std::move(file)), arguments_{"read", Hdf5Helper::kOpenFile, name.dataset, wanted} {
     start(slots_[0]);
   }
 
@@ -141,8 +140,10 @@ bool is_hdf5(const ByteSource& file) {
 }
 
 std::unique_ptr<RowSource> open_hdf5(std::shared_ptr<const InputFile> file, const ArrayName& name,
-                                     Wanted wanted) {
-  return rows_of(std::make_unique<Hdf5Array>(std::make_unique<Helpers>(std::move(file), name, wanted), name));
+                                     Wanted wanted, Index columns) {
+  std::string word = wanted == Wanted::matrix ? "matrix" : "rhs";
+  if (columns > 0) word = fmt::format("{}{}", columns, !name.by_columns ? "" : *name.by_columns ? "F" : "C");
+  return rows_of(std::make_unique<Hdf5Array>(std::make_unique<Helpers>(std::move(file), name, word), name));
 }
 
 void check_helper(const std::string& file) { Hdf5Helper(file, {"check", "", ""}).receive(nullptr, 0); }

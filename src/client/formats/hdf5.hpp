@@ -12,7 +12,7 @@ namespace farsolve::client {
 bool is_hdf5(const ByteSource& file);
 
 std::unique_ptr<RowSource> open_hdf5(std::shared_ptr<const InputFile> file, const ArrayName& name,
-                                     Wanted wanted);
+                                     Wanted wanted, Index columns = 0);
 
 // Fails if farsolve-hdf5 is missing. `file` is for messages.
 void check_helper(const std::string& file);

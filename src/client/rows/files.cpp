@@ -149,6 +149,7 @@ bool OutputFile::take_name() {
   const auto present = open_replaceable(kMostLooks);
   if (following_links(absolute(path_)) != target_)
     throw Failure(error(Code::invalid, "cannot write {}: a link of that name has changed", name()));
+  if (before_naming_) before_naming_();
   const std::filesystem::path draft = named_draft();
   if (present) {
     if (present->has_changed()) return false;

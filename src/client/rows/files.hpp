@@ -88,6 +88,10 @@ class OutputFile {
   std::filesystem::path named_draft();
   void publish();
 
+  // For a process that may end without unwinding: what it would leave, and when it is too late to give up.
+  const std::filesystem::path& draft() const { return draft_; }
+  void call_before_naming(std::function<void()> call) { before_naming_ = std::move(call); }
+
  private:
   void check(bool succeeded) const;
   std::unique_ptr<InputFile> open_replaceable(int looks_left) const;
@@ -97,6 +101,7 @@ class OutputFile {
   const CheckReplaceable check_replaceable_;
   std::filesystem::path target_;  // where the links lead
   std::filesystem::path draft_;
+  std::function<void()> before_naming_;
   int descriptor_ = -1;
   bool draft_has_name_ = false;
 };

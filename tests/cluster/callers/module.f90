@@ -6,7 +6,35 @@ module system
   type node
     real(dp) :: load, u
   end type
+  type coefficient
+    real(dp) :: value
+  end type
+  type, extends(coefficient) :: with_slope
+    real(dp) :: slope = 7
+  end type
 contains
+  ! The descriptor of this transpose has the size of the declared type, which is that of a number.
+  subroutine try_polymorphic(grid)
+    use farsolve
+    class(coefficient) :: grid(:, :)
+    type(farsolve_job) :: job
+    real(dp) :: copy(n, n), b(n), x(n)
+    integer :: info
+    call random_number(copy)
+    call random_number(b)
+    grid%value = copy
+    call farsolve_open(job, "", n, FARSOLVE_REAL)
+    call farsolve_put(job, 1, 1, transpose(grid%value), info)
+    if (info /= FARSOLVE_OK) then
+      if (index(farsolve_message(), "assign it to an array") == 0) error stop "refused for no good reason"
+      call farsolve_put(job, 1, 1, transpose(copy))
+    end if
+    call farsolve_commit(job, b)
+    call farsolve_result(job, x)
+    if (maxval(abs(matmul(x, copy) - b)) > 1d-8) error stop "a wrong x for a polymorphic array"
+    call farsolve_close(job)
+  end subroutine
+
   function loads_of(nodes) result(loads)
     type(node), target :: nodes(:)
     real(dp), pointer :: loads(:)
@@ -157,6 +185,10 @@ program caller
   end do
   loads => grid(:, 1)%load
   call try_pointers(grid, loads, field)
+  block
+    type(with_slope) :: extended(n, n)
+    call try_polymorphic(extended)
+  end block
   print "(a)", "all is well"
   call farsolve_flush(job)  ! stops the program
 end program
