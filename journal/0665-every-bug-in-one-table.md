@@ -209,3 +209,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 988 | [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md) | fixed | `test_a_call_leaves_the_warning_filters_of_other_threads_alone` | Python holds the words of 4 MiB of text at a time. |
 | 989 | [A full temporary disk killed a Python program](0989-a-full-temporary-disk-killed-python.md) | fixed | `test_a_full_temporary_disk_is_an_error_and_no_signal` | None. |
 | 990 | [Opening an upload with a larger size could cost its pieces](0990-a-larger-shape-cost-the-pieces.md) | fixed | `Pieces.TheyOutliveOtherShapesOnDisksThatAreMoreThanHalfFull` | The pieces of a sender that dies at that moment take their room for a minute longer. |
+| 991 | [An old lineage solved another system's job](0991-an-old-lineage-solved-another-job.md) | fixed | `JobTable.TwoRecoveriesFromTheSameRecordsShareNoEpoch` | After a recovery, epochs have 16 digits. |

@@ -456,3 +456,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0988 [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md)
 - 0989 [A full temporary disk killed a Python program](0989-a-full-temporary-disk-killed-python.md)
 - 0990 [Opening an upload with a larger size could cost its pieces](0990-a-larger-shape-cost-the-pieces.md)
+- 0991 [An old lineage solved another system's job](0991-an-old-lineage-solved-another-job.md)

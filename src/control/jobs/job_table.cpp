@@ -120,6 +120,17 @@ int finality(const pb::Job& job) {
 
 Epoch next_lineages_epoch(Epoch epoch) { return (epoch / kEpochsPerLineage + 1) * kEpochsPerLineage; }
 
+// Where a lineage starts to count. Neither the voters nor the records need know of an earlier lineage's
+// epochs, so the clock orders the lineages, and chance keeps them apart if the clock is wrong. It stays below
+// 2^53, which readers of JSON hold exactly.
+Epoch unused_epoch_from(Epoch floor) {
+  constexpr double kEpochsPerSecond = 0x1p21, kLatestTimeS = 4e9;
+  const auto by_clock =
+      Epoch(std::clamp(this_runtime().cluster_time_s(), 0.0, kLatestTimeS) * kEpochsPerSecond);
+  const double spread = by_clock > floor ? 0x1p25 : 0x1p36;
+  return std::max(by_clock, floor) + Epoch(this_runtime().random_fraction() * spread);
+}
+
 void raise_epoch_counter(KeyValue& etcd, const std::function<Epoch(Epoch)>& raised) {
   for (;;) {
     const Entry counter = etcd.commit({.reads = {{KeyRange::only(kEpochKey)}}}).value().single(0);
@@ -140,6 +151,14 @@ bool continues(const pb::Job& later, const pb::Job& earlier) {
   if (later.input_digest() != earlier.input_digest() || finality(later) < finality(earlier)) return false;
   if (!has_ended(earlier.state()) || later.state() == pb::DELETED) return true;
   return later.state() == earlier.state() && later.result_sha256() == earlier.result_sha256();
+}
+
+JobTable::Change if_same_input(const pb::Job& job, JobTable::Change change) {
+  return [input = job.input_digest(), change = std::move(change)](pb::Job& stored) -> Status {
+    if (stored.input_digest() != input)
+      return error(Code::fenced, "The id {} now names another system.", stored.id());
+    return change(stored);
+  };
 }
 
 JobTable::JobTable(KeyValue& etcd, Users users, Instant process_start)
@@ -439,7 +458,8 @@ Result<pb::Job> JobTable::restore(const pb::Job& job) {
       draft.job->clear_coordinator();
     }
     const Epoch floor = next_lineages_epoch(job.epoch());
-    if (floor > epoch_in(draft.guards[0])) draft.also.puts.push_back({kEpochKey, std::to_string(floor)});
+    if (floor > epoch_in(draft.guards[0]))
+      draft.also.puts.push_back({kEpochKey, std::to_string(unused_epoch_from(floor))});
   });
 }
 
@@ -453,7 +473,7 @@ Status JobTable::restore_all(std::vector<pb::Job> jobs) {
     if (jobs.empty()) return;
     // First, or every write would contend for it.
     const Epoch floor = next_lineages_epoch(std::ranges::max_element(jobs, {}, &pb::Job::epoch)->epoch());
-    raise_epoch_counter(etcd_, [&](Epoch epoch) { return std::max(epoch, floor); });
+    raise_epoch_counter(etcd_, [&](Epoch epoch) { return epoch < floor ? unused_epoch_from(floor) : epoch; });
 
     std::vector<pb::Job> missing;
     std::ranges::copy_if(jobs, std::back_inserter(missing), [&](const pb::Job& job) {
@@ -478,7 +498,7 @@ Status JobTable::restore_all(std::vector<pb::Job> jobs) {
 
 Status JobTable::begin_recovery(Revision lineage) {
   return capture([&] {
-    raise_epoch_counter(etcd_, next_lineages_epoch);
+    raise_epoch_counter(etcd_, [](Epoch epoch) { return unused_epoch_from(next_lineages_epoch(epoch)); });
     std::vector<pb::Job> jobs = list().value();
     std::erase_if(jobs, [](const pb::Job& job) { return job.shared_with().empty(); });
     for_each_index(std::ssize(jobs), kWritesAtOnce, [&](Index i) {

@@ -191,4 +191,8 @@ class JobTable {
   std::map<std::string, Touch> touches_;        // the latest that this worker knows of, by upload
 };
 
+// For a write in an epoch: fails with fenced unless the stored job has the input of `job`. Voters that were
+// rebuilt may have given its id to another system.
+JobTable::Change if_same_input(const pb::Job& job, JobTable::Change change);
+
 }  // namespace farsolve::control

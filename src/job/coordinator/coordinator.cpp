@@ -188,7 +188,8 @@ class Coordinator {
       stored.set_reserved_for(pb::DENSE);
       return {};
     };
-    job = services_.jobs.update_in_epoch(job.id(), job.epoch(), step_back).value();
+    job =
+        services_.jobs.update_in_epoch(job.id(), job.epoch(), control::if_same_input(job, step_back)).value();
   }
 
   WorkerGroup form(JobJournal& job_journal) {
@@ -305,7 +306,7 @@ class Coordinator {
                       cause));
       return {};
     };
-    job = services_.jobs.update_in_epoch(job.id(), job.epoch(), pause).value();
+    job = services_.jobs.update_in_epoch(job.id(), job.epoch(), control::if_same_input(job, pause)).value();
     JobLog{job_id_, job.epoch()}.warn("Paused. {}", job.reason());
   }
 

@@ -43,13 +43,14 @@ void JobJournal::save() {
   const auto change = [this](pb::Job& stored) {
     return copy_into(stored, stored.progress().checkpoint_step());
   };
-  services_.jobs.update_in_epoch(job_.id(), epoch(), change).value();
+  services_.jobs.update_in_epoch(job_.id(), epoch(), control::if_same_input(job_, change)).value();
 }
 
 Status JobJournal::append(const google::protobuf::Message& entry, Index checkpoint_step) {
   const std::string bytes = entry.SerializeAsString();
   const auto change = [&](pb::Job& stored) { return copy_into(stored, checkpoint_step); };
-  const auto written = services_.jobs.write_log(job_.id(), epoch(), entries(), bytes, change);
+  const auto written =
+      services_.jobs.write_log(job_.id(), epoch(), entries(), bytes, control::if_same_input(job_, change));
   if (!written) return written.error();
   entries_.push_back(bytes);
   return {};

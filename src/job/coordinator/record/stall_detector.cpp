@@ -79,7 +79,7 @@ void StallDetector::count_stall(const pb::Job& job) {
     stored.set_stalls(stored.stalls() + 1);
     return {};
   };
-  services_.jobs.update_in_epoch(job.id(), job.epoch(), count).value();
+  services_.jobs.update_in_epoch(job.id(), job.epoch(), control::if_same_input(job, count)).value();
 }
 
 std::optional<std::string> StallDetector::lasting_lack_of_input(const pb::Job& job) {
@@ -93,7 +93,7 @@ bool StallDetector::pause(const pb::Job& job, pb::Pause::Cause cause, const std:
     control::pause(stored, cause, reason);
     return {};
   };
-  services_.jobs.update_in_epoch(job.id(), job.epoch(), change).value();
+  services_.jobs.update_in_epoch(job.id(), job.epoch(), control::if_same_input(job, change)).value();
   probe(cause == pb::Pause::MISSING_INPUT ? "solve.paused_for_input" : "solve.paused_for_failures");
   JobLog{job.id(), job.epoch()}.warn("Paused. {}", reason);
   return true;

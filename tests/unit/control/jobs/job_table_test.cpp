@@ -245,5 +245,37 @@ TEST(JobTable, RestoringKeepsTheLatestRecordInAnyOrder) {
   });
 }
 
+TEST(JobTable, TwoRecoveriesFromTheSameRecordsShareNoEpoch) {
+  // The last is of a lineage whose clock was far ahead.
+  for (const Epoch recorded : {Epoch{0}, Epoch{41}, Epoch{8'500'000'000'000'000}}) {
+    with_table([&](JobTable& jobs, KeyValue& etcd) {
+      const auto first_epoch_after_rebuild = [&] {
+        etcd.commit({.erasures = {KeyRange::only(kEpochKey), kJobs.all(), kQueue.all()}}).value();
+        pb::Job record = job_named("done", pb::SOLVED);
+        record.set_epoch(recorded);
+        jobs.begin_recovery(0).value();
+        if (recorded != 0) jobs.restore_all({record}).value();
+        return start(jobs, "j");
+      };
+      const Epoch first = first_epoch_after_rebuild(), second = first_epoch_after_rebuild();
+      EXPECT_GT(std::abs(first - second), 1000);
+      EXPECT_GT(std::min(first, second), recorded);
+      EXPECT_LT(std::max(first, second), Epoch{1} << 53);
+    });
+  }
+}
+
+TEST(JobTable, AWriteInAnEpochIsRefusedIfTheIdNamesAnotherSystem) {
+  with_table([](JobTable& jobs, KeyValue&) {
+    const Epoch epoch = start(jobs, "j");
+    const pb::Job stored = jobs.get("j").value();
+    pb::Job earlier = stored;
+    earlier.set_input_digest("of an earlier lineage");
+    EXPECT_EQ(refusal(jobs.update_in_epoch("j", epoch, if_same_input(earlier, become(pb::SOLVED)))),
+              Code::fenced);
+    EXPECT_TRUE(jobs.update_in_epoch("j", epoch, if_same_input(stored, become(pb::SOLVED))));
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::control
