@@ -461,3 +461,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0993 [A share was taken from another dataset](0993-a-share-was-taken-from-another-dataset.md)
 - 0994 [The transpose of a polymorphic array's component was misread](0994-a-polymorphic-transpose-was-misread.md)
 - 0995 [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md)
+- 0991 [An old lineage solved another system's job](0991-an-old-lineage-solved-another-job.md)
