@@ -209,9 +209,9 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 988 | [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md) | fixed | `test_a_call_leaves_the_warning_filters_of_other_threads_alone` | Python holds the words of 4 MiB of text at a time. |
 | 989 | [A full temporary disk killed a Python program](0989-a-full-temporary-disk-killed-python.md) | fixed | `test_a_full_temporary_disk_is_an_error_and_no_signal` | None. |
 | 990 | [Opening an upload with a larger size could cost its pieces](0990-a-larger-shape-cost-the-pieces.md) | fixed | `Pieces.TheyOutliveOtherShapesOnDisksThatAreMoreThanHalfFull` | The pieces of a sender that dies at that moment take their room for a minute longer. |
+| 991 | [An old lineage solved another system's job](0991-an-old-lineage-solved-another-job.md) | fixed | `JobTable.TwoRecoveriesFromTheSameRecordsShareNoEpoch` | After a recovery, epochs have 16 digits. |
 | 992 | [`may-stop` let a majority of the workers go](0992-may-stop-let-a-majority-go.md) | fixed | `WorkersThatAreToStop.AreAtMostAMinority` | Larger groups must restart in several turns. |
-| 997 | [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md) | fixed | `WorkersThatAreToStop.AreHeldUpIfTheyDoNotSayWhatTheyCache` | A group with a hung worker waits until that one is listed as down. |
 | 993 | [A share was taken from another dataset](0993-a-share-was-taken-from-another-dataset.md) | fixed | `test_both_clients_upload_the_only_dataset_with_n_columns_or_none` | Rows beside another dataset with n columns need their name. |
 | 994 | [The transpose of a polymorphic array's component was misread](0994-a-polymorphic-transpose-was-misread.md) | fixed | `test_the_fortran_module_takes_sections_and_callbacks_and_stops_without_info` | The transpose of a record's only component is refused too, like that of any other: its descriptor is the same. |
 | 995 | [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md) | fixed | `test_a_timeout_leaves_no_draft_and_fails_no_command_that_wrote_x` | A command may outlast its timeout by the time that renaming takes. |
-| 991 | [An old lineage solved another system's job](0991-an-old-lineage-solved-another-job.md) | fixed | `JobTable.TwoRecoveriesFromTheSameRecordsShareNoEpoch` | After a recovery, epochs have 16 digits. |
+| 997 | [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md) | fixed | `WorkersThatAreToStop.AreHeldUpIfTheyDoNotSayWhatTheyCache` | A group with a hung worker waits until that one is listed as down. |

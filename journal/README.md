@@ -456,9 +456,9 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0988 [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md)
 - 0989 [A full temporary disk killed a Python program](0989-a-full-temporary-disk-killed-python.md)
 - 0990 [Opening an upload with a larger size could cost its pieces](0990-a-larger-shape-cost-the-pieces.md)
+- 0991 [An old lineage solved another system's job](0991-an-old-lineage-solved-another-job.md)
 - 0992 [`may-stop` let a majority of the workers go](0992-may-stop-let-a-majority-go.md)
-- 0997 [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md)
 - 0993 [A share was taken from another dataset](0993-a-share-was-taken-from-another-dataset.md)
 - 0994 [The transpose of a polymorphic array's component was misread](0994-a-polymorphic-transpose-was-misread.md)
 - 0995 [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md)
-- 0991 [An old lineage solved another system's job](0991-an-old-lineage-solved-another-job.md)
+- 0997 [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md)
