@@ -12,7 +12,7 @@ Workers that were started together look together, so both holders of a piece did
 
 **Fix.** Pieces stay while their upload's request for room has had no answer. A refusal always leaves a reason in the job, and then they go as before.
 If the sender dies between the two writes, they go after a minute, so that they hold up nobody for long.
-Whole parts need no such change: they are evicted only from a disk that is nearly full, or whose room somebody has asked for.
+Whole parts had the same trouble on fuller disks: see [0974](0974-a-larger-shape-cost-whole-parts.md).
 
 **Tests.** `Pieces.TheyOutliveOtherShapesOnDisksThatAreMoreThanHalfFull` and `Pieces.AndInTimeIfNobodyStaysToAskForIt` fail without the fix, on all three seeds.
 `Pieces.OnSuchDisksTheyGoSoonAfterTheirRoomWasRefused` holds what must not change.

@@ -441,6 +441,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0968 [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md)
 - 0969 [A client ran out of address space](0969-a-client-ran-out-of-address-space.md)
 - 0970 [Three gaps in a client that is short of memory](0970-three-gaps-in-a-client-without-memory.md)
+- 0974 [Opening an upload with a larger size could cost its whole parts](0974-a-larger-shape-cost-whole-parts.md)
 - 0975 [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md)
 - 0976 [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md)
 - 0977 [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md)
@@ -461,4 +462,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0993 [A share was taken from another dataset](0993-a-share-was-taken-from-another-dataset.md)
 - 0994 [The transpose of a polymorphic array's component was misread](0994-a-polymorphic-transpose-was-misread.md)
 - 0995 [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md)
+- 0996 [Waiting pieces stood in the way of uploads](0996-waiting-pieces-stood-in-the-way.md)
 - 0997 [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md)

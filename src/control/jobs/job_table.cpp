@@ -153,6 +153,14 @@ bool continues(const pb::Job& later, const pb::Job& earlier) {
   return later.state() == earlier.state() && later.result_sha256() == earlier.result_sha256();
 }
 
+bool awaits_more_room(const pb::Job& job) {
+  constexpr double kLongestWaitS = 60;
+  if (job.state() != pb::UPLOADING || job.claim().state() != pb::Claim::WAITING || !job.reason().empty())
+    return false;
+  const double since_s = job.claim().outgrown_at_s();
+  return since_s != 0 && std::abs(this_runtime().cluster_time_s() - since_s) < kLongestWaitS;
+}
+
 JobTable::Change if_same_input(const pb::Job& job, JobTable::Change change) {
   return [input = job.input_digest(), change = std::move(change)](pb::Job& stored) -> Status {
     if (stored.input_digest() != input)

@@ -78,6 +78,10 @@ inline bool holds_room(const pb::Claim& claim) {
   return claim.state() == pb::Claim::GRANTED || claim.state() == pb::Claim::STALLED;
 }
 
+// A larger shape sends an upload back into the line, where it usually gets its room at once, so it keeps what
+// it has stored. A refusal leaves a reason. If its sender has died there is no answer, and this ends in time.
+bool awaits_more_room(const pb::Job& job);
+
 enum class Freshness {
   confirmed,  // through the voters' log
   hint,       // from one nearby voter

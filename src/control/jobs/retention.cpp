@@ -54,7 +54,8 @@ bool may_need_comparing(const pb::Job& job) {
 
 Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const Settings& settings) {
   const pb::Job& job = record.job();
-  const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) : has_given_up_room(job);
+  const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) && !awaits_more_room(job)
+                                                       : has_given_up_room(job);
   if (bucket.kind == "matrix" && lacks_room) return Retention::cache;
   if (bucket.kind == "rhs" && lacks_room && job.claim().starts_afresh()) return Retention::cache;
   const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch";

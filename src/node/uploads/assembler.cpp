@@ -25,7 +25,7 @@ constexpr double kRoomForBoth = 2.5;
 // A part takes its room before its pieces go, so on a short disk a worker's parts go in so many rounds at
 // least.
 constexpr Index kLeastRounds = 16;
-constexpr Seconds kLeastCollectionInterval{5}, kLongestWaitForAnswer{60};
+constexpr Seconds kLeastCollectionInterval{5};
 constexpr double kCollectionsPerSecond = 20;  // for one upload, by all workers together
 
 // The home of a part, and the workers after it. Neighbours are at different sites if they can be.
@@ -304,17 +304,6 @@ void Assembler::serve() {
       }))};
 }
 
-// A larger shape sends an upload back into the line, where it usually gets its room at once. A refusal leaves
-// a reason. There is no answer at all if its sender has died.
-bool Assembler::awaits_answer(const UploadKey& upload, const pb::Job& job) {
-  if (job.state() != pb::UPLOADING || job.claim().state() != pb::Claim::WAITING || !job.reason().empty())
-    return false;
-  const Request latest{job.claim().grants(), now()};
-  Request& first = requests_.try_emplace(upload.name(), latest).first->second;
-  if (first.grants < latest.grants) first = latest;
-  return now() - first.seen_at < kLongestWaitForAnswer;
-}
-
 // Like its parts, the pieces of an upload that has lost its claim are kept only while there is room. So are
 // those of an earlier shape, which its claim does not count.
 void Assembler::collect(const UploadKey& upload) {
@@ -325,7 +314,7 @@ void Assembler::collect(const UploadKey& upload) {
     const bool are_in_the_way = space.free < store_.room_in_demand();
     if (control::holds_room(job->claim()))
       return !are_in_the_way || (job->n() == upload.parts.n && job->matrix().dtype() == upload.parts.dtype);
-    return (!are_in_the_way && space.free > space.total / 2) || awaits_answer(upload, job.value());
+    return (!are_in_the_way && space.free > space.total / 2) || control::awaits_more_room(job.value());
   };
   // A hint is enough to keep something, but not to lose it.
   if (is_needed(table_.peek(upload.job_id)) || is_needed(table_.get(upload.job_id))) return;
@@ -333,7 +322,6 @@ void Assembler::collect(const UploadKey& upload) {
   probe("node.pieces_collected");
   staged_.drop(upload);
   progress_.erase(upload.name());
-  requests_.erase(upload.name());
 }
 
 }  // namespace farsolve::node

@@ -52,11 +52,6 @@ class Assembler {
     std::set<std::string> backups;
   };
   using Parts = std::map<Index, Progress>;
-  // For room, by an upload that has had it so often before.
-  struct Request {
-    Index grants;
-    Instant seen_at;
-  };
 
   void place(const UploadKey& upload, const std::vector<PieceRecord>& records, std::vector<Member> line);
   Status hold_at(const std::string& worker, const pb::HoldPieces& request,
@@ -71,7 +66,6 @@ class Assembler {
   pb::Leftovers leftovers(const UploadKey& upload);
   pb::Arrivals arrivals(const UploadKey& upload);
   void serve();
-  bool awaits_answer(const UploadKey& upload, const pb::Job& job);
   void collect(const UploadKey& upload);
 
   Rpc& rpc_;
@@ -81,9 +75,8 @@ class Assembler {
   store::Store& store_;
   const StorePart store_part_;
   StagedPieces staged_;
-  std::map<std::string, Parts> progress_;    // by upload
-  std::map<std::string, Request> requests_;  // likewise
-  Semaphore memory_;                         // for the parts that are being assembled
+  std::map<std::string, Parts> progress_;  // by upload
+  Semaphore memory_;                       // for the parts that are being assembled
   Semaphore fetch_memory_;
   Signal changed_;
   std::vector<Rpc::Registration> services_;

@@ -110,7 +110,10 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
   if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
-  if (fresh.claim().matrix_size() > claim.matrix_size()) claim.set_state(pb::Claim::WAITING);
+  if (fresh.claim().matrix_size() > claim.matrix_size()) {
+    if (control::holds_room(claim)) claim.set_outgrown_at_s(this_runtime().cluster_time_s());
+    claim.set_state(pb::Claim::WAITING);
+  }
   claim.set_matrix_size(fresh.claim().matrix_size());
   claim.set_matrix_dtype(fresh.claim().matrix_dtype());
   claim.set_rhs_size(fresh.claim().rhs_size());

@@ -106,6 +106,7 @@ class Pieces : public testing::TestWithParam<int> {
   void send_back_into_the_line(const std::string& reason) {
     const auto change = [&](pb::Job& job) -> Status {
       job.mutable_claim()->set_state(pb::Claim::WAITING);
+      job.mutable_claim()->set_outgrown_at_s(this_runtime().cluster_time_s());
       job.set_reason(reason);
       return {};
     };
@@ -490,6 +491,22 @@ TEST_P(Pieces, TheyOutliveOtherShapesOnDisksThatAreMoreThanHalfFull) {
     }
     ASSERT_EQ(with_files(), files);
     put("a1", columns(30, 70)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, AndSoDoTheirPartsOnDisksThatKeepNoCaches) {
+  for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+    world::Drive& drive = cluster.world.node(name).drive();
+    drive.set_capacity(30 * kGiB), drive.set_taken_by_others(28 * kGiB);
+  }
+  cluster.run([&] {
+    put("a1", columns(0, 70)).value();
+    await_stored_parts();
+    for (const Instant start = now(); now() - start < Seconds(150);) {
+      for (const Index n : {kOrder + 1, kOrder})
+        cluster.at("b1", [&](Worker& worker) { return worker.uploads().create("job", {n}); }).value();
+    }
     expect_the_whole_matrix("c1");
   });
 }

@@ -1,0 +1,13 @@
+# Waiting pieces stood in the way of uploads
+
+An independent tester found it on a real cluster with small disks, while attacking the fix for [0990](0990-a-larger-shape-cost-the-pieces.md).
+
+**How it showed.** An upload had left the pieces of most of a matrix. When it had to ask for its room again, after a lapse or a larger shape, it waited for room that only its own pieces took.
+
+**Cause.** A claim was credited with the upload's stored parts, but not with its pieces. And pieces that no claim counted were dropped only from a disk that was more than half full, whoever needed the room.
+
+**Fix.** An upload's own pieces count towards its claim. Those of an upload without a claim, and those of an earlier shape, go when somebody asks for their room, as caches do.
+
+**Tests.** Four of the five `WaitingPieces` tests fail without the fix. `OfAnActiveUploadStayWhileAnotherUserWaits` holds what must not change.
+
+**Cost.** Such pieces must be sent again, and the commit names them. An upload in pieces that does not fit at once asks every worker for the size of its pieces.
