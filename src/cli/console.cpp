@@ -22,7 +22,7 @@ struct Outcome {
   bool printed = false;
   int output_errno = 0;
   Json job = Json::object();
-  // For the timeout.
+  // For the timeout, and the draft for Ctrl-C too.
   bool is_finishing = false;
   std::filesystem::path draft;
   // For Ctrl-C.
@@ -61,6 +61,7 @@ void report_interrupt() {
   while (::sem_wait(&interrupted) != 0) continue;
   const std::lock_guard lock(outcome.mutex);
   print_error_once(outcome.invocation, {Code::unavailable, "interrupted; " + outcome.advice}, 128 + SIGINT);
+  if (!outcome.draft.empty()) ::unlink(outcome.draft.c_str());
   std::raise(SIGINT);
 }
 

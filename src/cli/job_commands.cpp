@@ -28,6 +28,7 @@ void wait(Invocation& invocation, const Options& options) {
 void result(Invocation& invocation, const Options& options) {
   client::ArrayWriter output(options.output);
   finish_with(output.file());
+  advise_on_interrupt("it is safe to repeat the command");
   const auto cluster = connect(invocation);
   const Json job = client::status(*cluster, options.id).value();
   remember_job(job);

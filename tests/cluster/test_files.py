@@ -484,6 +484,54 @@ def test_a_timeout_leaves_no_draft_and_fails_no_command_that_wrote_x(
     assert not list(Path().glob(".farsolve-*.part"))
 
 
+# farsolve-hdf5 signals the command, and creates its file only when that has gone. SIGUSR1 ends the timeout.
+LATE_WRITER = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+static sem_t due;
+static void wake(int unused) { sem_post(&due); }
+__attribute__((constructor)) static void start(void) {
+  sem_init(&due, 0, 0), signal(SIGUSR1, wake), signal(SIGINT, SIG_DFL);
+}
+int nanosleep(const struct timespec* time, struct timespec* left) {
+  int (*real)(const struct timespec*, struct timespec*) = dlsym(RTLD_NEXT, "nanosleep");
+  if (time->tv_sec != 54321) return real(time, left);
+  while (sem_wait(&due)) continue;
+  return 0;
+}
+long H5Fcreate(const char* path, unsigned flags, long creation, long access) {
+  long (*real)(const char*, unsigned, long, long) = dlsym(RTLD_NEXT, "H5Fcreate");
+  const pid_t command = getppid();
+  for (kill(command, atoi(getenv("SIGNAL"))); getppid() == command;) usleep(1000);
+  return real(path, flags, creation, access);
+}
+"""
+
+
+@pytest.mark.parametrize("blow, code", [(signal.SIGUSR1, 3), (signal.SIGINT, -signal.SIGINT)])
+def test_no_draft_stays_when_a_command_ends_before_its_hdf5_writer(
+        cluster: Cluster, blow: signal.Signals, code: int) -> None:
+    subprocess.run("cc -shared -fPIC -xc - -o writer.so".split(), input=LATE_WRITER, text=True, check=True)
+    job_id, folder = f"files-writer-{blow.name}", Path(blow.name)
+    farsolve.Client(cluster.config).solve(REAL, B, id=job_id)
+    folder.mkdir()
+    environment = {"LD_PRELOAD": str(Path("writer.so").resolve()), "SIGNAL": str(blow.value),
+                   "FARSOLVE_CONFIG": str(cluster.config)}
+    # The writer inherits standard input, so this pipe ends only when both have ended.
+    ours, theirs = os.pipe()
+    outcome = subprocess.run([program(), "result", job_id, "-o", folder / "x.h5", "--timeout", "54321"],
+                             stdin=theirs, env=os.environ | environment, timeout=600)
+    os.close(theirs)
+    with open(ours, "rb") as pipe:
+        pipe.read()
+    assert outcome.returncode == code and not list(folder.iterdir())
+
+
 @pytest.mark.parametrize("missing", [1, 2, 5])
 def test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused(
         cluster: Cluster, missing: int) -> None:

@@ -164,7 +164,9 @@ void write_hdf5(const RowSource& rows, const std::string& dataset, bool for_matl
       .size = {rows.rows(), rows.cols()},
       .element = rows.dtype() == pb::FLOAT64 ? hdf5::Element::float64 : hdf5::Element::complex128,
       .by_columns = for_matlab};
-  Hdf5Helper helper(file.name(), {"write", file.named_draft(), dataset});
+  // Given the name, a helper that outlives this process would create the draft again.
+  const InputFile draft(file.named_draft());
+  Hdf5Helper helper(file.name(), {"write", Hdf5Helper::kOpenFile, dataset}, draft.descriptor());
   helper.send(&description, sizeof description);
   helper.receive(nullptr, 0);
   const Index height = std::max<Index>(1, 4 * kMiB / kNumberBytes / rows.numbers_per_row());
