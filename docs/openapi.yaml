@@ -317,7 +317,7 @@ paths:
                 parts: {type: array, description: Whole parts of A., items: {type: integer}}
                 sha256: {type: array, description: Their digests., items: {$ref: "#/components/schemas/Digest"}}
                 piece_headers: {type: array, description: "The 88-byte header of each of its pieces' records, in hexadecimal.", items: {type: string}}
-                created_at_s: {type: number, description: "Of the upload that has taken this declaration before, if the sender only asks whether the committed job has its numbers. A sender whose declaration was refused must leave it out."}
+                created_at_s: {type: number, description: "Of the upload that has taken this declaration before, if the sender only asks whether the committed job has its numbers. A sender whose declaration was refused must leave it out. With -1, every piece is compared, and none agrees with a part that is gone."}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

@@ -215,3 +215,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 994 | [The transpose of a polymorphic array's component was misread](0994-a-polymorphic-transpose-was-misread.md) | fixed | `test_the_fortran_module_takes_sections_and_callbacks_and_stops_without_info` | The transpose of a record's only component is refused too, like that of any other: its descriptor is the same. |
 | 995 | [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md) | fixed | `test_a_timeout_leaves_no_draft_and_fails_no_command_that_wrote_x` | A command may outlast its timeout by the time that renaming takes. |
 | 997 | [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md) | fixed | `WorkersThatAreToStop.AreHeldUpIfTheyDoNotSayWhatTheyCache` | A group with a hung worker waits until that one is listed as down. |
+| 998 | [A large matrix by columns could not be repeated](0998-a-repeat-by-columns-was-a-conflict.md) | fixed while A is stored | `test_a_large_matrix_by_columns_can_be_repeated_only_with_the_same_numbers` | Such a repeat has one worker read A. |

@@ -462,3 +462,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0994 [The transpose of a polymorphic array's component was misread](0994-a-polymorphic-transpose-was-misread.md)
 - 0995 [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md)
 - 0997 [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md)
+- 0998 [A large matrix by columns could not be repeated](0998-a-repeat-by-columns-was-a-conflict.md)

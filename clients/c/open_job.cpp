@@ -139,6 +139,7 @@ void OpenJob::fill_again() {
 }
 
 void OpenJob::flush() {
+  if (takes_blocks_ && !broken_off_) blocks_->recognize_committed_matrix();
   if (takes_blocks_) blocks_->flush(broken_off_);
 }
 

@@ -157,6 +157,59 @@ def test_a_program_that_runs_again_gets_the_same_job_only_with_the_same_numbers(
         run(2 * a[:100])
 
 
+LARGE = 2400  # its 46 MB are more than the library keeps to make whole parts of
+
+
+def put_by_columns(job_id: str, a: Array, width: int = 100) -> c.Job:
+    job = c.Job(job_id, LARGE, c.REAL)
+    for column in range(0, a.shape[1], width):
+        job.put(0, column, a[:, column:column + width])
+    return job
+
+
+@pytest.mark.parametrize("first_by_columns", [True, False], ids=["first by columns", "first from Python"])
+def test_a_large_matrix_by_columns_can_be_repeated_only_with_the_same_numbers(first_by_columns: bool) -> None:
+    (a, b), job_id = random_system(n=LARGE), new_id()
+    x = put_by_columns(job_id, a).solve(b) if first_by_columns else farsolve.solve(a, b, id=job_id)
+    again = put_by_columns(job_id, a)
+    assert np.array_equal(again.solve(b), x) and np.array_equal(again.solve(b), x)
+    for entry in itertools.product([0, -1], repeat=2):
+        other = a.copy()
+        other[entry] = np.nextafter(a[entry], np.inf)
+        job = put_by_columns(job_id, other)
+        with refused(c.CONFLICT, ""):
+            job.commit(b)
+        with refused(c.CONFLICT, ""):
+            job.result(np.empty_like(b))
+    with refused(c.CONFLICT, "takes no more rows"):
+        put_by_columns(job_id, a[:, :-1]).commit(b)
+    job = put_by_columns(job_id, a, 37)
+    job.flush()
+    with refused(c.CONFLICT, "taken"):
+        job.commit(2 * b)
+    assert np.array_equal(job.solve(b), x)
+    job = put_by_columns(job_id, a)
+    job.flush()
+    job.put(5, 5, 2 * a[5:6, 5:6])
+    with refused(c.CONFLICT, ""):
+        job.commit(b)
+
+
+@pytest.mark.xfail(strict=True, reason="its pieces have nothing left to be compared with (journal/0998)")
+def test_a_large_matrix_by_columns_can_be_repeated_after_the_cache_has_dropped_it(
+        new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    a, b = random_system(n=LARGE)
+    x = put_by_columns("job", a).solve(b)
+
+    def is_dropped() -> bool:
+        return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
+
+    wait_until(is_dropped, "the cache to drop the matrix", 180, 1)
+    assert np.array_equal(put_by_columns("job", a).solve(b), x)
+
+
 CALLERS = ["command line", "Python", "C by rows", "C by columns", "HTTP"]
 
 

@@ -321,6 +321,18 @@ bool BlockUpload::assemble_own_matrix() {
   return !assembled_.empty();
 }
 
+void BlockUpload::recognize_committed_matrix() {
+  const std::lock_guard lock(taking_);
+  send_everything();
+  if (!uploader_.closed() || has_replaced_a_part_ || has_whole_matrix()) return;
+  const auto of_job = capture([&] { return uploader_.compare_with_job(digests_); });
+  // The flush declares the blocks, and gets the refusal that is due.
+  if (!of_job && of_job.error().code != Code::unavailable) return;
+  PartDigests parts = of_job.value();
+  const std::lock_guard sending(sending_);
+  assembled_ = std::move(parts);
+}
+
 PartDigests BlockUpload::digests() const {
   const std::lock_guard lock(sending_);
   PartDigests all = digests_;

@@ -43,6 +43,9 @@ class BlockUpload {
   // them whatever others have sent under the id. Returns whether it has. That holds until the next block is
   // put.
   bool assemble_own_matrix();
+  // The same for a job that has been committed, and so takes no pieces: if the whole matrix was put here and
+  // is the job's, a commit can name the job's parts. It sends all first.
+  void recognize_committed_matrix();
 
   // Of the parts that were sent from here whole, or made in that way.
   PartDigests digests() const;

@@ -15,6 +15,8 @@ constexpr char kNumbers[] = "application/octet-stream";
 // A part needs memory only until it is sent, and then waits longer than that for its copies to be stored.
 constexpr Index kPartsPerBuffer = 3;
 constexpr Index kMostPartsDeclaredAtOnce = 8192;
+constexpr Index kMostPartsComparedAtOnce = 16;  // a worker reads each before it answers
+constexpr Seconds kAcknowledgementPatience{60}, kAcknowledgementPoll{0.2};
 
 // Throws unless every entry is finite.
 Buffer read_part(const Part& part, ScratchPool& pool) {
@@ -289,6 +291,51 @@ PartDigests Uploader::assemble_own_pieces(const PartDigests& whole) {
     }
   }
   return made;
+}
+
+// Until the acknowledgement, the id may yet go to another matrix.
+std::vector<std::string> Uploader::acknowledged_matrix() {
+  const Instant deadline = Instant(std::chrono::steady_clock::now()) + kAcknowledgementPatience;
+  for (;; std::this_thread::sleep_for(kAcknowledgementPoll)) {
+    const Json job = cluster_.call({"GET", path_}).value();
+    if (job.value("acknowledged", true)) break;
+    if (job.value("takes_parts", false) || job.at("state") == "cancelled") return {};
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw Failure(error(Code::unavailable, "job {} has been committed, and is not acknowledged yet",
+                          job.at("id").get<std::string>()));
+    }
+  }
+  const Json reply = cluster_.call({"GET", path_ + "/acknowledgement?parts=1"}).value();
+  return reply.value("matrix_parts", std::vector<std::string>());
+}
+
+PartDigests Uploader::compare_with_job(const PartDigests& whole) {
+  PiecesByPart pieces;
+  for (const PieceRecord& header : pieces_.pieces(cut()))
+    pieces[header.piece().part(cut())].push_back(header);
+  PiecesByPart needed = pieces;
+  for (Index part = 0; part < cut().count(); ++part) {
+    if (whole.contains(part)) needed.erase(part);
+    if (!whole.contains(part) && !needed.contains(part)) return {};
+  }
+  if (!cover_their_parts(needed, cut())) return {};
+
+  PartDigests of_job;
+  for (const std::string& digest : acknowledged_matrix()) of_job.emplace(std::ssize(of_job), digest);
+  if (std::ssize(of_job) != cut().count() || !std::ranges::includes(of_job, whole)) return {};
+  for (auto next = pieces.begin(); next != pieces.end();) {
+    Declaration some;
+    for (Index i = 0; i < kMostPartsComparedAtOnce && next != pieces.end(); ++i, ++next) {
+      for (const PieceRecord& header : next->second) some.add(header);
+    }
+    for (Json& document : declarations({}, some.piece_headers)) {
+      // That of no upload: every piece is then compared, and none agrees with a part that is gone.
+      document["created_at_s"] = -1;
+      cluster_.call({"POST", path_ + "/declare", encode(document)}).value();
+    }
+  }
+  declared_size_ = pieces_.piece_headers.size();
+  return of_job;
 }
 
 Result<Json> Uploader::commit(const Json& submission) {

@@ -87,9 +87,14 @@ class Uploader {
   // Has the parts made that are not among `whole`, of just this sender's pieces, and returns their digests.
   // Returns none unless those cover just these parts. Nobody may be sending.
   PartDigests assemble_own_pieces(const PartDigests& whole);
+  // Returns the digests of the committed job's parts, if `whole` and this sender's pieces cover the matrix
+  // and are shown to have its numbers. Otherwise it returns none, or fails with conflict. Nobody may be
+  // sending.
+  PartDigests compare_with_job(const PartDigests& whole);
   Result<Json> commit(const Json& submission);
 
  private:
+  std::vector<std::string> acknowledged_matrix();
   std::vector<Json> declarations(const PartDigests& digests, std::string_view pieces) const;
   void list_parts(const std::string& query, const Endpoint& preferred);
   bool needed(const Part& part) const { return !closed_ && !holds(part); }
