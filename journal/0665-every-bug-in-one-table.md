@@ -203,6 +203,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 981 | [Two halves of the workers saw two recoveries, and a job was lost](0981-two-halves-saw-two-recoveries.md) | fixed | `SwappedVoters.AlsoIfEachRecoveryWasSeenByAnotherHalfOfTheWorkers` | A worker that joins just as a recovery ends may have it repeated. |
 | 982 | [Removed workers were not heard, and a job was lost](0982-removed-workers-were-not-heard.md) | fixed | `SwappedVoters.AreFoundOutByRemovedWorkersThatWentOnWithTheOthers` | One more `recover` when such a worker returns with its disk and is let in. |
 | 983 | [A removed worker that was kept out was never heard, and a job was lost](0983-a-worker-that-was-kept-out-was-never-heard.md) | fixed | `ALargeSiteWithoutTwoWhoKnowAJob.HearsThemWhenTheyAreLetIn` | Workers that are let in at different times need a `recover` each. |
+| 984 | [`pdgesv` blamed an argument for a job that is too large](0984-pdgesv-blamed-b-for-its-size.md) | fixed | `test_the_stand_in_blames_no_argument_for_a_job_that_is_too_large` | One more pass over A or B, after a refusal. |
 | 985 | [Another dataset was taken for A or b](0985-another-dataset-was-guessed.md) | fixed | `test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers` | More files need their datasets named, such as b beside two square matrices, or either beside a cell. |
 | 986 | [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md) | fixed | `test_a_matrix_market_file_that_is_cut_inside_its_last_number_is_refused` | A whole file without its last newline is refused, and told to add one. |
 | 987 | [A pause in a pipe was taken for its end](0987-a-pause-was-taken-for-the-end.md) | fixed | `test_a_pause_in_a_pipe_that_does_not_block_is_not_its_end` | None. |

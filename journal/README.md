@@ -450,6 +450,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0981 [Two halves of the workers saw two recoveries, and a job was lost](0981-two-halves-saw-two-recoveries.md)
 - 0982 [Removed workers were not heard, and a job was lost](0982-removed-workers-were-not-heard.md)
 - 0983 [A removed worker that was kept out was never heard, and a job was lost](0983-a-worker-that-was-kept-out-was-never-heard.md)
+- 0984 [`pdgesv` blamed an argument for a job that is too large](0984-pdgesv-blamed-b-for-its-size.md)
 - 0985 [Another dataset was taken for A or b](0985-another-dataset-was-guessed.md)
 - 0986 [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md)
 - 0987 [A pause in a pipe was taken for its end](0987-a-pause-was-taken-for-the-end.md)

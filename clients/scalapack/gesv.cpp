@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdio>
 #include <string>
 #include <vector>
@@ -106,6 +107,17 @@ struct Submatrix {
             (grid.col + grid.cols - layout.first_grid_col) % grid.cols};
   }
 
+  // Of this process's share.
+  bool is_finite(const Grid& grid) const {
+    const Share down = row_share(grid), across = col_share(grid);
+    const int64_t first = down.first_local(), end = down.end_local();
+    for (int64_t j = across.first_local(); first < end && j < across.end_local(); ++j) {
+      if (!std::all_of(at(first, j), at(end, j), [](double number) { return std::isfinite(number); }))
+        return false;
+    }
+    return true;
+  }
+
   // As -INFO names it, or 0. `position` is that of the matrix among the arguments.
   int bad_argument(const Grid& grid, int position) const {
     const int descriptor = 100 * (position + 3);
@@ -144,7 +156,10 @@ class CollectiveSolve {
     if (code != FARSOLVE_OK && grid_.is_root() && !commit_in_doubt_) farsolve_delete(job_);
     if (code == FARSOLVE_OK) code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
     if (code == FARSOLVE_OK) exchange_b(Way::from_root);
-    if (code == FARSOLVE_INVALID && suspect_ != 0) return -suspect_;
+    // A job that is too large has the same code.
+    if (code == FARSOLVE_INVALID && suspect_ != 0 &&
+        grid_.largest(!(suspect_ == 3 ? a_ : b_).is_finite(grid_)))
+      return -suspect_;
     return code == FARSOLVE_OK ? 0 : code == FARSOLVE_SINGULAR ? a_.rows : a_.rows + 1;
   }
 

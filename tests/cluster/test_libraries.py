@@ -145,6 +145,13 @@ def test_the_stand_in_sets_info_and_says_why_if_it_has_no_cluster() -> None:
     assert "set FARSOLVE_CONFIG" in outcome.stderr and "pdgesv failed" in outcome.stderr
 
 
+def test_the_stand_in_blames_no_argument_for_a_job_that_is_too_large() -> None:
+    build = f"cc {CALLERS}/gesv_refused.c $(pkg-config --cflags --libs farsolve-scalapack farsolve)"
+    outcome = run(f"{build} && ./a.out")
+    assert outcome.stdout.split() == ["2", "-8", "-3"] and "b is too large" in outcome.stderr
+    assert run(f"{build} -DNO_ROOM_FOR_A && ./a.out").stdout.split() == ["2", "2", "-3"]
+
+
 def run_in_a_process_of_its_own(script: str) -> None:
     Path("caller.py").write_text(f"import sys\nsys.path[:0] = {sys.path!r}\n" + textwrap.dedent("""
         import ctypes, resource, numpy as np, pytest, c_library as c, farsolve
