@@ -217,3 +217,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 995 | [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md) | fixed | `test_a_timeout_leaves_no_draft_and_fails_no_command_that_wrote_x` | A command may outlast its timeout by the time that renaming takes. |
 | 997 | [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md) | fixed | `WorkersThatAreToStop.AreHeldUpIfTheyDoNotSayWhatTheyCache` | A group with a hung worker waits until that one is listed as down. |
 | 998 | [A large matrix by columns could not be repeated](0998-a-repeat-by-columns-was-a-conflict.md) | fixed while A is stored | `test_a_large_matrix_by_columns_can_be_repeated_only_with_the_same_numbers` | Such a repeat has one worker read A. |
+| 999 | [A decimal point of two bytes ended the calling program](0999-a-decimal-point-of-two-bytes.md) | fixed | `test_the_callers_decimal_point_changes_no_reply_and_stays_the_callers` | None. |

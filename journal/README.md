@@ -464,3 +464,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0995 [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md)
 - 0997 [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md)
 - 0998 [A large matrix by columns could not be repeated](0998-a-repeat-by-columns-was-a-conflict.md)
+- 0999 [A decimal point of two bytes ended the calling program](0999-a-decimal-point-of-two-bytes.md)

@@ -276,3 +276,29 @@ def test_the_callers_rounding_mode_changes_no_jobs_name_and_stays_the_callers() 
             c.Job(name := new_id(), 8, c.REAL)
             farsolve.Client().attach(name).delete()
     """)
+
+
+@pytest.mark.parametrize("point", ["\u066b", ","], ids=["of two bytes", "a comma"])
+def test_the_callers_decimal_point_changes_no_reply_and_stays_the_callers(point: str) -> None:
+    """The locale is made here from nothing, since a machine may have none but C."""
+    letters = [f"<U{ord(letter):04X}> " + "".join(f"/x{byte:02x}" for byte in letter.encode())
+               for letter in [*map(chr, range(128)), "\u066b"]]
+    Path("letters").write_text("\n".join(["<code_set_name> UTF-8", "<escape_char> /", "<mb_cur_min> 1",
+                                          "<mb_cur_max> 6", "CHARMAP", *letters, "END CHARMAP", ""]))
+    Path("numbers").write_text(f'LC_NUMERIC\ndecimal_point "<U{ord(point):04X}>"\nthousands_sep ""\n'
+                               "grouping -1\nEND LC_NUMERIC\n")
+    run("localedef -c -f ./letters -i ./numbers ./made_up || test -s made_up/LC_NUMERIC")
+    run_in_a_process_of_its_own(f"""
+        import locale, os
+        os.environ["LOCPATH"] = os.getcwd()
+        locale.setlocale(locale.LC_NUMERIC, "made_up")
+        job = c.Job(new_id(), 8, c.REAL)
+        job.put(0, 0, 2 * np.eye(8))
+        assert np.allclose(job.solve(np.ones(8)), 0.5)
+        created_at_s = float(job.get("created_at_s"))
+        text = ctypes.create_string_buffer(9)
+        ctypes.CDLL(None).snprintf(text, 9, b"%.1f", ctypes.c_double(0.5))
+        assert text.value.decode() == "0" + chr({ord(point)}) + "5"
+        locale.setlocale(locale.LC_NUMERIC, "C")
+        assert float(job.get("created_at_s")) == created_at_s
+    """)
