@@ -1,6 +1,8 @@
 // `may-stop` answers for the jobs that come after it too, and takes no failed look for a good one.
 #include "node/api/documents/stopping.hpp"
 
+#include <gmock/gmock.h>
+
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -74,6 +76,63 @@ TEST_F(WorkersThatAreToStop, AreHeldUpIfTheRecordOfACacheCannotBeRead) {
     EXPECT_FALSE(caches_hold_up_b1_and_c1());
     for (world::Node* voter : cluster.etcd.voters()) voter->crash();
     EXPECT_TRUE(caches_hold_up_b1_and_c1());
+  });
+}
+
+// The disks of all other workers are replaced while it is down, so only its own has x.
+class ALastHolderThatIsDown : public WorkersThatAreToStop {
+ protected:
+  void strand_x() {
+    solve();
+    const auto look = [](Worker& w) { return w.store().inventory(bucket_name("result", "job")); };
+    holder = std::ranges::max(cluster.at("a1", look)->front().holders);
+    ASSERT_NE(holder, "a1");
+    cluster.world.node(holder).crash();
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+      if (name != holder) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+    }
+    sleep_for(Seconds(60));
+  }
+
+  std::string objection() {
+    const auto ask = [&](Worker& w) { return capture([&] { return objection_to_stopping({holder}, w); }); };
+    return cluster.at("a1", ask).value();
+  }
+
+  std::string holder;
+};
+
+TEST_F(ALastHolderThatIsDown, MayStopOnlyOnceItHasReturnedAndXIsCopied) {
+  cluster.run([&] {
+    strand_x();
+    EXPECT_FALSE(may_stop({holder}));
+    cluster.world.node(holder).restart();
+    ASSERT_TRUE(may_stop({holder}));
+    cluster.world.node(holder).wipe();
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_F(ALastHolderThatIsDown, IsNotLetGoByAQuestionThatItsReturnOvertakes) {
+  cluster.run([&] {
+    strand_x();
+    // All of this is before repair begins.
+    Index yeses = 0;
+    for_each_index(200, 200, [&](Index i) {
+      sleep_for(Seconds(0.01 * double(i)));
+      if (i == 50) cluster.world.node(holder).restart();
+      yeses += objection().empty();
+    }).value();
+    EXPECT_EQ(yeses, 0);
+  });
+}
+
+TEST_F(ALastHolderThatIsDown, HoldsNoVoterUpOnceItIsRemovedAsTheObjectionSays) {
+  cluster.run([&] {
+    strand_x();
+    EXPECT_THAT(objection(), testing::HasSubstr("`farsolve remove`"));
+    cluster.at("a1", [&](Worker& w) { return w.members().remove(holder); }).value();
+    EXPECT_TRUE(may_stop({"voter1"}));
   });
 }
 

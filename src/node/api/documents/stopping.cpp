@@ -67,8 +67,15 @@ bool keeps_quorum(const Names& stopping, const control::Quorum& quorum) {
   return 2 * voters.size() > quorum.voters.size() && std::ssize(sites) >= quorum.needed_sites;
 }
 
-std::string objection_of_store(Index stopping, const store::Protection& protection) {
+// `stopping` counts the live ones. Those that are down are in no count, but may have what the others lack.
+std::string objection_of_store(Index stopping, bool some_are_down, const store::Protection& protection) {
   if (!protection.complete) return "the store is still counting its blocks";
+  if (protection.unreadable > 0 && some_are_down) {
+    return fmt::format(
+        "{} blocks cannot be read, and may be on the named workers that are down. Start those with their "
+        "disks. If a disk is lost for good, start its worker with an empty one, or `farsolve remove` it",
+        protection.unreadable);
+  }
   if (protection.unreadable > 0) return fmt::format("{} blocks cannot be read", protection.unreadable);
   if (stopping > 1 && protection.unacknowledged_jobs > 0)
     return "a job that is not acknowledged yet can spare only 1 worker";
@@ -135,10 +142,17 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
     return fmt::format("no word from {}", fmt::join(absent, ", "));
 
   std::vector<Member> workers = member_snapshot.workers;
-  std::erase_if(workers, [&](const Member& member) { return !member.live || !names.contains(member.name); });
+  std::erase_if(workers, [&](const Member& member) { return !names.contains(member.name); });
   if (workers.empty()) return {};
   const store::Protection protection = worker.required_data().protection();
-  std::string objection = objection_of_store(std::ssize(workers), protection);
+  // One that has come back meanwhile may be in that count.
+  for (const Member& latest : worker.members().workers()) {
+    const auto named = std::ranges::find(workers, latest.name, &Member::name);
+    if (named != workers.end() && latest.live) named->live = true;
+  }
+  const bool some_are_down = std::erase_if(workers, [](const Member& member) { return !member.live; }) > 0;
+  std::string objection = objection_of_store(std::ssize(workers), some_are_down, protection);
+  if (workers.empty()) return objection;
   if (objection.empty())
     objection = objection_of_new_jobs(names, member_snapshot.workers, worker.store().wanted_tolerance());
   if (objection.empty()) objection = objection_of_caches(workers, worker.store(), worker.services().jobs);
