@@ -195,6 +195,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 969 | [A client ran out of address space](0969-a-client-ran-out-of-address-space.md) | fixed in part | `test_a_program_with_little_address_space_gets_its_x_or_a_code` | Under a limit on memory, a client has fewer threads or none. |
 | 970 | [Three gaps in a client that is short of memory](0970-three-gaps-in-a-client-without-memory.md) | fixed | `test_one_failed_allocation_in_a_flush_does_not_end_the_program` | Without threads, each call waits for the block before it. |
 | 971 | [`may-stop` let the last holder of a result go if it was down](0971-may-stop-let-a-last-holder-go.md) | fixed | `ALastHolderThatIsDown.MayStopOnlyOnceItHasReturnedAndXIsCopied` | Naming a worker that is down waits for the store's count. |
+| 972 | [Disks that were replaced in turn lost a matrix that was in use](0972-a-matrix-in-use-was-guarded-less.md) | fixed | `ACacheOfTwoCopies.OutlivesDisksThatAreReplacedInTurnWhileALoadCaseIsOpen` | `may-stop` waits for the second copies of such a matrix. |
 | 974 | [Opening an upload with a larger size could cost its whole parts](0974-a-larger-shape-cost-whole-parts.md) | fixed | `Pieces.AndSoDoTheirPartsOnDisksThatKeepNoCaches` | One more field in a claim. The parts of a sender that dies at that moment stay a minute longer. |
 | 975 | [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md) | fixed | `ACacheOfTwoCopies.OutlivesDisksThatAreReplacedInPairsAsSoonAsThatIsAllowed` | `may-stop` for several workers waits until the blocks that only they hold are copied. |
 | 976 | [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md) | fixed | `test_a_new_user_does_not_inherit_the_rights_of_an_admin_without_tokens` | `user add` for an admin without tokens needs `--admin` or `--no-admin`. |

@@ -460,12 +460,11 @@ bool Store::is_copying_caches(const std::string& prefix, const std::vector<Membe
     const auto retention = parts_->retention(buckets[i], Retention::drop);
     if (!retention && retention.error().code == Code::unavailable) is_copying = true;
     if (!retention || retention.value() == Retention::drop) return;
-    const bool is_cache = retention.value() == Retention::cache;
-    if (!is_cache && !(are_several && is_lent(buckets[i]))) return;
+    if (retention.value() != Retention::cache && !is_lent(buckets[i])) return;
     const auto wait = are_several ? Peers::Wait::for_failure_timeout : Peers::Wait::unless_silent;
     const Inventory found = take_inventory(parts_->peers, buckets[i], {.wait = wait});
     if (lacks_a_holder(found.answered)) return void(is_copying = true);
-    if (!is_cache || parts_->cache_keeper->blocks_to_copy(found).empty()) {
+    if (parts_->cache_keeper->blocks_to_copy(found).empty()) {
       if (!are_several) return;
       const std::vector<Holding> blocks = parts_->cache_keeper->held_only_by(holders, buckets[i], found);
       at_risk.insert(at_risk.end(), blocks.begin(), blocks.end());

@@ -255,6 +255,33 @@ TEST_P(ACacheOfTwoCopies, OutlivesBothDisksWhileALoadCaseIsOpen) {
   });
 }
 
+TEST_P(ACacheOfTwoCopies, OutlivesDisksThatAreReplacedInTurnWhileALoadCaseIsOpen) {
+  cluster.run([&] {
+    solve();
+    const Shape shape = System("case", 160, 1, "dam").submission.shape;
+    cluster.at("a1", [&](Worker& w) { return w.uploads().create("case", shape, "owner", {}, {}, {true}); })
+        .value();
+    for (const char* name : workers) replace_disk(name);
+    EXPECT_EQ(parts().size(), all);
+  });
+}
+
+TEST_P(ACacheOfTwoCopies, HoldsNobodyUpForALoadCaseWhereThereIsNoRoomForTheSecond) {
+  cluster.run([&] {
+    solve();
+    const Shape shape = System("case", 160, 1, "dam").submission.shape;
+    cluster.at("a1", [&](Worker& w) { return w.uploads().create("case", shape, "owner", {}, {}, {true}); })
+        .value();
+    const std::vector<std::string> holders = parts().front().holders;
+    replace_disk(holders.at(1));
+    for (const char* name : workers) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_taken_by_others(drive.space().free);
+    }
+    EXPECT_TRUE(may_stop({holders.at(0)}));
+  });
+}
+
 TEST_P(ACacheOfTwoCopies, GetsAThirdOnlyOnceAndOnlyWhereBothAreToStop) {
   cluster.run([&] {
     solve(640);
