@@ -196,6 +196,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 970 | [Three gaps in a client that is short of memory](0970-three-gaps-in-a-client-without-memory.md) | fixed | `test_one_failed_allocation_in_a_flush_does_not_end_the_program` | Without threads, each call waits for the block before it. |
 | 971 | [`may-stop` let the last holder of a result go if it was down](0971-may-stop-let-a-last-holder-go.md) | fixed | `ALastHolderThatIsDown.MayStopOnlyOnceItHasReturnedAndXIsCopied` | Naming a worker that is down waits for the store's count. |
 | 972 | [Disks that were replaced in turn lost a matrix that was in use](0972-a-matrix-in-use-was-guarded-less.md) | fixed | `ACacheOfTwoCopies.OutlivesDisksThatAreReplacedInTurnWhileALoadCaseIsOpen` | `may-stop` waits for the second copies of such a matrix. |
+| 973 | [`may-stop` counted on workers that were still joining](0973-may-stop-counted-on-newcomers.md) | fixed | `WorkersThatAreToStop.AreAMinorityAlsoWithoutNewcomersThatAreStillJoining` | The largest groups must wait until the newcomers have joined. |
 | 974 | [Opening an upload with a larger size could cost its whole parts](0974-a-larger-shape-cost-whole-parts.md) | fixed | `Pieces.AndSoDoTheirPartsOnDisksThatKeepNoCaches` | One more field in a claim. The parts of a sender that dies at that moment stay a minute longer. |
 | 975 | [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md) | fixed | `ACacheOfTwoCopies.OutlivesDisksThatAreReplacedInPairsAsSoonAsThatIsAllowed` | `may-stop` for several workers waits until the blocks that only they hold are copied. |
 | 976 | [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md) | fixed | `test_a_new_user_does_not_inherit_the_rights_of_an_admin_without_tokens` | `user add` for an admin without tokens needs `--admin` or `--no-admin`. |

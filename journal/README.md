@@ -443,6 +443,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0970 [Three gaps in a client that is short of memory](0970-three-gaps-in-a-client-without-memory.md)
 - 0971 [`may-stop` let the last holder of a result go if it was down](0971-may-stop-let-a-last-holder-go.md)
 - 0972 [Disks that were replaced in turn lost a matrix that was in use](0972-a-matrix-in-use-was-guarded-less.md)
+- 0973 [`may-stop` counted on workers that were still joining](0973-may-stop-counted-on-newcomers.md)
 - 0974 [Opening an upload with a larger size could cost its whole parts](0974-a-larger-shape-cost-whole-parts.md)
 - 0975 [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md)
 - 0976 [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md)

@@ -136,5 +136,24 @@ TEST_F(ALastHolderThatIsDown, HoldsNoVoterUpOnceItIsRemovedAsTheObjectionSays) {
   });
 }
 
+TEST_F(WorkersThatAreToStop, AreAMinorityAlsoWithoutNewcomersThatAreStillJoining) {
+  cluster.run([&] {
+    const std::vector<std::string> newcomers{"c2", "d2"};
+    take_down(newcomers);
+    for (const std::string& name : newcomers)
+      cluster.at("a1", [&](Worker& w) { return w.members().remove(name); }).value();
+    solve();
+    for (const std::string& name : newcomers) cluster.world.node(name).restart();
+    const auto joining = [&] {
+      return cluster.at("a1", [](Worker& w) { return Result(w.members().joining()); }).value();
+    };
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed() && joining() == newcomers; }));
+
+    const std::set<std::string> three{"b1", "c1", "d1"};
+    ASSERT_TRUE(may_stop(three));
+    EXPECT_THAT(joining(), testing::IsEmpty());
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node

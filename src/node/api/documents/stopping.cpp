@@ -87,18 +87,28 @@ std::string objection_of_store(Index stopping, bool some_are_down, const store::
 
 // What is stored now may spare more workers than the next job can. But one worker, or one site, must be able
 // to restart in any cluster, and every block has a copy at another site.
-std::string objection_of_new_jobs(const Names& names, const std::vector<Member>& workers, Index minority) {
-  Index away = 0, stopping = 0;
+//
+// The voters' decisions must be saved by enough of the workers that are not joining. So a newcomer that stays
+// is of no help yet, and one that is named may have joined by the time it stops.
+std::string objection_of_new_jobs(const Names& names, const std::vector<Member>& workers,
+                                  const std::vector<std::string>& joining) {
+  Index counted = 0, away = 0, stopping = 0;
   Names sites_away, sites_left;
   for (const Member& member : workers) {
     const bool is_named = names.contains(member.name);
+    if (!is_named && std::ranges::binary_search(joining, member.name)) continue;
+    ++counted;
     (is_named ? sites_away : sites_left).insert(member.site);
     away += is_named;
     stopping += is_named && member.live;
   }
   if (stopping == 1 || sites_away.size() == 1) return {};
-  if (away > minority) return fmt::format("new jobs can spare only {} workers, down ones included", minority);
-  return sites_left.size() < 2 ? "new jobs need workers at two sites" : "";
+  const Index minority = (counted - 1) / 2;
+  const char* const remark =
+      counted < std::ssize(workers) ? ", and cannot count on those that are joining" : "";
+  if (away > minority)
+    return fmt::format("new jobs can spare only {} workers, down ones included{}", minority, remark);
+  return sites_left.size() < 2 ? fmt::format("new jobs need workers at two sites{}", remark) : "";
 }
 
 std::string objection_of_caches(const std::vector<Member>& stopping, store::Store& store,
@@ -154,7 +164,7 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   std::string objection = objection_of_store(std::ssize(workers), some_are_down, protection);
   if (workers.empty()) return objection;
   if (objection.empty())
-    objection = objection_of_new_jobs(names, member_snapshot.workers, worker.store().wanted_tolerance());
+    objection = objection_of_new_jobs(names, member_snapshot.workers, worker.members().joining());
   if (objection.empty()) objection = objection_of_caches(workers, worker.store(), worker.services().jobs);
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
 }
