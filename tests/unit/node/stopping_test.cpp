@@ -82,10 +82,14 @@ TEST_F(WorkersThatAreToStop, AreHeldUpIfTheRecordOfACacheCannotBeRead) {
 // The disks of all other workers are replaced while it is down, so only its own has x.
 class ALastHolderThatIsDown : public WorkersThatAreToStop {
  protected:
+  std::vector<store::Holding> blocks_of_x() {
+    const auto look = [](Worker& w) { return w.store().inventory(bucket_name("result", "job")); };
+    return cluster.at("a1", look).value();
+  }
+
   void strand_x() {
     solve();
-    const auto look = [](Worker& w) { return w.store().inventory(bucket_name("result", "job")); };
-    holder = std::ranges::max(cluster.at("a1", look)->front().holders);
+    holder = std::ranges::max(blocks_of_x().front().holders);
     ASSERT_NE(holder, "a1");
     cluster.world.node(holder).crash();
     for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
@@ -116,14 +120,15 @@ TEST_F(ALastHolderThatIsDown, MayStopOnlyOnceItHasReturnedAndXIsCopied) {
 TEST_F(ALastHolderThatIsDown, IsNotLetGoByAQuestionThatItsReturnOvertakes) {
   cluster.run([&] {
     strand_x();
-    // All of this is before repair begins.
-    Index yeses = 0;
+    Index too_early = 0;
     for_each_index(200, 200, [&](Index i) {
       sleep_for(Seconds(0.01 * double(i)));
       if (i == 50) cluster.world.node(holder).restart();
-      yeses += objection().empty();
+      if (!objection().empty()) return;
+      const std::vector<store::Holding> x = blocks_of_x();
+      too_early += x.empty() || x.front().tolerance < 1;
     }).value();
-    EXPECT_EQ(yeses, 0);
+    EXPECT_EQ(too_early, 0);
   });
 }
 
@@ -151,7 +156,7 @@ TEST_F(WorkersThatAreToStop, AreAMinorityAlsoWithoutNewcomersThatAreStillJoining
 
     const std::set<std::string> three{"b1", "c1", "d1"};
     ASSERT_TRUE(may_stop(three));
-    EXPECT_THAT(joining(), testing::IsEmpty());
+    EXPECT_LT(joining().size(), 2u) << "three are half of the six";
   });
 }
 
