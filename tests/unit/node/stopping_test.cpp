@@ -1,6 +1,8 @@
 // `may-stop` answers for the jobs that come after it too, and takes no failed look for a good one.
 #include "node/api/documents/stopping.hpp"
 
+#include <gmock/gmock.h>
+
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -74,6 +76,87 @@ TEST_F(WorkersThatAreToStop, AreHeldUpIfTheRecordOfACacheCannotBeRead) {
     EXPECT_FALSE(caches_hold_up_b1_and_c1());
     for (world::Node* voter : cluster.etcd.voters()) voter->crash();
     EXPECT_TRUE(caches_hold_up_b1_and_c1());
+  });
+}
+
+// The disks of all other workers are replaced while it is down, so only its own has x.
+class ALastHolderThatIsDown : public WorkersThatAreToStop {
+ protected:
+  std::vector<store::Holding> blocks_of_x() {
+    const auto look = [](Worker& w) { return w.store().inventory(bucket_name("result", "job")); };
+    return cluster.at("a1", look).value();
+  }
+
+  void strand_x() {
+    solve();
+    holder = std::ranges::max(blocks_of_x().front().holders);
+    ASSERT_NE(holder, "a1");
+    cluster.world.node(holder).crash();
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+      if (name != holder) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+    }
+    sleep_for(Seconds(60));
+  }
+
+  std::string objection() {
+    const auto ask = [&](Worker& w) { return capture([&] { return objection_to_stopping({holder}, w); }); };
+    return cluster.at("a1", ask).value();
+  }
+
+  std::string holder;
+};
+
+TEST_F(ALastHolderThatIsDown, MayStopOnlyOnceItHasReturnedAndXIsCopied) {
+  cluster.run([&] {
+    strand_x();
+    EXPECT_FALSE(may_stop({holder}));
+    cluster.world.node(holder).restart();
+    ASSERT_TRUE(may_stop({holder}));
+    cluster.world.node(holder).wipe();
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_F(ALastHolderThatIsDown, IsNotLetGoByAQuestionThatItsReturnOvertakes) {
+  cluster.run([&] {
+    strand_x();
+    Index too_early = 0;
+    for_each_index(200, 200, [&](Index i) {
+      sleep_for(Seconds(0.01 * double(i)));
+      if (i == 50) cluster.world.node(holder).restart();
+      if (!objection().empty()) return;
+      const std::vector<store::Holding> x = blocks_of_x();
+      too_early += x.empty() || x.front().tolerance < 1;
+    }).value();
+    EXPECT_EQ(too_early, 0);
+  });
+}
+
+TEST_F(ALastHolderThatIsDown, HoldsNoVoterUpOnceItIsRemovedAsTheObjectionSays) {
+  cluster.run([&] {
+    strand_x();
+    EXPECT_THAT(objection(), testing::HasSubstr("`farsolve remove`"));
+    cluster.at("a1", [&](Worker& w) { return w.members().remove(holder); }).value();
+    EXPECT_TRUE(may_stop({"voter1"}));
+  });
+}
+
+TEST_F(WorkersThatAreToStop, AreAMinorityAlsoWithoutNewcomersThatAreStillJoining) {
+  cluster.run([&] {
+    const std::vector<std::string> newcomers{"c2", "d2"};
+    take_down(newcomers);
+    for (const std::string& name : newcomers)
+      cluster.at("a1", [&](Worker& w) { return w.members().remove(name); }).value();
+    solve();
+    for (const std::string& name : newcomers) cluster.world.node(name).restart();
+    const auto joining = [&] {
+      return cluster.at("a1", [](Worker& w) { return Result(w.members().joining()); }).value();
+    };
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed() && joining() == newcomers; }));
+
+    const std::set<std::string> three{"b1", "c1", "d1"};
+    ASSERT_TRUE(may_stop(three));
+    EXPECT_LT(joining().size(), 2u) << "three are half of the six";
   });
 }
 
