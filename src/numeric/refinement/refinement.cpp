@@ -289,7 +289,10 @@ bool Refinement<E>::finished(Index patience) const {
   if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
   if (steps_.back().errors.*goal_.measure > goal_.hopeless) return true;
   // A row whose terms must vanish shows no gain until they do, and the others have none left to show.
-  const bool awaits_zeros = is_rhs() && errors.unguarded > 0.1 && errors.componentwise > goal_.tolerable &&
+  // Nor do they gain at every step afterwards: one may undo the zeros, or correct the large rows' noise.
+  const auto lacked_zeros = [](const RefinementStep& step) { return step.errors.unguarded > 0.1; };
+  const bool awaits_zeros = is_rhs() && std::ranges::any_of(steps_, lacked_zeros) &&
+                            errors.componentwise > goal_.tolerable &&
                             errors.scaled_normwise <= goal_.tolerable;
   if (awaits_zeros) patience = std::max(patience, kPatienceForZeros);
   return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);

@@ -149,5 +149,17 @@ TEST(RegularSystem, KeepsSettledUnknownsWhileItRoundsAnotherToZero) {
   }
 }
 
+// Which systems take a step without gain depends on how the kernels round. A few in a hundred do.
+TEST(RegularSystem, WithAZeroIsRefinedBeyondAStepWithoutGain) {
+  for (const double softness : {1e-6, 1e-8, 1e-10, 1e-11}) {
+    for (std::uint64_t seed = 8; seed < 80; ++seed) {
+      const Problem problem = with_soft_body_and_zero(150, softness, seed);
+      const Answer<double> answer = find_answer(problem.factored(), problem.b);
+      ASSERT_EQ(answer.verdict, Verdict::solved) << softness << ", " << seed << ": " << answer.reason;
+      EXPECT_LE(problem.errors_of(answer.x).guarded, 100 * kEpsilon) << softness << ", " << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace farsolve::numeric
