@@ -125,7 +125,7 @@ paths:
                   jobs: {type: array, items: {type: string}, description: The ids that are on record.}
                   conflicts:
                     type: array
-                    description: The ids that are on record with two inputs or two endings. The first is kept.
+                    description: The ids that are on record with two inputs or two endings. The first is kept, unless the other input took the id after a recovery.
                     items:
                       type: object
                       required: [id, kept, overruled]

@@ -17,7 +17,7 @@ Plain `recover` succeeded. When the five intact workers came, they collected an 
 **Cost.** A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. A worker that was removed before the disaster, and is started with its old disk after it, stops the cluster
 until `recover` is repeated. Each worker reads one more key after a recovery.
 
-**Limits.** After `--force`, or with `founding_workers` too low, an id can still be taken again before the first overlooked worker is back. The second `recover` then keeps the first job and names the id.
+**Limits.** After `--force`, or with `founding_workers` too low, an id can still be taken again before the first overlooked worker is back. The second `recover` then keeps one job and names the id ([0946](0946-a-late-record-replaced-a-job.md)).
 
 ## The accounts after such a recovery
 

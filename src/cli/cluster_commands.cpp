@@ -71,9 +71,9 @@ void recover(Invocation& invocation, const Options& options) {
   std::string report =
       fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size());
   for (const Json& conflict : outcome.at("conflicts")) {
-    report += fmt::format(
-        "job {} has conflicting records: the first is kept, and clients may have been shown another\n",
-        conflict.at("id").get<std::string>());
+    report +=
+        fmt::format("job {} has conflicting records: one is kept, and clients may have been shown another\n",
+                    conflict.at("id").get<std::string>());
   }
   print_outcome(invocation, outcome, report);
 }

@@ -161,6 +161,8 @@ bool awaits_more_room(const pb::Job& job) {
   return since_s != 0 && std::abs(this_runtime().cluster_time_s() - since_s) < kLongestWaitS;
 }
 
+Index era_of(Epoch epoch) { return epoch / kEpochsPerLineage; }
+
 JobTable::Change if_same_input(const pb::Job& job, JobTable::Change change) {
   return [input = job.input_digest(), change = std::move(change)](pb::Job& stored) -> Status {
     if (stored.input_digest() != input)

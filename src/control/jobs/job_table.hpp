@@ -195,6 +195,9 @@ class JobTable {
   std::map<std::string, Touch> touches_;        // the latest that this worker knows of, by upload
 };
 
+// 0 until the first recovery of the job table. Each recovery begins a later one.
+Index era_of(Epoch epoch);
+
 // For a write in an epoch: fails with fenced unless the stored job has the input of `job`. Voters that were
 // rebuilt may have given its id to another system.
 JobTable::Change if_same_input(const pb::Job& job, JobTable::Change change);

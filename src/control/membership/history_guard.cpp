@@ -387,10 +387,10 @@ std::vector<pb::Bookmark> HistoryGuard::poll(const Witnesses& witnesses, std::ve
 }
 
 Status HistoryGuard::anchor(const std::string& key, const std::function<bool(const Entry&)>& is_decided,
-                            const std::function<void()>& then) {
+                            const std::function<void(Epoch)>& then) {
   return capture([&] {
-    const std::vector<Read> reads{
-        read_of(key), read_of(kLineageKey), read_of(kEndorsementKey), {kWorkers.all()}, read_of(kCountedKey)};
+    const std::vector<Read> reads{read_of(key),     read_of(kLineageKey), read_of(kEndorsementKey),
+                                  {kWorkers.all()}, read_of(kCountedKey), read_of(kEpochKey)};
     Outcome seen;
     do seen = believed().commit(new_bookmark(reads)).value();
     while (seen.single(1).modified > seen.single(0).modified);  // it was applied twice, with a change between
@@ -403,7 +403,8 @@ Status HistoryGuard::anchor(const std::string& key, const std::function<bool(con
     news.set_endorsement(endorsement_in(seen.single(3), seen.term));
     spread(news, Witnesses(seen.reads[4], seen.single(5)));
     // A history without it may have been endorsed before the workers had it.
-    side_by_side(then, [&] {
+    const auto go_on = [&] { then(std::atoll(seen.single(6).value.c_str())); };
+    side_by_side(go_on, [&] {
       if (believed().commit({.reads = {read_of(written.key)}}).value().single(0).modified != written.modified)
         throw Failure(overtaken());
     });

@@ -44,10 +44,10 @@ class HistoryGuard {
   // etcd, but for answers from a history that is in doubt: those calls fail with unavailable.
   KeyValue& believed() { return *believed_etcd_; }
   // Returns once etcd cannot go back unnoticed to before the entry at `key` passed the test. Runs `then`
-  // as soon as that would be noticed in the end.
+  // as soon as that would be noticed in the end, with the highest epoch of the history that has the entry.
   Status anchor(
       const std::string& key, const std::function<bool(const Entry&)>& is_decided,
-      const std::function<void()>& then = [] {});
+      const std::function<void(Epoch)>& then = [](Epoch) {});
   // Makes full witnesses of the latecomers, behind a bookmark that the earlier workers have saved.
   Status count_latecomers();
 

@@ -79,6 +79,7 @@ pb::Job record_of(pb::Job job) {
 
 // A job of an impossible shape must neither reach the queue nor keep the others from being recovered.
 pb::Job job_of(pb::Job record) {
+  record.clear_recorded_in_era();
   const Status possible = check_shape(shape_of(record));
   if (possible || control::has_ended(record.state())) return record;
   probe("node.impossible_record");
@@ -88,14 +89,16 @@ pb::Job job_of(pb::Job record) {
 }
 
 // Follows the records of one id in the order in which they were made. A tombstone has no time, and comes
-// last.
+// last. Of two inputs, that of the later era holds the id: a recovery had found it free, and the other may be
+// the late write of a worker that was given up.
 Conflict settle(std::vector<pb::Job> records) {
   std::ranges::stable_sort(records, {}, [](const pb::Job& job) {
     const pb::Timing& timing = job.timing();
     return std::pair(job.state() == pb::DELETED,
                      control::has_ended(job.state()) ? timing.ended_at_s() : timing.acknowledged_at_s());
   });
-  Conflict verdict{records.front(), {}};
+  const std::string input = std::ranges::max_element(records, {}, &pb::Job::recorded_in_era)->input_digest();
+  Conflict verdict{*std::ranges::find(records, input, &pb::Job::input_digest), {}};
   for (const pb::Job& record : records) {
     if (control::continues(record, verdict.kept)) {
       verdict.kept = record;
@@ -206,30 +209,32 @@ std::optional<Status> Records::ask_to_secure(const Member& worker, const pb::Job
 }
 
 std::shared_ptr<Records::Writing> Records::begin_writing(const pb::Job& job) {
-  const std::string bytes = stamped(record_of(job).SerializeAsString());
-  const store::BlockId block{bucket_name(kKind, job.id()), stage_of(job.state()), sha256(bytes)};
-  if (const auto begun = writings_.find(block.digest); begun != writings_.end()) return begun->second;
-  const auto writing = writings_[block.digest] = std::make_shared<Writing>();
+  const Digest digest = sha256(record_of(job).SerializeAsString());
+  if (const auto begun = writings_.find(digest); begun != writings_.end()) return begun->second;
+  const auto writing = writings_[digest] = std::make_shared<Writing>();
   scope_.spawn([=, this] {
-    const Status written = write(job, block, bytes);
+    const Status written = write(job);
     writing->lacked_room = !written && written.error().code == Code::no_space;
     writing->outcome = written ? written
                                : error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
                                        written.error().message);
     writing->ended.notify();
     if (writing->outcome->ok()) sleep_for(kWritingRemembered);
-    writings_.erase(block.digest);
+    writings_.erase(digest);
   });
   return writing;
 }
 
-Status Records::write(const pb::Job& job, const store::BlockId& block, const std::string& bytes) {
+Status Records::write(const pb::Job& job) {
   const pb::JobState state = state_to_record(job);
   unfinished_.announce(job);
   const auto is_decided = [&](const control::Entry& entry) {
     return control::continues(control::decode<pb::JobRecord>(entry).job(), job);
   };
+  pb::Job record = record_of(job);
   const auto put_with = [&](store::Precedence precedence) {
+    const std::string bytes = stamped(record.SerializeAsString());
+    const store::BlockId block{bucket_name(kKind, job.id()), stage_of(job.state()), sha256(bytes)};
     return store_.put(block, Buffer::copy_of(bytes), {}, {}, store::Redundancy::full, precedence);
   };
   // The last spare pages of full disks are for the jobs that have room to give back.
@@ -241,7 +246,8 @@ Status Records::write(const pb::Job& job, const store::BlockId& block, const std
                                            bucket_name("rhs", job.id())};
     return store_.room(buckets).stored > 0 ? put_with(store::Precedence::frees_room) : outcome;
   };
-  const auto put = [&] {
+  const auto put = [&](Epoch highest) {
+    record.set_recorded_in_era(control::era_of(highest));
     store_
         .for_whole_cluster(
             [&] { side_by_side([&] { members_.confirm_sites().value(); }, [&] { put_block().value(); }); })
@@ -251,9 +257,10 @@ Status Records::write(const pb::Job& job, const store::BlockId& block, const std
   if (!stored) return stored;
   if (state == pb::QUEUED) unfinished_.announce_on_record(job);
   // Nobody need wait for the note: without it, the record is only written once more.
-  scope_.spawn([this, id = job.id(), state] {
+  scope_.spawn([this, id = job.id(), input = job.input_digest(), state] {
     std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
-      if (stage_of(latest.state()) == stage_of(state)) latest.set_recorded_state(state);
+      if (latest.input_digest() == input && stage_of(latest.state()) == stage_of(state))
+        latest.set_recorded_state(state);
       return {};
     });
     if (state == pb::QUEUED) return;
@@ -348,7 +355,7 @@ Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vec
       ids.push_back(jobs.emplace_back(job_of(verdict.kept)).id());
       if (verdict.overruled.empty()) continue;
       probe("node.records_conflict");
-      spdlog::error("Job {} has conflicting records, and the first is kept", ids.back());
+      spdlog::error("Job {} has conflicting records, and one is kept", ids.back());
       if (conflicts) conflicts->push_back(verdict);
     }
     doubted_table_.restore_all(std::move(jobs)).value();

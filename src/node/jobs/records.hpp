@@ -22,7 +22,7 @@ struct Waiver {
   bool other_sites = false;       // no worker is still to come that the registry does not list
 };
 
-// An id with records that cannot all be true, as after faults beyond the promises. The first prevails.
+// An id with records that cannot all be true, as after faults beyond the promises.
 struct Conflict {
   pb::Job kept;
   std::vector<pb::Job> overruled;
@@ -70,7 +70,7 @@ class Records {
 
   // Joins the one that is under way, or has just succeeded.
   std::shared_ptr<Writing> begin_writing(const pb::Job& job);
-  Status write(const pb::Job& job, const store::BlockId& block, const std::string& bytes);
+  Status write(const pb::Job& job);
   // Nothing if that worker does not answer.
   std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
   std::vector<std::string> summon_witnesses(const Waiver& waiver);

@@ -3,6 +3,7 @@
 #include "control/accounts/account_edits.hpp"
 #include "control/etcd/keys.hpp"
 #include "core/api/token.hpp"
+#include "core/data_format.hpp"
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
@@ -207,6 +208,61 @@ TEST_P(LostVoters, RecoveryKeepsTheFirstOfTwoResultsAndReportsTheOther) {
     EXPECT_EQ(conflicts[0].overruled.back().result_sha256(), sha256(second));
   });
 }
+
+// A worker was frozen as it put a job on record, was given up, and wakes when other data has taken the id.
+class ALateRecord : public LostVoters {
+ protected:
+  void take_the_id_after_a_recovery() {
+    sleep_for(kUntilAllIsQuiet);
+    lose_the_voters();
+    EXPECT_THAT(recover().value(), ElementsAre());
+    solve();
+    taken = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); }).value();
+    answer = cluster.result("a1", "job").value();
+  }
+
+  void write_it_and_recover(pb::JobState state) {
+    pb::Job late = taken;
+    late.set_state(state), late.set_recorded_state(state);
+    late.set_input_digest(sha256("another system")), late.set_result_sha256(sha256("its x"));
+    late.mutable_timing()->set_acknowledged_at_s(taken.timing().created_at_s() - 40);
+    late.mutable_timing()->set_ended_at_s(taken.timing().created_at_s() - 30);
+    const std::string bytes = stamped(late.SerializeAsString());
+    store::BlockId block = record_on_file(late).value();
+    block.digest = sha256(bytes);
+    cluster.at("b1", [&](Worker& worker) { return worker.store().put(block, Buffer::copy_of(bytes)); })
+        .value();
+    lose_the_voters();
+    recover().value();
+  }
+
+  pb::Job taken;
+  std::string answer;
+};
+
+TEST_P(ALateRecord, DoesNotReplaceTheJobThatHasTakenItsId) {
+  cluster.run([&] {
+    take_the_id_after_a_recovery();
+    for (const pb::JobState state : {pb::SOLVED, pb::QUEUED}) {
+      write_it_and_recover(state);
+      const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
+      ASSERT_EQ(job->input_digest(), taken.input_digest());
+      EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+    }
+  });
+}
+
+TEST_P(ALateRecord, DoesNotUndoThatJobsDeletion) {
+  cluster.run([&] {
+    take_the_id_after_a_recovery();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }).value();
+    write_it_and_recover(pb::SOLVED);
+    const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
+    EXPECT_EQ(job->state(), pb::DELETED);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ALateRecord, testing::Range(1, 4));
 
 TEST_P(LostVoters, ARefusedSendersCommitIsStillRefusedAfterTheRecovery) {
   System own = system;

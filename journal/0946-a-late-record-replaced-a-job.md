@@ -1,0 +1,17 @@
+# A late record replaced an acknowledged job
+
+An independent tester got a **wrong x**, in 3 runs of 3, while attacking the fix for [0991](0991-an-old-lineage-solved-another-job.md).
+
+**How it showed.** A coordinator was frozen as it put a provisional job's ending on record. The voters were rebuilt, `recover --without` that worker left the id free, and other data took it and was solved.
+The worker woke and finished its write. After the next rebuild, `recover` kept that record: `result` gave the old system's x, even if the id had been deleted.
+
+**Cause.** Of two inputs under one id, `recover` kept the first. No check before the write can prevent this, since a worker may be frozen between the two, and may hold a copy itself.
+
+**Fix.** A record bears the era of the job table that decided it: the epoch counter divided by 2²⁴, which is 0 until the first recovery and grows with each. Of two inputs, that of the later era holds the id,
+since a recovery had found the id free. Within an era, and between two endings of one input, the first is kept as before. `recover` still names the id.
+The note that a job is on record now also checks the input.
+
+**Tests.** `ALateRecord.DoesNotReplaceTheJobThatHasTakenItsId` and `DoesNotUndoThatJobsDeletion` fail without the fix.
+
+**Cost.** Records that are written after a recovery have one more field, which earlier releases ignore. Eras are in order as far as 0991's epochs are.
+If a job that `--force` or `--without` gave up turns up after other data has taken its id, it is now the one that is lost, not the newer job.
