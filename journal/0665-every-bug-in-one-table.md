@@ -183,6 +183,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 951 | [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
 | 952 | [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md) | test replaced | `test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer` |  |
 | 953 | [Three jobs ahead of a light user, once](0953-three-jobs-ahead-of-a-light-user.md) | not explained |  |  |
+| 954 | [A dead sender's pieces blocked their own id](0954-a-dead-senders-pieces-blocked-their-id.md) | fixed | `AbandonedPieces.MakeWayForTheSameMatrixInWholeParts` | On such disks the later sender's pieces go too, and must be sent again. |
 | 960 | [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md) | fixed in part | `Witnesses` | Where two histories meet and neither has five voters up, no voter starts. |
 | 961 | [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md) | fixed | `AuditHandover.OfARingThatWasCutShortHoldsUpNoDrain` | When a worker leaves with an unreadable file, the entries in it keep only their other copy. |
 | 962 | [Voters vouched that should not have](0962-voters-vouched-that-should-not-have.md) | fixed | `Witnesses.ADiskThatKnowsItIsRolledBackVouchesForNobody` | A start that needs such a voter waits. |

@@ -430,6 +430,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0951 [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md)
 - 0952 [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md)
 - 0953 [Three jobs ahead of a light user, once](0953-three-jobs-ahead-of-a-light-user.md)
+- 0954 [A dead sender's pieces blocked their own id](0954-a-dead-senders-pieces-blocked-their-id.md)
 - 0960 [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md)
 - 0961 [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md)
 - 0962 [Voters vouched that should not have](0962-voters-vouched-that-should-not-have.md)

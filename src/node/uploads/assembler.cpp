@@ -197,6 +197,7 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
 
   if (std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0)
     store_part_(upload, part, digest, gathered.bytes);
+  progress_[upload.name()][part].made = true;
   // Its commit names the digest, and any other must still find all that was sent.
   if (!request.named_pieces().empty()) return gathered.outcome;
   if (!gathered.headers.empty())
@@ -204,6 +205,7 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   probe(request.holders().empty() ? "node.part_assembled" : "node.part_gathered");
   std::set<std::string> holders = progress_[upload.name()][part].backups;
   holders.insert(request.holders().begin(), request.holders().end());
+  progress_[upload.name()][part].made = false;
   release(upload, gathered.headers, holders);
   return gathered.outcome;
 }
@@ -229,17 +231,19 @@ Index Assembler::busy_parts(const std::string& upload) const {
 
 pb::Leftovers Assembler::leftovers(const UploadKey& upload) {
   pb::Leftovers reply;
-  const std::map<Index, Index> staged = staged_.entries_by_part(upload);
+  std::map<Index, Index> staged = staged_.entries_by_part(upload);
   const std::string name = upload.name();
   reply.set_busy_parts(busy_parts(name));
   if (reply.busy_parts() > 0) {
     changed_.wait_for(kLongestPoll, [&] { return busy_parts(name) == 0; });
-    return reply;
+    staged = staged_.entries_by_part(upload);
   }
   for (const auto& [part, entries] : staged) {
     pb::Leftovers::Part& leftover = *reply.add_parts();
     leftover.set_part(part);
     leftover.set_entries(entries);
+    if (progress_.contains(name) && progress_.at(name).contains(part))
+      leftover.set_made(progress_.at(name).at(part).made);
   }
   return reply;
 }

@@ -50,6 +50,7 @@ class Assembler {
   struct Progress {
     enum { waiting, assembling, assembling_and_more_came, contested } state = waiting;
     std::set<std::string> backups;
+    bool made = false;  // of pieces that are still here
   };
   using Parts = std::map<Index, Progress>;
 

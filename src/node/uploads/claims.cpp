@@ -45,6 +45,8 @@ constexpr Seconds kTimeToEvict{20};
 constexpr Index kInputPerRepairRoom = 8;
 // Disks that cannot take this share of a matrix are full: every grant has left several times as much.
 constexpr Index kInputPerLastRoom = 32;
+// Every grant has left room for the pieces of this share of a matrix beside its parts.
+constexpr Index kEntriesPerRepeat = 8;
 // Uploads that store less than this in the time of a lapse stand still: at 500 GB, under 4 MB/s.
 constexpr Index kClaimedPerLeastProgress = 1000;
 // A client may come back to this worker after it has asked others.
@@ -589,8 +591,21 @@ void Claims::review(const pb::Job& job) {
 // be named by a commit, so they cannot be erased one by one.
 bool Claims::has_surplus(const pb::Job& job) {
   const Bytes claimed = stored_size(job.claim().matrix_size() + job.claim().rhs_size());
-  return store_.room({bucket_name("matrix", job.id()), bucket_name("rhs", job.id())}).stored >
-         claimed + kSmallBlocksPerWorker * std::ssize(takers(directory_));
+  const Bytes stored = store_.room({bucket_name("matrix", job.id()), bucket_name("rhs", job.id())}).stored;
+  const Bytes left = claimed + kSmallBlocksPerWorker * std::ssize(takers(directory_)) - stored;
+  return left < 0 || has_surplus_pieces(job, left);
+}
+
+// An earlier sender's pieces, which cannot be told from the present ones. Their senders may be unable to
+// repeat them, so they go only if much was sent twice, and nobody else has room to give back.
+bool Claims::has_surplus_pieces(const pb::Job& job, Bytes left_of_claim) {
+  if (job.state() != pb::UPLOADING || !job.sent_in_pieces()) return false;
+  const Line line = line_of(job.id());
+  if (!line.acknowledged.empty() || !line.granted.empty()) return false;
+  if (2 * staged_bytes(rpc_, directory_, job, 0) <= left_of_claim) return false;
+  const auto repeated =
+      capture([&] { return repeated_entries(rpc_, directory_, store_, job, shape_of(job).parts()); });
+  return repeated && repeated.value() > job.n() * job.n() / kEntriesPerRepeat;
 }
 
 // With its parity and its x, once the others have ended. It has caches evicted, if that could be enough.

@@ -98,6 +98,7 @@ class Claims {
   void review_stalled(const pb::Job& job);
   void review(const pb::Job& job);
   bool has_surplus(const pb::Job& job);
+  bool has_surplus_pieces(const pb::Job& job, Bytes left_of_claim);
   bool could_fit_alone(const pb::Job& job, const Line& line);
   bool others_want_room();
   void stand_aside_in_time(const pb::Job& job);

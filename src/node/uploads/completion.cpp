@@ -58,9 +58,25 @@ class Round {
         validate(is_below(leftover.part(), upload_.parts.count()),
                  "leftover pieces are of the matrix's parts");
         holders_[leftover.part()].emplace(leftover.entries(), workers[i].name);
+        if (leftover.made()) made_.insert(leftover.part());
       }
     }).value();
     return busy;
+  }
+
+  // Parts are listed first, so that one that is being made does not count beside its own pieces. What only
+  // one worker has does not count either: it may have missed their release.
+  Index count_repeated_entries() {
+    stored_ = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
+    find_leftovers();
+    Index repeated = 0;
+    for (const auto& [part, holders] : holders_) {
+      if (holders.size() < 2) continue;
+      const bool needs_pieces = stored_[part].empty() || made_.contains(part);
+      const Index lacking = needs_pieces ? upload_.parts.rows(part) * upload_.parts.n : 0;
+      repeated += std::max<Index>(0, std::next(holders.rbegin())->first - lacking);
+    }
+    return repeated;
   }
 
   // Returns how many parts it did not get to.
@@ -268,6 +284,7 @@ class Round {
   const UploadKey& upload_;
   const store::Redundancy expected_;
   std::map<Index, std::multimap<Index, std::string>> holders_;  // of each part, by how much they have of it
+  std::set<Index> made_;                                        // of the pieces that those have
   std::vector<std::vector<store::Holding>> stored_;
   Declared declared_;
   std::vector<Digest> digests_;
@@ -305,6 +322,14 @@ std::map<Index, Digest> complete_of_named_pieces(Rpc& rpc, const Directory& dire
   const std::map<Index, Digest> digests = round.assemble_named(headers, deadline);
   round.refuse_if_faulty();
   return digests;
+}
+
+Index repeated_entries(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& upload,
+                       const MatrixParts& parts) {
+  const UploadKey key{upload.id(), parts, upload.generation()};
+  Round round(rpc, directory, store, key,
+              upload.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full);
+  return round.count_repeated_entries();
 }
 
 double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& upload) {

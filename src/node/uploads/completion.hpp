@@ -33,4 +33,8 @@ double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& u
 // counts as at least `least_file` bytes.
 Bytes staged_bytes(Rpc& rpc, const Directory& directory, const pb::Job& upload, Bytes least_file);
 
+// How many entries of its waiting pieces are more than their parts lack. None, if each was sent once.
+Index repeated_entries(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& upload,
+                       const MatrixParts& parts);
+
 }  // namespace farsolve::node

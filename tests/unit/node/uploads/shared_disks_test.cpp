@@ -265,6 +265,88 @@ TEST_F(WaitingPieces, OfAnActiveUploadStayWhileAnotherUserWaits) {
   });
 }
 
+// A sender has left the pieces of most of a matrix, and the disks do not hold a second matrix beside them.
+class AbandonedPieces : public WaitingPieces {
+ protected:
+  AbandonedPieces() { resize_disks(4.9); }
+
+  pb::Claim claim() {
+    return cluster.at("a1", [](Worker& worker) { return worker.table().get("ann/job"); })->claim();
+  }
+
+  // For as long as it takes to look for the reason several times.
+  void meet_full_disks() {
+    resize_disks(0.01);
+    for (int i = 0; i < 25; ++i, sleep_for(Seconds(3))) ASSERT_FALSE(put_columns(first, kSent, kOrder));
+    resize_disks(100);
+  }
+};
+
+TEST_F(AbandonedPieces, MakeWayForTheSameMatrixInWholeParts) {
+  cluster.run([&] {
+    leave_pieces();
+    ASSERT_TRUE(is_taken(first));
+    EXPECT_TRUE(cluster.result("a1", "ann/job"));
+  });
+}
+
+TEST_F(AbandonedPieces, MakeWayForAnotherMatrixInWholeParts) {
+  cluster.run([&] {
+    leave_pieces();
+    ASSERT_TRUE(is_taken(System("ann/job", kOrder, 2)));
+    EXPECT_TRUE(cluster.result("a1", "ann/job"));
+  });
+}
+
+TEST_F(AbandonedPieces, MakeWayForPiecesThatAreCutDifferently) {
+  cluster.run([&] {
+    leave_pieces();
+    std::ignore = put_columns(first, 1, kSent);
+    ASSERT_TRUE(succeeds_in_time([&] {
+      for (Index column = 0; column < kSent; column += 100) put_columns(first, column, column + 100).value();
+    }));
+    EXPECT_TRUE(succeeds_in_time([&] { finish().value(); }));
+  });
+}
+
+TEST_F(AbandonedPieces, MakeWayThoughAllPiecesFitAndOnlyTheirPartsDoNot) {
+  resize_disks(6);
+  cluster.run([&] {
+    leave_pieces();
+    put_columns(first, 1, kSent).value();
+    EXPECT_TRUE(succeeds_in_time([&] {
+      for (Index column = 0; column < kSent; column += 100) put_columns(first, column, column + 100).value();
+      finish().value();
+    }));
+  });
+}
+
+TEST_F(AbandonedPieces, ThoseThatWereSentOnceOutliveFullDisks) {
+  cluster.run([&] {
+    leave_pieces();
+    meet_full_disks();
+    EXPECT_EQ(claim().grants(), 1);
+    const Status finished = finish();
+    EXPECT_TRUE(finished) << finished.error().message;
+  });
+}
+
+TEST_F(AbandonedPieces, AndSoDoThoseWhoseHeadersTakeMoreThanWasClaimed) {
+  resize_disks(100);
+  cluster.run([&] {
+    create("ann/job", {kOrder}).value();
+    for (const Part& part : first.parts) {
+      std::vector<PieceRecord> records;
+      for (Index column = 0; column < kSent; ++column) records.push_back(piece_of(part, column, column + 1));
+      put_pieces("ann/job", kOrder, records).value();
+    }
+    meet_full_disks();
+    EXPECT_EQ(claim().grants(), 1);
+    const Status finished = finish();
+    EXPECT_TRUE(finished) << finished.error().message;
+  });
+}
+
 TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
   constexpr Bytes kQuota = 400'000;
   cluster.run([&] {
