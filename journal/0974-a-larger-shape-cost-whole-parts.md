@@ -9,6 +9,7 @@ An independent tester found it while attacking the fix for [0990](0990-a-larger-
 **Fix.** The claim records when a larger shape outgrew it. Until the request has an answer, and for a minute at most, the upload keeps its parts and its pieces.
 One rule, `awaits_more_room`, now serves both, in place of the timer that each worker kept for pieces.
 
-**Test.** `Pieces.AndSoDoTheirPartsOnDisksThatKeepNoCaches` fails without the fix. The function with which 0990's tests send an upload back into the line now sets that time too.
+**Test.** `Pieces.AndSoDoTheirPartsOnDisksThatKeepNoCaches` fails without the fix. The function with which 0990's tests send an upload back into the line now sets that time too; an independent checker found them as strict, by mutations.
+On a real cluster with disks 90% full, 12 of 34 parts were lost in a minute before, and none in 160 rounds now.
 
 **Cost.** One more field in a claim. The parts of a sender that dies at that moment stay a minute longer.

@@ -309,14 +309,15 @@ void Assembler::serve() {
 }
 
 // Like its parts, the pieces of an upload that has lost its claim are kept only while there is room. So are
-// those of an earlier shape, which its claim does not count.
+// those of an earlier shape, which its claim does not count, once its own parts have not fitted.
 void Assembler::collect(const UploadKey& upload) {
   const auto is_needed = [&](const Result<pb::Job>& job) {
     if (!job) return job.error().code != Code::not_found;
     if (!takes_parts(job.value()) || job->generation() != upload.generation) return false;
     const Disk::Space space = disk_.space();
     const bool are_in_the_way = space.free < store_.room_in_demand();
-    if (control::holds_room(job->claim()))
+    if (job->claim().state() == pb::Claim::GRANTED) return true;
+    if (job->claim().state() == pb::Claim::STALLED)
       return !are_in_the_way || (job->n() == upload.parts.n && job->matrix().dtype() == upload.parts.dtype);
     return (!are_in_the_way && space.free > space.total / 2) || control::awaits_more_room(job.value());
   };

@@ -254,6 +254,18 @@ TEST_F(WaitingPieces, OfAnEarlierShapeMakeWayForTheNewOne) {
   });
 }
 
+TEST_F(WaitingPieces, OutliveAnotherShapeWhileSomebodyElseAsksForRoom) {
+  cluster.run([&] {
+    leave_pieces();
+    create("ann/job", {kOrder + 1}).value();
+    cluster.at("b1", [](Worker& worker) { return worker.store().make_room(kGiB), Status(); }).value();
+    sleep_for(Seconds(15));
+    create("ann/job", {kOrder}).value();
+    const Status finished = finish();
+    EXPECT_TRUE(finished) << finished.error().message;
+  });
+}
+
 TEST_F(WaitingPieces, OfAnActiveUploadStayWhileAnotherUserWaits) {
   cluster.run([&] {
     leave_pieces();
