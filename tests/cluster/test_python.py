@@ -400,3 +400,18 @@ def test_masked_entries_are_refused_wherever_they_hide() -> None:
             farsolve.solve(*system)
     plain: Any = Variable(a, False)
     assert_solves(farsolve.solve(plain, b), a, b)
+
+
+@pytest.mark.parametrize("dtype", [float, complex])
+@pytest.mark.filterwarnings("ignore:.*masked element")
+def test_a_masked_entry_is_refused_in_nested_lists(dtype: type) -> None:
+    a, b = np.eye(3, dtype=dtype), np.ones((3, 2), dtype)
+    hidden: list[Any] = [[list(row) for row in each] for each in (a, b)]
+    for rows in hidden:
+        rows[0][1] = np.ma.masked
+    systems: list[Any] = [(hidden[0], b), (tuple(map(tuple, hidden[0])), b), (iter([hidden[0]]), b),
+                          (a, hidden[1])]
+    for system in systems:
+        with pytest.raises(farsolve.InvalidInput, match="masked"):
+            farsolve.solve(*system)
+    assert_solves(farsolve.solve(a.tolist(), b.tolist()), a, b)

@@ -38,11 +38,19 @@ def _unmasked(given: ArrayLike, name: str) -> Array:
     except ValueError as problem:
         raise InvalidInput(f"{name} is not an array: {problem}") from None
     travels_as(array.dtype, name)
-    listed_rows = given if isinstance(given, Sequence) and not isinstance(given, memoryview) else ()
-    masked = (each for each in (array, *listed_rows) if isinstance(each, np.ma.MaskedArray))
-    if any(np.any(each.mask) for each in masked):
+    if _hides_entries(array, 0) or _hides_entries(given, array.ndim):
         raise InvalidInput(f"{name} has masked entries; fill them first")
     return np.asarray(array)
+
+
+def _hides_entries(given: object, depth: int) -> bool:
+    if isinstance(given, np.ma.MaskedArray):
+        return bool(np.any(given.mask))
+    if depth == 0 or not isinstance(given, Sequence) or isinstance(given, memoryview):
+        return False
+    if depth == 1 and not any(issubclass(kind, np.ma.MaskedArray) for kind in set(map(type, given))):
+        return False  # without a call for each number
+    return any(_hides_entries(each, depth - 1) for each in given)
 
 
 def cuts(rows: int, height: int, first_row: int) -> list[int]:
