@@ -90,10 +90,44 @@ std::string listed(const std::vector<std::string>& paths) {
              : fmt::format("{}{}", fmt::join(first, ", "), first.size() < paths.size() ? ", ..." : "");
 }
 
+bool is_octaves(hid_t file, const std::filesystem::path& group) {
+  return has(open_object(file, group), kOctave);
+}
+
+// Such as "matrix" or "sq_string". Nothing else tells its text from integers.
+std::string octaves_type(hid_t file, const std::filesystem::path& group) {
+  if (!is_octaves(file, group)) return "";
+  const auto name = capture([&] {
+    const Handle dataset = open_dataset(file, group / "type"), type(H5Tcopy(H5T_C_S1));
+    std::array<char, 64> text{};
+    checked(H5Tset_size(type, text.size() - 1));
+    if (size_of(dataset).empty()) checked(H5Dread(dataset, type, H5S_ALL, H5S_ALL, H5P_DEFAULT, text.data()));
+    return std::string(text.data());
+  });
+  return name ? name.value() : "";
+}
+
+std::optional<std::filesystem::path> octaves_group(hid_t file, const std::string& path) {
+  if (is_octaves(file, plainly(path).parent_path())) return plainly(path).parent_path();
+  // The path may be a link to Octave's own.
+  const Handle dataset = open_object(file, path);
+  std::vector<std::string> links;
+  list_links(file, links);
+  for (const std::string& link : links) {
+    if (!link.ends_with("/value")) continue;
+    const auto value = capture([&] { return open_object(file, link); });
+    const std::filesystem::path group = plainly(link).parent_path();
+    if (value && address_of(value.value()) == address_of(dataset) && is_octaves(file, group)) return group;
+  }
+  return std::nullopt;
+}
+
 enum class Kind { scalar_or_text, square, oblong, unreadable };
 
-Kind kind_of(hid_t dataset) {
+Kind kind_of(hid_t file, const std::string& path) {
+  const Handle dataset = open_dataset(file, path);
   if (holds_containers(dataset)) return Kind::unreadable;
+  if (octaves_type(file, plainly(path).parent_path()).ends_with("string")) return Kind::scalar_or_text;
   const std::vector<Index> size = size_of(dataset);
   if (holds_text(dataset) || size.empty() || std::ranges::max(size) <= 1) return Kind::scalar_or_text;
   if (size.size() > 2) return Kind::unreadable;
@@ -142,7 +176,7 @@ std::string only_candidate(hid_t file, bool matrix) {
   if (contents.size() == 1) return contents[0];
   std::vector<Kind> kinds;
   for (const std::string& path : contents) {
-    const auto kind = capture([&] { return kind_of(open_dataset(file, path)); });
+    const auto kind = capture([&] { return kind_of(file, path); });
     kinds.push_back(kind ? kind.value() : Kind::unreadable);
   }
   // One square is A. Of several, one may be b.
@@ -164,7 +198,7 @@ std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns)
   for (const std::string& path : contents) {
     const auto fits = capture([&] {
       const Handle dataset = open_dataset(file, path);
-      const Kind kind = kind_of(dataset);
+      const Kind kind = kind_of(file, path);
       if (kind == Kind::unreadable || kind == Kind::scalar_or_text) return kind == Kind::unreadable;
       const std::vector<Index> size = size_of(dataset);
       if (size.size() != 2 || std::ranges::count(size, columns) == 0) return false;
@@ -202,19 +236,17 @@ Handle open_dataset(hid_t file, const std::string& path) {
 }
 
 bool lies_by_columns(hid_t file, const std::string& path) {
-  const Handle dataset = open_object(file, path);
-  const auto is_in_octaves_group = [&](const std::string& link) {
-    return has(open_object(file, plainly(link).parent_path()), kOctave);
-  };
-  if (has(dataset, kMatlabClass) || is_in_octaves_group(path)) return true;
-  // The path may be a link to Octave's own.
-  std::vector<std::string> links;
-  list_links(file, links);
-  return std::ranges::any_of(links, [&](const std::string& link) {
-    if (!link.ends_with("/value")) return false;
-    const auto value = capture([&] { return open_object(file, link); });
-    return value && address_of(value.value()) == address_of(dataset) && is_in_octaves_group(link);
-  });
+  return has(open_object(file, path), kMatlabClass) || octaves_group(file, path);
+}
+
+void check_octaves_numbers(hid_t file, const std::string& path) {
+  if (octaves_type(file, plainly(path).parent_path().parent_path()) == "cell")
+    refuse("has '{}' as the size of a cell; name a dataset of numbers, as in FILE:NAME", path);
+  const auto group = octaves_group(file, path);
+  if (!group) return;
+  if (has(open_object(file, *group), "OCTAVE_EMPTY_MATRIX")) refuse("has '{}' empty", path);
+  if (octaves_type(file, *group).ends_with("string"))
+    refuse("has '{}' as text; name a dataset of numbers, as in FILE:NAME", path);
 }
 
 }  // namespace farsolve::hdf5

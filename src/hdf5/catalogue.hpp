@@ -29,4 +29,7 @@ Handle open_dataset(hid_t file, const std::string& path);
 // Whether the program that wrote it means the transpose of what is stored.
 bool lies_by_columns(hid_t file, const std::string& path);
 
+// Refuses what Octave only stores as integers: text, and the size of a cell or of an empty matrix.
+void check_octaves_numbers(hid_t file, const std::string& path);
+
 }  // namespace farsolve::hdf5

@@ -65,6 +65,7 @@ std::string guess(hid_t file, const std::string& wanted) {
   const Handle file = open_file(path);
   name = name.empty() ? guess(file, wanted) : existing(file, name);
   const Dataset dataset(open_dataset(file, name), name, lies_by_columns(file, name));
+  check_octaves_numbers(file, name);
   reply(&dataset.description(), sizeof(Description));
   for (std::vector<char> elements;;) {
     const auto selection = receive<Selection>();

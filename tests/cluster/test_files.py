@@ -583,3 +583,18 @@ def test_a_scalar_that_numpy_cannot_hold_does_not_count_as_a_dataset(cluster: Cl
         wide.set_size(16)
         h5py.h5d.create(root.id, b"count", wide, h5py.h5s.create(h5py.h5s.SCALAR))
     np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).solve("m.h5", "b.npy"), B, atol=1e-9)
+
+
+def test_octaves_text_is_not_taken_for_numbers(cluster: Cluster) -> None:
+    script = """K = [1 2; 3 5]; f = int8([1; 2]); F = [4 3; 2 1]; title = 'dam'; note = "wet"; blank = '';
+        dofs = ['abc'; 'def']; names = {'ab', 'cd'}; none = zeros(0, 3);
+        save -hdf5 m.h5 K f title note blank dofs; save -hdf5 labels.h5 F dofs;
+        save -hdf5 cell.h5 F names; save -hdf5 empty.h5 F none"""
+    subprocess.run(["octave-cli", "--eval", script], check=True)
+    assert_solves(cluster, "m.h5", np.array([[1., 2], [3, 5]]), "m.h5", np.array([[1.], [2]]))
+    with h5py.File("m.h5", "a") as root:
+        root["soft"], root["hard"] = h5py.SoftLink("/dofs/value"), root["dofs/value"]
+    for b in "labels.h5", "cell.h5", "empty.h5", "m.h5:dofs/value", "m.h5:soft", "m.h5:hard":
+        refusal(cluster, "m.h5:K/value", b)
+        with pytest.raises(farsolve.InvalidInput):
+            farsolve.Client(cluster.config).solve("m.h5:K/value", b)

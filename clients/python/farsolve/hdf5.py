@@ -59,9 +59,11 @@ def _numbers(slab: Array) -> Array:
 
 def rows_of_dataset(dataset: Any, name: str, order: str | None = None) -> Rows:
     """MATLAB's and Octave's variables lie by columns, so HDF5 shows them transposed."""
-    if "MATLAB_empty" in dataset.attrs or dataset.shape is None:
+    variable = _octaves_group(dataset)
+    if ("MATLAB_empty" in dataset.attrs or dataset.shape is None
+            or (variable and "OCTAVE_EMPTY_MATRIX" in variable.attrs)):
         raise InvalidInput(f"{name} is empty")
-    if _holds_text(dataset):
+    if _holds_text(dataset) or _octaves_type(variable).endswith(b"string") or _is_size_of_a_cell(dataset):
         raise InvalidInput(f"{name} must be a dense array of numbers, and holds text or objects")
     if dataset.is_virtual or dataset.external:  # what cannot be read there would be taken for zeros
         raise InvalidInput(f"{name} keeps its numbers in other files, which are not followed; "
@@ -75,7 +77,7 @@ def rows_of_dataset(dataset: Any, name: str, order: str | None = None) -> Rows:
 
 
 def _lies_by_columns(dataset: Any, order: str | None) -> bool:
-    return order != "C" and bool(order or "MATLAB_class" in dataset.attrs or _is_octaves(dataset))
+    return order != "C" and bool(order or "MATLAB_class" in dataset.attrs or _octaves_group(dataset))
 
 
 def _has_undefined_entries(dataset: Any) -> bool:
@@ -249,13 +251,34 @@ def _holds_containers(dtype: np.dtype[Any]) -> bool:
 def _holds_text(dataset: Any) -> bool:
     """Or references, or MATLAB's objects: what is no array of numbers."""
     return (dataset.dtype.kind in "SUO" or dataset.attrs.get("MATLAB_class") in (b"char", "char")
-            or "MATLAB_object_decode" in dataset.attrs)
+            or "MATLAB_object_decode" in dataset.attrs
+            or _octaves_type(_group_above(dataset)).endswith(b"string"))
 
 
-def _is_octaves(dataset: Any) -> bool:
+def _group_above(dataset: Any, levels: int = 1) -> Any:
+    above = PurePosixPath(dataset.name or "/").parents
+    return dataset.file.get(str(above[levels - 1])) if len(above) >= levels else None
+
+
+def _is_octaves(group: Any) -> bool:
+    return group is not None and "OCTAVE_NEW_FORMAT" in group.attrs
+
+
+def _octaves_type(group: Any) -> bytes:
+    """Such as "matrix" or "sq_string". Nothing else tells its text from integers."""
+    found = group.get("type") if _is_octaves(group) else None
+    return bytes(found[()]) if is_dataset(found) and found.dtype.kind == "S" and found.shape == () else b""
+
+
+def _is_size_of_a_cell(dataset: Any) -> bool:
+    return _octaves_type(_group_above(dataset, 2)) == b"cell"
+
+
+def _octaves_group(dataset: Any) -> Any:
     """The mark is on the group around it, and the dataset's name may be any spelling, or a link's."""
     root = dataset.file
-    if dataset.name and "OCTAVE_NEW_FORMAT" in root[str(PurePosixPath(dataset.name).parent)].attrs:
-        return True
-    return any(root.get(path) == dataset and "OCTAVE_NEW_FORMAT" in root[path.removesuffix("value")].attrs
-               for path in _links(root) if path.endswith("/value"))
+    if _is_octaves(around := _group_above(dataset)):
+        return around
+    groups = (root[path.removesuffix("value")] for path in _links(root)
+              if path.endswith("/value") and root.get(path) == dataset)
+    return next(filter(_is_octaves, groups), None)
