@@ -202,7 +202,9 @@ std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns)
       if (kind == Kind::unreadable || kind == Kind::scalar_or_text) return kind == Kind::unreadable;
       const std::vector<Index> size = size_of(dataset);
       if (size.size() != 2 || std::ranges::count(size, columns) == 0) return false;
-      return size[(by_columns ? *by_columns : lies_by_columns(file, path)) ? 0 : 1] == columns;
+      if (by_columns) return size[*by_columns ? 0 : 1] == columns;
+      // If nothing states the order, the user may have forgotten to, so either side counts.
+      return size[0] == columns || !lies_by_columns(file, path);
     });
     if (!fits || fits.value()) candidates.push_back(path);
   }

@@ -598,3 +598,18 @@ def test_octaves_text_is_not_taken_for_numbers(cluster: Cluster) -> None:
         refusal(cluster, "m.h5:K/value", b)
         with pytest.raises(farsolve.InvalidInput):
             farsolve.Client(cluster.config).solve("m.h5:K/value", b)
+
+
+def test_no_rows_are_guessed_beside_those_that_another_order_would_give(cluster: Cluster) -> None:
+    client, job_id = farsolve.Client(cluster.config), "files-forgotten-order"
+    save_hdf5("rank.h5", REAL[:32].T, name="K_rows")
+    save_hdf5("rank.h5", np.arange(3), name="steps")
+    assert cluster.run("upload", "rank.h5", id=job_id, n=N).code == 2
+    save_hdf5("rank.h5", FORMULA, name="M")
+    assert "several datasets" in cluster.run("upload", "rank.h5", id=job_id, n=N).stderr
+    with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+        client.upload("rank.h5", id=job_id, n=N, rows=range(N))
+    hdf5storage.savemat("m.mat", {"K": REAL, "f": B})  # whose order is known
+    assert cluster.run("upload", "m.mat", id=job_id, n=N).code == 0
+    client.upload("m.mat", id=job_id, n=N, rows=range(N))
+    np.testing.assert_allclose(REAL @ client.commit(job_id, B).result(), B, atol=1e-9)

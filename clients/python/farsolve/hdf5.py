@@ -221,8 +221,12 @@ def _candidates(contents: dict[str, Any], wanted: Wanted) -> list[str]:
 
 
 def _has_rows(dataset: Any, wanted: Wanted) -> bool:
-    return bool(dataset.ndim == 2 and wanted.columns in dataset.shape
-                and dataset.shape[0 if _lies_by_columns(dataset, wanted.order) else 1] == wanted.columns)
+    """If nothing states the order, the user may have forgotten to, so either side counts."""
+    if dataset.ndim != 2 or wanted.columns not in dataset.shape:
+        return False
+    if _lies_by_columns(dataset, wanted.order):
+        return bool(dataset.shape[0] == wanted.columns)
+    return not wanted.order or bool(dataset.shape[1] == wanted.columns)
 
 
 def _kind(found: Any) -> str:
