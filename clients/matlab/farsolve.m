@@ -127,6 +127,9 @@ end
 
 function numbers = as_numbers(entries, is_complex)
   numbers = full(double(entries));
+  if isinteger(entries) && any(numbers(:) ~= entries(:))
+    error('farsolve:invalid', 'farsolve: double cannot hold these integers exactly; round them with double()');
+  end
   if is_complex
     numbers = reshape([real(numbers(:)), imag(numbers(:))].', 2 * size(entries, 1), []);
   end

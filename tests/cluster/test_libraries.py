@@ -302,3 +302,14 @@ def test_the_callers_decimal_point_changes_no_reply_and_stays_the_callers(point:
         locale.setlocale(locale.LC_NUMERIC, "C")
         assert float(job.get("created_at_s")) == created_at_s
     """)
+
+
+def test_octave_refuses_integers_that_a_double_cannot_hold() -> None:
+    Path("long.m").write_text("""
+        odd = int64(2)^53 + 1;
+        [x, job] = farsolve(int64(2)^60, uint64(2)^63);
+        disp(x);
+        for given = {{odd, 1}, {1, -odd}, {@(rows) odd, 1}, {job.id, odd}, {1, intmax('uint64')}}
+          try; farsolve(given{1}{:}); catch problem; disp(problem.identifier); end
+        end""")
+    assert run("octave-cli long.m").stdout.split() == ["8"] + 5 * ["farsolve:invalid"]

@@ -1,0 +1,13 @@
+# Octave rounded long integers
+
+Found in a review of the clients.
+
+**How it showed.** `farsolve(A, b)` solved for 2⁵³ where an `int64` entry was 2⁵³ + 1, and said nothing. The command line refuses such integers. Python rounds them, as [its page](../docs/python.md) says; no page said so of Octave.
+
+**Cause.** `farsolve.m` converted with `double`, and did not compare.
+
+**Fix.** It refuses integers that the conversion changes, in A, in b and in the rows that a function returns.
+
+**Test.** `test_octave_refuses_integers_that_a_double_cannot_hold`.
+
+**Cost.** Whoever wants them rounded calls `double` first.
