@@ -405,7 +405,8 @@ def test_masked_entries_are_refused_wherever_they_hide() -> None:
 @pytest.mark.parametrize("dtype", [float, complex])
 @pytest.mark.filterwarnings("ignore:.*masked element")
 def test_a_masked_entry_is_refused_in_nested_lists(dtype: type) -> None:
-    a, b = np.eye(3, dtype=dtype), np.ones((3, 2), dtype)
+    a: Array = np.eye(3, dtype=dtype)
+    b: Array = np.ones((3, 2), dtype)
     hidden: list[Any] = [[list(row) for row in each] for each in (a, b)]
     for rows in hidden:
         rows[0][1] = np.ma.masked
