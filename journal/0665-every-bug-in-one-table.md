@@ -183,6 +183,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 941 | [Octave's text was taken for numbers](0941-octaves-text-was-taken-for-numbers.md) | fixed | `test_octaves_text_is_not_taken_for_numbers` | None. |
 | 942 | [A forgotten order chose another dataset](0942-a-forgotten-order-chose-another-dataset.md) | fixed | `test_no_rows_are_guessed_beside_those_that_another_order_would_give` | To upload K from a plain HDF5 file that also has n × k loads, give its name or its order. |
 | 944 | [Octave rounded long integers](0944-octave-rounded-long-integers.md) | fixed | `test_octave_refuses_integers_that_a_double_cannot_hold` | Whoever wants them rounded calls `double` first. |
+| 943 | [A commit took a rival's shape](0943-a-commit-took-a-rivals-shape.md) | fixed | `test_a_commit_keeps_its_shape_when_a_rival_has_opened_the_id_with_another` | A handle that only commits must be opened with A's type, or attached. |
 | 950 | [Three things that were not explained](0950-three-things-that-were-not-explained.md) | one explained, one likely, one not | `ShownProtection.Ignores*` |  |
 | 951 | [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
 | 952 | [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md) | test replaced | `test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer` |  |

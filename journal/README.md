@@ -430,6 +430,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0941 [Octave's text was taken for numbers](0941-octaves-text-was-taken-for-numbers.md)
 - 0942 [A forgotten order chose another dataset](0942-a-forgotten-order-chose-another-dataset.md)
 - 0944 [Octave rounded long integers](0944-octave-rounded-long-integers.md)
+- 0943 [A commit took a rival's shape](0943-a-commit-took-a-rivals-shape.md)
 - 0950 [Three things that were not explained](0950-three-things-that-were-not-explained.md)
 - 0951 [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md)
 - 0952 [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md)

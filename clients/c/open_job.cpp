@@ -183,6 +183,7 @@ void OpenJob::try_to_commit(const ArrayView& b) {
   const client::ViewedRows rhs(b);
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   submission.rhs = &rhs;
+  if (blocks_) submission.own_shape = blocks_->cut();
   // The caller means a block that came too late.
   if (blocks_ && committed_ && broken_off_) throw Failure(client::takes_no_more(id_));
   // It has cancelled the job, and its blocks would go uncompared.

@@ -963,3 +963,42 @@ def test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload(new_cluster: 
 def test_a_bad_pipe_is_explained(name: str, data: bytes, complaint: str) -> None:
     outcome = from_pipe(name, data, new_id(), 300)
     assert outcome.returncode == 2 and complaint in outcome.stderr.decode()
+
+
+def put_own(caller: str, job_id: str, a: Array, rows: int) -> Callable[[Array], object]:
+    """Sends the first rows, and returns the same caller's commit."""
+    if caller == "Python":
+        client = farsolve.Client()
+        client.upload(a[:rows], id=job_id, n=N, rows=range(rows))
+        return lambda b: client.commit(job_id, b)
+    job = c.Job(job_id, N, c.COMPLEX if a.dtype == complex else c.REAL)
+    for columns in (slice(0, 100), slice(100, N)) if caller == "C in pieces" else (slice(0, N),):
+        job.put(0, columns.start, a[:rows, columns])
+        job.flush()
+    return job.commit
+
+
+@pytest.mark.parametrize("dtype, rival", [(float, (N, c.COMPLEX)), (complex, (N, c.REAL)),
+                                          (float, (N + 50, c.REAL)), (float, (N - 50, c.REAL))])
+@pytest.mark.parametrize("caller", ["C", "C in pieces", "Python"])
+def test_a_commit_keeps_its_shape_when_a_rival_has_opened_the_id_with_another(
+        caller: str, dtype: type, rival: tuple[int, int]) -> None:
+    (a, b), job_id = random_system(dtype), new_id()
+    commit = put_own(caller, job_id, a, N)
+    c.Job(job_id, *rival).close()
+    commit(b)
+    assert_solves(farsolve.attach(job_id).result(), a, b)
+
+
+@pytest.mark.parametrize("dtype, n", [(complex, N), (float, N + 50)])
+@pytest.mark.parametrize("caller", ["C", "Python"])
+def test_the_sender_of_a_piece_does_not_commit_a_rivals_matrix_of_another_shape(
+        caller: str, dtype: type, n: int) -> None:
+    (other, b), job_id = random_system(dtype, n), new_id()
+    commit = put_own(caller, job_id, random_system()[0], 1)
+    rival = c.Job(job_id, n, c.COMPLEX if dtype is complex else c.REAL)
+    rival.put(0, 0, other)
+    rival.flush()
+    with pytest.raises((c.Refusal, farsolve.InvalidInput, farsolve.IdTaken)):
+        commit(b)
+    assert_solves(rival.solve(b, dtype), other, b)

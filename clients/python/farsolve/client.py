@@ -12,7 +12,7 @@ from .config import PathLike
 from .deadline import Deadline
 from .errors import InvalidInput, concerning
 from .failover import Json
-from .inputs import Matrix, Numbers, on_stored_matrix, open_share, open_system
+from .inputs import Matrix, Numbers, on_own_rows, on_stored_matrix, open_share, open_system
 from .job import Job, Method, Precision, Session, acknowledge, job_options
 from .progress import ProgressBar
 from .rows import Array, travels_as
@@ -111,7 +111,10 @@ class Client:
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, label)
         status = Job(self._session, id).status()
-        system, sent = on_stored_matrix(status, b), _latest(self._shares.get(id, []))
+        shares = self._shares.get(id, [])
+        # A rival may have opened the upload with another order or dtype since.
+        system = on_own_rows(*shares[-1][0], b) if shares else on_stored_matrix(status, b)
+        sent = _latest(shares)
         # The commit holds an open upload to the whole parts by itself.
         forgotten = [each for each in sent if each.created_at_s != status.document["created_at_s"]]
         if again := [each for each in forgotten if each.header or status.state != "uploading"]:

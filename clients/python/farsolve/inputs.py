@@ -105,6 +105,10 @@ def on_stored_matrix(job: Status, b: Numbers) -> System:
     return System(None, np.dtype(job.matrix_dtype), *_read_rhs(b, job.n))
 
 
+def on_own_rows(n: int, dtype: str, b: Numbers) -> System:
+    return System(None, np.dtype(dtype), *_read_rhs(b, n))
+
+
 def open_share(given: Matrix, n: int, rows: range, open_files: ExitStack) -> Rows:
     shape = (len(rows), n)
     share = (SteadyRows(YieldedRows(given, shape), "A") if _is_blocks(given)

@@ -33,7 +33,7 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
   }
   if (!submission.matrix_of.empty()) return {submission.rhs->rows()};
   const Json upload = status(cluster, submission.id).value();
-  return {upload.at("n"), matrix_dtype_in(upload)};
+  return submission.own_shape.value_or(MatrixParts{upload.at("n"), matrix_dtype_in(upload)});
 }
 
 // Finds what is wrong with the input before the job exists, short of reading all of A. Returns A's dtype.

@@ -3,10 +3,12 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "client/http/failover.hpp"
 #include "client/rows/row_source.hpp"
+#include "core/api/parts.hpp"
 
 namespace farsolve::client {
 
@@ -39,6 +41,8 @@ struct Submission {
   std::string matrix_of;
   PartDigests own_parts = {};   // of that matrix, which this caller has sent
   bool owns_all_parts = false;  // and nothing else, so that it makes no difference what others have sent
+  // Its order and dtype, if this caller has opened the upload: a rival may have given that others since.
+  std::optional<MatrixParts> own_shape = {};
   // The first that was seen. Every repetition means this one, whoever else has sent rows by then.
   std::shared_ptr<Assembly> seen = std::make_shared<Assembly>();
   Bytes memory = kUploadMemory;
