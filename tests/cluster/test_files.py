@@ -583,3 +583,33 @@ def test_a_scalar_that_numpy_cannot_hold_does_not_count_as_a_dataset(cluster: Cl
         wide.set_size(16)
         h5py.h5d.create(root.id, b"count", wide, h5py.h5s.create(h5py.h5s.SCALAR))
     np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).solve("m.h5", "b.npy"), B, atol=1e-9)
+
+
+def test_octaves_text_is_not_taken_for_numbers(cluster: Cluster) -> None:
+    script = """K = [1 2; 3 5]; f = int8([1; 2]); F = [4 3; 2 1]; title = 'dam'; note = "wet"; blank = '';
+        dofs = ['abc'; 'def']; names = {'ab', 'cd'}; none = zeros(0, 3);
+        save -hdf5 m.h5 K f title note blank dofs; save -hdf5 labels.h5 F dofs;
+        save -hdf5 cell.h5 F names; save -hdf5 empty.h5 F none"""
+    subprocess.run(["octave-cli", "--eval", script], check=True)
+    assert_solves(cluster, "m.h5", np.array([[1., 2], [3, 5]]), "m.h5", np.array([[1.], [2]]))
+    with h5py.File("m.h5", "a") as root:
+        root["soft"], root["hard"] = h5py.SoftLink("/dofs/value"), root["dofs/value"]
+    for b in "labels.h5", "cell.h5", "empty.h5", "m.h5:dofs/value", "m.h5:soft", "m.h5:hard":
+        refusal(cluster, "m.h5:K/value", b)
+        with pytest.raises(farsolve.InvalidInput):
+            farsolve.Client(cluster.config).solve("m.h5:K/value", b)
+
+
+def test_no_rows_are_guessed_beside_those_that_another_order_would_give(cluster: Cluster) -> None:
+    client, job_id = farsolve.Client(cluster.config), "files-forgotten-order"
+    save_hdf5("rank.h5", REAL[:32].T, name="K_rows")
+    save_hdf5("rank.h5", np.arange(3), name="steps")
+    assert cluster.run("upload", "rank.h5", id=job_id, n=N).code == 2
+    save_hdf5("rank.h5", FORMULA, name="M")
+    assert "several datasets" in cluster.run("upload", "rank.h5", id=job_id, n=N).stderr
+    with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+        client.upload("rank.h5", id=job_id, n=N, rows=range(N))
+    hdf5storage.savemat("m.mat", {"K": REAL, "f": B})  # whose order is known
+    assert cluster.run("upload", "m.mat", id=job_id, n=N).code == 0
+    client.upload("m.mat", id=job_id, n=N, rows=range(N))
+    np.testing.assert_allclose(REAL @ client.commit(job_id, B).result(), B, atol=1e-9)
