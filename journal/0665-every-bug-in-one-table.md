@@ -181,6 +181,8 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 939 | [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md) | fixed | `NarrowedPool.*` | Each slow request can delay those behind it by a second. |
 | 945 | [Refinement stopped too early once it had found its zeros](0945-refinement-stopped-after-its-zeros.md) | fixed | `RegularSystem.WithAZeroIsRefinedBeyondAStepWithoutGain` | Up to three more passes in an FP64 attempt on such a system. |
 | 946 | [A late record replaced an acknowledged job](0946-a-late-record-replaced-a-job.md) | fixed | `ALateRecord.DoesNotReplaceTheJobThatHasTakenItsId` | One more field in records that are written after a recovery. |
+| 948 | [`may-stop` lets a worker that is down go with the last copy of a cached matrix](0948-a-down-worker-may-go-with-a-cache.md) | open | `AWorkerThatIsDown.IsNotLetGoWithTheLastCopyOfACachedMatrix` |  |
+| 949 | [`may-stop` left too few workers for the largest parts](0949-may-stop-left-too-few-for-large-parts.md) | fixed | `ManyWorkersThatAreToStop.LeaveEnoughToStoreTheLargestParts` | At most 124 of 256 workers may stop together, not 127. |
 | 950 | [Three things that were not explained](0950-three-things-that-were-not-explained.md) | one explained, one likely, one not | `ShownProtection.Ignores*` |  |
 | 951 | [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
 | 952 | [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md) | test replaced | `test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer` |  |

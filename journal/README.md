@@ -428,6 +428,8 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0939 [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md)
 - 0945 [Refinement stopped too early once it had found its zeros](0945-refinement-stopped-after-its-zeros.md)
 - 0946 [A late record replaced an acknowledged job](0946-a-late-record-replaced-a-job.md)
+- 0948 [`may-stop` lets a worker that is down go with the last copy of a cached matrix](0948-a-down-worker-may-go-with-a-cache.md)
+- 0949 [`may-stop` left too few workers for the largest parts](0949-may-stop-left-too-few-for-large-parts.md)
 - 0950 [Three things that were not explained](0950-three-things-that-were-not-explained.md)
 - 0951 [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md)
 - 0952 [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md)

@@ -192,10 +192,16 @@ std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Pl
   return Planner(request, held, cluster_map).run();
 }
 
-Status check_enough_live(Bytes size, const ClusterMap& cluster_map) {
-  const Index tolerance = cluster_map.wanted_tolerance(), live = std::ssize(cluster_map.ring());
+Index least_live(Bytes size, const ClusterMap& cluster_map) {
+  const Index tolerance = cluster_map.wanted_tolerance();
   Index least = tolerance + 1;
   while (least < kCodeWidth && parity_bytes(size, least, least - tolerance) > kMostParity) ++least;
+  return least;
+}
+
+Status check_enough_live(Bytes size, const ClusterMap& cluster_map) {
+  const Index tolerance = cluster_map.wanted_tolerance(), live = std::ssize(cluster_map.ring());
+  const Index least = least_live(size, cluster_map);
   if (live < least) {
     return error(
         Code::unavailable,

@@ -28,6 +28,9 @@ struct PlanRequest {
 std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
                                             const ClusterMap& cluster_map);
 
+// How many workers it takes to put a block of this size.
+Index least_live(Bytes size, const ClusterMap& cluster_map);
+
 // Fails with unavailable, and says why, if too few workers or sites are live to put a block of this size.
 Status check_enough_live(Bytes size, const ClusterMap& cluster_map);
 

@@ -3,7 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include "store/coding/plan.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -157,6 +159,96 @@ TEST_F(WorkersThatAreToStop, AreAMinorityAlsoWithoutNewcomersThatAreStillJoining
     const std::set<std::string> three{"b1", "c1", "d1"};
     ASSERT_TRUE(may_stop(three));
     EXPECT_LT(joining().size(), 2u) << "three are half of the six";
+  });
+}
+
+TEST(ManyWorkersThatAreToStop, LeaveEnoughToStoreTheLargestParts) {
+  for (const auto& [all, spare] : {std::pair(64, 31), {69, 33}, {256, 124}, {1000, 484}}) {
+    for (const int stopping : {spare, spare + 1}) {
+      std::vector<Member> before(all);
+      for (int i = 0; i < all; ++i) {
+        before[i].name = fmt::format("worker{:04}", i);
+        before[i].site = fmt::format("site{}", i % 4);
+        before[i].live = true;
+      }
+      std::vector<Member> after = before;
+      std::set<std::string> names;
+      for (int i = 0; i < stopping; ++i) names.insert(after[i].name), after[i].live = false;
+      const bool is_allowed = objection_of_new_jobs(names, before, {}).empty();
+      EXPECT_EQ(is_allowed, stopping == spare) << stopping << " of " << all;
+      if (is_allowed) {
+        EXPECT_TRUE(store::check_enough_live(kMaxPartBytes, store::ClusterMap(after))) << all;
+      }
+    }
+  }
+}
+
+// A job that is acknowledged by its outcome leaves a matrix without parity.
+class AWorkerThatIsDown : public WorkersThatAreToStop {
+ protected:
+  void SetUp() override { cluster.settings.defer_parity_from_n = 0; }
+
+  std::vector<store::Holding> parts() {
+    const auto look = [](Worker& w) {
+      return w.store().inventory(bucket_name("matrix", "job"), store::Redundancy::two_copies, store::Pin::no);
+    };
+    return cluster.at("a1", look).value();
+  }
+
+  // Returns the two holders of one part. Neither is a1.
+  std::vector<std::string> cache_matrix() {
+    system.submission.rereadable = true;
+    system.submission.options.set_method(pb::LOW_RANK);
+    const auto send = [&](Worker& w) {
+      return capture([&] {
+        w.uploads().create("job", system.submission.shape, "", {}, {}, {true}).value();
+        w.uploads().put_rhs_part(system.rhs).value();
+        for (const Part& part : system.parts) w.uploads().put_matrix_part(part).value();
+      });
+    };
+    cluster.at("a1", send).value();
+    cluster.commit("a1", system).value();
+    cluster.result("a1", "job").value();
+    sleep_for(Seconds(30));
+    EXPECT_EQ(parts().size(), system.parts.size());
+    for (const store::Holding& part : parts()) {
+      if (part.tolerance == 1 && std::ranges::count(part.holders, "a1") == 0) return part.holders;
+    }
+    return {};
+  }
+
+  System system{"job", 160, 1, "dam"};
+};
+
+TEST_F(AWorkerThatIsDown, IsNotLetGoWithTheLastCopyOfACachedMatrix) {
+  cluster.run([&] {
+    const std::vector<std::string> holders = cache_matrix();
+    ASSERT_EQ(holders.size(), 2u);
+    ASSERT_TRUE(may_stop({holders[0]}));
+    cluster.world.node(holders[0]).wipe();
+    cluster.world.node(holders[0]).restart();
+    take_down({holders[1]});
+    ASSERT_LT(parts().size(), system.parts.size());
+    EXPECTED_TO_FAIL("bug 948: the caches of a worker that is down are not seen",
+                     EXPECT_FALSE(may_stop({holders[1]})));
+    cluster.world.node(holders[1]).restart();
+    EXPECT_TRUE(world::eventually([&] { return parts().size() == system.parts.size(); }));
+  });
+}
+
+TEST_F(AWorkerThatIsDown, IsNotHeldUpByACacheThatOthersHaveEvictedInPart) {
+  cluster.run([&] {
+    const std::vector<std::string> holders = cache_matrix();
+    ASSERT_EQ(holders.size(), 2u);
+    for (const std::string& name : holders) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_taken_by_others(drive.space().free);
+    }
+    sleep_for(Seconds(300));
+    for (const std::string& name : holders) cluster.world.node(name).drive().set_taken_by_others(0);
+    ASSERT_THAT(parts().size(), testing::AllOf(testing::Gt(0u), testing::Lt(system.parts.size())));
+    take_down({holders[1]});
+    EXPECT_TRUE(may_stop({holders[1]}));
   });
 }
 

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <array>
 
+#include "core/api/parts.hpp"
 #include "farsolve/store.pb.h"
+#include "store/coding/plan.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -85,32 +87,6 @@ std::string objection_of_store(Index stopping, bool some_are_down, const store::
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);
 }
 
-// What is stored now may spare more workers than the next job can. But one worker, or one site, must be able
-// to restart in any cluster, and every block has a copy at another site.
-//
-// The voters' decisions must be saved by enough of the workers that are not joining. So a newcomer that stays
-// is of no help yet, and one that is named may have joined by the time it stops.
-std::string objection_of_new_jobs(const Names& names, const std::vector<Member>& workers,
-                                  const std::vector<std::string>& joining) {
-  Index counted = 0, away = 0, stopping = 0;
-  Names sites_away, sites_left;
-  for (const Member& member : workers) {
-    const bool is_named = names.contains(member.name);
-    if (!is_named && std::ranges::binary_search(joining, member.name)) continue;
-    ++counted;
-    (is_named ? sites_away : sites_left).insert(member.site);
-    away += is_named;
-    stopping += is_named && member.live;
-  }
-  if (stopping == 1 || sites_away.size() == 1) return {};
-  const Index minority = (counted - 1) / 2;
-  const char* const remark =
-      counted < std::ssize(workers) ? ", and cannot count on those that are joining" : "";
-  if (away > minority)
-    return fmt::format("new jobs can spare only {} workers, down ones included{}", minority, remark);
-  return sites_left.size() < 2 ? fmt::format("new jobs need workers at two sites{}", remark) : "";
-}
-
 std::string objection_of_caches(const std::vector<Member>& stopping, store::Store& store,
                                 control::JobTable& table) {
   // An open load case keeps the matrix of a job that has ended, but gives it no parity.
@@ -141,6 +117,34 @@ std::string objection_of_jobs(control::JobTable& table) {
 }
 
 }  // namespace
+
+// What is stored now may spare more workers than the next job can. But one worker, or one site, must be able
+// to restart in any cluster, and every block has a copy at another site.
+//
+// The voters' decisions must be saved by enough of the workers that are not joining. So a newcomer that stays
+// is of no help yet, and one that is named may have joined by the time it stops.
+std::string objection_of_new_jobs(const Names& names, const std::vector<Member>& workers,
+                                  const std::vector<std::string>& joining) {
+  Index counted = 0, away = 0, stopping = 0;
+  Names sites_away, sites_left;
+  for (const Member& member : workers) {
+    const bool is_named = names.contains(member.name);
+    if (!is_named && std::ranges::binary_search(joining, member.name)) continue;
+    ++counted;
+    (is_named ? sites_away : sites_left).insert(member.site);
+    away += is_named;
+    stopping += is_named && member.live;
+  }
+  if (stopping == 1 || sites_away.size() == 1) return {};
+  const Index minority = (counted - 1) / 2;
+  const Index needed = store::least_live(kMaxPartBytes, store::ClusterMap(workers));
+  const Index spare = std::min(minority, std::ssize(workers) - needed);
+  const char* const remark =
+      counted < std::ssize(workers) ? ", and cannot count on those that are joining" : "";
+  if (away > spare)
+    return fmt::format("new jobs can spare only {} workers, down ones included{}", spare, remark);
+  return sites_left.size() < 2 ? fmt::format("new jobs need workers at two sites{}", remark) : "";
+}
 
 std::string objection_to_stopping(const Names& names, Worker& worker) {
   const control::Quorum quorum = worker.members().quorum();

@@ -2,6 +2,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "node/worker/worker.hpp"
 
@@ -11,5 +12,9 @@ namespace farsolve::node {
 // asked afresh, since a quick restart passes before anyone lists a node as down. Waits in a fiber, and throws
 // Failure if a name is unknown or there is no quorum.
 std::string objection_to_stopping(const std::set<std::string>& names, Worker& worker);
+
+// The part of that which speaks for the jobs to come. Both `workers` and `joining` are sorted by name.
+std::string objection_of_new_jobs(const std::set<std::string>& names, const std::vector<Member>& workers,
+                                  const std::vector<std::string>& joining);
 
 }  // namespace farsolve::node
