@@ -180,6 +180,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 938 | [Uploads beside a dense job exceeded a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md) | fixed | `ShortMemory.*` | Uploads to such workers are slower: the last row's took 21 s in place of 15. |
 | 939 | [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md) | fixed | `NarrowedPool.*` | Each slow request can delay those behind it by a second. |
 | 945 | [Refinement stopped too early once it had found its zeros](0945-refinement-stopped-after-its-zeros.md) | fixed | `RegularSystem.WithAZeroIsRefinedBeyondAStepWithoutGain` | Up to three more passes in an FP64 attempt on such a system. |
+| 947 | [A handle that had put two contents in the same rows got an x](0947-a-handle-with-two-contents-got-an-x.md) | fixed | `test_a_handle_that_has_put_two_contents_in_the_same_rows_gets_no_x` | None. |
 | 950 | [Three things that were not explained](0950-three-things-that-were-not-explained.md) | one explained, one likely, one not | `ShownProtection.Ignores*` |  |
 | 951 | [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
 | 952 | [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md) | test replaced | `test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer` |  |

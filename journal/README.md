@@ -427,6 +427,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0938 [Uploads beside a dense job exceeded a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md)
 - 0939 [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md)
 - 0945 [Refinement stopped too early once it had found its zeros](0945-refinement-stopped-after-its-zeros.md)
+- 0947 [A handle that had put two contents in the same rows got an x](0947-a-handle-with-two-contents-got-an-x.md)
 - 0950 [Three things that were not explained](0950-three-things-that-were-not-explained.md)
 - 0951 [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md)
 - 0952 [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md)

@@ -436,6 +436,19 @@ def test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put(layout: 
             assert_solves(x, a, b)
 
 
+@pytest.mark.parametrize("factors", [(2, 1), (1, 2)], ids=["the job's last", "the job's first"])
+def test_a_handle_that_has_put_two_contents_in_the_same_rows_gets_no_x(factors: tuple[int, int]) -> None:
+    (a, b), job_id = random_system(), new_id()
+    farsolve.solve(a, b, id=job_id)
+    job = c.Job(job_id, N, c.REAL)
+    for factor in factors:
+        job.put(0, 0, factor * a)
+        with suppress(c.Refusal):
+            job.flush()  # so that the sends end in this order
+    with refused(c.CONFLICT, "different numbers"):
+        job.result(np.empty_like(b))
+
+
 def test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks() -> None:
     (a, b), job_id = random_system(), new_id()
     first, other = c.Job(job_id, N, c.REAL), c.Job(job_id, N, c.REAL)

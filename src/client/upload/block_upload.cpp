@@ -278,6 +278,13 @@ void BlockUpload::confirm() {
   const std::lock_guard lock(taking_);
   send_everything();
   declare();
+  // Of a part's two contents, `digests_` has only that whose send has ended last.
+  if (has_replaced_a_part_) {
+    throw Failure(error(Code::conflict,
+                        "job {} cannot have the blocks of this handle, which has put different numbers in "
+                        "the same rows; farsolve_attach gets its x all the same",
+                        id_));
+  }
   uploader_.confirm(cluster_, digests());
 }
 
