@@ -185,7 +185,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 951 | [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
 | 952 | [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md) | test replaced | `test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer` |  |
 | 953 | [Three jobs ahead of a light user, once](0953-three-jobs-ahead-of-a-light-user.md) | not explained |  |  |
-| 957 | [An HDF5 draft outlived a timeout or Ctrl-C](0957-an-hdf5-draft-came-back.md) | fixed | `test_no_draft_stays_when_a_command_ends_before_its_hdf5_writer` | None. |
+| 957 | [An HDF5 draft outlived a timeout or Ctrl-C](0957-an-hdf5-draft-came-back.md) | fixed | `test_no_draft_stays_when_a_command_ends_before_its_hdf5_writer` | A reader that loops on a damaged file outlives Ctrl-C by up to 20 s of processor time. |
 | 960 | [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md) | fixed in part | `Witnesses` | Where two histories meet and neither has five voters up, no voter starts. |
 | 961 | [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md) | fixed | `AuditHandover.OfARingThatWasCutShortHoldsUpNoDrain` | When a worker leaves with an unreadable file, the entries in it keep only their other copy. |
 | 962 | [Voters vouched that should not have](0962-voters-vouched-that-should-not-have.md) | fixed | `Witnesses.ADiskThatKnowsItIsRolledBackVouchesForNobody` | A start that needs such a voter waits. |

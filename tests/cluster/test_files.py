@@ -522,14 +522,40 @@ def test_no_draft_stays_when_a_command_ends_before_its_hdf5_writer(
     folder.mkdir()
     environment = {"LD_PRELOAD": str(Path("writer.so").resolve()), "SIGNAL": str(blow.value),
                    "FARSOLVE_CONFIG": str(cluster.config)}
-    # The writer inherits standard input, so this pipe ends only when both have ended.
-    ours, theirs = os.pipe()
+    # The writer inherits this pipe, which so ends only when both have ended. Its descriptors up to 3 are set.
+    ours, low = os.pipe()
+    theirs = fcntl.fcntl(low, fcntl.F_DUPFD_CLOEXEC, 4)
+    os.close(low)
     outcome = subprocess.run([program(), "result", job_id, "-o", folder / "x.h5", "--timeout", "54321"],
-                             stdin=theirs, env=os.environ | environment, timeout=600)
+                             pass_fds=[theirs], env=os.environ | environment, timeout=600)
     os.close(theirs)
     with open(ours, "rb") as pipe:
         pipe.read()
     assert outcome.returncode == code and not list(folder.iterdir())
+
+
+# Ctrl-C reaches the whole process group. Here the writer has its signal, and the command's is late for good.
+INTERRUPTED_WRITER = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <signal.h>
+#include <unistd.h>
+long H5Fcreate(const char* path, unsigned flags, long creation, long access) {
+  long (*real)(const char*, unsigned, long, long) = dlsym(RTLD_NEXT, "H5Fcreate");
+  signal(SIGINT, SIG_DFL), kill(getpid(), SIGINT);
+  return real(path, flags, creation, access);
+}
+"""
+
+
+def test_ctrl_c_is_not_taken_for_a_crash_of_the_hdf5_writer(cluster: Cluster) -> None:
+    subprocess.run("cc -shared -fPIC -xc - -o hit.so".split(), input=INTERRUPTED_WRITER, text=True,
+                   check=True)
+    job_id = "files-interrupted-writer"
+    farsolve.Client(cluster.config).solve(REAL, B, id=job_id)
+    environment = {"LD_PRELOAD": str(Path("hit.so").resolve()), "FARSOLVE_CONFIG": str(cluster.config)}
+    subprocess.run([program(), "result", job_id, "-o", "interrupted.h5"], env=os.environ | environment,
+                   timeout=600, check=True)
 
 
 @pytest.mark.parametrize("missing", [1, 2, 5])

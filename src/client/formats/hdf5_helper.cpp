@@ -32,7 +32,16 @@ Hdf5Helper::Hdf5Helper(std::string file, std::vector<std::string> arguments, int
   // Standard output may be a JSON document.
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
     posix_spawn_file_actions_addopen(&actions, stream, "/dev/null", O_WRONLY, 0);
-  const int problem = ::posix_spawn(&process_, program.c_str(), &actions, nullptr, words.data(), environ);
+  // Ctrl-C reaches the helper too, whose death would look like a crash. It ends when its socket closes.
+  sigset_t blocked;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  ::sigaddset(&blocked, SIGINT);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &blocked);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  const int problem = ::posix_spawn(&process_, program.c_str(), &actions, &attributes, words.data(), environ);
+  posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   ::close(ends[1]);
   socket_ = ends[0];
