@@ -17,6 +17,10 @@ Anything else is refused as before: one other bit, a gap, or a part that is gone
 **Cost.** Such a repeat has one worker read A, 16 parts to a request. At n = 6,000 on one machine it took 7 s, where the first upload took 3. It was not measured at full size.
 If the job is not acknowledged within a minute, the call is `FARSOLVE_UNAVAILABLE`.
 
+**A case that the fix missed.** An independent tester had two handles flush the same matrix under an id where a third had left other numbers. After the first had committed, the second got a conflict:
+with nothing left to send, it never learnt that the job was closed. Now such a handle also makes the comparison when its commit is a conflict, at the same cost, even if only b differs.
+`test_a_twin_that_had_flushed_before_the_commit_repeats_it_though_a_rival_left_other_numbers` fails without that.
+
 **What is left.** Once the cache has dropped A, by default a day after the job has ended, such a repeat is still a conflict. Of A, the job then has only a digest of its parts' digests,
 and a part's digest needs its entries row after row, which a handle cannot have without keeping all columns. To accept it unchecked could return the x of other numbers.
 `farsolve_attach` gets x, and a repeat by rows works. `test_a_large_matrix_by_columns_can_be_repeated_after_the_cache_has_dropped_it` is expected to fail.

@@ -213,7 +213,10 @@ Json OpenJob::submit(client::Submission submission) {
   };
   const auto job = try_once();
   if (job || !takes_blocks_ || submission.owns_all_parts) return job.value();
-  if (job.error().code == Code::conflict) return (blocks_->assemble_own_matrix() ? try_once() : job).value();
+  if (job.error().code == Code::conflict) {
+    if (!blocks_->assemble_own_matrix()) blocks_->recognize_committed_matrix(/*after_conflict=*/true);
+    return (blocks_->has_whole_matrix() ? try_once() : job).value();
+  }
   if (job.error().code != Code::incomplete) return job.value();
   // An abandoned upload's senders may have promised to stay. If pieces are lost instead, that error stands.
   const auto assembled = capture([&] { return blocks_->assemble_own_matrix(); });

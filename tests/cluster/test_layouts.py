@@ -195,7 +195,28 @@ def test_a_large_matrix_by_columns_can_be_repeated_only_with_the_same_numbers(fi
         job.commit(b)
 
 
-@pytest.mark.xfail(strict=True, reason="its pieces have nothing left to be compared with (journal/0998)")
+def test_a_twin_that_had_flushed_before_the_commit_repeats_it_though_a_rival_left_other_numbers() -> None:
+    (a, b), job_id = random_system(n=LARGE), new_id()
+    other = a.copy()
+    other[-1, -1] = np.nextafter(a[-1, -1], np.inf)
+    rival, near, first, twin = jobs = [put_by_columns(job_id, matrix) for matrix in (2 * a, other, a, a)]
+    for job in jobs:
+        job.flush()
+    x = first.solve(b)
+    for job, rhs in ((rival, b), (near, b), (twin, 2 * b)):
+        with refused(c.CONFLICT, ""):
+            job.commit(rhs)
+        with refused(c.CONFLICT, ""):
+            job.result(np.empty_like(b))
+    assert np.array_equal(twin.solve(b), x) and np.array_equal(first.solve(b), x)
+
+
+class RepeatRefused(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RepeatRefused,
+                   reason="its pieces have nothing left to be compared with (journal/0998)")
 def test_a_large_matrix_by_columns_can_be_repeated_after_the_cache_has_dropped_it(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
@@ -207,7 +228,14 @@ def test_a_large_matrix_by_columns_can_be_repeated_after_the_cache_has_dropped_i
         return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
 
     wait_until(is_dropped, "the cache to drop the matrix", 180, 1)
-    assert np.array_equal(put_by_columns("job", a).solve(b), x)
+    again = put_by_columns("job", a)
+    try:
+        again.commit(b)
+    except c.Refusal as refusal:
+        if str(refusal).startswith(f"{c.CONFLICT}: "):
+            raise RepeatRefused from refusal
+        raise
+    assert np.array_equal(again.solve(b), x)
 
 
 CALLERS = ["command line", "Python", "C by rows", "C by columns", "HTTP"]

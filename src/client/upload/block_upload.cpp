@@ -328,12 +328,12 @@ bool BlockUpload::assemble_own_matrix() {
   return !assembled_.empty();
 }
 
-void BlockUpload::recognize_committed_matrix() {
+void BlockUpload::recognize_committed_matrix(bool after_conflict) {
   const std::lock_guard lock(taking_);
   send_everything();
-  if (!uploader_.closed() || has_replaced_a_part_ || has_whole_matrix()) return;
+  if (!(after_conflict || uploader_.closed()) || has_replaced_a_part_ || has_whole_matrix()) return;
   const auto of_job = capture([&] { return uploader_.compare_with_job(digests_); });
-  // The flush declares the blocks, and gets the refusal that is due.
+  // The flush declares the blocks, and gets the refusal that is due. Or the conflict stands.
   if (!of_job && of_job.error().code != Code::unavailable) return;
   PartDigests parts = of_job.value();
   const std::lock_guard sending(sending_);

@@ -45,7 +45,8 @@ class BlockUpload {
   bool assemble_own_matrix();
   // The same for a job that has been committed, and so takes no pieces: if the whole matrix was put here and
   // is the job's, a commit can name the job's parts. It sends all first.
-  void recognize_committed_matrix();
+  // A sender with nothing left to send learns of another's commit only from a conflict of its own.
+  void recognize_committed_matrix(bool after_conflict = false);
 
   // Of the parts that were sent from here whole, or made in that way.
   PartDigests digests() const;
