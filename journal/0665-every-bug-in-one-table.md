@@ -188,12 +188,14 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 943 | [A commit took a rival's shape](0943-a-commit-took-a-rivals-shape.md) | fixed | `test_a_commit_keeps_its_shape_when_a_rival_has_opened_the_id_with_another` | A handle that only commits must be opened with A's type, or attached. |
 | 948 | [`may-stop` lets a worker that is down go with the last copy of a cached matrix](0948-a-down-worker-may-go-with-a-cache.md) | open | `AWorkerThatIsDown.IsNotLetGoWithTheLastCopyOfACachedMatrix` |  |
 | 949 | [`may-stop` left too few workers for the largest parts](0949-may-stop-left-too-few-for-large-parts.md) | fixed | `ManyWorkersThatAreToStop.LeaveEnoughToStoreTheLargestParts` | At most 124 of 256 workers may stop together, not 127. |
+| 947 | [A handle that had put two contents in the same rows got an x](0947-a-handle-with-two-contents-got-an-x.md) | fixed | `test_a_handle_that_has_put_two_contents_in_the_same_rows_gets_no_x` | None. |
 | 950 | [Three things that were not explained](0950-three-things-that-were-not-explained.md) | one explained, one likely, one not | `ShownProtection.Ignores*` |  |
 | 951 | [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md) | test replaced | `Simulation.KeepsEveryPromiseOnSeedsThatOnceFailed` |  |
 | 952 | [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md) | test replaced | `test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer` |  |
 | 953 | [Three jobs ahead of a light user, once](0953-three-jobs-ahead-of-a-light-user.md) | not explained |  |  |
 | 957 | [An HDF5 draft outlived a timeout or Ctrl-C](0957-an-hdf5-draft-came-back.md) | fixed | `test_no_draft_stays_when_a_command_ends_before_its_hdf5_writer` | None. |
 | 954 | [A dead sender's pieces blocked their own id](0954-a-dead-senders-pieces-blocked-their-id.md) | fixed | `AbandonedPieces.MakeWayForTheSameMatrixInWholeParts` | On such disks the later sender's pieces go too, and must be sent again. |
+| 957 | [An HDF5 draft outlived a timeout or Ctrl-C](0957-an-hdf5-draft-came-back.md) | fixed | `test_no_draft_stays_when_a_command_ends_before_its_hdf5_writer` | A reader that loops on a damaged file outlives Ctrl-C by up to 20 s of processor time. |
 | 960 | [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md) | fixed in part | `Witnesses` | Where two histories meet and neither has five voters up, no voter starts. |
 | 961 | [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md) | fixed | `AuditHandover.OfARingThatWasCutShortHoldsUpNoDrain` | When a worker leaves with an unreadable file, the entries in it keep only their other copy. |
 | 962 | [Voters vouched that should not have](0962-voters-vouched-that-should-not-have.md) | fixed | `Witnesses.ADiskThatKnowsItIsRolledBackVouchesForNobody` | A start that needs such a voter waits. |

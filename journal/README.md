@@ -435,6 +435,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0943 [A commit took a rival's shape](0943-a-commit-took-a-rivals-shape.md)
 - 0948 [`may-stop` lets a worker that is down go with the last copy of a cached matrix](0948-a-down-worker-may-go-with-a-cache.md)
 - 0949 [`may-stop` left too few workers for the largest parts](0949-may-stop-left-too-few-for-large-parts.md)
+- 0947 [A handle that had put two contents in the same rows got an x](0947-a-handle-with-two-contents-got-an-x.md)
 - 0950 [Three things that were not explained](0950-three-things-that-were-not-explained.md)
 - 0951 [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md)
 - 0952 [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md)
