@@ -12,3 +12,5 @@ So are the two integers that Octave stores as the size of a cell or of an empty 
 **Test.** `test_octaves_text_is_not_taken_for_numbers`, on files that Octave writes.
 
 **Cost.** None.
+
+**What an independent attack found.** A looping link elsewhere in the file then stopped Python from reading a named dataset. It is mended: `test_a_looping_link_elsewhere_in_a_file_hinders_no_named_dataset`.

@@ -12,3 +12,6 @@ Python's `Client.commit` failed too. And a caller that had sent only pieces coul
 **Tests.** `test_a_commit_keeps_its_shape_when_a_rival_has_opened_the_id_with_another` and `test_the_sender_of_a_piece_does_not_commit_a_rivals_matrix_of_another_shape`.
 
 **Cost.** A handle that only commits must be opened with A's type, or attached.
+
+**What an independent attack found.** No wrong x, and one more cost. Like any opening, a commit that is then refused leaves the upload in its own shape. If another sender has finished a matrix of another shape
+under the same id, its `farsolve commit` is refused until it has repeated `upload`.

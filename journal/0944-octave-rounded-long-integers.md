@@ -11,3 +11,5 @@ Found in a review of the clients.
 **Test.** `test_octave_refuses_integers_that_a_double_cannot_hold`.
 
 **Cost.** Whoever wants them rounded calls `double` first.
+
+**What an independent attack found.** The least int64 was refused too, and a refusal left its upload behind. Both are mended: `test_octave_takes_the_least_integer_and_leaves_no_upload_of_a_refused_one`.

@@ -77,9 +77,16 @@ function submit(handle, rows_of, is_complex, b, id_is_made_up)
   INVALID = 2;
   INCOMPLETE = 6;
   for tries = 1:5
-    [code, message] = put_rows(handle, rows_of, is_complex, size(b, 1));
-    if code == 0
-      [code, message] = attempt('commit', handle, as_numbers(b, ~isreal(b)), type_of(~isreal(b)));
+    try
+      [code, message] = put_rows(handle, rows_of, is_complex, size(b, 1));
+      if code == 0
+        [code, message] = attempt('commit', handle, as_numbers(b, ~isreal(b)), type_of(~isreal(b)));
+      end
+    catch problem
+      if strcmp(problem.identifier, 'farsolve:invalid') && id_is_made_up
+        attempt('delete', handle);
+      end
+      rethrow(problem);
     end
     if code ~= INCOMPLETE
       break
@@ -127,7 +134,8 @@ end
 
 function numbers = as_numbers(entries, is_complex)
   numbers = full(double(entries));
-  if isinteger(entries) && any(numbers(:) ~= entries(:))
+  % Octave 7 finds the least int64 unequal to its double.
+  if isinteger(entries) && any(numbers(:) ~= entries(:) & entries(:) ~= intmin(class(entries)))
     error('farsolve:invalid', 'farsolve: double cannot hold these integers exactly; round them with double()');
   end
   if is_complex

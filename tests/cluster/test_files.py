@@ -639,3 +639,10 @@ def test_no_rows_are_guessed_beside_those_that_another_order_would_give(cluster:
     assert cluster.run("upload", "m.mat", id=job_id, n=N).code == 0
     client.upload("m.mat", id=job_id, n=N, rows=range(N))
     np.testing.assert_allclose(REAL @ client.commit(job_id, B).result(), B, atol=1e-9)
+
+
+def test_a_looping_link_elsewhere_in_a_file_hinders_no_named_dataset(cluster: Cluster) -> None:
+    with h5py.File("loop.h5", "w") as root:
+        root["K"], root["other/value"] = REAL, h5py.SoftLink("/other/value")
+    for name in "loop.h5:K,order=C", "loop.h5:K":
+        np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).solve(name, B), B, atol=1e-9)

@@ -313,3 +313,14 @@ def test_octave_refuses_integers_that_a_double_cannot_hold() -> None:
           try; farsolve(given{1}{:}); catch problem; disp(problem.identifier); end
         end""")
     assert run("octave-cli long.m").stdout.split() == ["8"] + 5 * ["farsolve:invalid"]
+
+
+def test_octave_takes_the_least_integer_and_leaves_no_upload_of_a_refused_one(cluster: Cluster) -> None:
+    before = {job["id"] for job in cluster.ask("list")}
+    Path("least.m").write_text("""
+        odd = int64(2)^53 + 1;
+        try; farsolve(1, odd); end
+        try; farsolve(odd, 1); end
+        disp(farsolve(-2^63, intmin('int64')));""")
+    assert run("octave-cli least.m").stdout.split() == ["1"]
+    assert [job["state"] for job in cluster.ask("list") if job["id"] not in before] == ["solved"]

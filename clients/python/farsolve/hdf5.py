@@ -278,11 +278,18 @@ def _is_size_of_a_cell(dataset: Any) -> bool:
     return _octaves_type(_group_above(dataset, 2)) == b"cell"
 
 
+def _leads_to(root: Any, path: str, dataset: Any) -> bool:
+    try:
+        return bool(root.get(path) == dataset)
+    except RuntimeError:  # the link loops
+        return False
+
+
 def _octaves_group(dataset: Any) -> Any:
     """The mark is on the group around it, and the dataset's name may be any spelling, or a link's."""
     root = dataset.file
     if _is_octaves(around := _group_above(dataset)):
         return around
     groups = (root[path.removesuffix("value")] for path in _links(root)
-              if path.endswith("/value") and root.get(path) == dataset)
+              if path.endswith("/value") and _leads_to(root, path, dataset))
     return next(filter(_is_octaves, groups), None)
