@@ -1,5 +1,6 @@
 """Programs in C, C++, Fortran, Octave and Python, built against the libraries as their users would."""
 
+import json
 import platform
 import re
 import shutil
@@ -316,11 +317,14 @@ def test_octave_refuses_integers_that_a_double_cannot_hold() -> None:
 
 
 def test_octave_takes_the_least_integer_and_leaves_no_upload_of_a_refused_one(cluster: Cluster) -> None:
-    before = {job["id"] for job in cluster.ask("list")}
+    def states() -> dict[str, str]:
+        return {job["id"]: job["state"] for job in json.loads(cluster.run("list", json=True).stdout)}
+
+    before = states()
     Path("least.m").write_text("""
         odd = int64(2)^53 + 1;
         try; farsolve(1, odd); end
         try; farsolve(odd, 1); end
         disp(farsolve(-2^63, intmin('int64')));""")
     assert run("octave-cli least.m").stdout.split() == ["1"]
-    assert [job["state"] for job in cluster.ask("list") if job["id"] not in before] == ["solved"]
+    assert [state for job_id, state in states().items() if job_id not in before] == ["solved"]
