@@ -16,9 +16,12 @@ but only its parts were counted. [0996](0996-waiting-pieces-stood-in-the-way.md)
 
 So an upload that sends each entry once keeps its pieces, however full the disks are.
 
-**Tests.** The four `AbandonedPieces.MakeWayFor…` fail without the fix. The other two of `AbandonedPieces` hold what must not change.
+**Tests.** The four `AbandonedPieces.MakeWayFor…` fail without the fix. The others of `AbandonedPieces` hold what must not change.
 
 **The case again.** Both files are acknowledged after 50 s. Through the library, the commit names the gaps after 50 to 70 s, and the job is acknowledged 5 s later, when the same handle has put its matrix again.
+
+**What an independent attack found.** The first version took an honest upload's pieces for repeated ones, and dropped them, in two cases: when a restart had brought released pieces back beside their parts, and when
+a part's put had failed half way. Now a stored part accounts for its pieces if it is declared, or they cover it. `AndThoseThatARestartFindsBesideTheirOwnParts` and `AndThoseWhosePartsFitOnlyOnSomeDisks` fail with that version.
 
 **Cost.** The workers cannot tell the earlier sender's pieces from the later one's, so both go. On such disks a program that is run again has to put its blocks once more, and so has
 one whose own blocks overlap that much. `Leftovers` has one more field, and a worker that is assembling lists its pieces too. A stalled upload in pieces that is alone asks every worker about them, every 20 s.

@@ -195,9 +195,9 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   const Digest& digest = gathered.outcome.digest();
   if (digest.empty()) return gathered.outcome;
 
+  progress_[upload.name()][part].made = true;  // even a put that fails may leave copies
   if (std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0)
     store_part_(upload, part, digest, gathered.bytes);
-  progress_[upload.name()][part].made = true;
   // Its commit names the digest, and any other must still find all that was sent.
   if (!request.named_pieces().empty()) return gathered.outcome;
   if (!gathered.headers.empty())

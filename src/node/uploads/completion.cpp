@@ -65,16 +65,20 @@ class Round {
   }
 
   // Parts are listed first, so that one that is being made does not count beside its own pieces. What only
-  // one worker has does not count either: it may have missed their release.
+  // one worker has does not count either: it may have missed their release. And a restart may find pieces
+  // beside the part that was made of them, or that was being made: then it is declared, or they cover it.
   Index count_repeated_entries() {
     stored_ = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
     find_leftovers();
+    declared_ = read_declarations(store_, upload_, store::Pin::no);
     Index repeated = 0;
     for (const auto& [part, holders] : holders_) {
       if (holders.size() < 2) continue;
-      const bool needs_pieces = stored_[part].empty() || made_.contains(part);
-      const Index lacking = needs_pieces ? upload_.parts.rows(part) * upload_.parts.n : 0;
-      repeated += std::max<Index>(0, std::next(holders.rbegin())->first - lacking);
+      const Index whole = upload_.parts.rows(part) * upload_.parts.n,
+                  held = std::next(holders.rbegin())->first;
+      const bool are_its_own =
+          stored_[part].empty() || made_.contains(part) || held >= whole || !declared_[part].digests.empty();
+      repeated += std::max<Index>(0, held - (are_its_own ? whole : 0));
     }
     return repeated;
   }

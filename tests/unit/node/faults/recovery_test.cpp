@@ -7,6 +7,7 @@
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -221,8 +222,9 @@ class ALateRecord : public LostVoters {
     answer = cluster.result("a1", "job").value();
   }
 
-  void write_it_and_recover(pb::JobState state) {
+  void write_it_and_recover(pb::JobState state, Index era = 0) {
     pb::Job late = taken;
+    late.set_recorded_in_era(era);
     late.set_state(state), late.set_recorded_state(state);
     late.set_input_digest(sha256("another system")), late.set_result_sha256(sha256("its x"));
     late.mutable_timing()->set_acknowledged_at_s(taken.timing().created_at_s() - 40);
@@ -259,6 +261,20 @@ TEST_P(ALateRecord, DoesNotUndoThatJobsDeletion) {
     write_it_and_recover(pb::SOLVED);
     const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
     EXPECT_EQ(job->state(), pb::DELETED);
+  });
+}
+
+// Of the lineage between two recoveries, or of one whose clock was ahead.
+TEST_P(ALateRecord, OfAHigherEraDoesNotReplaceAJobThatWasServedSince) {
+  cluster.run([&] {
+    take_the_id_after_a_recovery();
+    lose_the_voters();
+    recover().value();
+    ASSERT_EQ(cluster.result("a1", "job").value(), answer);
+    write_it_and_recover(pb::SOLVED, control::era_of(taken.epoch()) + 1);
+    const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
+    EXPECTED_TO_FAIL("bug 946: a record does not say that its job was served in a later era",
+                     EXPECT_EQ(job->input_digest(), taken.input_digest()));
   });
 }
 

@@ -359,6 +359,45 @@ TEST_F(AbandonedPieces, AndSoDoThoseWhoseHeadersTakeMoreThanWasClaimed) {
   });
 }
 
+// A file of pieces stays until its last piece goes, and after a restart all of them count again.
+TEST_F(AbandonedPieces, AndThoseThatARestartFindsBesideTheirOwnParts) {
+  resize_disks(100);
+  cluster.run([&] {
+    leave_pieces();
+    for (const Part& part : first.parts) {
+      if (part.index % 3 != 0) put_pieces("ann/job", kOrder, {piece_of(part, kSent, kOrder)}).value();
+    }
+    sleep_for(Seconds(10));
+    for (const std::string& name : workers) cluster.world.node(name).crash();
+    for (const std::string& name : workers) cluster.world.node(name).restart();
+    ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+    meet_full_disks();
+    EXPECT_EQ(claim().grants(), 1);
+    const Status finished = finish();
+    EXPECT_TRUE(finished) << finished.error().message;
+  });
+}
+
+TEST_F(AbandonedPieces, AndThoseWhosePartsFitOnlyOnSomeDisks) {
+  resize_disks(100);
+  cluster.run([&] {
+    leave_pieces();
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1"}) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_capacity(drive.used() + drive.used() / 4);
+    }
+    put_columns(first, kSent, kOrder).value();
+    Submission unnamed = first.submission;
+    unnamed.matrix_parts.reset();
+    const auto commit = [&](Worker& worker) { return worker.uploads().commit(unnamed); };
+    for (int i = 0; i < 25; ++i, sleep_for(Seconds(3))) ASSERT_FALSE(cluster.at("a1", commit));
+    resize_disks(100);
+    EXPECT_EQ(claim().grants(), 1);
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(first.rhs); }).value();
+    EXPECT_TRUE(succeeds_in_time([&] { cluster.at("a1", commit).value(); }));
+  });
+}
+
 TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
   constexpr Bytes kQuota = 400'000;
   cluster.run([&] {
