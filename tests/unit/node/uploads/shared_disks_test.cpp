@@ -359,18 +359,20 @@ TEST_F(AbandonedPieces, AndSoDoThoseWhoseHeadersTakeMoreThanWasClaimed) {
   });
 }
 
-// A file of pieces stays until its last piece goes, and after a restart all of them count again.
+// A file of pieces stays until its last piece goes, and after a restart all of them count again. Few parts
+// share a file in a matrix as small as this, so the others' pieces are put back.
 TEST_F(AbandonedPieces, AndThoseThatARestartFindsBesideTheirOwnParts) {
   resize_disks(100);
   cluster.run([&] {
     leave_pieces();
     for (const Part& part : first.parts) {
-      if (part.index % 3 != 0) put_pieces("ann/job", kOrder, {piece_of(part, kSent, kOrder)}).value();
+      if (part.index % 4 != 0) put_pieces("ann/job", kOrder, {piece_of(part, kSent, kOrder)}).value();
     }
     sleep_for(Seconds(10));
     for (const std::string& name : workers) cluster.world.node(name).crash();
     for (const std::string& name : workers) cluster.world.node(name).restart();
     ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+    put_columns(first, 0, kSent).value();
     meet_full_disks();
     EXPECT_EQ(claim().grants(), 1);
     const Status finished = finish();
