@@ -506,9 +506,17 @@ Status JobTable::restore_all(std::vector<pb::Job> jobs) {
   });
 }
 
-Status JobTable::begin_recovery(Revision lineage) {
+Result<Index> JobTable::era() {
   return capture([&] {
-    raise_epoch_counter(etcd_, [](Epoch epoch) { return unused_epoch_from(next_lineages_epoch(epoch)); });
+    return era_of(epoch_in(etcd_.commit({.reads = {{KeyRange::only(kEpochKey)}}}).value().single(0)));
+  });
+}
+
+Status JobTable::begin_recovery(Revision lineage, Index latest_era) {
+  return capture([&] {
+    raise_epoch_counter(etcd_, [&](Epoch epoch) {
+      return unused_epoch_from(next_lineages_epoch(std::max(epoch, latest_era * kEpochsPerLineage)));
+    });
     std::vector<pb::Job> jobs = list().value();
     std::erase_if(jobs, [](const pb::Job& job) { return job.shared_with().empty(); });
     for_each_index(std::ssize(jobs), kWritesAtOnce, [&](Index i) {

@@ -175,7 +175,9 @@ class JobTable {
   // Disaster recovery. The table may have gone back in time, so this skips the epochs that may have been used
   // since, and ends the shares, which may have been ended since. It ends none once kLineageKey is no longer
   // at `lineage`: this recovery cannot finish then, and they may have been given after one that did.
-  Status begin_recovery(Revision lineage);
+  // The new era is later than `latest_era`.
+  Status begin_recovery(Revision lineage, Index latest_era = 0);
+  Result<Index> era();
   // Enters a record from the store, unless the table's job continues it. Unfinished jobs queue again, in the
   // order of these calls.
   Result<pb::Job> restore(const pb::Job& job);

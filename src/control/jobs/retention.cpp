@@ -92,7 +92,7 @@ Retention judge(const BucketName& bucket, const Outcome& seen, const std::string
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
                                const Settings& settings, Retention confirm_from) {
   const auto name = parse_bucket_name(bucket);
-  if (!name || name->kind == "record") return Retention::keep;
+  if (!name || name->kind == "record" || name->kind == "recovery") return Retention::keep;
   if (lineage.empty()) return error(Code::unavailable, "This worker has not joined the cluster yet.");
   return capture([&] {
     // A hint is enough to keep something, but not to lose it.

@@ -19,7 +19,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr std::string_view kKind = "record";
+constexpr std::string_view kKind = "record", kRecoveryKind = "recovery";
 constexpr Index kWidth = 16;
 constexpr Index kBucketsPerRound = 64, kRoundsAtOnce = 8;
 constexpr Seconds kReportInterval{1}, kReportTimeout{2};
@@ -86,6 +86,10 @@ pb::Job job_of(pb::Job record) {
   record.set_state(pb::FAILED);
   record.set_reason("its record is damaged: " + possible.error().message);
   return record;
+}
+
+std::uint64_t checksum_of_id_and_input(const pb::Job& job) {
+  return checksum(job.input_digest(), checksum(job.id()));
 }
 
 // Follows the records of one id in the order in which they were made. A tombstone has no time, and comes
@@ -287,8 +291,36 @@ std::vector<pb::Job> Records::records_in(const std::vector<store::Holding>& hold
   return records;
 }
 
+Result<Records::Eras> Records::eras_of_recoveries(const std::vector<std::string>& witnesses) {
+  return capture([&] {
+    const std::string bucket = bucket_name(kRecoveryKind, "");
+    Eras eras;
+    for (const auto found = store_.quorum_inventory(bucket, witnesses).value(); const auto& holding : found) {
+      const auto bytes = store_.get(holding.id, holding.holders);
+      pb::RecoveryRecord record;
+      if (!bytes || !parse_bounded(unstamped(bytes->view(), bucket).value(), record))
+        throw Failure(error(Code::unavailable, "the record of an earlier recovery cannot be read now"));
+      eras.latest = std::max(eras.latest, record.era());
+      for (const std::uint64_t job : record.jobs())
+        eras.of_jobs[job] = std::max(eras.of_jobs[job], record.era());
+    }
+    return eras;
+  });
+}
+
+// A recovery must also succeed on full disks, and with few workers. Then the clock alone orders its era.
+void Records::put_recovery_on_record(const std::vector<Conflict>& verdicts) {
+  pb::RecoveryRecord record;
+  record.set_era(doubted_table_.era().value());
+  for (const Conflict& verdict : verdicts) record.add_jobs(checksum_of_id_and_input(verdict.kept));
+  const std::string bytes = stamped(record.SerializeAsString());
+  const auto stored = store_.put({bucket_name(kRecoveryKind, ""), 0, sha256(bytes)}, Buffer::copy_of(bytes));
+  if (!stored) spdlog::warn("This recovery cannot be put on record: {}", stored.error().message);
+}
+
 // One for each id, most of them with nothing overruled.
-Result<std::vector<Conflict>> Records::all_records(const std::vector<std::string>& witnesses) {
+Result<std::vector<Conflict>> Records::all_records(const std::vector<std::string>& witnesses,
+                                                   const Eras& eras) {
   return capture([&] {
     const std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, ""), witnesses).value();
     std::vector<Conflict> verdicts;
@@ -298,7 +330,14 @@ Result<std::vector<Conflict>> Records::all_records(const std::vector<std::string
           store_.quorum_inventories(rest.first(std::min(kBucketsPerRound, std::ssize(rest))), witnesses)
               .value();
       for_each_index(std::ssize(found), kWidth, [&](Index i) {
-        if (!found[i].empty()) verdicts.push_back(settle(records_in(found[i])));
+        if (found[i].empty()) return;
+        std::vector<pb::Job> records = records_in(found[i]);
+        for (pb::Job& record : records) {
+          const auto kept = eras.of_jobs.find(checksum_of_id_and_input(record));
+          if (kept != eras.of_jobs.end())
+            record.set_recorded_in_era(std::max(record.recorded_in_era(), kept->second));
+        }
+        verdicts.push_back(settle(std::move(records)));
       }).value();
     }).value();
     return verdicts;
@@ -341,14 +380,16 @@ Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vec
     if (const Status users = accounts_.recover(witnesses, waiver.workers.empty() && !waiver.other_sites);
         !users)
       throw Failure(must_wait(users.error().message));
-    auto found = all_records(witnesses);
+    const auto eras = eras_of_recoveries(witnesses);
+    if (!eras) throw Failure(must_wait(eras.error().message));
+    auto found = all_records(witnesses, eras.value());
     if (!found) throw Failure(must_wait(found.error().message));
     std::vector<Conflict> verdicts = std::move(found).value();
 
     std::ranges::sort(verdicts, {}, [](const Conflict& verdict) {
       return std::pair(verdict.kept.timing().acknowledged_at_s(), verdict.kept.id());
     });
-    if (!attempt.was_endorsed) doubted_table_.begin_recovery(attempt.lineage.modified).value();
+    if (!attempt.was_endorsed) doubted_table_.begin_recovery(attempt.lineage.modified, eras->latest).value();
     std::vector<std::string> ids;
     std::vector<pb::Job> jobs;
     for (const Conflict& verdict : verdicts) {
@@ -364,6 +405,7 @@ Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vec
     for (const Conflict& verdict : verdicts) {
       if (verdict.kept.contested()) doubted_table_.update(verdict.kept.id(), mark).value();
     }
+    if (!attempt.was_endorsed) put_recovery_on_record(verdicts);
     // Whatever is not restored now will be collected.
     if (summon_witnesses(waiver) != witnesses) throw Failure(must_wait("workers are still joining"));
     std::set<std::string> known = waiver.workers;

@@ -68,13 +68,21 @@ class Records {
     Signal ended;
   };
 
+  // What earlier recoveries have put on record.
+  struct Eras {
+    Index latest = 0;
+    std::map<std::uint64_t, Index> of_jobs;  // the latest that has kept each id and input
+  };
+
   // Joins the one that is under way, or has just succeeded.
   std::shared_ptr<Writing> begin_writing(const pb::Job& job);
   Status write(const pb::Job& job);
   // Nothing if that worker does not answer.
   std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
   std::vector<std::string> summon_witnesses(const Waiver& waiver);
-  Result<std::vector<Conflict>> all_records(const std::vector<std::string>& witnesses);
+  Result<std::vector<Conflict>> all_records(const std::vector<std::string>& witnesses, const Eras& eras);
+  Result<Eras> eras_of_recoveries(const std::vector<std::string>& witnesses);
+  void put_recovery_on_record(const std::vector<Conflict>& verdicts);
   std::vector<pb::Job> records_in(const std::vector<store::Holding>& holdings);
 
   Rpc& rpc_;

@@ -7,7 +7,6 @@
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -264,7 +263,7 @@ TEST_P(ALateRecord, DoesNotUndoThatJobsDeletion) {
   });
 }
 
-// Of the lineage between two recoveries, or of one whose clock was ahead.
+// Of a lineage between two recoveries.
 TEST_P(ALateRecord, OfAHigherEraDoesNotReplaceAJobThatWasServedSince) {
   cluster.run([&] {
     take_the_id_after_a_recovery();
@@ -273,8 +272,29 @@ TEST_P(ALateRecord, OfAHigherEraDoesNotReplaceAJobThatWasServedSince) {
     ASSERT_EQ(cluster.result("a1", "job").value(), answer);
     write_it_and_recover(pb::SOLVED, control::era_of(taken.epoch()) + 1);
     const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
-    EXPECTED_TO_FAIL("bug 946: a record does not say that its job was served in a later era",
-                     EXPECT_EQ(job->input_digest(), taken.input_digest()));
+    EXPECT_EQ(job->input_digest(), taken.input_digest());
+  });
+}
+
+TEST_P(ALateRecord, OfALineageWhoseClockWasAheadDoesNotEither) {
+  cluster.run([&] {
+    const auto set_clocks = [&](Seconds skew) {
+      const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+      each(all, &world::Node::crash);
+      each(all, [&](world::Node& node) { node.skew_clock(skew); });
+      cluster.etcd.rebuild();
+      each(all, &world::Node::restart);
+      sleep_for(kUntilAllIsQuiet);
+    };
+    sleep_for(kUntilAllIsQuiet);
+    set_clocks(Seconds(3600));
+    recover().value();
+    const Index era = cluster.at("a1", [](Worker& worker) { return worker.table().era(); }).value();
+    set_clocks(Seconds(-3600));
+    take_the_id_after_a_recovery();
+    write_it_and_recover(pb::SOLVED, era);
+    const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
+    EXPECT_EQ(job->input_digest(), taken.input_digest());
   });
 }
 
