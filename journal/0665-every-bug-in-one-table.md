@@ -180,7 +180,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 938 | [Uploads beside a dense job exceeded a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md) | fixed | `ShortMemory.*` | Uploads to such workers are slower: the last row's took 21 s in place of 15. |
 | 939 | [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md) | fixed | `NarrowedPool.*` | Each slow request can delay those behind it by a second. |
 | 945 | [Refinement stopped too early once it had found its zeros](0945-refinement-stopped-after-its-zeros.md) | fixed | `RegularSystem.WithAZeroIsRefinedBeyondAStepWithoutGain` | Up to three more passes in an FP64 attempt on such a system. |
-| 946 | [A late record replaced an acknowledged job](0946-a-late-record-replaced-a-job.md) | fixed in part | `ALateRecord.DoesNotReplaceTheJobThatHasTakenItsId` | One more field in records that are written after a recovery. |
+| 946 | [A late record replaced an acknowledged job](0946-a-late-record-replaced-a-job.md) | fixed | `ALateRecord.DoesNotReplaceTheJobThatHasTakenItsId` | One more field in records that are written after a recovery, and 8 bytes a job in the store for each recovery. |
 | 940 | [A masked entry in nested lists was taken for 0](0940-a-masked-entry-in-nested-lists.md) | fixed | `test_a_masked_entry_is_refused_in_nested_lists` | One more pass over nested lists. |
 | 941 | [Octave's text was taken for numbers](0941-octaves-text-was-taken-for-numbers.md) | fixed | `test_octaves_text_is_not_taken_for_numbers` | None. |
 | 942 | [A forgotten order chose another dataset](0942-a-forgotten-order-chose-another-dataset.md) | fixed | `test_no_rows_are_guessed_beside_those_that_another_order_would_give` | To upload K from a plain HDF5 file that also has n × k loads, give its name or its order. |

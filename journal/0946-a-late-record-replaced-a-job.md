@@ -13,15 +13,17 @@ The note that a job is on record now also checks the input.
 
 **Tests.** `ALateRecord.DoesNotReplaceTheJobThatHasTakenItsId` and `DoesNotUndoThatJobsDeletion` fail without the fix.
 
-**Cost.** Records that are written after a recovery have one more field, which earlier releases ignore. Eras are in order as far as 0991's epochs are.
+**Cost.** Records that are written after a recovery have one more field, which earlier releases ignore.
 If a job that `--force` or `--without` gave up turns up after other data has taken its id, it is now the one that is lost, not the newer job.
 
 **The case again.** On real processes the late record is still written, and `recover` now keeps the right job, or its deletion.
 
-**What is open.** Another tester found two longer cases in which this rule keeps the wrong job and the old one did not. Both again need a worker that was given up while it wrote a record, and that wakes.
+**What an independent attack found.** In two longer cases that rule kept the wrong job and the old one did not. Both again need a worker that was given up while it wrote a record, and that wakes.
 
 - Two such workers and three rebuilds: the second recovery restores the record of era 0, and that job is served. Then the other, of era 1, arrives, and wins the third. A record does not say that its job was served later.
 - The clocks were an hour ahead at one recovery and right at the next, with no ended job on record to carry the era over.
 
-The old rule failed with one such worker and two rebuilds, so the fix stays. A recovery could store its era and the inputs that it has restored, which should end both; that was not tried.
-`ALateRecord.OfAHigherEraDoesNotReplaceAJobThatWasServedSince` is expected to fail.
+So each recovery now puts a block of its own into the store, in the bucket `recovery.`: its era, and a checksum of the id and input of each job that it has kept.
+A record counts with the latest era that has kept its input, and a new era begins above all that are stored, whatever the clock says.
+`ALateRecord.OfAHigherEraDoesNotReplaceAJobThatWasServedSince` and `OfALineageWhoseClockWasAheadDoesNotEither` fail without that, and both cases now hold on real processes.
+It costs 8 bytes a job for each recovery, before redundancy, and they are kept for good. If the disks are full, or too few workers are live to store the block, `recover` logs a warning and goes on without it.
