@@ -180,7 +180,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 938 | [Uploads beside a dense job exceeded a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md) | fixed | `ShortMemory.*` | Uploads to such workers are slower: the last row's took 21 s in place of 15. |
 | 939 | [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md) | fixed | `NarrowedPool.*` | Each slow request can delay those behind it by a second. |
 | 945 | [Refinement stopped too early once it had found its zeros](0945-refinement-stopped-after-its-zeros.md) | fixed | `RegularSystem.WithAZeroIsRefinedBeyondAStepWithoutGain` | Up to three more passes in an FP64 attempt on such a system. |
-| 946 | [A late record replaced an acknowledged job](0946-a-late-record-replaced-a-job.md) | fixed | `ALateRecord.DoesNotReplaceTheJobThatHasTakenItsId` | One more field in records that are written after a recovery, and 8 bytes a job in the store for each recovery. |
+| 946 | [A late record replaced an acknowledged job](0946-a-late-record-replaced-a-job.md) | fixed in part | `ALateRecord.DoesNotReplaceTheJobThatHasTakenItsId` | One more field in records that are written after a recovery, and 8 bytes a job in the store for each recovery. |
 | 940 | [A masked entry in nested lists was taken for 0](0940-a-masked-entry-in-nested-lists.md) | fixed | `test_a_masked_entry_is_refused_in_nested_lists` | One more pass over nested lists. |
 | 941 | [Octave's text was taken for numbers](0941-octaves-text-was-taken-for-numbers.md) | fixed | `test_octaves_text_is_not_taken_for_numbers` | None. |
 | 942 | [A forgotten order chose another dataset](0942-a-forgotten-order-chose-another-dataset.md) | fixed | `test_no_rows_are_guessed_beside_those_that_another_order_would_give` | To upload K from a plain HDF5 file that also has n × k loads, give its name or its order. |
@@ -194,7 +194,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 952 | [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md) | test replaced | `test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer` |  |
 | 953 | [Three jobs ahead of a light user, once](0953-three-jobs-ahead-of-a-light-user.md) | not explained |  |  |
 | 957 | [An HDF5 draft outlived a timeout or Ctrl-C](0957-an-hdf5-draft-came-back.md) | fixed | `test_no_draft_stays_when_a_command_ends_before_its_hdf5_writer` | None. |
-| 954 | [A dead sender's pieces blocked their own id](0954-a-dead-senders-pieces-blocked-their-id.md) | fixed | `AbandonedPieces.MakeWayForTheSameMatrixInWholeParts` | On such disks the later sender's pieces go too, and must be sent again. |
+| 954 | [A dead sender's pieces blocked their own id](0954-a-dead-senders-pieces-blocked-their-id.md) | fixed in part | `AbandonedPieces.MakeWayForTheSameMatrixInWholeParts` | On such disks the later sender's pieces go too, and must be sent again. |
 | 957 | [An HDF5 draft outlived a timeout or Ctrl-C](0957-an-hdf5-draft-came-back.md) | fixed | `test_no_draft_stays_when_a_command_ends_before_its_hdf5_writer` | A reader that loops on a damaged file outlives Ctrl-C by up to 20 s of processor time. |
 | 960 | [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md) | fixed in part | `Witnesses` | Where two histories meet and neither has five voters up, no voter starts. |
 | 961 | [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md) | fixed | `AuditHandover.OfARingThatWasCutShortHoldsUpNoDrain` | When a worker leaves with an unreadable file, the entries in it keep only their other copy. |

@@ -27,3 +27,8 @@ So each recovery now puts a block of its own into the store, in the bucket `reco
 A record counts with the latest era that has kept its input, and a new era begins above all that are stored, whatever the clock says.
 `ALateRecord.OfAHigherEraDoesNotReplaceAJobThatWasServedSince` and `OfALineageWhoseClockWasAheadDoesNotEither` fail without that, and both cases now hold on real processes.
 It costs 8 bytes a job for each recovery, before redundancy, and they are kept for good. If the disks are full, or too few workers are live to store the block, `recover` logs a warning and goes on without it.
+
+**What is open.** A third tester could not make `recover` fail or hang, but found the mirror of the first case, which this second change caused. If `recover --force` gives up all the workers that know the newer job,
+it sees only the late record, keeps it, and says so in its block. That job then wins when all are back. The change stays, since it ends two cases that need no `--force`.
+Listing the jobs only when a minority is given up should end this one; that was not tried. `ALateRecord.DoesNotWinBecauseAForcedRecoverySawNoOther` is expected to fail.
+By reading, the two cases above remain if the block could not be stored.

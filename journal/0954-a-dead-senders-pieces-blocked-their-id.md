@@ -14,7 +14,7 @@ but only its parts were counted. [0996](0996-waiting-pieces-stood-in-the-way.md)
 - Over an eighth of the matrix was sent twice: two workers each have more entries of a part than it lacks. Bytes would not tell, since small pieces are mostly headers.
 - No other upload holds room, and no job is going to end.
 
-So an upload that sends each entry once keeps its pieces, however full the disks are.
+So pieces that were sent once are no reason to start afresh.
 
 **Tests.** The four `AbandonedPieces.MakeWayFor…` fail without the fix. The others of `AbandonedPieces` hold what must not change.
 
@@ -25,3 +25,7 @@ a part's put had failed half way. Now a stored part accounts for its pieces if i
 
 **Cost.** The workers cannot tell the earlier sender's pieces from the later one's, so both go. On such disks a program that is run again has to put its blocks once more, and so has
 one whose own blocks overlap that much. `Leftovers` has one more field, and a worker that is assembling lists its pieces too. A stalled upload in pieces that is alone asks every worker about them, every 20 s.
+
+**What is open.** With five of eight disks nearly full, an honest upload still lost its pieces and parts in one of three runs on real processes. Its store had grown to 4.1 matrices, so the likely cause is the older rule
+that an upload which stores more than it claimed starts afresh: parts that avoid the full disks need more parity. That is not confirmed, and no fix was tried.
+`AbandonedPieces.AndThoseWhosePartsTakeMoreThanWasClaimedOnUnevenDisks` is expected to fail.

@@ -7,6 +7,7 @@
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -221,7 +222,7 @@ class ALateRecord : public LostVoters {
     answer = cluster.result("a1", "job").value();
   }
 
-  void write_it_and_recover(pb::JobState state, Index era = 0) {
+  void write_it(pb::JobState state, Index era = 0) {
     pb::Job late = taken;
     late.set_recorded_in_era(era);
     late.set_state(state), late.set_recorded_state(state);
@@ -233,6 +234,10 @@ class ALateRecord : public LostVoters {
     block.digest = sha256(bytes);
     cluster.at("b1", [&](Worker& worker) { return worker.store().put(block, Buffer::copy_of(bytes)); })
         .value();
+  }
+
+  void write_it_and_recover(pb::JobState state, Index era = 0) {
+    write_it(state, era);
     lose_the_voters();
     recover().value();
   }
@@ -295,6 +300,34 @@ TEST_P(ALateRecord, OfALineageWhoseClockWasAheadDoesNotEither) {
     write_it_and_recover(pb::SOLVED, era);
     const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
     EXPECT_EQ(job->input_digest(), taken.input_digest());
+  });
+}
+
+TEST_P(ALateRecord, DoesNotWinBecauseAForcedRecoverySawNoOther) {
+  cluster.run([&] {
+    const Names half{"a1", "b1", "c1", "d1"}, others{"a2", "b2", "c2", "d2"};
+    sleep_for(kUntilAllIsQuiet);
+    lose_the_voters();
+    recover().value();
+    taken.set_id("job");
+    write_it(pb::SOLVED);
+    each(others, &world::Node::crash);
+    sleep_for(kUntilAllIsQuiet);
+    solve();
+    taken = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); }).value();
+    each(half, &world::Node::crash);
+    cluster.etcd.rebuild();
+    each(others, &world::Node::restart);
+    sleep_for(3 * kUntilAllIsQuiet);
+    const Waiver forced{{half.begin(), half.end()}, true};
+    cluster.once_at("a2", [&](Worker& worker) { return worker.records().recover(forced); }).value();
+    each(half, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    recover().value();
+    sleep_for(kUntilAllIsQuiet);
+    const pb::Job job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); }).value();
+    EXPECTED_TO_FAIL("bug 946: a recovery vouches for a job whose rival it could not see",
+                     EXPECT_EQ(job.input_digest(), taken.input_digest()));
   });
 }
 

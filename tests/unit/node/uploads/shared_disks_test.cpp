@@ -400,6 +400,26 @@ TEST_F(AbandonedPieces, AndThoseWhosePartsFitOnlyOnSomeDisks) {
   });
 }
 
+TEST_F(AbandonedPieces, AndThoseWhosePartsTakeMoreThanWasClaimedOnUnevenDisks) {
+  resize_disks(8);
+  cluster.run([&] {
+    leave_pieces();
+    for (const char* name : {"a1", "a2", "b1", "b2"}) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_capacity(drive.used() * 13 / 10);
+    }
+    put_columns(first, kSent, kOrder).value();
+    Submission unnamed = first.submission;
+    unnamed.matrix_parts.reset();
+    const auto commit = [&](Worker& worker) { return worker.uploads().commit(unnamed); };
+    for (int i = 0; i < 25; ++i, sleep_for(Seconds(3))) ASSERT_FALSE(cluster.at("a1", commit));
+    resize_disks(100);
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(first.rhs); }).value();
+    const auto committed = succeeds_in_time([&] { cluster.at("a1", commit).value(); });
+    EXPECTED_TO_FAIL("bug 954: an upload that outgrows its claim starts afresh", EXPECT_TRUE(committed));
+  });
+}
+
 TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
   constexpr Bytes kQuota = 400'000;
   cluster.run([&] {
