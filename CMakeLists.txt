@@ -42,7 +42,7 @@ add_layer(src/job FOLDERS protocol group passes worker/session worker/dense work
                           coordinator/record coordinator/epoch coordinator/dense coordinator/low_rank coordinator
           USES scheduler matrix)
 add_layer(src/diagnostics USES job)
-add_layer(src/node FOLDERS jobs uploads worker http api/documents api/logs api .
+add_layer(src/node FOLDERS jobs uploads ingest worker http api/documents api/logs api .
           USES diagnostics net nlohmann_json::nlohmann_json PkgConfig::prometheus)
 set_source_files_properties(src/node/process.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
 include(cmake/embed.cmake)

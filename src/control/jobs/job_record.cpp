@@ -37,7 +37,6 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
     pb::Job allowed = before;
     *allowed.mutable_shared_with() = after.shared_with();
     if (after.contested()) allowed.set_contested(true);
-    allowed.set_compared(after.compared());
     if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
     if (awaits_acknowledgement(before)) {
       if (!after.has_provisional()) allowed.clear_provisional();

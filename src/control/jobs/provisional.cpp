@@ -46,7 +46,6 @@ bool has_given_up_room(const pb::Job& job) { return awaits_acknowledgement(job) 
 
 void request_parts(pb::Job& job) {
   if (job.state() != pb::UPLOADING) job.set_takes_parts_again(true);
-  job.clear_compared();  // what is declared while parts are missing cannot be compared at once
   job.set_parts_requested_at_s(this_runtime().cluster_time_s());
 }
 
@@ -56,11 +55,6 @@ void acknowledge(pb::Job& job) {
   job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());
   if (waits_for_parity(job) || (is_paused(job) && job.pause().cause() == pb::Pause::MISSING_INPUT))
     resume(job);
-}
-
-// By the clock, since an upload that has expired leaves no record, and may leave data.
-void begin_generation(pb::Job& job) {
-  job.set_generation(std::max(job.generation() + 1, std::uint64_t(1e6 * this_runtime().cluster_time_s())));
 }
 
 void unbind(pb::Job& job) {
@@ -74,10 +68,9 @@ void unbind(pb::Job& job) {
   upload.set_dtype(job.dtype());
   upload.mutable_matrix()->set_dtype(job.matrix().dtype());
   upload.set_rereadable(job.rereadable());
-  upload.set_senders_stay(job.senders_stay());
   upload.set_sent_in_pieces(job.sent_in_pieces());
-  upload.set_generation(job.generation());
-  begin_generation(upload);
+  upload.set_latest_upload(job.latest_upload());
+  *upload.mutable_uploads() = job.uploads();
   upload.set_parts_requested_at_s(job.parts_requested_at_s());
   upload.set_epoch(job.epoch());
   *upload.mutable_claim() = job.claim();

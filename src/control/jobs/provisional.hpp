@@ -29,8 +29,6 @@ void give_up_room(pb::Job& job);
 bool has_given_up_room(const pb::Job& job);
 void request_parts(pb::Job& job);
 void acknowledge(pb::Job& job);
-// What its senders have declared, and the pieces that they have sent, no longer count.
-void begin_generation(pb::Job& job);
 // Makes it an upload again, which any data can take over and which expires.
 void unbind(pb::Job& job);
 

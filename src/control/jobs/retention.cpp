@@ -46,14 +46,17 @@ Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
   return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
 }
 
-bool may_need_comparing(const pb::Job& job) {
-  if (job.state() == pb::DELETED || !job.assembled() || job.contested()) return false;
-  const double age_s = this_runtime().cluster_time_s() - job.timing().ended_at_s();
-  return (!job.compared() || awaits_acknowledgement(job)) && age_s < 2 * kTimeToCompareS;
+// A tombstone, and a committed job of data format 2, list no upload.
+bool is_of_dropped_upload(const BucketName& bucket, const pb::Job& job) {
+  if (bucket.kind != "matrix" && bucket.kind != "rhs") return false;
+  if (job.uploads().empty() && job.state() != pb::UPLOADING) return false;
+  return std::ranges::count(job.uploads(), bucket.upload, &pb::Upload::number) == 0;
 }
 
 Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const Settings& settings) {
   const pb::Job& job = record.job();
+  // Data format 2 had "declared" buckets, which nothing reads.
+  if (is_of_dropped_upload(bucket, job) || bucket.kind == "declared") return Retention::drop;
   const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) && !awaits_more_room(job)
                                                        : has_given_up_room(job);
   if (bucket.kind == "matrix" && lacks_room) return Retention::cache;
@@ -65,8 +68,7 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
-  if (bucket.kind == "declared" && may_need_comparing(job)) return Retention::keep;
-  if (is_matrix(bucket) || bucket.kind == "declared")
+  if (is_matrix(bucket))
     return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
@@ -88,6 +90,15 @@ Retention judge(const BucketName& bucket, const Outcome& seen, const std::string
 }
 
 }  // namespace
+
+std::vector<std::string> input_buckets(const pb::Job& job) {
+  std::vector<std::string> buckets;
+  for (const auto kind : {"matrix", "rhs"}) {
+    if (job.uploads().empty()) buckets.push_back(bucket_name(kind, job.id()));
+    for (const pb::Upload& upload : job.uploads()) buckets.push_back(bucket_name(kind, job.id(), upload.number()));
+  }
+  return buckets;
+}
 
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
                                const Settings& settings, Retention confirm_from) {

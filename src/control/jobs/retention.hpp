@@ -5,12 +5,12 @@
 #include "control/etcd/key_value.hpp"
 #include "core/api/buckets.hpp"
 #include "core/config.hpp"
+#include "farsolve/job.pb.h"
 
 namespace farsolve::control {
 
-// After a job has ended, its declarations can be compared with it for so long. Until that has been done they
-// are kept, for twice as long at most: a part of them could seem to agree.
-inline constexpr double kTimeToCompareS = 24 * 3600;
+// Those that hold the A and b that were sent under its id.
+std::vector<std::string> input_buckets(const pb::Job& job);
 
 // The store's policy, from the job table. `lineage` is Membership::lineage(). Waits in a fiber.
 //
@@ -21,6 +21,7 @@ inline constexpr double kTimeToCompareS = 24 * 3600;
 //   calibration          belongs to no job, and is dropped once it is left alone
 //   record             kept, since a deleted job's is its tombstone
 //
+// The matrix and rhs of an upload that its job no longer lists are dropped.
 // Everything is kept while a rebuilt etcd has not been reconciled with the store.
 // An answer that asks for more than `confirm_from` does is only a hint, which spares the voters a write.
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,

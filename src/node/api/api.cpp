@@ -29,7 +29,7 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   if (!reply && is_refusal(reply.error().code)) return true;
   if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
       pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
-      pattern.ends_with("/declare") || pattern.ends_with("/senders") || pattern == "/v1/discard")
+      pattern.ends_with("/compare") || pattern.ends_with("/senders") || pattern == "/v1/discard")
     return false;
   if (request.method != "GET") return true;
   return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
@@ -101,7 +101,8 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"PUT", "/v1/jobs/{id}/rhs/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/pieces", &Api::pieces},
     {"POST", "/v1/jobs/{id}/pieces/missing", &Api::pieces},
-    {"POST", "/v1/jobs/{id}/declare", &Api::declare},
+    {"POST", "/v1/jobs/{id}/compare", &Api::compare},
+    {"POST", "/v1/jobs/{id}/abort", &Api::abort},
     {"POST", "/v1/jobs/{id}/assemble", &Api::assemble},
     {"POST", "/v1/jobs/{id}/commit", &Api::commit},
     {"GET", "/v1/jobs/{id}/acknowledgement", &Api::acknowledgement},
@@ -241,7 +242,7 @@ Api::Document Api::read_document(const HttpRequest& request) {
   }
   offload(Lane::io, [&] { document.json = parse_document(body.view()); });
   request.remark(summary_of(document.json));
-  for (const char* key : {"matrix_of", "user", "label"}) {
+  for (const char* key : {"matrix_of", "user", "label", "run"}) {
     if (const auto text = document.json.find(key); text != document.json.end() && text->is_string())
       refuse_token_in(text->get_ref<const std::string&>(), worker_);
   }

@@ -33,6 +33,15 @@ Intent intent_of(const HttpRequest& request) {
   return intent;
 }
 
+// A caller that names the input which it means is told nothing of another.
+void check_input(const HttpRequest& request, const pb::Job& job) {
+  if (!request.query.contains("input")) return;
+  const Digest meant = parse_digest(parameter(request, "input"));
+  if (job.input_digest().empty() || job.input_digest() == meant) return;
+  throw Failure(error(Code::conflict, "the id {} is taken by a job with other data than the request means",
+                      request.path[2]));
+}
+
 }  // namespace
 
 std::string Api::managed_job(const HttpRequest& request) {
@@ -103,9 +112,9 @@ HttpReply Api::create(const HttpRequest& request) {
   const Shape shape = parse_shape(json);
   const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
                     label = json.value("label", "");
-  const Sender sender{json.value("rereadable", false), json.value("stays", false),
+  const Sender sender{json.value("rereadable", false), json.value("run", ""),
                       json.value("dense", false),      json.value("by_homes", false),
-                      json.value("tentative", false),  request.check_client_waits};
+                      json.value("admit_only", false),  request.check_client_waits};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {
@@ -133,9 +142,11 @@ HttpReply Api::stored_parts(const HttpRequest& request) {
   std::optional<Index> if_begun;
   if (const std::string part = parameter(request, "if_begun"); !part.empty())
     if_begun = parse_number<Index>("if_begun", part);
+  std::optional<std::string> run;
+  if (request.query.contains("run")) run = parameter(request, "run");
   const StoredParts parts =
       worker_.uploads()
-          .stored_parts(managed_job(request), if_begun, parameter(request, "undeclared") == "1")
+          .stored_parts(managed_job(request), run, if_begun)
           .value();
   HttpReply reply;
   offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
@@ -151,7 +162,7 @@ HttpReply Api::put_part(const HttpRequest& request) {
             .shape = shape_in_query(request, dtype),
             .index = parse_number<Index>("the part", request.path[4]),
             .digest = parse_digest(parameter(request, "sha256")),
-            .declares = of_matrix && parameter(request, "declare") != "0"};
+            .run = parameter(request, "run")};
   limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
   const Bytes cost = std::max(request.content_length, kLeastPartCost);
   const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
@@ -170,46 +181,47 @@ HttpReply Api::put_part(const HttpRequest& request) {
 
 // Takes pieces, or only their headers to say which it lacks.
 HttpReply Api::pieces(const HttpRequest& request) {
-  const UploadKey upload{managed_job(request),
-                         shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64))).parts()};
+  const RunOfJob upload{managed_job(request),
+                         shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64))).parts(), parameter(request, "run")};
   const bool only_asks = request.path.back() == "missing";
   limit_body(request, only_asks ? kMiB : kMaxPiecesBytes);
   const auto permit =
       part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
   const Buffer body = part_memory_.receive(permit, request.read_body);
   if (only_asks) return reply_with({{"missing", worker_.uploads().missing_pieces(upload, body).value()}});
-  worker_.uploads().put_pieces(upload, body, parameter(request, "declare") != "0").value();
+  worker_.uploads().put_pieces(upload, body).value();
   worker_.solver().expect(upload.parts.n * upload.parts.row_size());
   return reply_with();
 }
 
-HttpReply Api::declare(const HttpRequest& request) {
+HttpReply Api::compare(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  const auto [document, memory] = read_document(request);
-  std::optional<double> declared_under;
-  if (document.contains("created_at_s")) declared_under = document.at("created_at_s").get<double>();
-  worker_.uploads()
-      .declare_parts(id, parse_shape(document).parts(), parse_declaration(document), declared_under)
-      .value();
+  const auto [share, memory] = read_document(request);
+  const RunOfJob of{id, parse_shape(share).parts(), share.value("run", "")};
+  const pb::Job job = worker_.uploads().compare(of, parse_share(share)).value();
+  check_input(request, job);
+  Json document = acknowledgement_document({job}, of.run);
+  document.erase("acknowledged");  // it has not been put on record here
+  document.erase("state");
+  return reply_with(document);
+}
+
+HttpReply Api::abort(const HttpRequest& request) {
+  const auto upload = parse_number<Index>("upload", parameter(request, "upload"));
+  worker_.uploads().abort(managed_job(request), upload).value();
   return reply_with();
 }
 
 HttpReply Api::assemble(const HttpRequest& request) {
-  const std::string id = managed_job(request);
-  const Document held = request.content_length > 0 ? read_document(request) : Document();
-  if (held.json.contains("piece_headers")) {
-    const UploadKey upload{id, parse_shape(held.json).parts()};
-    const auto digests = worker_.uploads().assemble_named(upload, parse_declaration(held.json)).value();
-    Json made = {{"parts", Json::array()}, {"sha256", Json::array()}};
-    for (const auto& [part, digest] : digests)
-      made["parts"].push_back(part), made["sha256"].push_back(to_hex(digest));
-    return reply_with(made);
-  }
-  const Completion completion = worker_.uploads().assemble(id).value();
-  Json document = {{"parts_left", completion.parts_left}};
-  for (const Digest& digest : completion.digests) document["matrix_parts"].push_back(to_hex(digest));
-  if (!completion.digests.empty()) document["assembly"] = completion.assembly;
-  return reply_with(document);
+  const Completion completion =
+      worker_.uploads().assemble(managed_job(request), parameter(request, "run")).value();
+  HttpReply reply;
+  offload(Lane::io, [&] {
+    Json document = {{"parts_left", completion.parts_left}};
+    for (const Digest& digest : completion.digests) document["matrix_parts"].push_back(to_hex(digest));
+    reply = reply_with(document);
+  });
+  return reply;
 }
 
 HttpReply Api::commit(const HttpRequest& request) {
@@ -223,8 +235,9 @@ HttpReply Api::commit(const HttpRequest& request) {
 
 HttpReply Api::acknowledgement(const HttpRequest& request) {
   const JobView view{worker_.jobs().glance(managed_job(request)).value()};
-  Json document = acknowledgement_document(view);
-  if (!view.is_acknowledged() || parameter(request, "parts") != "1") return reply_with(document);
+  check_input(request, view.job);
+  Json document = acknowledgement_document(view, parameter(request, "run"));
+  if (view.job.input_digest().empty() || parameter(request, "parts") != "1") return reply_with(document);
   // The manifest of a job that has ended is only a cache.
   const auto manifest = worker_.store().get_blob(view.job.matrix().manifest());
   if (!manifest && manifest.error().code == Code::not_found) return reply_with(document);
@@ -235,16 +248,11 @@ HttpReply Api::acknowledgement(const HttpRequest& request) {
 
 HttpReply Api::hear_sender(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  const auto [sender, memory] = read_document(request);
-  pb::RowRanges rows;
-  for (const Json& range : sender.at("rows")) {
-    pb::RowRanges::Range& added = *rows.add_ranges();
-    added.set_first(range.at(0)), added.set_end(range.at(1));
-  }
-  // If the id has come free since, what this sender sent is not what the upload holds.
-  if (sender.at("created_at_s") == worker_.jobs().glance(id)->timing().created_at_s())
-    worker_.uploads().senders().hear(id, rows);
-  return acknowledgement(request);
+  const auto [share, memory] = read_document(request);
+  const RunOfJob of{id, parse_shape(share).parts(), share.value("run", "")};
+  const pb::Job job = worker_.jobs().glance(id).value();
+  worker_.uploads().hear_sender(job, of, parse_share(share)).value();
+  return reply_with(acknowledgement_document({job}, of.run));
 }
 
 HttpReply Api::status(const HttpRequest& request) {
@@ -260,6 +268,7 @@ HttpReply Api::status(const HttpRequest& request) {
     return reply_with({{"created_at_s", worker_.jobs().confirmed(id.value())->timing().created_at_s()}});
   }
   JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
+  check_input(request, view.job);
   measure_uploads({&view, 1});
   return reply_with(job_document(view, request.caller));
 }
@@ -275,7 +284,11 @@ HttpReply Api::erase(const HttpRequest& request) {
 }
 
 HttpReply Api::result(const HttpRequest& request) {
-  const pb::Job job = worker_.jobs().solved_job(readable_job(request)).value();
+  const std::string id = readable_job(request);
+  const auto solved = worker_.jobs().solved_job(id);
+  if (!solved && solved.error().code == Code::failed) check_input(request, worker_.jobs().status(id)->job);
+  const pb::Job job = solved.value();
+  check_input(request, job);
   const Bytes size = job.result().size();
   const auto permit = result_memory_.acquire(request.caller.name, std::min(size, Jobs::kResultPieceSize));
   HttpReply reply{200, "application/octet-stream", worker_.jobs().result(job).value(), permit};

@@ -16,6 +16,12 @@ Bytes Shape::rhs_size() const { return n * rhs_count * entry_bytes(dtype); }
 
 Shape shape_of(const pb::Job& job) { return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype()}; }
 
+void set_shape(pb::Job& job, const Shape& shape) {
+  job.set_n(shape.n);
+  job.set_rhs_count(shape.rhs_count);
+  job.set_dtype(shape.dtype);
+}
+
 Status check_shape(const Shape& shape) {
   if (shape.n < 1 || shape.rhs_count < 1) return error(Code::invalid, "n and rhs_count must be at least 1");
   if (shape.dtype != common_dtype(shape.dtype, shape.matrix_dtype))

@@ -21,6 +21,8 @@ struct Shape {
 };
 
 Shape shape_of(const pb::Job& job);
+// All of it but the dtype of the matrix.
+void set_shape(pb::Job& job, const Shape& shape);
 
 // Fails with invalid if no cluster could take it.
 Status check_shape(const Shape& shape);

@@ -2,10 +2,10 @@
 
 #include <numeric>
 
+#include "control/jobs/retention.hpp"
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
-#include "node/uploads/declarations.hpp"
 #include "node/uploads/homes.hpp"
 #include "node/uploads/part_gathering.hpp"
 #include "node/uploads/rescue.hpp"
@@ -172,10 +172,10 @@ void Assembler::assemble_in_background(const UploadKey& upload, Index part) {
     request.set_upload(upload.name());
     request.set_part(part);
     const auto outcome = capture([&] { return assemble(request); });
-    const bool contested = outcome && !outcome->conflicts().empty();
+    const bool conflicting = outcome && !outcome->conflicts().empty();
     const auto before = std::exchange(progress_[upload.name()][part].state,
-                                      contested ? Progress::contested : Progress::waiting);
-    if (!contested && before == Progress::assembling_and_more_came) assemble_in_background(upload, part);
+                                      conflicting ? Progress::conflicting : Progress::waiting);
+    if (!conflicting && before == Progress::assembling_and_more_came) assemble_in_background(upload, part);
     changed_.notify();
   });
 }
@@ -195,17 +195,11 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   const Digest& digest = gathered.outcome.digest();
   if (digest.empty()) return gathered.outcome;
 
-  progress_[upload.name()][part].made = true;  // even a put that fails may leave copies
   if (std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0)
     store_part_(upload, part, digest, gathered.bytes);
-  // Its commit names the digest, and any other must still find all that was sent.
-  if (!request.named_pieces().empty()) return gathered.outcome;
-  if (!gathered.headers.empty())
-    declare_assembled(store_, upload, part, digest, gathered.headers, request.stored().empty());
   probe(request.holders().empty() ? "node.part_assembled" : "node.part_gathered");
   std::set<std::string> holders = progress_[upload.name()][part].backups;
   holders.insert(request.holders().begin(), request.holders().end());
-  progress_[upload.name()][part].made = false;
   release(upload, gathered.headers, holders);
   return gathered.outcome;
 }
@@ -225,7 +219,7 @@ void Assembler::release(const UploadKey& upload, const std::vector<PieceRecord>&
 Index Assembler::busy_parts(const std::string& upload) const {
   if (!progress_.contains(upload)) return 0;
   return std::ranges::count_if(progress_.at(upload), [](const auto& entry) {
-    return entry.second.state != Progress::waiting && entry.second.state != Progress::contested;
+    return entry.second.state != Progress::waiting && entry.second.state != Progress::conflicting;
   });
 }
 
@@ -242,8 +236,6 @@ pb::Leftovers Assembler::leftovers(const UploadKey& upload) {
     pb::Leftovers::Part& leftover = *reply.add_parts();
     leftover.set_part(part);
     leftover.set_entries(entries);
-    if (progress_.contains(name) && progress_.at(name).contains(part))
-      leftover.set_made(progress_.at(name).at(part).made);
   }
   return reply;
 }
@@ -252,7 +244,7 @@ pb::Arrivals Assembler::arrivals(const UploadKey& upload) {
   std::map<Index, Index> staged = staged_.entries_by_part(upload);
   const std::vector<Member> workers = takers(directory_);
   const std::vector<Index> homes = deal_homes(directory_.workers());
-  const std::string bucket = bucket_name("matrix", upload.job_id);
+  const std::string bucket = upload.bucket();
   pb::Arrivals reply;
   for (Index slot = 0; slot < std::ssize(homes); ++slot) {
     if (workers[homes[slot]].name != directory_.self().name) continue;
@@ -293,7 +285,7 @@ void Assembler::serve() {
       rpc_.serve<pb::AskArrivals, pb::Arrivals>(
           [=, this](const auto& request, Buffer) { return With{arrivals(key_in(request))}; }),
       rpc_.serve<pb::AskStaged, pb::Staged>([this](const auto& request, Buffer) {
-        const std::vector<Bytes> sizes = staged_.file_sizes(request.job_id(), request.generation());
+        const std::vector<Bytes> sizes = staged_.file_sizes(request.job_id(), request.upload());
         pb::Staged staged;
         staged.set_files(std::ssize(sizes));
         staged.set_bytes(std::reduce(sizes.begin(), sizes.end()));
@@ -308,17 +300,14 @@ void Assembler::serve() {
       }))};
 }
 
-// Like its parts, the pieces of an upload that has lost its claim are kept only while there is room. So are
-// those of an earlier shape, which its claim does not count, once its own parts have not fitted.
+// Like its parts, the pieces of an upload that has lost its claim are kept only while there is room.
 void Assembler::collect(const UploadKey& upload) {
   const auto is_needed = [&](const Result<pb::Job>& job) {
     if (!job) return job.error().code != Code::not_found;
-    if (!takes_parts(job.value()) || job->generation() != upload.generation) return false;
+    if (!takes_parts(job.value()) || std::ranges::count(control::input_buckets(job.value()), upload.bucket()) == 0) return false;
+    if (control::holds_room(job->claim())) return true;
     const Disk::Space space = disk_.space();
     const bool are_in_the_way = space.free < store_.room_in_demand();
-    if (job->claim().state() == pb::Claim::GRANTED) return true;
-    if (job->claim().state() == pb::Claim::STALLED)
-      return !are_in_the_way || (job->n() == upload.parts.n && job->matrix().dtype() == upload.parts.dtype);
     return (!are_in_the_way && space.free > space.total / 2) || control::awaits_more_room(job.value());
   };
   // A hint is enough to keep something, but not to lose it.

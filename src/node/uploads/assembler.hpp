@@ -48,9 +48,8 @@ class Assembler {
  private:
   // What the home remembers of a part beside its pieces.
   struct Progress {
-    enum { waiting, assembling, assembling_and_more_came, contested } state = waiting;
+    enum { waiting, assembling, assembling_and_more_came, conflicting } state = waiting;
     std::set<std::string> backups;
-    bool made = false;  // of pieces that are still here
   };
   using Parts = std::map<Index, Progress>;
 

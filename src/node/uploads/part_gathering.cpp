@@ -2,7 +2,6 @@
 
 #include "core/api/part_assembly.hpp"
 #include "core/validation.hpp"
-#include "node/uploads/declarations.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -29,7 +28,6 @@ class Gathering {
     question.set_part(request.part());
     for (const std::string& holder : request.holders())
       elsewhere_[holder] = ask(holder, question, {}, PieceRecord::Form::header_only);
-    if (!request.named_pieces().empty()) forget_unnamed();
   }
 
   // As the headers tell, so that a part with gaps is not read.
@@ -52,11 +50,11 @@ class Gathering {
     for (const PieceRecord& header : own_)
       sources_.staged.read(upload_, header, [&](const PieceRecord& record) { add(record); });
     for (const auto& [holder, headers] : elsewhere_) fetch_the_rest(holder, headers);
-    for (const auto& stored : request_.stored()) named_.empty() ? add_stored(stored) : cut_named_from(stored);
+    for (const auto& stored : request_.stored()) add_stored(stored);
 
     GatheredPart part{.bytes = assembly_->bytes(), .headers = std::move(added_)};
     offload(Lane::io, [&] {
-      write_regions(has_all_named() ? assembly_->gaps() : all_of_the_part(), *part.outcome.mutable_gaps());
+      write_regions(assembly_->gaps(), *part.outcome.mutable_gaps());
       write_regions(assembly_->conflicts(), *part.outcome.mutable_conflicts());
       if (part.outcome.gaps().empty() && part.outcome.conflicts().empty())
         part.outcome.set_digest(sha256(part.bytes.view()));
@@ -65,49 +63,6 @@ class Gathering {
   }
 
  private:
-  void forget_unnamed() {
-    named_ = Declaration{.piece_headers = request_.named_pieces()}.pieces(upload_.parts);
-    std::set<std::string_view> names;
-    for (const PieceRecord& header : named_) {
-      validate(header.piece().part(upload_.parts) == request_.part(), "named pieces are of the part");
-      names.insert(header.digest());
-    }
-    const auto is_unnamed = [&](const PieceRecord& header) { return !names.contains(header.digest()); };
-    std::erase_if(own_, is_unnamed);
-    for (auto& [holder, headers] : elsewhere_) std::erase_if(headers, is_unnamed);
-  }
-
-  // Even one that the others overlap may be the one that disagrees with them.
-  bool has_all_named() const {
-    return std::ranges::all_of(named_,
-                               [&](const PieceRecord& header) { return digests_.contains(header.digest()); });
-  }
-
-  std::vector<Region> all_of_the_part() const {
-    return PartAssembly(upload_.parts, request_.part(), PartAssembly::Of::geometry).gaps();
-  }
-
-  // A piece is let go once it is in a stored part, whose other entries may be anybody's.
-  void cut_named_from(const pb::AssemblePart::Stored& stored) {
-    if (has_all_named()) return;
-    const Result<Buffer> bytes = get(stored);
-    if (!bytes && bytes.error().code == Code::not_found) return;
-    if (!bytes) throw Failure({Code::unavailable, bytes.error().message});
-    if (bytes->size() != upload_.parts.size(request_.part())) return;
-    offload(Lane::io, [&] {
-      for (const PieceRecord& header : named_) {
-        if (digests_.contains(header.digest())) continue;
-        const PieceRecord record = cut_out(header.piece(), upload_.parts, bytes.value());
-        if (record.digest() == header.digest()) add(record);
-      }
-    });
-  }
-
-  Result<Buffer> get(const pb::AssemblePart::Stored& stored) const {
-    return sources_.store.get({bucket_name("matrix", upload_.job_id), request_.part(), stored.digest()},
-                              {stored.holders().begin(), stored.holders().end()});
-  }
-
   template <class Question>
   std::vector<PieceRecord> ask(const std::string& holder, const Question& question, Buffer payload,
                                PieceRecord::Form form) const {
@@ -145,11 +100,10 @@ class Gathering {
     }
   }
 
-  // A block of another size is left from an upload with another shape.
   void add_stored(const pb::AssemblePart::Stored& stored) {
-    const Result<Buffer> bytes = get(stored);
+    const Result<Buffer> bytes = sources_.store.get({upload_.bucket(), request_.part(), stored.digest()}, {stored.holders().begin(), stored.holders().end()});
     if (!bytes) throw Failure({Code::unavailable, bytes.error().message});
-    if (bytes->size() != upload_.parts.size(request_.part())) return;
+    validate(bytes->size() == upload_.parts.size(request_.part()), "an upload has parts of one shape");
     offload(Lane::io, [&] {
       assembly_->add(MatrixPiece::whole(upload_.parts, request_.part()), bytes->as<const double>());
     });
@@ -158,7 +112,7 @@ class Gathering {
   const PartSources& sources_;
   const pb::AssemblePart& request_;
   const UploadKey upload_;
-  std::vector<PieceRecord> named_, own_;
+  std::vector<PieceRecord> own_;
   std::map<std::string, std::vector<PieceRecord>> elsewhere_;  // by holder
   std::optional<PartAssembly> assembly_;
   std::vector<PieceRecord> added_;

@@ -37,11 +37,6 @@ bool takes_parts(const pb::Job& job) {
   return job.state() == pb::UPLOADING || (job.takes_parts_again() && needs_input(job));
 }
 
-std::string bucket_for(const pb::Job& job, const std::string& kind) {
-  return kind == "matrix" && job.state() != pb::UPLOADING ? job.matrix().bucket()
-                                                          : bucket_name(kind, job.id());
-}
-
 pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
                                    const pb::Job& job) {
   if (takes_parts(job) || !needs_input(job)) return job;

@@ -13,9 +13,6 @@ namespace farsolve::node {
 
 bool takes_parts(const pb::Job& job);
 
-// Where the parts of "matrix" or "rhs" go. An acknowledged job's matrix may be another job's.
-std::string bucket_for(const pb::Job& job, const std::string& kind);
-
 // Returns the job, which takes parts if they are missing, although its coordinator may not know that yet.
 pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
                                    const pb::Job& job);

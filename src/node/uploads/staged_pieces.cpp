@@ -25,7 +25,7 @@ std::string_view take_last_field(std::string_view& name) {
 }  // namespace
 
 std::string UploadKey::name() const {
-  const std::string suffix = generation == 0 ? "" : fmt::format("-{:x}", generation);
+  const std::string suffix = number == 0 ? "" : fmt::format("-{:x}", number);
   return fmt::format("{}{}.{}.{}", to_hex(job_id), suffix, parts.n, name_of(parts.dtype));
 }
 
@@ -35,12 +35,12 @@ UploadKey UploadKey::parse(std::string_view name) {
   const std::string_view n = take_last_field(name);
   std::from_chars(n.begin(), n.end(), shape.n);
   check_shape(shape).value();
-  std::uint64_t generation = 0;
+  std::uint64_t number = 0;
   const std::size_t dash = name.find('-');
-  if (dash != name.npos) std::from_chars(name.begin() + dash + 1, name.end(), generation, 16);
+  if (dash != name.npos) std::from_chars(name.begin() + dash + 1, name.end(), number, 16);
   const std::string id = from_hex(name.substr(0, dash)).value();
   check_job_id(id).value();
-  return {id, shape.parts(), generation};
+  return {id, shape.parts(), number};
 }
 
 StagedPieces::StagedPieces(Runtime& runtime, Disk& disk) : disk_(disk), scope_(runtime) {
@@ -111,7 +111,7 @@ void StagedPieces::check_room(const UploadKey& upload, const std::vector<PieceRe
     if (entries_of(upload, part) + entries <= kMostCopies * upload.parts.rows(part) * upload.parts.n)
       continue;
     throw Failure(error(Code::invalid,
-                        "rows {}-{} of A have been sent {} times over, in different pieces; use another id",
+                        "rows {}-{} of A have been sent {} times over, in different pieces; begin another run",
                         upload.parts.first_row(part), upload.parts.first_row(part + 1) - 1, kMostCopies));
   }
   const std::string owner = owner_of(upload.job_id);
@@ -214,11 +214,11 @@ std::vector<UploadKey> StagedPieces::uploads() {
   return keys;
 }
 
-std::vector<Bytes> StagedPieces::file_sizes(const std::string& job_id, std::uint64_t generation) {
+std::vector<Bytes> StagedPieces::file_sizes(const std::string& job_id, std::uint64_t number) {
   await_loading();
   std::vector<Bytes> sizes;
   for (const auto& [name, upload] : uploads_) {
-    if (upload.job_id != job_id || UploadKey::parse(name).generation != generation) continue;
+    if (upload.job_id != job_id || UploadKey::parse(name).number != number) continue;
     for (const auto& [file, size] : upload.files) {
       if (!file.expired()) sizes.push_back(size);
     }

@@ -5,18 +5,20 @@
 #include <string>
 #include <vector>
 
+#include "core/api/buckets.hpp"
 #include "core/api/matrix_pieces.hpp"
 #include "core/disk/disk.hpp"
 #include "core/runtime/fiber.hpp"
 
 namespace farsolve::node {
 
-// Whose pieces they are. Those of an abandoned upload with another shape or generation stay apart.
+// Whose pieces they are.
 struct UploadKey {
   std::string job_id;
   MatrixParts parts;
-  std::uint64_t generation = 0;  // see pb::Job
+  std::uint64_t number = 0;  // see pb::Upload
 
+  std::string bucket() const { return bucket_name("matrix", job_id, number); }
   std::string name() const;
   // Throws Failure unless it is the name of a possible upload.
   static UploadKey parse(std::string_view name);
@@ -46,8 +48,8 @@ class StagedPieces {
   Index entries_of(const UploadKey& upload, Index part);
   std::map<Index, Index> entries_by_part(const UploadKey& upload);
   std::vector<UploadKey> uploads();
-  // Of the files that hold an upload's pieces, whatever shape it had.
-  std::vector<Bytes> file_sizes(const std::string& job_id, std::uint64_t generation);
+  // Of the files that hold an upload's pieces.
+  std::vector<Bytes> file_sizes(const std::string& job_id, std::uint64_t number);
 
   // They are in a stored part now. Their space is freed, and they stay known.
   void absorb(const UploadKey& upload, const std::vector<PieceRecord>& headers);

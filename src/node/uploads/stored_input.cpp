@@ -61,7 +61,7 @@ class InputCheck {
 
   void secure_own_matrix() {
     const Array a{"A",
-                  bucket_name("matrix", submission_.job_id),
+                  bucket_name("matrix", submission_.job_id, submission_.upload),
                   sizes_of(parts_),
                   *submission_.matrix_parts,
                   false,
@@ -108,7 +108,7 @@ class InputCheck {
   }
 
   void secure_rhs() {
-    input_.rhs.set_bucket(bucket_name("rhs", submission_.job_id));
+    input_.rhs.set_bucket(bucket_name("rhs", submission_.job_id, submission_.upload));
     input_.rhs.set_size(submission_.shape.rhs_size());
     for (const Digest& digest : submission_.rhs_parts) input_.rhs.add_digests(digest);
     secure(array_of("b", input_.rhs, false));
@@ -210,12 +210,12 @@ class InputCheck {
 
 }  // namespace
 
-std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& job_id,
+std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& bucket,
                                                          const MatrixParts& parts,
                                                          store::Redundancy expected) {
   const std::vector<Bytes> sizes = sizes_of(parts);
   std::vector<std::vector<store::Holding>> versions(sizes.size());
-  for (store::Holding& holding : store.inventory(bucket_name("matrix", job_id), expected).value()) {
+  for (store::Holding& holding : store.inventory(bucket, expected).value()) {
     if (may_be_part(holding, sizes)) versions[holding.id.index].push_back(std::move(holding));
   }
   return versions;
@@ -247,7 +247,8 @@ Status secure_again(store::Store& store, const Directory& directory, const pb::J
                               .shape = shape_of(job),
                               .matrix_parts = matrix_parts,
                               .matrix_of = job.matrix_of().empty() ? job.id() : job.matrix_of(),
-                              .rhs_parts = {job.rhs().digests().begin(), job.rhs().digests().end()}};
+                              .rhs_parts = {job.rhs().digests().begin(), job.rhs().digests().end()},
+ .upload = job.uploads().empty() ? 0 : job.uploads(0).number()};
   return store.for_whole_cluster([&] {
     InputCheck check(store, directory, submission, redundancy, wan_bytes);
     const auto secure_matrix = [&] {

@@ -17,11 +17,11 @@ struct StoredInput {
   std::set<std::string> sites;  // with whole copies of some of it
   Bytes wan_bytes = 0;
   bool has_parity = true;              // all of it
-  std::vector<store::BlockId> strays;  // parts of other uploads to the same id
+  std::vector<store::BlockId> strays;  // versions of its parts that the commit does not name
 };
 
 // What is stored of each part of a job's own matrix: one block for each digest.
-std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& job_id,
+std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& bucket,
                                                          const MatrixParts& parts,
                                                          store::Redundancy expected);
 

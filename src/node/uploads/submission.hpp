@@ -15,7 +15,7 @@ struct Submission {
   Shape shape;
   bool rhs_is_vector = false;
   pb::JobOptions options;
-  // With neither of these two, the matrix is all that was uploaded: see complete_matrix().
+  // With neither of these two, the matrix is all that the run has uploaded: see complete_matrix().
   std::optional<std::vector<Digest>> matrix_parts;
   std::string matrix_of;
   std::vector<Digest> rhs_parts;
@@ -23,7 +23,10 @@ struct Submission {
   std::string label = {};  // if empty, the upload keeps its own
   bool rereadable =
       false;           // its client stays until the acknowledgement, so the commit need not wait for that
-  Index assembly = 0;  // if matrix_parts are a Completion's, its assembly
+  std::string run = {};
+  bool assembled = false;    // matrix_parts are a Completion's
+  Digest fingerprint = {};   // see pb::Upload
+  std::uint64_t upload = 0;  // the number of the run's, which the commit fills in
 };
 
 // Whether it agrees with itself.

@@ -17,7 +17,7 @@
 #include "node/jobs/records.hpp"
 #include "node/jobs/required_data.hpp"
 #include "node/uploads/acknowledger.hpp"
-#include "node/uploads/uploads.hpp"
+#include "node/ingest/uploads.hpp"
 #include "node/worker/coordinator_monitor.hpp"
 #include "node/worker/delegation.hpp"
 #include "node/worker/overview.hpp"

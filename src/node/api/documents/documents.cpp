@@ -110,6 +110,17 @@ Json site_document(const std::string& site, const Json& nodes) {
   return document;
 }
 
+Json uploads_of(const pb::Job& job) {
+  Json uploads = Json::array();
+  for (const pb::Upload& upload : job.uploads()) {
+    uploads.push_back({{"run", upload.run()},
+                       {"n", upload.n()},
+                       {"matrix_dtype", name_of(upload.dtype())},
+                       {"rereadable", upload.rereadable()}});
+  }
+  return uploads;
+}
+
 }  // namespace
 
 std::string state_of(const JobView& view) {
@@ -156,6 +167,7 @@ Json job_document(const JobView& view) {
           {"input_sha256", job.input_digest().empty() ? Json() : Json(to_hex(job.input_digest()))},
           {"takes_parts", takes_parts(job)},
           {"rereadable", job.rereadable()},
+          {"uploads", uploads_of(job)},
           {"pause", pause_of(view)},
           {"stalls", job.stalls()},
           {"phase", running ? progress.phase() : ""},
@@ -194,10 +206,15 @@ Json job_document(const JobView& view) {
           {"recoveries", recoveries_of(job)}};
 }
 
-Json acknowledgement_document(const JobView& view) {
+Json acknowledgement_document(const JobView& view, const std::string& run) {
+  const auto found = upload_for(view.job, run);
+  const pb::Upload upload = found ? found.value() : pb::Upload();
   return {{"state", state_of(view)},
           {"acknowledged", view.is_acknowledged()},
-          {"created_at_s", view.job.timing().created_at_s()},
+          {"takes_parts", takes_parts(view.job)},
+          {"upload", std::to_string(upload.number())},
+          {"input_sha256", to_hex(view.job.input_digest())},
+          {"fingerprint", to_hex(upload.fingerprint())},
           {"parts_requested_at_s", view.job.parts_requested_at_s()}};
 }
 
@@ -206,9 +223,11 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
   for (const Member& worker : plan.endpoints) {
     endpoints.push_back({{"name", worker.name}, {"site", worker.site}, {"address", worker.api_address}});
   }
+  Json share_homes = Json::array();
+  for (const auto home : plan.upload.homes()) share_homes.push_back(plan.upload.workers(int(home)));
   return {{"job", job},
           {"resumed", plan.resumed},
-          {"only_admitted", plan.only_admitted},
+          {"upload", std::to_string(plan.upload.number())},
           {"takes_parts", takes_parts(plan.job)},
           {"rereadable", plan.job.rereadable()},
           {"n", plan.job.n()},
@@ -217,7 +236,8 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
           {"rows_per_part", shape_of(plan.job).parts().rows_per_part()},
           {"rhs_part_bytes", store::kBlobBlockSize},
           {"endpoints", endpoints},
-          {"homes", plan.homes}};
+          {"homes", plan.homes},
+{"share_homes", share_homes}};
 }
 
 Json parts_document(const StoredParts& parts) {
@@ -225,7 +245,6 @@ Json parts_document(const StoredParts& parts) {
     Json list = Json::array();
     for (const store::BlockId& block : blocks) {
       list.push_back({{"part", block.index}, {"sha256", to_hex(block.digest)}});
-      if (parts.undeclared.contains(block)) list.back()["undeclared"] = true;
     }
     return list;
   };

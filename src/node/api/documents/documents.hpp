@@ -14,7 +14,7 @@ Json estimated_finish_of(const JobView& view);
 std::string warning_of(const pb::Job& job);
 // With ids as they are inside the service. A client gets the one in access.hpp.
 Json job_document(const JobView& view);
-Json acknowledgement_document(const JobView& view);
+Json acknowledgement_document(const JobView& view, const std::string& run);
 Json plan_document(const UploadPlan& plan, const Json& job);
 Json parts_document(const StoredParts& parts);
 Json queue_counts(const std::vector<control::QueuePlace>& queue);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/api/method.hpp"
+#include "core/api/run.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -12,6 +13,11 @@ constexpr Index kMaxDocumentValues = kMaxDocumentBytes / 64;  // digests
 constexpr Index kMaxDocumentKeysAndBrackets = 256;            // which take quadratic time
 constexpr Index kMaxTokenLength = 4 * kKiB;
 constexpr Bytes kBytesPerValue = 96;  // its place in a list that doubles, and an empty string
+
+// The largest commit has a quoted digest and a comma for each part of A, and fewer than this for all the rest.
+constexpr Index kDigestsBesideParts = 8192, kQuotedDigestSize = 67;
+static_assert((kMostParts + kDigestsBesideParts) * kQuotedDigestSize <= kMaxDocumentBytes);
+static_assert(kMostParts + std::max(kDigestsBesideParts, kMostPiecesInShare) < kMaxDocumentValues);
 
 // The parser keeps all since the latest string or number began, and an error copies that many times over.
 void limit_tokens(std::string_view json) {
@@ -94,17 +100,13 @@ Shape parse_shape(const Json& document) {
           parse_dtype(document.value("matrix_dtype", dtype)).value()};
 }
 
-Declaration parse_declaration(const Json& document) {
-  const auto parts = document.value("parts", std::vector<Index>());
-  const std::vector<Digest> digests = parse_digests(document.value("sha256", Json::array()));
-  Declaration declaration;
+pb::Share parse_share(const Json& document) {
+  pb::Share share;
+  for (const Index part : document.value("parts", std::vector<Index>())) share.add_parts(part);
+  if (!share.parts().empty()) share.set_digest(parse_digest(document.at("sha256")));
   for (const std::string& hex : document.value("piece_headers", std::vector<std::string>()))
-    declaration.piece_headers += from_hex(hex).value();
-  for (std::size_t i = 0; i < std::min(parts.size(), digests.size()); ++i)
-    declaration.digests[parts[i]] = digests[i];
-  if (declaration.digests.size() != parts.size() || digests.size() != parts.size())
-    throw Failure(error(Code::invalid, "parts must name each part once, and be as long as sha256"));
-  return declaration;
+    share.mutable_piece_headers()->append(from_hex(hex).value());
+  return share;
 }
 
 Submission parse_submission(const std::string& job_id, const Json& document) {
@@ -114,7 +116,10 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
                         .matrix_of = document.value("matrix_of", ""),
                         .rhs_parts = parse_digests(document.at("rhs_parts"))};
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
-  submission.assembly = integer_in(document, "assembly", 0);
+  submission.run = document.value("run", "");
+  submission.assembled = submission.matrix_parts && document.value("assembled", false);
+  if (document.contains("fingerprint") && submission.matrix_of.empty())
+    submission.fingerprint = parse_digest(document["fingerprint"]);
   submission.user = document.value("user", "");
   submission.rereadable = document.value("rereadable", false);
   submission.label = document.value("label", "");

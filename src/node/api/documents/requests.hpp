@@ -3,7 +3,6 @@
 #include <charconv>
 #include <string>
 
-#include "core/api/declaration.hpp"
 #include "node/api/documents/documents.hpp"
 #include "node/http/server.hpp"
 
@@ -25,7 +24,7 @@ Bytes most_parsed_size(std::string_view text);
 Digest parse_digest(const std::string& hex);
 bool is_fp64_only(const std::string& precision);
 Shape parse_shape(const Json& document);
-Declaration parse_declaration(const Json& document);
+pb::Share parse_share(const Json& document);
 Submission parse_submission(const std::string& job_id, const Json& document);
 
 template <class Number>

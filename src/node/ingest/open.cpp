@@ -1,0 +1,261 @@
+// Opening an upload, and aborting it.
+
+#include "control/jobs/provisional.hpp"
+#include "control/jobs/quota.hpp"
+#include "core/api/job_id.hpp"
+#include "core/api/label.hpp"
+#include "core/api/run.hpp"
+#include "core/probe.hpp"
+#include "node/ingest/uploads.hpp"
+#include "node/jobs/admission.hpp"
+#include "node/uploads/homes.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// It has expired, or a rival that opened it has found it to be one too many.
+Error withdrawn(const std::string& id) {
+  return error(Code::unavailable, "the upload of job {} was closed while it was being opened; try again", id);
+}
+
+Status check_run(std::string_view run) {
+  return run.empty() ? Status() : check_run_name(run.substr(is_private_run(run)));
+}
+
+Status check_part_count(const MatrixParts& parts) {
+  if (parts.count() <= kMostParts) return {};
+  return error(Code::invalid, "the job is too large: n = {} makes {} parts, and an upload may have {}",
+               parts.n, parts.count(), kMostParts);
+}
+
+pb::Claim claim_for(const pb::Job& fresh) {
+  const Shape shape = shape_of(fresh);
+  pb::Claim claim;
+  claim.set_state(pb::Claim::WAITING);
+  claim.set_matrix_dtype(shape.matrix_dtype);
+  claim.set_rhs_size(shape.rhs_size());
+  claim.set_shared_bucket(fresh.matrix().bucket());
+  fresh.matrix_of().empty() ? claim.set_matrix_size(shape.matrix_size())
+                            : claim.set_shared_size(shape.matrix_size());
+  return claim;
+}
+
+// The job shows the shape of the upload that was opened last, and claims room for that.
+void reshape(pb::Job& job, const pb::Job& fresh) {
+  set_shape(job, shape_of(fresh));
+  job.set_matrix_of(fresh.matrix_of());
+  if (!fresh.label().empty()) job.set_label(fresh.label());
+  *job.mutable_matrix() = fresh.matrix();
+  pb::Claim& claim = *job.mutable_claim();
+  const Bytes charged = control::charge_of(job).stored_bytes();
+  if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
+  if (fresh.claim().matrix_size() > claim.matrix_size()) {
+    if (control::holds_room(claim)) claim.set_outgrown_at_s(this_runtime().cluster_time_s());
+    claim.set_state(pb::Claim::WAITING);
+  }
+  claim.set_matrix_size(fresh.claim().matrix_size());
+  claim.set_matrix_dtype(fresh.claim().matrix_dtype());
+  claim.set_rhs_size(fresh.claim().rhs_size());
+  claim.set_shared_bucket(fresh.claim().shared_bucket());
+  claim.set_shared_size(fresh.claim().shared_size());
+}
+
+}  // namespace
+
+Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table,
+                 control::Membership& members, store::Store& store, Records& records,
+                 scheduler::BackgroundMeter& meter, const Settings& settings)
+    : rpc_(rpc),
+      table_(table),
+      members_(members),
+      store_(store),
+      records_(records),
+      meter_(meter),
+      settings_(settings),
+      claims_(rpc, table, members, store, settings),
+      shares_(rpc, members, store),
+      touch_interval_(touch_interval(settings)),
+      scope_(runtime),
+      assembler_(runtime, rpc, disk, members, table, store,
+                 [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
+                   const Shape shape{upload.parts.n, 1, upload.parts.dtype};
+                   store_assembled_part(upload, {upload.job_id, shape, part, digest, bytes});
+                 }) {}
+
+Error Uploads::taken(const std::string& id) {
+  probe("node.id_taken");
+  return error(Code::conflict, "the id {} is taken by a job with different data; choose another", id);
+}
+
+void Uploads::refuse_if_spent(const pb::Job& job) {
+  const bool in_use =
+      job.state() == pb::UPLOADING || control::is_acknowledged(job) || control::awaits_acknowledgement(job);
+  if (job.state() != pb::DELETED && in_use) return;
+  throw Failure(error(Code::conflict,
+                      "the id {} belongs to a job that was {}, and is never used again; choose another",
+                      job.id(), job.state() == pb::DELETED ? "deleted" : "cancelled"));
+}
+
+Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
+                                   const std::string& user, const std::string& label, Sender sender) {
+  bool was_open = false;
+  const auto outcome = capture([&] {
+    check_job_id(id).value();
+    check_run(sender.run).value();
+    check_label(label).value();
+    check_user(user).value();
+    check_shape(shape).value();
+    members_.quorum().check().value();
+    const auto earlier = table_.peek(id);
+    if (!earlier && earlier.error().code != Code::not_found) earlier.value();
+    earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id, false);
+    UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender)};
+    was_open = true;
+    // A rival may have given the job another shape by now, and the plan is for this one.
+    if (!sender.admit_only || plan.job.uploads().empty()) {
+      if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
+    }
+    if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
+    records_.secure(plan.job).value();
+    refuse_if_spent(plan.job);
+    if (plan.job.state() != pb::UPLOADING) {
+      if (plan.job.n() != shape.n) throw Failure(taken(id));
+      if (matrix_of.empty() && plan.job.matrix().dtype() != shape.matrix_dtype)
+        throw Failure(sender.admit_only ? taken(id) : refuse_other_numbers(plan.job, sender.run));
+    }
+    plan.job = reopen_if_input_is_missing(table_, store_, members_, plan.job);
+    if (!sender.admit_only) plan.upload = upload_for(plan.job, sender.run).value();
+    plan.resumed = earlier && upload_for(earlier.value(), sender.run);
+    plan.endpoints = takers(members_);
+    plan.homes = deal_homes(members_.workers());
+    return plan;
+  });
+  if (!outcome && outcome.error().code == Code::not_found && was_open) return withdrawn(id);
+  return outcome;
+}
+
+// Every upload that asks for room reads the list of all. A hint refuses most that are too many. Those that
+// are opened at the same moment count again once they are listed, so the last of them sees all the others.
+void Uploads::limit_open_uploads(const std::string& id, bool opened) {
+  const pb::User owner = table_.owner(id);
+  if (owner.admin() || owner.max_unfinished_jobs() > 0) return;
+  const auto owner_of_upload = [](const control::Upload& upload) { return owner_of(upload.id); };
+  const std::vector<control::Upload> uploads =
+      table_.uploads(opened ? control::Freshness::confirmed : control::Freshness::hint).value();
+  if (std::ranges::count(uploads, owner_of(id), owner_of_upload) < kMostOpenUploads + opened) return;
+  if (opened) {
+    const auto own = std::ranges::find(uploads, id, &control::Upload::id);
+    if (own == uploads.end()) return;
+    table_.expire(*own).value();
+  }
+  probe("node.too_many_uploads");
+  throw Failure(
+      error(Code::over_quota,
+            "{} has {} uploads open; finish or cancel some, or ask an admin for a higher --max-jobs",
+            owner_of(id), kMostOpenUploads));
+}
+
+// Returns the job that holds the id. If that is still uploading, it now has the sender's upload and shape.
+pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of,
+                      const std::string& user, const std::string& label, const Sender& sender) {
+  pb::Job fresh;
+  const Status admitted = capture([&] {
+    // Naming the shared matrix in the job table is what keeps it from being evicted.
+    if (!matrix_of.empty()) {
+      *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
+      shape = shape.with_matrix(fresh.matrix().dtype());
+      check_shape(shape).value();
+    }
+    check_capacity(shape, members_.workers(), store_, !sender.dense && shape.n >= settings_.low_rank_from_n)
+        .value();
+    check_part_count(shape.parts()).value();
+    store_.check_enough_live(shape.parts().size(0)).value();
+  });
+  if (!admitted) {
+    // What was acknowledged stays so, even if it would be refused today.
+    const auto earlier = table_.get(id);
+    if (earlier ? earlier->state() != pb::UPLOADING : earlier.error().code != Code::not_found)
+      return earlier.value();
+    admitted.value();
+  }
+  fresh.set_id(id);
+  fresh.set_user(user);
+  fresh.set_label(label);
+  fresh.set_rereadable(sender.rereadable);
+  set_shape(fresh, shape);
+  if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
+  fresh.set_matrix_of(matrix_of);
+  *fresh.mutable_claim() = claim_for(fresh);
+  fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
+  if (!sender.admit_only) join(fresh, shape.parts(), sender);
+
+  sender.check_waits();
+  const pb::Job holder = table_.create(fresh).value();
+  if (holder.SerializeAsString() == fresh.SerializeAsString()) return limit_open_uploads(id, true), holder;
+  if (holder.state() != pb::UPLOADING) return holder;
+  touch_now_and_then(id);
+  if (sender.admit_only && !holder.uploads().empty()) return holder;
+  const auto earlier = upload_for(holder, sender.run);
+  pb::Claim wanted = fresh.claim();
+  wanted.set_parity_deferred(sender.rereadable && (!earlier || earlier->rereadable()));
+  *wanted.mutable_buckets() = holder.claim().buckets();
+  claims_.check_growth(holder, wanted);
+  const auto take_over = [&](pb::Job& job) -> Status {
+    sender.check_waits();
+    if (job.state() != pb::UPLOADING) return {};
+    reshape(job, fresh);
+    if (!sender.admit_only) join(job, shape.parts(), sender);
+    return {};
+  };
+  const auto taken_over = table_.update(id, take_over);
+  if (!taken_over && taken_over.error().code == Code::not_found) throw Failure(withdrawn(id));
+  return taken_over.value();
+}
+
+void Uploads::join(pb::Job& job, const MatrixParts& parts, const Sender& sender) {
+  pb::Upload& upload = open_upload(job, sender.run, parts, sender.rereadable);
+  // Once, so that the shares fit together whichever workers come and go.
+  if (!sender.by_homes || !upload.homes().empty()) return;
+  for (const Member& worker : takers(members_)) upload.add_workers(worker.name);
+  for (const Index home : deal_homes(members_.workers())) upload.add_homes(std::uint32_t(home));
+}
+
+pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
+  const pb::Job job = table_.get(owner).value();
+  if (job.state() == pb::DELETED)
+    throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", owner));
+  if (job.input_digest().empty()) {
+    throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", owner));
+  }
+  // Its id could still be bound to other data, whose commit would erase these parts.
+  if (job.has_provisional() && !control::has_ended(job.state()))
+    throw Failure(error(Code::unavailable, "job {} can share its matrix once it is acknowledged", owner));
+  if (job.n() != shape.n) {
+    throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and the matrix of {} has {}",
+                        shape.n, owner, job.n()));
+  }
+  records_.secure(job).value();  // or rebuilt voters would free its id likewise
+  return job.matrix();
+}
+
+void Uploads::touch_now_and_then(const std::string& id) {
+  std::erase_if(touched_, [&](const auto& touch) { return now() - touch.second > touch_interval_; });
+  if (!touched_.emplace(id, now()).second) return;
+  scope_.spawn([this, id] {
+    if (!table_.touch(id, touch_leeway(settings_))) touched_.erase(id);
+  });
+}
+
+Status Uploads::abort(const std::string& id, std::uint64_t number) {
+  return capture([&] {
+    members_.quorum().check().value();
+    const auto change = [&](pb::Job& job) -> Status {
+      if (job.state() == pb::UPLOADING && has_upload(job, number)) abort_upload(job, number);
+      return {};
+    };
+    table_.update(id, change).value();
+    for (const auto kind : {"matrix", "rhs"}) store_.reconsider(bucket_name(kind, id, number));
+  });
+}
+
+}  // namespace farsolve::node

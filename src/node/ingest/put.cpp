@@ -1,0 +1,310 @@
+// Putting parts and pieces into an upload, and saying what it holds.
+
+#include "control/jobs/provisional.hpp"
+#include "control/jobs/quota.hpp"
+#include "control/jobs/retention.hpp"
+#include "core/probe.hpp"
+#include "node/ingest/uploads.hpp"
+#include "node/jobs/admission.hpp"
+#include "node/uploads/homes.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// See hold_to_quota().
+constexpr Index kCountsPerCharge = 2;
+constexpr Index kMostPerCharge = 3;
+// However small, a part takes pages of disk and a place in memory. Only a small job's are under this size.
+constexpr Bytes kLeastPartSize = 64 * kKiB;
+constexpr Index kMostSmallParts = 100;
+// Many senders cut a part into many files, and a small matrix's pieces are mostly their headers.
+constexpr Index kFilesPerSmallPart = 32;
+constexpr Bytes kUncountedPieces = 256 * kKiB;
+// By then the caches have been evicted for a part that did not fit.
+constexpr Seconds kPatienceWithFullDisks{20};
+constexpr Seconds kRemembered{60};
+// How many workers may be asked about one upload's progress in a second.
+constexpr double kArrivalQuestionsPerSecond = 256;
+
+void check_index(Index part, Index count) {
+  if (part >= 0 && part < count) return;
+  throw Failure(error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part, count - 1));
+}
+
+// `first` is the number of the part's first entry, in an array of `cols` columns.
+void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first,
+                Dtype dtype) {
+  if (part.bytes.size() != expected_size) {
+    throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
+                        expected_size, part.bytes.size()));
+  }
+  offload(Lane::io, [&] {
+    if (sha256(part.bytes.view()) != part.digest) {
+      throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
+                          part.index, array));
+    }
+    check_finite(array, cols, first, part.bytes.as<const double>(), dtype).value();
+  });
+}
+
+// Or a client could keep on the disks, just by asking, what no claim and no quota counts.
+store::Pin pin_for(const pb::Job& job) {
+  return control::holds_room(job.claim()) && !control::has_ended(job.state()) ? store::Pin::yes
+                                                                              : store::Pin::no;
+}
+
+// A committed job's matrix may be another job's.
+std::string bucket_of(const pb::Job& job, const std::string& kind, std::uint64_t upload) {
+  if (job.input_digest().empty()) return bucket_name(kind, job.id(), upload);
+  return kind == "matrix" ? job.matrix().bucket() : job.rhs().bucket();
+}
+
+Result<pb::Upload> upload_or_latest(const pb::Job& job, const std::optional<std::string>& run) {
+  return upload_for(job, run.value_or(job.uploads().empty() ? "" : job.uploads().rbegin()->run()));
+}
+
+}  // namespace
+
+Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, bool* parity_deferred) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const MatrixParts parts = part.shape.parts();
+    check_index(part.index, parts.count());
+    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
+               parts.dtype);
+    const store::Redundancy redundancy =
+        store_matrix_part(admit(part.job_id, part.run, parts.n, parts.dtype), part, home_site);
+    if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
+  });
+}
+
+Status Uploads::put_rhs_part(const Part& part) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
+    check_index(part.index, std::ssize(sizes));
+    check_part(part, sizes[part.index], "b", part.shape.rhs_count,
+               part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype), part.shape.dtype);
+    store_part(admit(part.job_id, part.run, part.shape.n, {}), part, "rhs", {}, {});
+  });
+}
+
+Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, Index n,
+                                 std::optional<Dtype> matrix_dtype) {
+  members_.quorum().check().value();
+  const auto find = [&](const pb::Job& job) {
+    if (!takes_parts(job)) throw Failure(error(Code::conflict, "job {} takes no more parts", id));
+    const pb::Upload upload = upload_for(job, run).value();
+    const Status fits = check_fits(job, upload, {n, matrix_dtype.value_or(upload.dtype())});
+    if (!fits) throw Failure(job.state() == pb::UPLOADING ? fits.error() : taken(id));
+    return Admitted{job, {id, parts_of(upload), upload.number()}};
+  };
+  // A hint will do to accept a part, since one too many harms nothing.
+  auto to = capture([&] { return find(table_.peek(id).value()); });
+  if (!to || to->job.state() != pb::UPLOADING || !control::holds_room(to->job.claim()))
+    to = find(table_.get(id).value());
+  if (to->job.state() != pb::UPLOADING) return to.value();
+  touch_now_and_then(id);
+  return find(claims_.obtain(to->job));
+}
+
+store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& part,
+                                             const std::string& home_site) {
+  const std::vector<Member> workers = takers(members_);
+  const std::vector<Index> homes = deal_homes(members_.workers());
+  const Member& home = workers[homes[part.index % homes.size()]];
+  const auto redundancy = store_part(to, part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  meter_.note_part(part.job_id, part.bytes.size());
+  return redundancy;
+}
+
+// Its pieces belong to one upload. If that has been aborted, the run's next must not get the part.
+void Uploads::store_assembled_part(const UploadKey& upload, const Part& part) {
+  auto job = table_.peek(upload.job_id);
+  if (!job || !has_upload(job.value(), upload.number)) job = table_.get(upload.job_id);
+  const auto listed = std::ranges::find(job->uploads(), upload.number, &pb::Upload::number);
+  const std::string run = listed == job->uploads().end() ? "" : listed->run();
+  const Admitted to = admit(upload.job_id, run, upload.parts.n, upload.parts.dtype);
+  if (to.upload.number != upload.number)
+    throw Failure(error(Code::unavailable, "the upload of job {} was begun again", upload.job_id));
+  store_matrix_part(to, part, {});
+}
+
+store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string& kind) const {
+  return kind == "matrix" && control::defers_parity(job, settings_) ? store::Redundancy::two_copies
+                                                                    : store::Redundancy::full;
+}
+
+store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, const std::string& kind,
+                                      const std::string& home_site, const std::string& home_worker) {
+  const pb::Job& job = to.job;
+  const store::BlockId block{bucket_of(job, kind, to.upload.number), part.index, part.digest};
+  if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
+
+  const store::Redundancy redundancy = redundancy_for(job, kind);
+  const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy);
+  if (!receipt && receipt.error().code == Code::no_space) throw Failure(stall(job, to.upload.number));
+  if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
+  hold_to_quota(to, part.bytes.size());
+  claims_.resume(job);
+  return redundancy;
+}
+
+// The commit looks for pieces only if the job says that there may be some.
+Uploads::Admitted Uploads::admit_pieces(const RunOfJob& to) {
+  check_shape({to.parts.n, 1, to.parts.dtype}).value();
+  Admitted admitted = admit(to.job_id, to.run, to.parts.n, to.parts.dtype);
+  pb::Job& job = admitted.job;
+  if (job.state() != pb::UPLOADING && !job.matrix_of().empty())
+    throw Failure(error(Code::invalid, "job {} has another job's matrix, and takes only whole parts", job.id()));
+  if (job.sent_in_pieces()) return admitted;
+  if (job.state() == pb::UPLOADING)
+    check_capacity_for_pieces({to.parts.n, job.rhs_count(), to.parts.dtype}, members_.workers(), store_).value();
+  const auto mark = [&](pb::Job& latest) -> Status {
+    if (!takes_parts(latest)) return error(Code::conflict, "job {} takes no more parts", latest.id());
+    latest.set_sent_in_pieces(true);
+    return {};
+  };
+  table_.update(to.job_id, mark).value();
+  job.set_sent_in_pieces(true);
+  return admitted;
+}
+
+Status Uploads::put_pieces(const RunOfJob& to, const Buffer& body) {
+  return capture([&] {
+    const Admitted admitted = admit_pieces(to);
+    std::vector<PieceRecord> records;
+    offload(Lane::io, [&] {
+      records = PieceRecord::split(body, to.parts);
+      for (const PieceRecord& record : records) {
+        if (!record.is_intact())
+          throw Failure(error(Code::corrupt, "a piece does not have the digest given; send it again"));
+        check_finite(record.piece(), record.numbers(), to.parts.dtype).value();
+      }
+    });
+    hold_to_quota(admitted, body.size());  // first, since a request that fails can leave most of its pieces
+    const Status held = capture([&] { assembler_.distribute(admitted.upload, records); });
+    if (!held && held.error().code == Code::no_space)
+      throw Failure(stall(admitted.job, admitted.upload.number));
+    held.value();
+    claims_.resume(admitted.job);
+  });
+}
+
+Result<std::vector<Index>> Uploads::missing_pieces(const RunOfJob& of, const Buffer& headers) {
+  return capture([&] {
+    const UploadKey upload = admit_pieces(of).upload;
+    const auto records = PieceRecord::split(headers, of.parts, PieceRecord::Form::header_only);
+    std::vector<Index> missing;
+    for (Index i = 0; i < std::ssize(records); ++i) {
+      if (!assembler_.knows(upload, records[i])) missing.push_back(i);
+    }
+    return missing;
+  });
+}
+
+// The disks are full in spite of the grant. A job claims room for one upload, so its others give way.
+Error Uploads::stall(const pb::Job& job, std::uint64_t upload) {
+  std::erase_if(stalled_since_, [](const auto& stall) { return now() - stall.second > 10 * kRemembered; });
+  if (job.uploads_size() > 1 &&
+      now() - stalled_since_.try_emplace(job.id(), now()).first->second > kPatienceWithFullDisks) {
+    stalled_since_.erase(job.id());
+    drop_other_uploads(job, upload);
+  }
+  return claims_.stall(job);
+}
+
+// Returns whether there were any.
+bool Uploads::drop_other_uploads(const pb::Job& job, std::uint64_t upload) {
+  if (job.uploads_size() < 2) return false;
+  probe("node.other_uploads_dropped");
+  const auto drop = [&](pb::Job& latest) -> Status {
+    if (latest.state() == pb::UPLOADING && has_upload(latest, upload)) keep_only_upload(latest, upload);
+    return {};
+  };
+  table_.update(job.id(), drop).value();
+  for (const std::string& bucket : control::input_buckets(job)) store_.reconsider(bucket);
+  return true;
+}
+
+// A job is charged for one matrix, and can store more: in several uploads, or as versions of one part.
+// Counting asks every worker, so it is done at random, a few times for each charge's worth of parts.
+void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
+  const pb::Job& job = to.job;
+  const Bytes charged = control::charge_of(job).stored_bytes();
+  const pb::User owner = table_.owner(job.id());
+  if (job.state() != pb::UPLOADING || owner.max_stored_bytes() == 0 || charged == 0) return;
+  const Bytes least_weight = charged / (kMostSmallParts + charged / kLeastPartSize);
+  const Bytes weight = std::max(part_size, least_weight);
+  if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
+  // The smallest pieces are mostly headers. All of a user's jobs together are spared at most one quota of
+  // those.
+  const Bytes spared = std::max(
+      kUncountedPieces, owner.max_stored_bytes() / std::max<Index>(kMostOpenUploads, owner.max_unfinished_jobs()));
+  Bytes stored = 0;
+  for (const std::string& bucket : control::input_buckets(job)) {
+    const auto holdings = store_.inventory(bucket);
+    if (!holdings) return;
+    for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
+  }
+  // Apart from the parts, since the pieces that have made one can stay in their files beside it.
+  if (job.sent_in_pieces()) {
+    Bytes staged = 0;
+    for (const pb::Upload& upload : job.uploads())
+      staged += staged_bytes(rpc_, members_, job.id(), upload.number(), least_weight / kFilesPerSmallPart);
+    stored = std::max(stored, staged - spared);
+  }
+  if (stored <= kMostPerCharge * charged || drop_other_uploads(job, to.upload.number)) return;
+  probe("node.excess_parts_cancelled");
+  const std::string reason =
+      fmt::format("the upload stored more than {} times what it counts against the quota, and was cancelled",
+                  kMostPerCharge);
+  const auto cancel = [&](pb::Job& latest) -> Status {
+    if (latest.state() == pb::UPLOADING) latest.set_state(pb::CANCELLED), latest.set_reason(reason);
+    return {};
+  };
+  if (table_.update(job.id(), cancel)->state() == pb::CANCELLED) throw Failure({Code::over_quota, reason});
+}
+
+Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::optional<std::string>& run,
+                                          std::optional<Index> if_begun) {
+  return capture([&] {
+    members_.quorum().check().value();
+    if (if_begun) {
+      const auto is_begun = capture([&] {
+        const pb::Job hint = table_.peek(id).value();
+        return store_.has_piece_of(bucket_of(hint, "matrix", upload_or_latest(hint, run)->number()), *if_begun);
+      });
+      if (!is_begun || !is_begun.value()) return StoredParts{};
+    }
+    const pb::Job job = table_.get(id).value();
+    const auto upload = upload_or_latest(job, run);
+    if (!upload || job.state() == pb::DELETED) return StoredParts{};
+    const auto safe_parts = [&](const std::string& kind) {
+      std::vector<store::BlockId> parts;
+      const store::Redundancy redundancy = redundancy_for(job, kind);
+      const std::string bucket = bucket_of(job, kind, upload->number());
+      for (const store::Holding& holding : store_.inventory(bucket, redundancy, pin_for(job)).value()) {
+        if (holding.has(redundancy)) parts.push_back(holding.id);
+      }
+      return parts;
+    };
+    return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
+  });
+}
+
+double Uploads::fraction_uploaded(const pb::Job& job) {
+  const auto upload = upload_or_latest(job, {});
+  if (!job.matrix_of().empty() || !upload) return 0;
+  const Seconds lifetime(double(members_.workers().size()) / kArrivalQuestionsPerSecond);
+  std::erase_if(fractions_, [&](const auto& entry) { return now() - entry.second.asked_at > kRemembered; });
+  if (!fractions_.contains(job.id()) || now() - fractions_[job.id()].asked_at > lifetime) {
+    fractions_[job.id()].asked_at = now();
+    const double fraction =
+        arrived_fraction(rpc_, members_, {job.id(), parts_of(upload.value()), upload->number()});
+    fractions_[job.id()].fraction = fraction;
+  }
+  return fractions_[job.id()].fraction;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,307 @@
+// The commit, which seals one upload as the job's input, and what may be asked of a sealed one.
+
+#include <ranges>
+
+#include "control/jobs/provisional.hpp"
+#include "control/jobs/retention.hpp"
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "node/ingest/uploads.hpp"
+#include "node/jobs/admission.hpp"
+#include "node/jobs/promised_room.hpp"
+#include "node/uploads/acknowledger.hpp"
+#include "node/uploads/stored_input.hpp"
+#include "scheduler/ladder.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr int kTriesToClose = 3;  // a touch may come between
+constexpr Seconds kAcknowledgementPoll{1}, kLongestAcknowledgementPoll{30};
+// So that a reply comes well within a client's timeout.
+constexpr Seconds kLongestAssembly{10};
+
+Error begun_again(const std::string& id) {
+  probe("node.upload_begun_again");
+  return error(Code::unavailable, "the upload of job {} was begun again during the commit", id);
+}
+
+void enqueue(pb::Job& job, const Submission& submission, const StoredInput& input) {
+  keep_only_upload(job, submission.upload);
+  pb::Upload& sealed = *job.mutable_uploads(0);
+  require(input.rhs.bucket() == bucket_name("rhs", job.id(), sealed.number()) &&
+              (input.matrix.bucket() == bucket_name("matrix", job.id(), sealed.number()) ||
+               !submission.matrix_of.empty()),
+          "a job's input lies in the upload that its commit seals");
+  sealed.clear_workers();
+  sealed.clear_homes();
+  sealed.set_fingerprint(submission.fingerprint);
+  job.set_state(pb::QUEUED);
+  job.clear_reason();
+  job.clear_progress();
+  job.set_assembled(submission.assembled);
+  job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
+  job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
+  job.mutable_claim()->clear_earlier_size();
+  job.mutable_claim()->clear_shared_bucket();
+  if (input.has_parity) job.mutable_claim()->clear_shared_size();
+  job.set_user(submission.user);
+  if (!submission.label.empty()) job.set_label(submission.label);
+  set_shape(job, submission.shape);
+  job.set_rhs_is_vector(submission.rhs_is_vector);
+  job.set_matrix_of(submission.matrix_of);
+  job.set_input_digest(input_digest(submission, input.matrix.manifest()));
+  *job.mutable_options() = submission.options;
+  *job.mutable_matrix() = input.matrix;
+  *job.mutable_rhs() = input.rhs;
+  job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
+  job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
+  if (input.has_parity) return control::acknowledge(job);
+  job.mutable_provisional()->set_committed_at_s(this_runtime().cluster_time_s());
+}
+
+// Whether a commit that names no digests means the matrix of a job that has been committed.
+bool means_matrix_of(const pb::Job& job, const Submission& submission) {
+  const pb::Upload sealed = upload_for(job, submission.run).value();
+  if (!submission.fingerprint.empty() && submission.fingerprint == sealed.fingerprint()) return true;
+  return job.assembled() && submission.run == sealed.run() && !job.contested();
+}
+
+}  // namespace
+
+Status Uploads::hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share) {
+  return capture([&] {
+    check_share(share, of.parts);
+    const auto upload = upload_for(job, of.run);
+    if (upload) shares_.hear({job.id(), of.parts, upload->number()}, share);
+  });
+}
+
+Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Instant deadline) {
+  const UploadKey key{job.id(), parts_of(upload), upload.number()};
+  const auto completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline); });
+  if (!completion && completion.error().code == Code::invalid) {
+    std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
+      if (takes_parts(latest)) control::request_parts(latest);
+      return {};
+    });
+  }
+  if (completion->parts_left > 0 || !upload.run().empty() || job.state() != pb::UPLOADING)
+    return completion.value();
+  const std::vector<Index> rows = shares_.rows_without_sender(key, completion->digests);
+  if (rows.empty()) return completion.value();
+  throw Failure(error(Code::invalid,
+                      "rows {} of A (counting from 0) have no sender that stays, and may be left from another "
+                      "run; upload them again with --stay, or upload and commit all rows with one --run",
+                      as_ranges(rows)));
+}
+
+Result<Completion> Uploads::assemble(const std::string& id, const std::string& run) {
+  return capture([&] {
+    members_.quorum().check().value();
+    const pb::Job job = table_.get(id).value();
+    const bool is_open = job.state() == pb::UPLOADING;
+    if (!takes_parts(job) || (!is_open && !job.matrix_of().empty())) return Completion();
+    touch_now_and_then(id);
+    const pb::Upload upload = upload_for(job, run).value();
+    const auto completion = capture([&] { return complete(job, upload, now() + kLongestAssembly); });
+    // A commit ends the assembly, and drops the other uploads.
+    if (!completion && !takes_parts(table_.get(id).value())) return Completion();
+    return is_open ? completion.value() : Completion{completion->parts_left};
+  });
+}
+
+Result<pb::Job> Uploads::commit(const Submission& submission) {
+  auto outcome = capture([&] {
+    const std::string& id = submission.job_id;
+    check_submission(submission).value();
+    members_.quorum().check().value();
+    pb::Job job = table_.get(id).value();
+    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
+      job = open(id, submission.shape, submission.matrix_of, submission.user, submission.label,
+                 {upload_for(job, submission.run)->rereadable(), submission.run});
+    if (job.state() == pb::UPLOADING) {
+      touch_now_and_then(id);
+      job = claims_.obtain(job);
+    }
+    if (job.state() == pb::UPLOADING) job = seal(job, submission);
+    records_.secure(job).value();
+    refuse_if_spent(job);
+
+    Submission named = submission;
+    if (!named.matrix_parts && named.matrix_of.empty()) {
+      if (!means_matrix_of(job, named)) {
+        probe("node.id_taken");
+        throw Failure(error(Code::conflict,
+                            "the id {} is taken by a job whose matrix may not be the rows of this run; choose "
+                            "another, or submit the whole matrix to learn whether it is the same",
+                            id));
+      }
+      if (takes_parts(job)) named.matrix_parts = complete(job, upload_for(job, named.run).value()).digests;
+    }
+    const pb::Blob manifest = [&] {
+      if (named.matrix_parts) return manifest_of(id, *named.matrix_parts);
+      if (named.matrix_of.empty() || named.matrix_of == job.matrix_of()) return job.matrix().manifest();
+      return matrix_to_share(named.matrix_of, named.shape).manifest();
+    }();
+    if (job.input_digest() != input_digest(named, manifest)) throw Failure(taken(id));
+    return commit_again(job, named);
+  });
+  if (!outcome && outcome.error().code == Code::not_found && !submission.matrix_of.empty())
+    std::ignore = capture([&] { close_load_case(submission); });
+  return outcome;
+}
+
+// Returns the job that holds the id now, which may be another run's.
+pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
+  const std::string& id = open_job.id();
+  const bool shares = !submission.matrix_of.empty();
+  // Here as well as at the write: a rival may name another matrix now, and this one again by then.
+  if (shares && open_job.matrix_of() != submission.matrix_of) throw Failure(begun_again(id));
+  const pb::Upload upload = upload_for(open_job, submission.run).value();
+  submission.upload = upload.number();
+  Shape shape = submission.shape;
+  if (shares) shape.matrix_dtype = open_job.matrix().dtype();
+  check_shape(shape).value();
+  check_fits(open_job, upload, shape.parts()).value();
+  pb::Job outline;
+  outline.set_n(shape.n);
+  *outline.mutable_options() = submission.options;
+  const bool may_be_low_rank = scheduler::may_be_low_rank(outline, settings_);
+  check_capacity(shape, members_.workers(), store_, may_be_low_rank).value();
+  const bool too_large_for_dense = !fits_densely(shape, members_.workers());
+  pb::Claim committed = open_job.claim();
+  committed.set_rhs_size(submission.shape.rhs_size());
+  committed.set_parity_deferred(open_job.rereadable() && submission.rereadable);
+  claims_.check_growth(open_job, committed);
+  const auto secured = capture([&] {
+    if (!shares && !submission.matrix_parts)
+      submission.matrix_parts = complete(open_job, upload).digests, submission.assembled = true;
+    const auto redundancy = submission.rereadable && upload.rereadable() ? redundancy_for(open_job, "matrix")
+                                                                         : store::Redundancy::full;
+    StoredInput stored = secure_input(store_, members_, submission, open_job.matrix(), redundancy).value();
+    if (stored.has_parity) check_room_to_end(shape, members_, store_).value();
+    return stored;
+  });
+  if (!secured) {
+    // Another run's commit drops this upload.
+    const pb::Job latest = table_.get(id).value();
+    if (latest.state() != pb::UPLOADING) return latest;
+    if (secured.error().code == Code::no_space) throw Failure(stall(latest, upload.number()));
+  }
+  const StoredInput& input = secured.value();
+
+  const auto queue = [&](pb::Job& job) -> Status {
+    if (job.state() != pb::UPLOADING) return {};
+    // If it was dropped, lost its claim or let go of the shared matrix in between, what was checked may be
+    // gone.
+    if (!has_upload(job, upload.number()) || !control::holds_room(job.claim()) ||
+        job.claim().grants() != open_job.claim().grants() ||
+        (shares && job.matrix_of() != submission.matrix_of)) {
+      return begun_again(id);
+    }
+    enqueue(job, submission, input);
+    job.set_too_large_for_dense(too_large_for_dense);
+    const bool parity_first = !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank;
+    if (job.has_provisional() && parity_first) control::put_parity_first(job);
+    return {};
+  };
+  const pb::Job job = table_.update(id, queue).value();
+  if (job.has_provisional()) records_.announce(job);
+  if (open_job.uploads_size() > 1) {
+    for (const std::string& bucket : control::input_buckets(open_job)) store_.reconsider(bucket);
+  }
+  if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
+    scope_.spawn([this, job, strays = input.strays] { erase_once_acknowledged(job, strays); });
+  }
+  return job;
+}
+
+// Whatever a job that has this very input still needs of it.
+pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
+  const Digest input = job.input_digest();
+  const bool is_due = !submission.rereadable || control::has_ended(job.state());
+  if (!takes_parts(job) && !(is_due && job.has_provisional())) return job;
+  if (takes_parts(job)) job = rescue(table_, store_, members_, job, submission);
+  if (Bytes sent = 0; is_due && control::awaits_acknowledgement(job)) {
+    const auto secured =
+        capture([&] { return secure_and_acknowledge(table_, store_, members_, records_, job, sent); });
+    if (!secured && takes_parts(reopen_if_input_is_missing(table_, store_, members_, job)))
+      throw Failure({Code::corrupt, secured.error().message});
+    job = secured.value();
+  }
+  records_.secure(job).value();
+  refuse_if_spent(job);
+  if (job.input_digest() != input || (is_due && job.has_provisional())) throw Failure(begun_again(job.id()));
+  return job;
+}
+
+// Its matrix is gone. It expires at once, since a cancelled id could not be submitted again with A. An upload
+// that has, or had, a matrix of its own stays.
+void Uploads::close_load_case(const Submission& submission) {
+  for (int tries = 0; tries < kTriesToClose; ++tries) {
+    // The listing comes first: if the job changes after it, so does the listing, and then nothing expires.
+    const std::vector<control::Upload> uploads = table_.disk_demand()->uploads;
+    const auto listing = std::ranges::find(uploads, submission.job_id, &control::Upload::id);
+    if (listing == uploads.end() || listing->claim.earlier_size() > 0) return;
+    if (table_.get(submission.job_id)->matrix_of() != submission.matrix_of) return;
+    table_.expire(*listing).value();
+  }
+}
+
+// An erasure can arrive at any later time. Until the acknowledgement is on record, the id can still come free
+// and be bound to these very parts.
+void Uploads::erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays) {
+  for (Seconds pause = kAcknowledgementPoll;; pause = std::min(1.1 * pause, kLongestAcknowledgementPoll)) {
+    const auto job = table_.get(bound.id());
+    if (job ? job->input_digest() != bound.input_digest() : job.error().code == Code::not_found) return;
+    if (job && control::is_acknowledged(job.value()) && records_.secure(job.value())) break;
+    if (job && job->has_provisional() &&
+        (!control::awaits_acknowledgement(job.value()) || control::is_abandoned(job.value(), settings_)))
+      return;
+    sleep_for(pause);
+  }
+  for (const store::BlockId& stray : strays) store_.erase(stray);
+}
+
+Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {
+  return capture([&] {
+    check_share(share, of.parts);
+    members_.quorum().check().value();
+    const pb::Job job = table_.get(of.job_id).value();
+    refuse_if_spent(job);
+    if (job.state() == pb::UPLOADING) return job;
+    const auto agrees = capture([&] { return has_share(job, of.parts, share); });
+    if (!agrees && (agrees.error().code != Code::not_found || takes_parts(job)))
+      throw Failure({Code::unavailable, agrees.error().message});
+    if (!agrees || !agrees.value()) throw Failure(refuse_other_numbers(job, of.run));
+    return job;
+  });
+}
+
+// Fails with not_found if the cache has dropped what it takes to tell.
+bool Uploads::has_share(const pb::Job& job, const MatrixParts& parts, const pb::Share& share) {
+  if (share.parts().empty() && share.piece_headers().empty()) return true;
+  if (parts.n != job.n() || parts.dtype != job.matrix().dtype()) return false;
+  // The digest of a share that is the whole matrix is that of its manifest.
+  const pb::Blob& manifest = job.matrix().manifest();
+  if (share.piece_headers().empty() && manifest.digests_size() == 1 && manifest.digests(0) == share.digest())
+    return std::ranges::equal(share.parts(), std::views::iota(Index(0), parts.count()));
+  const std::vector<Digest> digests = digests_in(store_.get_blob(manifest)->view());
+  validate(std::ssize(digests) == parts.count(), "a manifest names each part");
+  return shares_.has({job.matrix().bucket(), parts, digests}, share);
+}
+
+// A run stands for one matrix. If that of the job has been used again for another, a later commit of that run
+// may mean either, and must not pass for a repetition.
+Error Uploads::refuse_other_numbers(const pb::Job& job, const std::string& run) {
+  if (!job.assembled() || upload_for(job, run)->run() != run) return taken(job.id());
+  const auto mark = [&](pb::Job& latest) -> Status {
+    if (latest.input_digest() == job.input_digest()) latest.set_contested(true);
+    return {};
+  };
+  records_.secure_again(job.contested() ? job : table_.update(job.id(), mark).value()).value();
+  return taken(job.id());
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,170 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/jobs/job_table.hpp"
+#include "control/membership/membership.hpp"
+#include "node/ingest/shares.hpp"
+#include "node/ingest/upload.hpp"
+#include "node/jobs/records.hpp"
+#include "node/uploads/claims.hpp"
+#include "node/uploads/completion.hpp"
+#include "node/uploads/rescue.hpp"
+#include "node/uploads/submission.hpp"
+#include "scheduler/background.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+struct UploadPlan {
+  pb::Job job;           // past uploading if the id has been committed
+  pb::Upload upload;     // its number is zero if the sender was only admitted
+  bool resumed = false;  // some parts may be stored already
+  std::vector<Member> endpoints;
+  std::vector<Index> homes;  // see deal_homes()
+};
+
+// What a client says of itself when it opens an upload.
+struct Sender {
+  bool rereadable = false;  // it can read its rows again
+  std::string run = {};
+  bool dense = false;       // its commit will rule out the low-rank method
+  bool by_homes = false;    // it chooses its share by the upload's homes
+  bool admit_only = false;  // it does not know its run yet, and opens no upload
+  // Throws Failure if it has hung up, and so may have opened another upload since.
+  std::function<void()> check_waits = [] {};
+};
+
+// What a request says of the upload that it is for.
+struct RunOfJob {
+  std::string job_id;
+  MatrixParts parts;
+  std::string run = {};
+};
+
+struct Part {
+  std::string job_id;
+  Shape shape;
+  Index index = 0;
+  Digest digest;
+  Buffer bytes;
+  std::string run = {};
+};
+
+struct StoredParts {
+  std::vector<store::BlockId> matrix;
+  std::vector<store::BlockId> rhs;
+};
+
+// A job's way to its commit: an upload is opened, parts are put into it, and it is sealed or aborted.
+// upload.hpp has the invariants. Calls wait in a fiber, and are safe to repeat at any worker.
+class Uploads {
+ public:
+  // Jobs that are uploading, of a user who is no admin and has no quota of jobs.
+  static constexpr Index kMostOpenUploads = 256;
+
+  Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table, control::Membership& members,
+          store::Store& store, Records& records, scheduler::BackgroundMeter& meter, const Settings& settings);
+
+  // open.cpp
+
+  // `user` is whose turn for disk space the upload takes.
+  Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
+                            const std::string& user = {}, const std::string& label = {}, Sender sender = {});
+  // Does nothing unless the upload with this number is still open.
+  Status abort(const std::string& id, std::uint64_t number);
+
+  // put.cpp
+
+  // These fail with conflict once the job has been committed, unless it lacks this very part.
+  // An empty `home_site` follows the plan.
+  Status put_matrix_part(const Part& part, const std::string& home_site = {},
+                         bool* parity_deferred = nullptr);
+  // b is cut every store::kBlobBlockSize bytes.
+  Status put_rhs_part(const Part& part);
+  // `body` is piece records, end to end. Returns once two workers have each on disk.
+  Status put_pieces(const RunOfJob& to, const Buffer& body);
+  // Which of the pieces with these headers this worker has not seen.
+  Result<std::vector<Index>> missing_pieces(const RunOfJob& of, const Buffer& headers);
+  // Without a run, those of the upload that was opened last. Finding out takes a call to every worker. So
+  // with `if_begun`, it lists nothing unless this worker has seen that part of A.
+  Result<StoredParts> stored_parts(const std::string& id, const std::optional<std::string>& run = {},
+                                   std::optional<Index> if_begun = {});
+  // Of the upload that was opened last.
+  double fraction_uploaded(const pb::Job& job);
+
+  // seal.cpp
+
+  // A sender that stays says what it has sent. `job` may be a hint.
+  Status hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share);
+  // Does for a few seconds what a commit without digests begins with. It has no digests for a job that has
+  // been committed, whose matrix may be another run's.
+  Result<Completion> assemble(const std::string& id, const std::string& run = {});
+  // Success is the acknowledgement, unless the submission is rereadable and the job comes back provisional.
+  // Fails with corrupt if parts that it names must be sent again.
+  Result<pb::Job> commit(const Submission& submission);
+  // Returns the job as it is now. Fails with conflict if it has been committed, and is not shown to have the
+  // share's numbers.
+  Result<pb::Job> compare(const RunOfJob& of, const pb::Share& share);
+
+ private:
+  // A job that may store more, and the upload in which it does.
+  struct Admitted {
+    pb::Job job;
+    UploadKey upload;
+  };
+  struct Arrived {
+    double fraction = 0;
+    Instant asked_at;
+  };
+
+  static Error taken(const std::string& id);
+  static void refuse_if_spent(const pb::Job& job);
+
+  void limit_open_uploads(const std::string& id, bool opened);
+  pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
+               const std::string& label, const Sender& sender);
+  void join(pb::Job& job, const MatrixParts& parts, const Sender& sender);
+  pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
+  void touch_now_and_then(const std::string& id);
+
+  Admitted admit(const std::string& id, const std::string& run, Index n, std::optional<Dtype> matrix_dtype);
+  Admitted admit_pieces(const RunOfJob& to);
+  store::Redundancy store_matrix_part(const Admitted& to, const Part& part, const std::string& home_site);
+  void store_assembled_part(const UploadKey& upload, const Part& part);
+  store::Redundancy store_part(const Admitted& to, const Part& part, const std::string& kind,
+                               const std::string& home_site, const std::string& home_worker);
+  store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
+  Error stall(const pb::Job& job, std::uint64_t upload);
+  bool drop_other_uploads(const pb::Job& job, std::uint64_t upload);
+  void hold_to_quota(const Admitted& to, Bytes part_size);
+
+  Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max());
+  pb::Job seal(const pb::Job& open_job, Submission submission);
+  void erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays);
+  void close_load_case(const Submission& submission);
+  pb::Job commit_again(pb::Job job, const Submission& submission);
+  bool has_share(const pb::Job& job, const MatrixParts& parts, const pb::Share& share);
+  Error refuse_other_numbers(const pb::Job& job, const std::string& run);
+
+  Rpc& rpc_;
+  control::JobTable& table_;
+  control::Membership& members_;
+  store::Store& store_;
+  Records& records_;
+  scheduler::BackgroundMeter& meter_;
+  const Settings& settings_;
+  Claims claims_;
+  Shares shares_;
+  const Seconds touch_interval_;
+  std::map<std::string, Instant> touched_;
+  std::map<std::string, Instant> stalled_since_;
+  std::map<std::string, Arrived> fractions_;
+  Scope scope_;
+  Assembler assembler_;  // last, since its fibers use all the rest
+};
+
+}  // namespace farsolve::node
