@@ -4,6 +4,7 @@ project(farsolve VERSION 0.1.0 LANGUAGES C CXX)
 include(cmake/toolchain.cmake)
 include(cmake/sanitizers.cmake)
 include(cmake/libraries.cmake)
+include(cmake/precompiled.cmake)
 include(cmake/layers.cmake)
 
 add_subdirectory(proto)
@@ -14,17 +15,16 @@ add_layer(src/core FOLDERS . api runtime disk
                tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
 add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/compression low_rank/ordering low_rank
           USES core PkgConfig::openblas PkgConfig::lapacke ${metis})
-# Square roots vectorize only if they need not set errno.
-target_compile_options(numeric PRIVATE -fno-math-errno)
 # What a replay repeats must round alike on every CPU, so the compiler may not fuse operations as it sees fit.
 set_source_files_properties(
   src/numeric/kernels/simd/avx2_kernels.cpp src/numeric/kernels/simd/avx512_kernels.cpp
   src/numeric/kernels/elimination.cpp src/numeric/kernels/complex_kernels.cpp
   src/numeric/low_rank/compression/packing.cpp
-  PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
+  PROPERTIES COMPILE_OPTIONS -ffp-contract=off SKIP_PRECOMPILE_HEADERS ON)
 add_layer(src/examples FOLDERS . bem families USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.
-target_compile_options(examples PRIVATE -ffp-contract=off -fno-math-errno)
+target_compile_options(examples PRIVATE -ffp-contract=off)
+set_target_properties(examples PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 include(cmake/tmglib.cmake)
 add_layer(src/lu FOLDERS . dense/layout dense/exchange dense/tasks dense/stealing dense dense/triangular low_rank
           USES numeric)

@@ -33,6 +33,7 @@ function(add_folders target root)
   add_dependencies(${target} ${target}_includes)
   set_property(GLOBAL PROPERTY folders_of_${target} ${allowed})
   target_link_libraries(${target} PUBLIC ${layer_USES})
+  use_precompiled_headers(${target})
 endfunction()
 
 # Makes a library, named for `root`, in that way.
@@ -41,11 +42,6 @@ function(add_layer root)
   add_library(${name} STATIC)
   add_folders(${name} ${root} ${ARGN})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
-  # Without optimisation, these are most of the compiler's work.
-  if(SANITIZE)
-    target_precompile_headers(${name} PRIVATE <algorithm> <filesystem> <functional> <map> <random> <set>
-                              <spdlog/spdlog.h> <farsolve/job.pb.h>)
-  endif()
 endfunction()
 
 function(require_all_sources_in_layers)

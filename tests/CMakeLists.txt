@@ -11,6 +11,7 @@ foreach(suite ${suites})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${suite}/*.cpp)
   add_executable(${suite}_test ${sources})
   target_link_libraries(${suite}_test PRIVATE ${suite} examples world GTest::gmock GTest::gtest_main)
+  use_precompiled_headers(${suite}_test)
   foreach(shard RANGE 3)  # the longest suite takes minutes in one process
     add_test(NAME ${suite}.${shard} COMMAND ${suite}_test --gtest_brief=1)
     set_tests_properties(${suite}.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
@@ -27,6 +28,7 @@ set_tests_properties(forbidden_include PROPERTIES PASS_REGULAR_EXPRESSION "may n
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(simulation_test ${sources})
 target_link_libraries(simulation_test PRIVATE node examples world GTest::gtest_main)
+use_precompiled_headers(simulation_test)
 add_test(NAME simulation COMMAND simulation_test --gtest_brief=1)
 set_tests_properties(simulation PROPERTIES RUN_SERIAL ON)  # it uses every core
 
