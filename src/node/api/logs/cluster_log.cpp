@@ -118,7 +118,7 @@ class Selection {
 
 std::string ring_of(std::string file) {
   for (const std::string_view ending : {kOlder, kInherited}) {
-    if (file.ends_with(ending)) file.resize(file.size() - ending.size());
+    if (file.ends_with(ending)) file.erase(file.size() - ending.size());
   }
   return file;
 }
