@@ -1,5 +1,6 @@
 #include "client/formats/hdf5_helper.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/wait.h>
@@ -13,10 +14,21 @@
 #include "core/error.hpp"
 
 namespace farsolve::client {
+namespace {
+
+std::filesystem::path folder_of_programs() {
+#ifdef FARSOLVE_C_LIBRARY
+  if (Dl_info library; ::dladdr(reinterpret_cast<void*>(&folder_of_programs), &library))
+    return std::filesystem::weakly_canonical(library.dli_fname).parent_path().parent_path() / "bin";
+#endif
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path();
+}
+
+}  // namespace
 
 Hdf5Helper::Hdf5Helper(std::string file, std::vector<std::string> arguments, int descriptor)
     : file_(std::move(file)) {
-  const auto program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("farsolve-hdf5");
+  const auto program = folder_of_programs() / "farsolve-hdf5";
   arguments.insert(arguments.begin(), program);
   std::vector<char*> words;
   for (std::string& argument : arguments) words.push_back(argument.data());

@@ -19,6 +19,11 @@ class RowSource {
   virtual Dtype dtype() const { return pb::FLOAT64; }
   Index numbers_per_row() const { return cols() * numbers_per_entry(dtype()); }
 
+  // Rows that a program computes come `in_order`: one thread reads at a time, and to go back costs as much as
+  // to begin again. If they come only `once`, it fails.
+  enum class Access { any_order, in_order, once };
+  virtual Access access() const { return Access::any_order; }
+
   // Fills `out` with whole rows from `first_row` on, row after row, or throws a Failure. Any number of
   // threads may call it at once; it is fastest when they move through the rows together.
   virtual void read(Index first_row, std::span<double> out) const = 0;

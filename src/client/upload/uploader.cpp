@@ -144,10 +144,22 @@ void Uploader::send(std::vector<Part>& parts, Bytes memory) {
   std::vector<Part*> order;
   for (Part& part : parts)
     total += part.size(), largest = std::max(largest, part.size()), order.push_back(&part);
-  std::ranges::stable_partition(order, &Part::is_piece);  // they have the longer way to go
+  const bool in_order = std::ranges::any_of(
+      parts, [](const Part& part) { return part.source->access() != RowSource::Access::any_order; });
+  if (!in_order) std::ranges::stable_partition(order, &Part::is_piece);  // they have the longer way to go
+  std::mutex turn;
+  Index next = 0;
   ScratchPool pool(threads_within_memory(largest, memory));
   in_parallel(std::ssize(order), threads_within_memory(largest, kPartsPerBuffer * memory), [&](Index i) {
-    read_and_send(*order[i], pool);
+    Buffer held;  // until the part is stored, since another try could not read it again
+    if (in_order) {
+      const std::lock_guard lock(turn);
+      i = std::exchange(next, std::ssize(order));  // a read that fails is the last
+      if (i == std::ssize(order)) return;
+      if (order[i]->sha256.empty() || needed(*order[i])) held = read_part(*order[i], pool);
+      next = i + 1;
+    }
+    read_and_send(*order[i], pool, held);
     const std::lock_guard lock(observer_mutex_);
     observer_.on_progress(done += order[i]->size(), total);
   });
@@ -158,12 +170,13 @@ bool Uploader::holds(const Part& part) const {
   return digests != stored_.end() && digests->second.contains(part.sha256);
 }
 
-void Uploader::read_and_send(Part& part, ScratchPool& pool) {
+void Uploader::read_and_send(Part& part, ScratchPool& pool, const Buffer& held) {
   if (!part.sha256.empty() && !needed(part)) return;
-  Buffer bytes = read_part(part, pool);
+  const auto read = [&] { return held.empty() ? read_part(part, pool) : held; };
+  Buffer bytes = read();
   if (part.is_piece) return send_pieces(record_of(part, bytes.view()));
   part.sha256 = to_hex(sha256(bytes.view()));
-  const auto lend = [&] { return bytes.empty() ? read_part(part, pool) : std::exchange(bytes, {}); };
+  const auto lend = [&] { return bytes.empty() ? read() : std::exchange(bytes, {}); };
   put(part, {.lend_body = lend, .lent_size = part.size()});
 }
 

@@ -98,7 +98,7 @@ class Uploader {
   std::vector<Json> declarations(const PartDigests& digests, std::string_view pieces) const;
   void list_parts(const std::string& query, const Endpoint& preferred);
   bool needed(const Part& part) const { return !closed_ && !holds(part); }
-  void read_and_send(Part& part, ScratchPool& pool);
+  void read_and_send(Part& part, ScratchPool& pool, const Buffer& held);
   void put(const Part& part, Request request);
   // Returns nothing if the job takes no more.
   std::optional<Json> call_while_open(const Request& request, const Endpoint& home);
