@@ -17,11 +17,13 @@ program circle
   call mpi_comm_rank(MPI_COMM_WORLD, rank, error)
   call mpi_comm_size(MPI_COMM_WORLD, ranks, error)
 
-  ! All ranks open the same id. With one of your own, a second run sends only what is missing.
+  ! All ranks open the same id, and name the same run. With an id of your own, name a new run
+  ! whenever the matrix changes: the number of the batch job will do.
   if (rank == 0) call farsolve_open(job, "", n, FARSOLVE_REAL)
   if (rank == 0) call farsolve_get(job, "id", id)
   call mpi_bcast(id, len(id), MPI_CHARACTER, 0, MPI_COMM_WORLD, error)
   if (rank /= 0) call farsolve_open(job, id, n, FARSOLVE_REAL)
+  call farsolve_set(job, "run", "first")
 
   first = n*rank/ranks + 1
   last = n*(rank + 1)/ranks

@@ -261,7 +261,7 @@ int farsolve_attach(const char* id, farsolve_job* job) {
 }
 
 int farsolve_close(farsolve_job job) {
-  return as_code([&] { handles().remove(job)->flush(); });
+  return as_code([&] { handles().remove(job)->close(); });
 }
 
 int farsolve_put(farsolve_job job, int64_t first_row, int64_t first_col, farsolve_array block) {

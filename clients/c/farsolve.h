@@ -1,8 +1,8 @@
 /* farsolve: solves very large dense systems Ax = b on a cluster, which $FARSOLVE_CONFIG names.
  *
  * A program opens a job, hands over A in blocks, commits it with b, and gets x. Many processes may open the
- * same id and each hand over some of A, in any layout and order. Each then flushes or closes, and one
- * commits.
+ * same id, set the same run, and each hand over some of A, in any layout and order. Each then flushes or
+ * closes, and one commits.
  *
  * Every function may be called from any thread. Rows and columns count from 0. The library holds at most
  * 256 MB, and no pointer to the caller's data except a callback's. A handle does not outlive a fork. */
@@ -53,14 +53,16 @@ farsolve_array farsolve_vector(int type, const void* data, int64_t rows);
 /* 0 is never a job, and a closed handle is never used again. */
 typedef int64_t farsolve_job;
 
-/* Begins or resumes the upload of an n x n matrix: what the cluster has is not sent again. Without an id
- * (NULL or ""), one is made up. Waits while the cluster's disks are short. */
+/* Begins the upload of an n x n matrix. What the cluster has of the same run is not sent again. Without an
+ * id (NULL or ""), one is made up. Waits while the cluster's disks are short. */
 int farsolve_open(const char* id, int64_t n, int type, farsolve_job* job);
 /* A job for new right-hand sides on the stored matrix of another. It takes no blocks. */
 int farsolve_open_on(const char* id, const char* matrix_of, farsolve_job* job);
 /* A job that exists, to wait for it or to get its x. */
 int farsolve_attach(const char* id, farsolve_job* job);
-/* Flushes a job that has not been committed, and frees the handle even if that fails. The job stays. */
+/* Flushes a job that has not been committed, and frees the handle even if that fails. The job stays.
+ * It fails with FARSOLVE_INVALID if the handle leaves blocks and has set no run, since nobody can commit
+ * them. */
 int farsolve_close(farsolve_job job);
 
 /* Hands over the block of A that begins at (first_row, first_col). It is copied, and sent in the background.
@@ -81,10 +83,13 @@ typedef int (*farsolve_callback)(void* context, int64_t first_row, int64_t first
 int farsolve_fill(farsolve_job job, int64_t first_row, int64_t first_col, int64_t rows, int64_t cols,
                   int order, farsolve_callback callback, void* context);
 
-/* Returns once the cluster has all that this handle was given. Any commit of the id may then take it. */
+/* Returns once the cluster has all that this handle was given. Any commit of its run may then take it. */
 int farsolve_flush(farsolve_job job);
 
-/* Sets an option for the commit:
+/* Sets an option:
+ *   run          a name for this attempt to hand over A, the same in all its processes, and new whenever A
+ *                changes. Set it before the first block. A commit takes only the blocks of its own run, and
+ *                without a name, only those of its own handle
  *   method       auto, low-rank or dense
  *   precision    auto or fp64
  *   panel_width  columns per step; by default the service chooses
@@ -100,7 +105,8 @@ int farsolve_commit(farsolve_job job, farsolve_array b);
  * `seconds`, unless that is negative, it gives up with FARSOLVE_UNAVAILABLE. */
 int farsolve_wait(farsolve_job job, double seconds);
 /* Waits, and writes x, which has b's shape and is complex if A or b is. x may be b's memory.
- * After a commit that has failed, in an outage too, the handle gets x only once a commit has succeeded. */
+ * After a commit that has failed, in an outage too, the handle gets x, or learns how the job
+ * has ended, only once a commit has succeeded. */
 int farsolve_result(farsolve_job job, farsolve_array x);
 
 /* Copies a field of the job's status, such as id, state or backward_error, as text. Without a field (NULL or

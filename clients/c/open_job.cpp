@@ -5,6 +5,7 @@
 
 #include "client/jobs.hpp"
 #include "core/api/label.hpp"
+#include "core/api/run.hpp"
 
 namespace farsolve::c_library {
 namespace {
@@ -22,6 +23,13 @@ template <class... Args>
 }
 
 const char* kind_of(Dtype dtype) { return dtype == pb::COMPLEX128 ? "complex" : "real"; }
+
+Error with_advice(Error refusal, const std::string& run) {
+  if (refusal.code == Code::incomplete && is_private_run(run))
+    refusal.message +=
+        ". Another handle's blocks count only if both have set the same run, with farsolve_set";
+  return refusal;
+}
 
 // Whatever it throws: a want of memory is no Failure.
 template <class Step>
@@ -139,8 +147,18 @@ void OpenJob::fill_again() {
 }
 
 void OpenJob::flush() {
-  if (takes_blocks_ && !broken_off_) blocks_->recognize_committed_matrix();
-  if (takes_blocks_) blocks_->flush(broken_off_);
+  if (takes_blocks_) blocks_->flush();
+}
+
+void OpenJob::close() {
+  flush();
+  if (!takes_blocks_ || !blocks_->has_blocks() || broken_off_ || commit_failed_) return;
+  if (!(std::lock_guard(mutex_), submission_.run.empty()) || status().at("state") != "uploading") return;
+  refuse(
+      "no commit can take the blocks of this handle, since it has named no run; if several processes hand "
+      "over "
+      "one matrix, each must call farsolve_set(job, \"run\", NAME) with the same name before its first "
+      "block");
 }
 
 void OpenJob::set(std::string_view option, const std::string& value) {
@@ -166,8 +184,13 @@ void OpenJob::set(std::string_view option, const std::string& value) {
   } else if (option == "label") {
     check_label(value).value();
     submission_.label = value;
+  } else if (option == "run") {
+    check_run_name(value).value();
+    if (blocks_) blocks_->name_run(value);
+    submission_.run = value;
   } else {
-    refuse("there is no option '{}'; there are method, precision, panel_width, transpose and label", option);
+    refuse("there is no option '{}'; there are run, method, precision, panel_width, transpose and label",
+           option);
   }
 }
 
@@ -191,37 +214,22 @@ void OpenJob::try_to_commit(const ArrayView& b) {
   broken_off_ = false;
   std::string missing;
   for (int refills = 0;; ++refills, fill_again()) {
-    flush();
-    if (takes_blocks_) blocks_->stand_by_pieces();
-    const auto job = capture([&] { return submit(submission); });
-    if (job) break;
+    const auto job = capture([&] {
+      if (blocks_) blocks_->prepare(submission);
+      return client::submit(cluster_, submission, {}).value();
+    });
+    if (job) {
+      const std::lock_guard lock(mutex_);
+      input_ = job->at("input_sha256");
+      break;
+    }
     if (takes_blocks_ && job.error().code == Code::incomplete) blocks_->send_again_what_is_put();
     const bool worth_asking = job.error().code == Code::incomplete && refills < kMostRefills &&
                               std::exchange(missing, job.error().message) != job.error().message &&
                               (std::lock_guard(mutex_), !fills_.empty());
-    if (!worth_asking) throw Failure(job.error());
+    if (!worth_asking) throw Failure(with_advice(job.error(), submission.run));
   }
   takes_blocks_ = false;
-}
-
-// Where others have left other numbers, a handle that has the whole matrix names its own, as a submission
-// does.
-Json OpenJob::submit(client::Submission submission) {
-  const auto try_once = [&] {
-    if (blocks_)
-      submission.own_parts = blocks_->digests(), submission.owns_all_parts = blocks_->has_whole_matrix();
-    return client::submit(cluster_, submission, {});
-  };
-  const auto job = try_once();
-  if (job || !takes_blocks_ || submission.owns_all_parts) return job.value();
-  if (job.error().code == Code::conflict) {
-    if (!blocks_->assemble_own_matrix()) blocks_->recognize_committed_matrix(/*after_conflict=*/true);
-    return (blocks_->has_whole_matrix() ? try_once() : job).value();
-  }
-  if (job.error().code != Code::incomplete) return job.value();
-  // An abandoned upload's senders may have promised to stay. If pieces are lost instead, that error stands.
-  const auto assembled = capture([&] { return blocks_->assemble_own_matrix(); });
-  return (assembled && assembled.value() ? try_once() : job).value();
 }
 
 Json OpenJob::status() { return client::status(cluster_, id_).value(); }
@@ -232,27 +240,36 @@ Json OpenJob::wait(std::optional<Seconds> timeout) {
     if (takes_blocks_ && job.at("state") == "uploading" && !timeout)
       refuse("job {} has not been committed; to wait for another process's commit, use farsolve_attach", id_);
   };
-  return client::wait_until_ended(cluster_, id_, kPollInterval, refuse_own_upload, deadline).value();
+  const std::string input = (std::lock_guard(mutex_), input_);
+  const Json ended =
+      client::wait_until_ended(cluster_, id_, kPollInterval, refuse_own_upload, deadline, input).value();
+  if (!ended.at("input_sha256").is_null()) check_meant(ended);  // or it was cancelled before any commit
+  return ended;
 }
 
 // Only a commit that succeeds compares the whole system with the job's.
-void OpenJob::check_meant(const Json& solved) {
+void OpenJob::check_meant(const Json& ended) {
   const auto doubt = [&](const char* why) {
-    throw Failure(error(
-        Code::conflict,
-        "the x of job {} may be that of other numbers: {}; farsolve_attach gets it all the same", id_, why));
+    throw Failure(
+        error(Code::conflict,
+              "the outcome of job {} may be that of other numbers: {}; farsolve_attach gets it all the same",
+              id_, why));
   };
   if (commit_failed_) doubt("the latest commit of this handle has failed, and must be repeated");
   if (blocks_ && broken_off_) doubt("the latest block of this handle was refused");
-  if (!committed_ && !lender_.empty() && solved.at("matrix_of") != lender_ && solved.at("id") != lender_)
+  if (!committed_ && !lender_.empty() && ended.at("matrix_of") != lender_ && ended.at("id") != lender_)
     doubt("it was not committed on the matrix that this handle was opened on");
   if (const std::lock_guard lock(mutex_); has_set_transpose_) {
-    const bool is_complex = client::matrix_dtype_in(solved) == pb::COMPLEX128;
-    if (solved.value("transpose", false) != submission_.transpose ||
-        (is_complex && solved.value("conjugate", false) != submission_.conjugate))
+    const bool is_complex = client::matrix_dtype_in(ended) == pb::COMPLEX128;
+    if (ended.value("transpose", false) != submission_.transpose ||
+        (is_complex && ended.value("conjugate", false) != submission_.conjugate))
       doubt("it was committed with another transpose than this handle has set");
   }
-  if (blocks_ && !committed_) blocks_->confirm();
+  if (committed_) return;
+  if (blocks_ && blocks_->has_blocks()) return blocks_->confirm();
+  const std::string run = (std::lock_guard(mutex_), submission_.run);
+  if (!run.empty() && ended.value("/uploads/0/run"_json_pointer, "") != run)
+    doubt("it was committed by another run than this handle has set");
 }
 
 void OpenJob::download(const Json& solved, const ArrayView& x) {
@@ -263,7 +280,6 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
     refuse("x is {} and {} x {}, and the array for it is {} and {} x {}", kind_of(dtype), shape[0], cols,
            kind_of(x.dtype), x.rows, x.cols);
   }
-  check_meant(solved);
   const Bytes each = entry_bytes(x.dtype);
   client::stream_result(cluster_, solved, [&](Bytes offset, std::string_view bytes) {
     if (offset + std::ssize(bytes) > x.size()) throw Failure(client::unexpected_reply());

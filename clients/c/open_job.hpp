@@ -27,17 +27,20 @@ class OpenJob {
 
   const std::string& id() const { return id_; }
 
-  // Until the next block is taken whole, what the handle has sent is no finished share.
+  // Until the next block is taken whole, the handle may mean other numbers than it has sent.
   void expect_block() { broken_off_ = true; }
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
   void fill(const Fill& fill);
   // Does nothing if the job takes no blocks.
   void flush();
+  // Flushes, and fails if that leaves blocks which no commit can take.
+  void close();
   void set(std::string_view option, const std::string& value);
   void commit(const std::function<ArrayView()>& checked_b);
 
   Json status();
-  // Returns the job once it has ended.
+  // Returns the job once it has ended. Fails with conflict if it may have other numbers than this handle
+  // means.
   Json wait(std::optional<Seconds> timeout);
   void download(const Json& solved, const ArrayView& x);
   // With client::cancel, say.
@@ -49,8 +52,7 @@ class OpenJob {
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
   void fill_again();
   void try_to_commit(const ArrayView& b);
-  Json submit(client::Submission submission);
-  void check_meant(const Json& solved);
+  void check_meant(const Json& ended);
 
   const std::string id_;
   std::string lender_;  // of the matrix, as the service spells its id
@@ -58,12 +60,13 @@ class OpenJob {
   std::optional<client::BlockUpload> blocks_;
   std::optional<std::counting_semaphore<>> fill_buffers_;
   std::atomic<bool> takes_blocks_ = false;
-  std::atomic<bool> broken_off_ = false;  // the latest block has failed, so the others are no finished share
+  std::atomic<bool> broken_off_ = false;  // the latest block has failed
   std::atomic<bool> committed_ = false;
   std::atomic<bool> commit_failed_ = false;  // so the job, if there is one, may have other numbers
 
   std::mutex mutex_;
   client::Submission submission_;
+  std::string input_;  // the digest of what it has committed
   bool has_set_transpose_ = false;
   std::vector<Fill> fills_;
 };

@@ -223,7 +223,8 @@ class CollectiveSolve {
   // The root makes up the id.
   int open() {
     const auto open_once = [&](const char* id) {
-      return job_ ? FARSOLVE_OK : farsolve_open(id, a_.rows, a_.type, &job_);
+      const int code = job_ ? FARSOLVE_OK : farsolve_open(id, a_.rows, a_.type, &job_);
+      return code == FARSOLVE_OK ? farsolve_set(job_, "run", name_) : code;  // a new id has only this run
     };
     if (const int code = agree(grid_.is_root() ? open_once(nullptr) : FARSOLVE_OK); code != FARSOLVE_OK)
       return code;

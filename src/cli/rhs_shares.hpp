@@ -13,16 +13,7 @@ void write_rhs_share(const client::GeneratedRows& a, const std::string& example,
                      const std::string& name);
 bool can_name_its_rows(const std::string& name);
 
-// Checks that the shares among the files of b, if there are any, have each row once.
-class RhsCover {
- public:
-  void add(const std::string& name);
-  void check(Index n) const;
-
- private:
-  std::string origin_;  // the example and its seed
-  Index rows_ = 0;
-  std::uint64_t fingerprint_ = 0;
-};
+// The b of which each file has some entries, and zeros elsewhere. Two files may not both have an entry.
+std::unique_ptr<client::RowSource> join_rhs_shares(const std::vector<std::string>& files);
 
 }  // namespace farsolve::cli

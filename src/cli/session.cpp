@@ -64,7 +64,7 @@ client::UploadObserver show_upload_on(ProgressBar& bar) {
           .poll_interval = Seconds(bar.visible() ? 0.25 : 2)};
 }
 
-Json follow(Failover& cluster, const std::string& id, const std::string& output) {
+Json follow(Failover& cluster, const std::string& id, const std::string& output, const std::string& input) {
   advise_on_interrupt(
       fmt::format("job {0} carries on. `farsolve wait {0}` returns to it, `farsolve result {0} -o {1}` then "
                   "writes x, and `farsolve cancel {0}` stops it",
@@ -88,7 +88,8 @@ Json follow(Failover& cluster, const std::string& id, const std::string& output)
     }
     show_job_on(bar, job);
   };
-  return client::wait_until_ended(cluster, id, Seconds(bar.visible() ? 0.25 : 2), show).value();
+  return client::wait_until_ended(cluster, id, Seconds(bar.visible() ? 0.25 : 2), show, Instant::max(), input)
+      .value();
 }
 
 Status write_result(Failover& cluster, const Json& job, client::ArrayWriter& file) {

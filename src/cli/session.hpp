@@ -17,7 +17,8 @@ void advise_to_repeat(const std::string& id);
 client::UploadObserver show_upload_on(ProgressBar& bar);
 
 // Waits, with a progress bar, until the job has ended. It says when the cluster is down.
-Json follow(client::Failover& cluster, const std::string& id, const std::string& output = "x.npy");
+Json follow(client::Failover& cluster, const std::string& id, const std::string& output = "x.npy",
+            const std::string& input = {});
 
 // Fetches a solved job's x into the file. If the file cannot be written, the error says how to get x.
 Status write_result(client::Failover& cluster, const Json& job, client::ArrayWriter& file);

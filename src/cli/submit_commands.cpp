@@ -2,8 +2,6 @@
 
 #include <mutex>
 #include <optional>
-#include <ranges>
-#include <thread>
 
 #include "cli/report.hpp"
 #include "cli/rhs_shares.hpp"
@@ -14,6 +12,7 @@
 #include "client/rows/steady_rows.hpp"
 #include "client/upload/piped_upload.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/run.hpp"
 #include "job/protocol/wire.hpp"
 #include "numeric/low_rank/compression/sample.hpp"
 
@@ -40,32 +39,16 @@ struct Options {
   std::string dtype = name_of(pb::FLOAT64);
   Index first_row = 0;
   std::string share;
+  std::optional<std::string> run;
   bool only_missing = false;
   bool stay = false;
   std::string example;
   examples::Seed seed = kDefaultSeed;
 };
 
-// For senders that have stayed to close a gap, or to get on with it.
-constexpr Seconds kTimeoutWithSenders{60}, kTimeToSend{3};
 constexpr Bytes kLongFirstPass = 256 * kMiB;  // enough to show its progress
 
 [[noreturn]] void misuse(const std::string& message) { throw Failure({Code::invalid, message}); }
-
-Result<Json> submit_with_senders(client::Failover& cluster, const client::Submission& submission,
-                                 ProgressBar& bar) {
-  std::string missing;
-  for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {
-    const auto job = client::submit(cluster, submission, show_upload_on(bar));
-    if (job || job.error().code != Code::incomplete ||
-        !client::status(cluster, submission.id)->value("rereadable", false))
-      return job;
-    const Instant now = std::chrono::steady_clock::now();
-    if (std::exchange(missing, job.error().message) != job.error().message) changed_at = now;
-    if (now - changed_at > kTimeoutWithSenders) return job;
-    bar.say("waiting for the senders of the rows that are missing");
-  }
-}
 
 // What the service's own sample will find, known in time to choose the order of the upload. The middle rows
 // are dear to read from a file that is stored by columns, so the first must fail too.
@@ -108,6 +91,7 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   const client::Submission submission{.id = id,
                                       .matrix = a,
                                       .matrix_of = options.matrix_of,
+                                      .run = options.run.value_or(""),
                                       .rhs = &b,
                                       .fp64_only = options.precision == "fp64",
                                       .panel_width = options.panel_width,
@@ -120,7 +104,7 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .method = options.method,
                                       .looks_dense = a && options.method == "auto" && looks_dense(*a),
                                       .first_pass = first_pass};
-  Json job = submit_with_senders(cluster, submission, bar).value();
+  Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
 }
@@ -169,10 +153,10 @@ void solve(Invocation& invocation, const Options& options) {
     misuse(fmt::format("{} holds b; write x to a file of its own", options.output));
   const auto cluster = connect(invocation);
   input.read_rhs_through();
-  const std::string id = acknowledge(*cluster, options, input.a.get(), *input.b).at("id");
+  const Json queued = acknowledge(*cluster, options, input.a.get(), *input.b);
   // Once the job is acknowledged, no outage is a reason to give up.
   for (;;) {
-    const Json job = follow(*cluster, id, options.output);
+    const Json job = follow(*cluster, queued.at("id"), options.output, queued.at("input_sha256"));
     const Status written = job.at("state") == "solved" ? write_result(*cluster, job, output) : Status();
     if (!written && written.error().code == Code::unavailable) continue;
     written.value();
@@ -215,7 +199,7 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
   if (options.share == "home") {
     if (invocation.via.empty()) misuse("--share home needs --via, to name this machine's worker");
     upload.wanted = [via = invocation.via](Index, const client::Endpoint& home) { return home.name == via; };
-    upload.by_homes = !options.output.empty();
+    upload.by_homes = true;
   } else {
     upload.wanted = [share = Share::parse(options.share).value()](Index part, const client::Endpoint&) {
       return part % share.count == share.index;
@@ -234,7 +218,8 @@ void upload_from_pipe(Invocation& invocation, const Options& options, const clie
     misuse("a pipe takes --first-row, and not --share, --only-missing or --stay");
   const auto counts = [&] {
     ProgressBar bar;
-    const client::PipedUpload upload{*options.id, pipe, options.n, options.first_row, options.user};
+    const client::PipedUpload upload{*options.id,       pipe,         options.n,
+                                     options.first_row, options.user, options.run.value_or("")};
     return client::upload_piped_rows(*connect(invocation), upload, show_upload_on(bar)).value();
   }();
   report_upload(invocation, *options.id, counts);
@@ -243,7 +228,10 @@ void upload_from_pipe(Invocation& invocation, const Options& options, const clie
 void upload(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
   advise_to_repeat(*options.id);
-  client::RowUpload upload{.id = *options.id, .only_missing = options.only_missing, .user = options.user};
+  client::RowUpload upload{.id = *options.id,
+                           .only_missing = options.only_missing,
+                           .user = options.user,
+                           .run = options.run.value_or("")};
   std::unique_ptr<RowSource> file;
   client::RowRange file_rows{};
   std::optional<client::GeneratedRows> generated;
@@ -263,63 +251,22 @@ void upload(Invocation& invocation, const Options& options) {
   };
   const auto counts = [&] {
     ProgressBar bar;
-    // This machine's own worker is the likeliest to have been lost with its rows.
-    Invocation later = invocation;
-    if (options.share == "home") later.via.clear();
-    const auto cluster = connect(later);
+    // With `home`, --via only chooses the rows, and the sender outlives that worker.
+    auto cluster = connect(invocation);
+    Invocation anywhere = invocation;
+    anywhere.via.clear();
+    if (options.share == "home") cluster = connect(anywhere);
     if (file) upload.first_pass = [&] { read_through(*file, file_rows, upload.first_row, bar); };
     if (options.stay) {
-      upload.stay = [&]() -> client::Failover& {
+      upload.stay = [&] {
         write_rhs();
         bar.say("all rows are sent; staying until the job is acknowledged");
-        return *cluster;
       };
     }
-    return client::upload_rows(*connect(invocation), upload, show_upload_on(bar)).value();
+    return client::upload_rows(*cluster, upload, show_upload_on(bar)).value();
   }();
   if (!options.stay) write_rhs();
   report_upload(invocation, upload.id, counts);
-}
-
-// Shares of b that were dealt in two ways have some rows in common, with the very same entries.
-bool repeats_some_rows(const RowSource& sum, const RowSource& share) {
-  if (sum.rows() != share.rows() || sum.numbers_per_row() != share.numbers_per_row()) return false;
-  std::vector<double> had(sum.rows() * sum.numbers_per_row()), comes(had.size());
-  sum.read(0, had), share.read(0, comes);
-  bool some_shared = false, some_apart = false;
-  for (std::size_t i = 0; i < had.size(); ++i) {
-    const bool shared = had[i] != 0 && comes[i] != 0;
-    if (shared && had[i] != comes[i]) return false;
-    some_shared |= shared, some_apart |= had[i] != comes[i];
-  }
-  return some_shared && some_apart;
-}
-
-std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
-  RhsCover cover;
-  const auto open = [&](const std::string& name) {
-    auto file = client::open_array(name, Wanted::rhs).value();
-    cover.add(name);
-    client::read_through(*file, {0, file->rows()});
-    return file;
-  };
-  auto first = open(files.front());
-  if (files.size() == 1) return cover.check(first->rows()), std::move(first);
-  auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector(),
-                                                    first->dtype());
-  sum->add(*first);
-  for (const std::string& file : files | std::views::drop(1)) {
-    const auto share = open(file);
-    if (repeats_some_rows(*sum, *share)) {
-      misuse(
-          fmt::format("{} repeats some entries of the files before it, so these shares of b overlap; if they "
-                      "are meant to, add them up yourself",
-                      file));
-    }
-    sum->add(*share);
-  }
-  cover.check(sum->rows());
-  return sum;
 }
 
 std::unique_ptr<RowSource> generate_rhs(const Options& options, Index n) {
@@ -332,7 +279,7 @@ void commit(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty()) misuse("give either b.npy or --example");
   const auto cluster = connect(invocation);
   const auto b = options.example.empty()
-                     ? sum_of_files(options.files)
+                     ? join_rhs_shares(options.files)
                      : generate_rhs(options, client::status(*cluster, *options.id)->at("n"));
   const Json job = acknowledge(*cluster, options, nullptr, *b);
   print_outcome(invocation, job, job_report(job));
@@ -340,6 +287,18 @@ void commit(Invocation& invocation, const Options& options) {
 
 void add_user_option(CLI::App& command, Options& options) {
   command.add_option("--user", options.user, "For admins: whose turn in the queue the job takes");
+}
+
+void add_run_option(CLI::App& command, Options& options) {
+  command
+      .add_option(
+          "--run", options.run,
+          "A name for this attempt, the same for all its uploads and its commit, and new whenever the "
+          "matrix changes. Rows count only for a commit of the same run. Senders that --stay need none")
+      ->check([](const std::string& name) {
+        const Status valid = check_run_name(name);
+        return valid ? "" : valid.error().message;
+      });
 }
 
 void add_solver_options(CLI::App& command, Options& options) {
@@ -385,6 +344,7 @@ void add_upload_options(CLI::App& command, Options& options) {
   command.add_option("file", options.files, "A file of any consecutive rows, or a pipe; - is standard input")
       ->expected(0, 1);
   command.add_option("--id", options.id, "The job's id, the same on every machine")->required();
+  add_run_option(command, options);
   command.add_option("--n", options.n, "The order of the matrix")
       ->required()
       ->check(CLI::Range(Index(1), kMaxOrder));
@@ -397,10 +357,10 @@ void add_upload_options(CLI::App& command, Options& options) {
       ->excludes(share, example);
   add_user_option(command, options);
   // Gains: a repeated upload sends only the gaps. The time saved was not measured, and the rows are still
-  // read once (journal/0617). Off, since it trusts whatever an earlier run finished under this id
-  // (journal/0612). Turn it on to fill gaps in a matrix that has not changed since.
-  CLI::Option* only_missing = command.add_flag("--only-missing", options.only_missing,
-                                               "Trust every part of an upload that has finished");
+  // read once (journal/0617). Off, since it trusts whatever was sent under the name of its run
+  // (journal/1030). Turn it on to fill gaps in a matrix that has not changed since.
+  CLI::Option* only_missing =
+      command.add_flag("--only-missing", options.only_missing, "Trust every part that this run has stored");
   // Gains: the solve starts before the parity is made, which gave x after 83.8 s instead of 97.0 at n =
   // 64,000 on 64 machines (journal/0501). Off, since the command then ends only after somebody else's commit,
   // so a script that uploads and then commits would wait for ever. Turn it on for a large matrix, at all its
@@ -444,9 +404,11 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
 
   CLI::App& committing = add("commit", "Add b to the rows that were uploaded, and queue the job", commit);
   committing.add_option("id", options->id, "The job")->required();
-  committing.add_option("files", options->files, "b.npy, or several files whose sum is b");
+  committing.add_option("files", options->files,
+                        "b.npy, or several files that each have some of its entries, and zeros elsewhere");
   add_example_options(committing, *options,
                       "Generate this example's b, which takes a pass over all its rows");
+  add_run_option(committing, *options);
   add_solver_options(committing, *options);
 }
 

@@ -53,19 +53,21 @@ bool has_ended(const Json& job) {
   return state == "solved" || state == "failed" || state == "cancelled";
 }
 
-Result<Json> status(Failover& cluster, const std::string& id, Seconds wait) {
+Result<Json> status(Failover& cluster, const std::string& id, Seconds wait, const std::string& input) {
+  const std::string query = input.empty() ? "?" : "?input=" + escape(input) + "&";
   const Index outages = cluster.outages_seen();
-  const auto job = cluster.call({"GET", fmt::format("{}?wait_s={}", job_path(id), wait.count())});
+  const auto job = cluster.call({"GET", fmt::format("{}{}wait_s={}", job_path(id), query, wait.count())});
   if (!job || job->at("state") != "paused" || cluster.outages_seen() > outages) return job;
   cluster.look_again();
-  return cluster.call({"GET", job_path(id)});
+  return cluster.call({"GET", job_path(id) + query + "wait_s=0"});
 }
 
 Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds interval,
-                              const std::function<void(const Json& job)>& observe, Instant deadline) {
+                              const std::function<void(const Json& job)>& observe, Instant deadline,
+                              const std::string& input) {
   const auto left = [&] { return deadline - Instant(std::chrono::steady_clock::now()); };
   for (Seconds wait(0);; wait = std::clamp(left(), Seconds(0), interval)) {
-    const auto job = status(cluster, id, wait);
+    const auto job = status(cluster, id, wait, input);
     if (!job && job.error().code != Code::unavailable) return job;
     if (job) observe(job.value());
     if (job && has_ended(job.value())) return job;
@@ -109,7 +111,8 @@ Dtype result_dtype(const Json& job) { return parse_dtype(job.value("dtype", name
 
 Status stream_result(Failover& cluster, const Json& job, const Request::Sink& sink) {
   RunningDigest digest;
-  Request request{"GET", job_path(job.at("id")) + "/result"};
+  Request request{
+      "GET", job_path(job.at("id")) + "/result?input=" + escape(job.at("input_sha256").get<std::string>())};
   request.sink = [&](Bytes offset, std::string_view piece) {
     if (offset == 0) digest = {};
     digest.add(piece);

@@ -17,13 +17,15 @@ std::string generate_job_id();
 bool has_ended(const Json& job);
 
 // Answers `wait` later, or as soon as the job ends. Paused only if no worker in reach has a quorum.
-Result<Json> status(Failover& cluster, const std::string& id, Seconds wait = {});
+// With the `input_sha256` that the caller means, this and the next fail with conflict if the job has another.
+Result<Json> status(Failover& cluster, const std::string& id, Seconds wait = {},
+                    const std::string& input = {});
 
 // Waits through any outage until the job has ended, showing it to `observe` about every `interval`. Past
 // the deadline it fails with unavailable.
 Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds interval,
                               const std::function<void(const Json& job)>& observe,
-                              Instant deadline = Instant::max());
+                              Instant deadline = Instant::max(), const std::string& input = {});
 
 // These name the job that they find, so a copy that a worker carries out late cannot hit a later one.
 Result<Json> cancel(Failover& cluster, const std::string& id);

@@ -171,9 +171,8 @@ class Calibrator {
 
 Bytes stored_by(const std::vector<control::Upload>& uploads, store::Store& store) {
   std::vector<std::string> buckets;
-  for (const control::Upload& upload : uploads) {
-    for (const auto kind : {"matrix", "rhs"}) buckets.push_back(bucket_name(kind, upload.id));
-  }
+  for (const control::Upload& upload : uploads)
+    std::ranges::copy(upload.claim.buckets(), back_inserter(buckets));
   return store.room(buckets).stored;
 }
 

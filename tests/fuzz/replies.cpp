@@ -54,7 +54,7 @@ void run_a_job(const Address& address, const Json& document) {
   Failover cluster({{"worker", "site", address}}, Login(), Failover::Reach::only_these);
   const Ones ones;
   as_a_command([&] { submit(cluster, {.id = "job", .matrix = &ones, .rhs = &ones}, {}).value(); });
-  as_a_command([&] { upload_rows(cluster, {.id = "job", .rows = &ones}, {}).value(); });
+  as_a_command([&] { upload_rows(cluster, {.id = "job", .rows = &ones, .run = "run"}, {}).value(); });
   as_a_command([&] {
     ArrayWriter file(std::filesystem::temp_directory_path() / "farsolve-fuzz.mtx");
     download_result(cluster, document, file).value();

@@ -6,6 +6,7 @@
 #include "client/jobs.hpp"
 #include "client/upload/draft_memory.hpp"
 #include "core/api/part_assembly.hpp"
+#include "core/api/run.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -64,8 +65,27 @@ BlockUpload::BlockUpload(Failover& cluster, std::string id, Json shape, UploadOb
       uploader_(cluster, id_, observer_),
       cut_{shape_.at("n"), parse_dtype(shape_.at("dtype").get<std::string>()).value()},
       draft_memory_(DraftMemory::shared()),
+      fingerprint_(id_, cut_),
       queue_(kSendingMemory) {
+  Json admission = shape_;
+  admission["admit_only"] = true;
+  Uploader(cluster_, id_, observer_).open(admission);
+  std::random_device random;
+  shape_["run"] = fmt::format("{}{:08x}{:08x}{:08x}", kPrivateRunMark, random(), random(), random());
+}
+
+void BlockUpload::name_run(const std::string& run) {
+  const std::lock_guard lock(taking_);
+  if (shape_.at("run") == run) return;
+  if (joined_) throw Failure(error(Code::invalid, "the run must be set before the first block"));
+  shape_["run"] = run;
+}
+
+void BlockUpload::join() {
+  if (joined_) return;
+  shape_["rereadable"] = rereadable_.load();
   uploader_.open(shape_);
+  joined_ = true;
 }
 
 void BlockUpload::open_again() {
@@ -85,7 +105,7 @@ void BlockUpload::despite_expiry(const std::function<void()>& request) {
 void BlockUpload::declare_not_rereadable() {
   const std::lock_guard lock(taking_);
   try {
-    if (rereadable_.exchange(false)) queue_.add(1, [this] { open_again(); });
+    if (rereadable_.exchange(false) && joined_) queue_.add(1, [this] { open_again(); });
   } catch (const std::bad_alloc&) {
     rereadable_ = true;
     throw;
@@ -109,10 +129,10 @@ void BlockUpload::put(const StridedRange& rows, const StridedRange& columns, con
 
 void BlockUpload::take(const MatrixPiece& piece, const ArrayView& entries) {
   const Index part = piece.part(cut_);
-  {
-    const std::lock_guard lock(sending_);
-    assembled_.clear();
-  }
+  join();
+  is_flushed_ = false;
+  recognised_input_ = nullptr;
+  recognised_parts_.clear();
   if (entries.size() == cut_.size(part)) {
     queue_.await_room(entries.size());
     const Buffer bytes = Buffer::allocate(entries.size());
@@ -173,10 +193,11 @@ void BlockUpload::send_part(Index index, Buffer bytes) {
   enqueue(bytes.size(), bytes.size(), [this, index, bytes] {
     Part part{"matrix", index, cut_.dtype};
     uploader_.send(part, bytes.view());
+    const auto terms = fingerprint_.sum_of(MatrixPiece::whole(cut_, index), bytes.as<const double>());
     const std::lock_guard lock(sending_);
-    std::string& digest = digests_.try_emplace(index, part.sha256).first->second;
-    if (digest != part.sha256) may_disagree_ = has_replaced_a_part_ = true, digest = part.sha256;
-    undeclared_.emplace(index, part.sha256);
+    const auto [known, is_new] = digests_.try_emplace(index, part.sha256);
+    if (is_new) fingerprint_.add(terms);
+    has_replaced_a_part_ |= known->second != part.sha256;
   });
 }
 
@@ -201,9 +222,14 @@ void BlockUpload::send_some_drafts(Home& home) {
     at += record.size();
   }
   enqueue(size, size - std::ssize(batch) * PieceRecord::kHeaderSize, [this, records] {
-    for (const PieceRecord& record : PieceRecord::split(records, cut_))
+    std::vector<Fingerprint::Sum> terms;
+    for (const PieceRecord& record : PieceRecord::split(records, cut_)) {
       PieceRecord::seal(record.piece(), record.bytes());
+      terms.push_back(fingerprint_.sum_of(record.piece(), record.numbers()));
+    }
     uploader_.send_pieces(records);
+    const std::lock_guard lock(sending_);
+    for (const Fingerprint::Sum& of_piece : terms) fingerprint_.add(of_piece);
   });
   // Only now: the drafts may be the only copy, and memory may have run out above.
   for (const Draft* draft : batch) home.cost -= draft->cost();
@@ -215,7 +241,6 @@ void BlockUpload::send_some_drafts(Home& home) {
     if (drafts.of_part.empty()) home.parts.erase(home.parts.begin());
   }
   offered_ += std::ssize(batch);
-  may_disagree_ = true;
 }
 
 void BlockUpload::enqueue(Bytes size, Bytes of_matrix, std::function<void()> send) {
@@ -239,117 +264,96 @@ void BlockUpload::send_everything() {
   knows_what_is_stored_ = false;
 }
 
-void BlockUpload::flush(bool unfinished) {
+void BlockUpload::flush() {
   const std::lock_guard lock(taking_);
+  if (!is_flushed_) finish();
+}
+
+// Nobody is sending once it has sent everything, so it needs no lock for what the senders note.
+void BlockUpload::finish() {
   send_everything();
-  if (!unfinished) declare();
-  // Only a sender that has the whole matrix can tell whether a committed job is the same.
-  if (uploader_.closed() && !has_whole_matrix()) throw Failure(takes_no_more(id_));
+  Json job;
+  despite_expiry([&] { job = uploader_.finish(); });
+  const bool fills_gaps = job.at("takes_parts") == true && !uploader_.closed();
+  if (!is_committed(job)) {
+    // Its id has come free since it refused some blocks, which a commit names as gaps.
+    if (uploader_.closed()) open_again(), uploader_.reopen();
+  } else if (uploader_.went_into(job) || recognised_input_ == job.at("input_sha256")) {
+    // There is nothing to compare.
+  } else if (uploader_.is_whole_matrix(digests_)) {
+    if (fills_gaps) uploader_.await_assembly();
+    hold_to(job);
+  } else if (!fills_gaps) {
+    const Status compared = capture([&] { uploader_.compare(job, digests_); });
+    if (uploader_.closed() && (compared || compared.error().code == Code::conflict))
+      throw Failure(takes_no_more(id_));
+    compared.value();
+  }
+  is_flushed_ = true;
+}
+
+// For a sender of the whole matrix. The fingerprints tell at once, unless some entries were put twice.
+void BlockUpload::hold_to(const Json& committed) {
+  refuse_two_contents();
+  if (committed.at("fingerprint") != fingerprint_.hex()) {
+    uploader_.compare(committed, digests_);
+    PartDigests parts;
+    for (const std::string& digest : uploader_.matrix_of(committed)) parts.emplace(std::ssize(parts), digest);
+    recognised_parts_ = std::move(parts);
+  }
+  recognised_input_ = committed.at("input_sha256");
+}
+
+void BlockUpload::refuse_two_contents() const {
+  if (!has_replaced_a_part_) return;
+  throw Failure(error(Code::conflict,
+                      "job {} cannot have the blocks of this handle, which has put different numbers in the "
+                      "same rows",
+                      id_));
+}
+
+void BlockUpload::prepare(Submission& submission) {
+  const std::lock_guard lock(taking_);
+  if (!joined_ && submission.run.empty()) return;
+  join();
+  finish();
+  refuse_two_contents();
+  submission.run = shape_.at("run");
+  submission.own_shape = cut_;
+  submission.own_parts = recognised_parts_.empty() ? digests_ : recognised_parts_;
+  if (uploader_.is_whole_matrix(digests_)) submission.own_fingerprint = fingerprint_.hex();
 }
 
 void BlockUpload::check_taken() const {
   if (uploader_.closed()) throw Failure(takes_no_more(id_));
 }
 
-void BlockUpload::stand_by_pieces() {
+void BlockUpload::abort() {
   const std::lock_guard lock(taking_);
   if (offered_ == 0) return;
-  const auto job = status(cluster_, id_);
-  const bool has_expired = !job && job.error().code == Code::not_found;
-  if (!has_expired && job->at("created_at_s") == uploader_.job().at("created_at_s")) return;
-  if (has_expired) open_again();
-  // The commit holds an open upload to its whole parts by itself.
-  if (!may_disagree_ && (has_expired || job->at("state") == "uploading" || has_whole_matrix())) return;
-  send_everything();
-  uploader_.forget_what_is_declared();
-  if (!has_expired && job->at("state") != "uploading")
-    std::ranges::copy(digests(), std::inserter(undeclared_, undeclared_.end()));
-  declare();
-  if (uploader_.closed()) throw Failure(takes_no_more(id_));
+  queue_.drain();  // or some would reach the run's next upload
+  uploader_.abort();
 }
 
-// Only a commit that names all parts can do without the refusal of what was dropped meanwhile.
-void BlockUpload::send_again_what_is_put() {
-  const std::lock_guard lock(taking_);
-  if (has_whole_matrix()) uploader_.reopen();
-}
+void BlockUpload::send_again_what_is_put() { uploader_.reopen(); }
 
 void BlockUpload::confirm() {
   const std::lock_guard lock(taking_);
+  if (!joined_) return;
   send_everything();
-  declare();
-  // Of a part's two contents, `digests_` has only that whose send has ended last.
-  if (has_replaced_a_part_) {
-    throw Failure(error(Code::conflict,
-                        "job {} cannot have the blocks of this handle, which has put different numbers in "
-                        "the same rows; farsolve_attach gets its x all the same",
-                        id_));
-  }
-  uploader_.confirm(cluster_, digests());
+  refuse_two_contents();
+  const Json job = uploader_.finish();
+  if (job.at("fingerprint") != fingerprint_.hex()) uploader_.confirm(job, digests_);
 }
 
 std::vector<bool> BlockUpload::stored_parts() {
   const std::lock_guard lock(taking_);
   send_everything();
-  despite_expiry([&] { uploader_.learn_what_is_declared(); });
+  despite_expiry([&] { uploader_.learn_what_is_stored(); });
   knows_what_is_stored_ = true;
   std::vector<bool> stored;
-  const std::lock_guard sending(sending_);
-  for (Index index = 0; index < cut_.count(); ++index) {
-    const auto own = digests_.find(index);
-    if (own != digests_.end() && !uploader_.holds_declared(index)) undeclared_.insert(*own);
-    stored.push_back(
-        own == digests_.end()
-            ? uploader_.holds_declared(index)
-            : uploader_.holds(
-                  {.kind = "matrix", .index = index, .dtype = cut_.dtype, .sha256 = own->second}));
-  }
+  for (Index index = 0; index < cut_.count(); ++index) stored.push_back(uploader_.holds_any(index));
   return stored;
-}
-
-// Nobody is sending. A part that was put with two contents is declared with both.
-void BlockUpload::declare() {
-  do {
-    const PartDigests some(undeclared_.begin(), undeclared_.end());
-    despite_expiry([&] { uploader_.declare(some); });
-    std::erase_if(undeclared_, [&](const auto& part) { return some.at(part.first) == part.second; });
-  } while (!undeclared_.empty());
-}
-
-bool BlockUpload::assemble_own_matrix() {
-  const std::lock_guard lock(taking_);
-  send_everything();
-  if (has_replaced_a_part_) return false;
-  const auto made = capture([&] { return uploader_.assemble_own_pieces(digests_); });
-  if (!made && made.error().code == Code::conflict) return false;
-  if (!made && made.error().code == Code::invalid) throw Failure({Code::incomplete, made.error().message});
-  const std::lock_guard sending(sending_);
-  assembled_ = made.value();
-  return !assembled_.empty();
-}
-
-void BlockUpload::recognize_committed_matrix(bool after_conflict) {
-  const std::lock_guard lock(taking_);
-  send_everything();
-  if (!(after_conflict || uploader_.closed()) || has_replaced_a_part_ || has_whole_matrix()) return;
-  const auto of_job = capture([&] { return uploader_.compare_with_job(digests_); });
-  // The flush declares the blocks, and gets the refusal that is due. Or the conflict stands.
-  if (!of_job && of_job.error().code != Code::unavailable) return;
-  PartDigests parts = of_job.value();
-  const std::lock_guard sending(sending_);
-  assembled_ = std::move(parts);
-}
-
-PartDigests BlockUpload::digests() const {
-  const std::lock_guard lock(sending_);
-  PartDigests all = digests_;
-  all.insert(assembled_.begin(), assembled_.end());
-  return all;
-}
-
-bool BlockUpload::has_whole_matrix() const {
-  const std::lock_guard lock(sending_);
-  return !assembled_.empty() || (std::ssize(digests_) == cut_.count() && !may_disagree_);
 }
 
 }  // namespace farsolve::client

@@ -15,43 +15,38 @@ class DraftMemory;
 // Any number of threads may call it. Calls throw Failure, and are safe to repeat.
 class BlockUpload {
  public:
-  // Creates the job if need be. `shape` is the document that does so.
+  // Creates the job if need be. `shape` is the document that does so. The upload is opened with the first
+  // block.
   BlockUpload(Failover& cluster, std::string id, Json shape, UploadObserver observer = {});
   // Drops what has not been sent.
   ~BlockUpload() { closing_ = true; }
 
   const MatrixParts& cut() const { return cut_; }
 
+  // Without a name, the run is private. It must come before the first block.
+  void name_run(const std::string& run);
+  bool has_blocks() const { return joined_; }
   // Tells the service that this sender cannot read its rows again, if `shape` said that it can.
   void declare_not_rereadable();
   // Copies the block, which is these rows and columns of A. If an entry is not finite, none is taken.
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
-  // Returns once the cluster has all that was put. Unless the share is `unfinished`, any commit may take it.
-  void flush(bool unfinished = false);
+  // Returns once the cluster has all that was put. If the job has been committed without that, it fails with
+  // conflict, unless this is the whole of the job's matrix.
+  void flush();
   // For a sender that will not commit, and so would not learn that the job has refused its whole matrix.
   void check_taken() const;
-  // For a commit from here: if the upload has expired and been begun again, its pieces are declared anew.
-  void stand_by_pieces();
+  // Voids what all senders of the run have sent.
+  void abort();
   // For a job that lacks rows. It may have taken none for a while, being committed and not yet acknowledged.
   void send_again_what_is_put();
   // Fails with conflict unless the job, which somebody else has committed, has all that was put.
   void confirm();
-  // Which parts the cluster has whole, in a version that a commit from here would take. It sends all first.
+  // Which parts the cluster has whole. It sends all first.
   std::vector<bool> stored_parts();
 
-  // If the whole matrix was put here, has its parts made of those numbers alone, so that a commit can name
-  // them whatever others have sent under the id. Returns whether it has. That holds until the next block is
-  // put.
-  bool assemble_own_matrix();
-  // The same for a job that has been committed, and so takes no pieces: if the whole matrix was put here and
-  // is the job's, a commit can name the job's parts. It sends all first.
-  // A sender with nothing left to send learns of another's commit only from a conflict of its own.
-  void recognize_committed_matrix(bool after_conflict = false);
+  // Flushes, and tells a commit from here which matrix it means.
+  void prepare(Submission& submission);
 
-  // Of the parts that were sent from here whole, or made in that way.
-  PartDigests digests() const;
-  // Whether those are all parts, and all that was put.
-  bool has_whole_matrix() const;
   UploadCounts counts() const { return {offered_, uploader_.sent()}; }
 
  private:
@@ -79,14 +74,17 @@ class BlockUpload {
   void send_some_drafts(Home& home);
   void enqueue(Bytes size, Bytes of_matrix, std::function<void()> send);
   void send_everything();
-  void declare();
+  void join();
+  void refuse_two_contents() const;
+  void finish();
+  void hold_to(const Json& committed);
   void open_again();
   void despite_expiry(const std::function<void()>& request);
 
   Failover& cluster_;
   const std::string id_;
-  const Json shape_;
-  std::atomic<bool> rereadable_, closing_ = false;
+  Json shape_;
+  std::atomic<bool> rereadable_, joined_ = false, closing_ = false;
   const UploadObserver observer_;
   Uploader uploader_;
   MatrixParts cut_;
@@ -96,12 +94,15 @@ class BlockUpload {
   const std::shared_ptr<DraftMemory> draft_memory_;
   std::map<Index, Home> homes_;
   bool knows_what_is_stored_ = false;
+  // These hold until the next block is put.
+  bool is_flushed_ = true;
+  Json recognised_input_;         // of a job that somebody else has committed, with this whole matrix
+  PartDigests recognised_parts_;  // of that, if it took a comparison to tell
 
   mutable std::mutex sending_;
-  PartDigests digests_, assembled_;
+  PartDigests digests_;  // of the parts that were sent whole
+  Fingerprint fingerprint_;
   bool has_replaced_a_part_ = false;
-  std::multimap<Index, std::string> undeclared_;
-  std::atomic<bool> may_disagree_ = false;  // with itself
   Bytes done_ = 0;
   SendQueue queue_;  // last, since its threads use all the rest
 };

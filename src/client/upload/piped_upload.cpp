@@ -43,7 +43,7 @@ class PipeReader {
   UploadCounts run() {
     if (upload_.pipe.is_raw()) {
       send(raw_stretch());
-      if (!at_end()) refuse("has more than its shape says");
+      if (!at_end()) withdraw_rows(), refuse("has more than its shape says");
     }
     while (!at_end()) send(npy_stretch());
     if (!blocks_) refuse("is empty");
@@ -65,9 +65,13 @@ class PipeReader {
   }
 
   std::FILE* file() const { return opened_ ? opened_.get() : stdin; }
+  // Those that were sent may be misread or outdated, and leave no gap to keep a commit from taking them.
+  void withdraw_rows() {
+    if (blocks_) std::ignore = capture([&] { blocks_->abort(); });
+  }
   // Standard input may be a file.
-  void check_unchanged() const {
-    if (stamp_of(::fileno(file())) != stamp_) refuse_as_changed(name_);
+  void check_unchanged() {
+    if (stamp_of(::fileno(file())) != stamp_) withdraw_rows(), refuse_as_changed(name_);
   }
 
   // Less than `size` only at the end. Whoever made the pipe may have set it not to block.
@@ -145,7 +149,7 @@ class PipeReader {
       stretch.by_columns ? put(next_row_, done, view.transposed()) : put(next_row_ + done, 0, view);
     }
     next_row_ += stretch.by_columns ? rows : done;
-    if (!stretch.rows && !at_end()) refuse("has rows past n = {}", n);
+    if (!stretch.rows && !at_end()) withdraw_rows(), refuse("has rows past n = {}", n);
   }
 
   void put(Index first_row, Index first_column, const ArrayView& block) {
@@ -156,6 +160,7 @@ class PipeReader {
         observer_.on_progress(done, std::max(done, expected_.load()));
       };
       blocks_.emplace(cluster_, upload_.id, shape, observer);
+      blocks_->name_run(upload_.run);
     }
     if (block.dtype != blocks_->cut().dtype) refuse("has both real and complex arrays");
     blocks_->put(StridedRange::consecutive(first_row, block.rows),
@@ -177,6 +182,7 @@ class PipeReader {
 
 Result<UploadCounts> upload_piped_rows(Failover& cluster, const PipedUpload& upload,
                                        const UploadObserver& observer) {
+  if (const Status run = check_run_of_share(upload.run, false); !run) return run.error();
   return capture([&] { return PipeReader(cluster, upload, observer).run(); });
 }
 

@@ -12,6 +12,7 @@ struct PipedUpload {
   Index n = 0;
   Index first_row = 0;
   std::string user = {};
+  std::string run = {};
 };
 
 Result<UploadCounts> upload_piped_rows(Failover& cluster, const PipedUpload& upload,

@@ -10,6 +10,7 @@
 #include "core/api/label.hpp"
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/run.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::client {
@@ -17,11 +18,43 @@ namespace {
 
 // How often to send again what the cluster lost between a part's upload and the commit.
 constexpr int kMaxRounds = 6;
-// Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
-constexpr Index kMostSharesThatAsk = 32;
+// More than a job has uploads.
+constexpr int kMostRunNames = 16;
 
 constexpr Index kSmallRhs = 1 << 20;  // entries
-constexpr Seconds kShortestPause{0.03}, kSendersPoll{2}, kLongestRest{20};
+constexpr Seconds kShortestPause{0.03};
+// For senders that have stayed to close a gap, or to get on with it.
+constexpr Seconds kTimeoutWithSenders{60}, kTimeToSend{3};
+
+// Of a job that has been committed, the job itself: only the commit can tell whether the run is its own.
+Json upload_of_run(const Json& job, const std::string& run) {
+  if (job.at("state") != "uploading") return job;
+  std::vector<std::string> named;
+  for (const Json& upload : job.at("uploads")) {
+    if (upload.at("run") == run) return upload;
+    if (is_named_run(upload.at("run").get<std::string>())) named.push_back(upload.at("run"));
+  }
+  throw Failure(
+      error(Code::incomplete,
+            "all rows of A are missing: job {} has none {}. Its senders and its commit must name the "
+            "same run{}",
+            job.at("id").get<std::string>(),
+            run.empty() ? "from senders that stay, and the commit has no --run" : "of the run " + run,
+            named.empty() ? "" : fmt::format("; it has rows of {}", fmt::join(named, ", "))));
+}
+
+// A repetition finds its upload by this name, and most other matrices have another. The rest find out from
+// the parts that are stored, and go on to the next name.
+std::string private_run_of(const Submission& submission, int tried) {
+  const RowSource* const a = submission.matrix;
+  std::vector<double> first_row(a && a->access() == RowSource::Access::any_order ? a->numbers_per_row() : 0);
+  if (!first_row.empty()) a->read(0, first_row);
+  RunningDigest digest;
+  digest.add(fmt::format("{} {} {} {} ", tried, submission.rhs->rows(), a ? name_of(a->dtype()) : "",
+                         submission.matrix_of));
+  digest.add({reinterpret_cast<const char*>(first_row.data()), first_row.size() * sizeof(double)});
+  return kPrivateRunMark + to_hex(digest.finish().substr(0, 8));
+}
 
 // A matrix that is shared is taken to be real and to fit b. The service knows better.
 MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
@@ -32,8 +65,10 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
     throw Failure(error(Code::invalid, "A must be square, and it is {} x {}", a->rows(), a->cols()));
   }
   if (!submission.matrix_of.empty()) return {submission.rhs->rows()};
-  const Json upload = status(cluster, submission.id).value();
-  return submission.own_shape.value_or(MatrixParts{upload.at("n"), matrix_dtype_in(upload)});
+  if (submission.own_shape) return *submission.own_shape;
+  if (!submission.run.empty()) check_run_name(submission.run).value();
+  const Json upload = upload_of_run(status(cluster, submission.id).value(), submission.run);
+  return {upload.at("n"), matrix_dtype_in(upload)};
 }
 
 // Finds what is wrong with the input before the job exists, short of reading all of A. Returns A's dtype.
@@ -51,6 +86,10 @@ Dtype check_input(Failover& cluster, const Submission& submission) {
   return matrix_dtype;
 }
 
+bool is_rereadable(const Submission& submission) {
+  return !submission.matrix || submission.matrix->access() != RowSource::Access::once;
+}
+
 Json shape_of(const Submission& submission, Dtype matrix_dtype) {
   // It will wait for its parity anyway, which is ready sooner if each part gets it as it arrives.
   const bool is_dense =
@@ -59,7 +98,8 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
-                {"rereadable", !is_dense},
+                {"rereadable", !is_dense && is_rereadable(submission)},
+                {"run", submission.run},
                 {"user", submission.user},
                 {"label", submission.label}};
   if (is_dense) shape["dense"] = true;
@@ -70,7 +110,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
 Json commit_document(const Submission& submission, Dtype matrix_dtype, const std::vector<Part>& parts) {
   Json document = shape_of(submission, matrix_dtype);
   document.erase("dense");
-  document["rereadable"] = true;
+  document["rereadable"] = is_rereadable(submission);
   document["rhs_is_vector"] = submission.rhs->is_vector();
   document["method"] = submission.method;
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
@@ -81,66 +121,37 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, const std
   return document;
 }
 
-PartDigests digests_of(const std::vector<Part>& parts) {
-  PartDigests digests;
-  for (const Part& part : parts) {
-    if (!part.sha256.empty()) digests[part.index] = part.sha256;
-  }
-  return digests;
-}
-
 bool has_all(const std::vector<std::string>& matrix, const PartDigests& own) {
   return std::ranges::all_of(own, [&](const auto& part) {
     return part.first < std::ssize(matrix) && matrix[part.first] == part.second;
   });
 }
 
-// Returns the matrix that the commit is to name, unless it is among `parts` or shared. If the job has been
-// committed, the caller may never have seen it. The service then asks what the senders have declared.
-Assembly send_and_assemble(Uploader& uploader, const Submission& submission, std::vector<Part>& parts) {
-  Assembly assembly;
-  if (submission.owns_all_parts)
-    std::ranges::copy(std::views::values(submission.own_parts), back_inserter(assembly.digests));
-  if (submission.matrix || !submission.matrix_of.empty() || submission.owns_all_parts)
-    return uploader.send(parts, submission.memory), assembly;
+// Returns what the commit says of the matrix, besides the digests in `parts`.
+Json send_and_assemble(Uploader& uploader, const Submission& submission, std::vector<Part>& parts) {
+  Json matrix = Json::object();
+  if (submission.matrix || !submission.matrix_of.empty()) {
+    uploader.send(parts, submission.memory);
+    Fingerprint fingerprint(submission.id, uploader.cut());
+    for (const Part& part : parts) fingerprint.add(part.terms);
+    if (submission.matrix) matrix["fingerprint"] = fingerprint.hex();
+    return matrix;
+  }
+  std::vector<std::string> assembled;
   in_parallel(2, 2, [&](Index i) {
-    i == 0 ? uploader.send(parts, submission.memory) : void(assembly = uploader.await_assembly());
+    i == 0 ? uploader.send(parts, submission.memory) : void(assembled = uploader.await_assembly());
   });
-  Assembly& seen = *submission.seen;
-  if (assembly.digests.empty()) assembly = seen;
-  const bool has_changed = !seen.digests.empty() && seen.digests != assembly.digests;
-  if (has_changed || (!assembly.digests.empty() && !has_all(assembly.digests, submission.own_parts))) {
-    throw Failure(error(Code::conflict, "the id {} is taken by an upload of other numbers; choose another",
-                        submission.id));
+  if (!submission.own_fingerprint.empty()) matrix["fingerprint"] = submission.own_fingerprint;
+  if (!assembled.empty()) {
+    if (!has_all(assembled, submission.own_parts)) {
+      throw Failure(error(Code::conflict, "the senders of this run of job {} have sent different numbers",
+                          submission.id));
+    }
+    matrix["matrix_parts"] = assembled, matrix["assembled"] = true;
+  } else if (std::ssize(submission.own_parts) == uploader.cut().count()) {
+    for (const auto& [part, digest] : submission.own_parts) matrix["matrix_parts"].push_back(digest);
   }
-  return seen = assembly;
-}
-
-// Only the caller can send them again.
-void refuse_if_own_parts_are_lost(Uploader& uploader, const Submission& submission) {
-  uploader.resume();
-  uploader.learn_what_is_stored();
-  const MatrixParts cut = uploader.cut();
-  std::vector<Index> lost, rows;
-  for (const auto& [index, digest] : submission.own_parts) {
-    if (uploader.closed() ||
-        uploader.holds({.kind = "matrix", .index = index, .dtype = cut.dtype, .sha256 = digest}))
-      continue;
-    lost.push_back(index);
-    for (Index row = cut.first_row(index); row < cut.first_row(index + 1); ++row) rows.push_back(row);
-  }
-  if (lost.empty()) return;
-  throw Failure(error(Code::incomplete,
-                      "parts {} of A are missing rows {} (counting from 0); upload them and commit again",
-                      as_ranges(lost), as_ranges(rows)));
-}
-
-bool is_unknown(const Error& problem) {
-  return problem.code == Code::not_found && problem.message.starts_with("There is no job");
-}
-
-Error cancelled_early(const std::string& id) {
-  return error(Code::failed, "job {} was cancelled before it was acknowledged", id);
+  return matrix;
 }
 
 Error taken_meanwhile(const std::string& id) {
@@ -154,8 +165,6 @@ Error taken_meanwhile(const std::string& id) {
 Json await_acknowledgement(Failover& cluster, const Submission& submission, Json job,
                            const UploadObserver& observer) {
   const std::string& id = submission.id;
-  // An earlier release acknowledges at the commit, and says nothing of it.
-  if (!job.contains("acknowledged")) return job;
   const Json input = job.value("input_sha256", Json());
   for (Seconds pause = kShortestPause; !job.value("acknowledged", false);) {
     observer.on_provisional(job);
@@ -174,82 +183,9 @@ Json await_acknowledgement(Failover& cluster, const Submission& submission, Json
   return job;
 }
 
-void send_missing(Failover& cluster, const std::string& id, const Json& shape, std::vector<Part> parts) {
-  const UploadObserver nobody;
-  Uploader uploader(cluster, id, nobody);
-  uploader.open(shape);
-  uploader.learn_what_is_declared();
-  std::erase_if(parts,
-                [&](const Part& part) { return uploader.closed() || uploader.holds_declared(part.index); });
-  if (parts.empty()) return;
-  uploader.send(parts, kUploadMemory);
-  parts.front().source->check_unchanged();
-  uploader.declare(digests_of(parts));
-}
-
-// A submission that names its own parts can take an id from under the senders of other rows.
-void check_parts(const std::string& id, const Json& acknowledged, const PartDigests& sent) {
-  if (acknowledged.contains("matrix_parts") && !has_all(acknowledged.at("matrix_parts"), sent))
-    throw Failure(error(Code::conflict, "job {} was acknowledged with other rows than these", id));
-}
-
-Json row_ranges(const std::vector<Part>& parts) {
-  Json ranges = Json::array();
-  for (const Part& part : parts) {
-    const Index first = part.first / part.source->cols(), end = first + part.count / part.source->cols();
-    if (ranges.empty() || ranges.back()[1] != first) ranges.push_back({first, end});
-    ranges.back()[1] = end;
-  }
-  return ranges;
-}
-
-// For a sender that begins again. The entries of b that it has written are those of its first share.
-RowUpload with_same_share(const RowUpload& upload, const Uploader& first) {
-  RowUpload again = upload;
-  if (!upload.by_homes) return again;
-  again.wanted = [&](Index part, const Endpoint& home) {
-    if (home.name == first.home_of(part).name) return upload.wanted(part, home);
-    throw Failure(error(Code::conflict,
-                        "the upload of job {} has begun again, and workers have come or gone since this "
-                        "share was chosen by home; upload all under another id, with --share I/N",
-                        upload.id));
-  };
-  return again;
-}
-
-// Returns false if the id has come free and is an upload again, which knows nothing of this sender's rows.
-bool stay(Failover& cluster, const std::string& id, const Json& sender, const std::function<void()>& confirm,
-          const std::function<void()>& send_again) {
-  const std::string body = encode(sender);
-  Instant rested_at;
-  for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
-    const auto job = cluster.call({"POST", job_path(id) + "/senders", body});
-    if (!job && job.error().code == Code::unavailable) continue;
-    if (job->at("created_at_s") != sender.at("created_at_s")) {
-      if (job->at("state") == "uploading") return false;
-      throw Failure(taken_meanwhile(id));
-    }
-    if (job->at("acknowledged") == true) {
-      const Status confirmed = capture(confirm);
-      if (!confirmed && confirmed.error().code == Code::unavailable) continue;
-      return confirmed.value(), true;
-    }
-    if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
-    const Instant began = std::chrono::steady_clock::now();
-    if (job->at("parts_requested_at_s") == requested_at_s || began < rested_at) continue;
-    probe("client.sent_parts_again");
-    const Status resent = capture(send_again);
-    // Each round asks every worker, and a commit that waits for slower senders keeps calling for more.
-    const Instant ended = std::chrono::steady_clock::now();
-    rested_at = ended + std::min<Seconds>(3 * (ended - began), kLongestRest);
-    if (resent) requested_at_s = job->at("parts_requested_at_s");
-    if (!resent && resent.error().code != Code::unavailable) resent.value();
-  }
-}
-
-}  // namespace
-
-Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
+// With `may_abort`, an unnamed upload that holds two matrices is begun again, and it is then cleared.
+Result<Json> submit_once(Failover& cluster, Submission submission, const UploadObserver& observer,
+                         bool& may_abort) {
   const auto checked = capture([&] { return check_input(cluster, submission); });
   if (!checked) return checked.error();
   Dtype matrix_dtype = checked.value();
@@ -262,9 +198,12 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
     if (problem.code == Code::invalid && submission.id_is_generated)
       std::ignore = cluster.call({"DELETE", job_path(submission.id)});
   };
-  for (int round = 1;; ++round) {
+  const bool is_only_sender = submission.matrix || !submission.matrix_of.empty();
+  uploader.stop_at_other_numbers(is_rereadable(submission));
+  for (int round = 1, names_tried = 0;;) {
     const Status opened = capture([&] {
-      uploader.open(shape_of(submission, matrix_dtype), round == 1 ? submission.first_pass : nullptr);
+      if (is_only_sender) submission.run = private_run_of(submission, names_tried);
+      uploader.open(shape_of(submission, matrix_dtype), std::exchange(submission.first_pass, nullptr));
       // Asking waits for every worker, which takes longer than sending a small b again.
       if (submission.matrix || submission.rhs->rows() * submission.rhs->cols() > kSmallRhs)
         uploader.learn_what_is_stored();
@@ -277,83 +216,58 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
         std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
     }
     const auto job = capture([&] {
-      const Assembly assembly = send_and_assemble(uploader, submission, parts);
+      const Json matrix = send_and_assemble(uploader, submission, parts);
       Json document = commit_document(submission, matrix_dtype, parts);
-      if (!assembly.digests.empty())
-        document["matrix_parts"] = assembly.digests, document["assembly"] = assembly.number;
+      document.update(matrix);
       if (submission.matrix) submission.matrix->check_unchanged();
       submission.rhs->check_unchanged();
-      const auto committed = uploader.commit(document);
-      if (!committed && committed.error().code == Code::corrupt && submission.owns_all_parts)
-        refuse_if_own_parts_are_lost(uploader, submission);
-      const Json queued = committed.value();
+      const Json queued = uploader.commit(document).value();
       const Json bound = queued.value("input_sha256", Json());
       if (const Json before = std::exchange(input, bound); !before.is_null() && before != bound)
         throw Failure(taken_meanwhile(submission.id));
-      if (submission.transpose && !queued.contains("transpose"))
-        throw Failure(error(Code::invalid, "this cluster cannot solve transposed systems; upgrade it"));
-      const Json acknowledged = await_acknowledgement(cluster, submission, queued, observer);
-      if (assembly.digests.empty() && !submission.own_parts.empty()) {
-        const auto reply = cluster.call({"GET", job_path(submission.id) + "/acknowledgement?parts=1"});
-        check_parts(submission.id, reply.value(), submission.own_parts);
-      }
-      return acknowledged;
+      return await_acknowledgement(cluster, submission, queued, observer);
     });
-    if (!job) drop_if_invalid(job.error());
+    if (job) return job;
+    const Code code = job.error().code;
+    if (uploader.met_other_numbers() && ++names_tried < kMostRunNames) continue;
+    // The senders that are still there send their rows again, and the others' are gone.
+    if (code == Code::conflict && submission.run.empty() && !uploader.closed() &&
+        std::exchange(may_abort, false)) {
+      if (const Status aborted = capture([&] { uploader.abort(); }); !aborted) return aborted.error();
+      continue;
+    }
+    drop_if_invalid(job.error());
     // Or the voters were rebuilt. If it is the owner of a shared matrix that is gone, the next round says so.
-    const bool expired = !job && job.error().code == Code::not_found &&
-                         (submission.matrix || (!submission.matrix_of.empty() && is_unknown(job.error())));
-    if (job || (job.error().code != Code::corrupt && !expired)) return job;
-    if (round == kMaxRounds) return Error{Code::unavailable, job.error().message};
+    const bool expired = is_unknown(job.error()) || (code == Code::not_found && submission.matrix);
+    if (code != Code::corrupt && !expired) return job;
+    if (round++ == kMaxRounds) return Error{Code::unavailable, job.error().message};
     probe("client.sent_parts_again");
   }
 }
 
-Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, const UploadObserver& observer) {
-  const MatrixParts cut{upload.rows->cols(), upload.rows->dtype()};
-  const Index end_row = upload.first_row + upload.rows->rows();
-  if (end_row > cut.n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, cut.n);
-  bool opened = false;
-  const auto counts = capture([&] {
-    Uploader uploader(cluster, upload.id, observer);
-    const Json shape = {{"n", cut.n},
-                        {"dtype", name_of(cut.dtype)},
-                        {"user", upload.user},
-                        {"rereadable", bool(upload.stay)},
-                        {"stays", bool(upload.stay)}};
-    Json first_shape = shape;
-    if (upload.by_homes) first_shape["by_homes"] = true;
-    uploader.open(first_shape, upload.first_pass);
-    opened = true;
-    std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
-    std::erase_if(parts,
-                  [&](const Part& part) { return !upload.wanted(part.index, uploader.home_of(part.index)); });
-    const bool always_asks = kMostSharesThatAsk * std::ssize(parts) >= cut.count();
-    const auto first_whole = std::ranges::find_if(parts, [](const Part& part) { return !part.is_piece; });
-    if (upload.only_missing)
-      uploader.learn_what_is_declared();
-    else if (always_asks || first_whole != parts.end())
-      uploader.learn_what_is_stored(always_asks ? std::nullopt : std::optional(first_whole->index));
-    std::vector<Part> all = parts;
-    if (upload.only_missing)
-      std::erase_if(parts, [&](const Part& part) { return uploader.holds_declared(part.index); });
-    uploader.send(parts, kUploadMemory);
-    upload.rows->check_unchanged();
-    uploader.declare(digests_of(parts));
-    if (uploader.closed()) throw Failure(takes_no_more(upload.id));
-    if (upload.stay) {
-      Failover& workers = upload.stay();
-      const Json sender = {{"created_at_s", uploader.job().at("created_at_s")}, {"rows", row_ranges(all)}};
-      const auto confirm = [&] { uploader.confirm(workers, digests_of(parts)); };
-      if (!stay(workers, upload.id, sender, confirm, [&] { send_missing(workers, upload.id, shape, all); }))
-        return upload_rows(workers, with_same_share(upload, uploader), observer).value();
+bool has_senders_that_stay(Failover& cluster, const Submission& submission) {
+  if (submission.own_shape) return false;
+  const Json job = status(cluster, submission.id).value();
+  const auto upload = capture([&] { return upload_of_run(job, submission.run); });
+  return upload && upload->value("rereadable", false);
+}
+
+}  // namespace
+
+Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
+  return capture([&] {
+    bool may_abort = true;
+    std::string missing;
+    for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {
+      const auto job = submit_once(cluster, submission, observer, may_abort);
+      if (job || job.error().code != Code::incomplete || !has_senders_that_stay(cluster, submission))
+        return job.value();
+      const Instant now = std::chrono::steady_clock::now();
+      if (std::exchange(missing, job.error().message) != job.error().message) changed_at = now;
+      if (now - changed_at > kTimeoutWithSenders) return job.value();
+      observer.on_waiting("the senders of some rows have yet to send them");
     }
-    return UploadCounts{std::ssize(parts), uploader.sent()};
   });
-  // It has expired, or the voters were rebuilt. A job that was deleted says so.
-  if (opened && !counts && is_unknown(counts.error()))
-    return error(Code::unavailable, "the upload of job {} is lost; upload its rows again", upload.id);
-  return counts;
 }
 
 }  // namespace farsolve::client

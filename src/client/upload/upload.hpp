@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <memory>
 #include <optional>
 #include <string>
 
@@ -27,24 +26,18 @@ struct UploadObserver {
 
 using PartDigests = std::map<Index, std::string>;
 
-// A matrix that the service has put together.
-struct Assembly {
-  std::vector<std::string> digests = {};
-  Index number = 0;  // for the commit
-};
-
 struct Submission {
   std::string id;
   // Without `matrix` or `matrix_of`, the matrix is the one that upload_rows() and BlockUpload have put
-  // together.
+  // together in `run`, or without one, that of the senders that stay.
   const RowSource* matrix = nullptr;
   std::string matrix_of;
-  PartDigests own_parts = {};   // of that matrix, which this caller has sent
-  bool owns_all_parts = false;  // and nothing else, so that it makes no difference what others have sent
-  // Its order and dtype, if this caller has opened the upload: a rival may have given that others since.
+  std::string run = {};
+  // For a caller that has sent some of that matrix: its shape, the parts that the caller has sent whole, and
+  // the fingerprint if it has sent all.
   std::optional<MatrixParts> own_shape = {};
-  // The first that was seen. Every repetition means this one, whoever else has sent rows by then.
-  std::shared_ptr<Assembly> seen = std::make_shared<Assembly>();
+  PartDigests own_parts = {};
+  std::string own_fingerprint = {};
   Bytes memory = kUploadMemory;
   const RowSource* rhs = nullptr;
   bool fp64_only = false;
@@ -61,7 +54,8 @@ struct Submission {
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged. Fails
-// with incomplete if a matrix that was put together has gaps.
+// with incomplete if a matrix that was put together has gaps, which no senders that stay have closed
+// within a minute.
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer);
 
 // Any run of rows of an n x n matrix.
@@ -71,15 +65,18 @@ struct RowUpload {
   Index first_row = 0;              // of the matrix, at which `rows` begins
   // Which of the parts within `rows` to send.
   std::function<bool(Index part, const Endpoint& home)> wanted = [](Index, const Endpoint&) { return true; };
-  // Takes any part that a sender has declared for the right one, without reading the rows to compare.
+  // Takes any part that its run has stored for the right one, without reading the rows to compare.
   bool only_missing = false;
   std::string user = {};
   // If set, it is called once all is sent. The upload then stays until the job is acknowledged, and sends
-  // again what is lost, through the workers that this returns.
-  std::function<Failover&()> stay = {};
+  // again what is lost.
+  std::function<void()> stay = {};
   std::function<void()> first_pass = {};  // as in Submission
-  bool by_homes = false;  // `wanted` goes by the homes, and must not overlap with other senders' that do
+  bool by_homes = false;  // `wanted` goes by the homes, which are then the same for all senders of the run
+  std::string run = {};   // which only a sender that stays may leave out
 };
+
+Status check_run_of_share(const std::string& run, bool stays);
 
 struct UploadCounts {
   Index parts = 0;

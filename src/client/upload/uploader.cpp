@@ -6,6 +6,7 @@
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
 #include "core/api/part_assembly.hpp"
+#include "core/api/run.hpp"
 #include "core/digest.hpp"
 
 namespace farsolve::client {
@@ -14,9 +15,6 @@ namespace {
 constexpr char kNumbers[] = "application/octet-stream";
 // A part needs memory only until it is sent, and then waits longer than that for its copies to be stored.
 constexpr Index kPartsPerBuffer = 3;
-constexpr Index kMostPartsDeclaredAtOnce = 8192;
-constexpr Index kMostPartsComparedAtOnce = 16;  // a worker reads each before it answers
-constexpr Seconds kAcknowledgementPatience{60}, kAcknowledgementPoll{0.2};
 
 // Throws unless every entry is finite.
 Buffer read_part(const Part& part, ScratchPool& pool) {
@@ -37,16 +35,6 @@ Buffer record_of(const Part& rows, std::string_view bytes) {
   return PieceRecord::seal({rows.first / n, rows.count / n, StridedRange::consecutive(0, n)}, record).bytes();
 }
 
-using PiecesByPart = std::map<Index, std::vector<PieceRecord>>;
-
-bool cover_their_parts(const PiecesByPart& pieces, const MatrixParts& cut) {
-  return std::ranges::all_of(pieces, [&](const auto& of_part) {
-    PartAssembly outline(cut, of_part.first, PartAssembly::Of::geometry);
-    for (const PieceRecord& header : of_part.second) outline.add(header.piece());
-    return outline.gaps().empty();
-  });
-}
-
 bool is_plan_for(const Json& plan, const Json& shape) {
   const Json& part_bytes = plan.at("rhs_part_bytes");
   return plan.at("n") == shape.at("n") && !plan.at("homes").empty() && part_bytes.is_number_integer() &&
@@ -54,6 +42,16 @@ bool is_plan_for(const Json& plan, const Json& shape) {
 }
 
 }  // namespace
+
+PartDigests digests_of(const std::vector<Part>& parts) {
+  PartDigests digests;
+  for (const Part& part : parts) {
+    if (!part.sha256.empty()) digests[part.index] = part.sha256;
+  }
+  return digests;
+}
+
+bool is_committed(const Json& job) { return job.at("input_sha256") != ""; }
 
 Dtype matrix_dtype_in(const Json& document) {
   return parse_dtype(document.value("matrix_dtype", name_of(pb::FLOAT64))).value();
@@ -63,49 +61,52 @@ Error takes_no_more(const std::string& id) {
   return error(Code::conflict, "job {} takes no more rows: it has been committed, or has ended", id);
 }
 
+Error cancelled_early(const std::string& id) {
+  return error(Code::failed, "job {} was cancelled before it was acknowledged", id);
+}
+
+bool is_unknown(const Error& problem) {
+  return problem.code == Code::not_found && (problem.message.starts_with("There is no job") ||
+                                             problem.message.starts_with("There is no upload"));
+}
+
 Uploader::Uploader(Failover& cluster, const std::string& id, const UploadObserver& observer)
-    : cluster_(cluster), path_(job_path(id)), observer_(observer) {}
+    : cluster_(cluster), id_(id), path_(job_path(id)), observer_(observer) {}
 
 void Uploader::open(const Json& shape) {
   plan_ = call_with_room({"PUT", path_, encode(shape)}).value();
-  if (shape.contains("tentative") && plan_.value("only_admitted", false)) return;
+  if (shape.contains("admit_only")) return;
   if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
   observer_.on_created(plan_.at("job"));
   rhs_count_ = shape.value("rhs_count", Index(1));
   resumed_ = plan_.at("resumed").get<bool>();
-  closed_ = !plan_.value("takes_parts", plan_.at("job").at("state") == "uploading");
+  closed_ = !plan_.at("takes_parts").get<bool>();
+  run_ = shape.at("run");
+  met_other_numbers_ = finished_in_time_ = false;
+  stored_.clear();
 }
 
 void Uploader::open(const Json& shape, const std::function<void()>& first_pass) {
-  if (!first_pass) return open(shape);
-  Json tentative = shape;
-  tentative["tentative"] = true;
-  open(tentative);
+  open(shape);
+  if (!first_pass) return;
   const Instant began = std::chrono::steady_clock::now();
   first_pass();
   // Meanwhile the upload may have expired, or lost its room.
-  if (std::chrono::steady_clock::now() - began > Seconds(1) || plan_.value("only_admitted", false))
-    open(shape);
+  if (std::chrono::steady_clock::now() - began > Seconds(1)) open(shape);
 }
 
 void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
-  if_begun ? list_parts(fmt::format("?if_begun={}", *if_begun), home_of(*if_begun)) : list_parts("", {});
-  declared_.clear();
-}
-
-void Uploader::learn_what_is_declared() { list_parts("?undeclared=1", {}); }
-
-void Uploader::list_parts(const std::string& query, const Endpoint& preferred) {
-  stored_.clear(), declared_.clear();
+  stored_.clear();
   if (closed_ || !resumed_) return;
-  const Json stored = cluster_.call({"GET", path_ + "/parts" + query}, preferred).value();
-  for (const Json& part : stored.at("matrix")) {
-    if (!part.value("undeclared", false)) declared_.insert(part.at("part").get<Index>());
-  }
+  const std::string query = "?run=" + escape(run_) + (if_begun ? fmt::format("&if_begun={}", *if_begun) : "");
+  const Json stored =
+      cluster_.call({"GET", path_ + "/parts" + query}, if_begun ? home_of(*if_begun) : Endpoint{}).value();
   for (const std::string kind : {"matrix", "rhs"}) {
     for (const Json& part : stored.at(kind)) stored_[{kind, part.at("part")}].insert(part.at("sha256"));
   }
 }
+
+void Uploader::abort() { cluster_.call({"POST", path_ + "/abort?upload=" + escape(number())}).value(); }
 
 Index Uploader::home_number(Index part) const {
   const Json& homes = plan_.at("homes");
@@ -115,6 +116,11 @@ Index Uploader::home_number(Index part) const {
 Endpoint Uploader::home_of(Index part) const {
   const Json& home = plan_.at("endpoints").at(std::size_t(home_number(part)));
   return {home.at("name"), home.at("site"), home.at("address")};
+}
+
+Endpoint Uploader::share_home_of(Index part) const {
+  const Json& homes = plan_.at("share_homes");
+  return homes.empty() ? home_of(part) : Endpoint{homes.at(part % homes.size()), {}, {}};
 }
 
 std::vector<Part> Uploader::matrix_parts(const RowSource& rows, Index first_row) const {
@@ -139,7 +145,7 @@ std::vector<Part> Uploader::rhs_parts(const RowSource& rhs) const {
   return parts;
 }
 
-void Uploader::send(std::vector<Part>& parts, Bytes memory) {
+void Uploader::send(std::span<Part> parts, Bytes memory) {
   Bytes total = 0, done = 0, largest = 1;
   std::vector<Part*> order;
   for (Part& part : parts)
@@ -176,6 +182,9 @@ void Uploader::read_and_send(Part& part, ScratchPool& pool, const Buffer& held) 
   Buffer bytes = read();
   if (part.is_piece) return send_pieces(record_of(part, bytes.view()));
   part.sha256 = to_hex(sha256(bytes.view()));
+  if (part.kind == "matrix")
+    part.terms =
+        Fingerprint(id_, cut()).sum_of(MatrixPiece::whole(cut(), part.index), bytes.as<const double>());
   const auto lend = [&] { return bytes.empty() ? read() : std::exchange(bytes, {}); };
   put(part, {.lend_body = lend, .lent_size = part.size()});
 }
@@ -187,21 +196,29 @@ void Uploader::send(Part& part, std::string_view bytes) {
 
 // `request` comes with only its body.
 void Uploader::put(const Part& part, Request request) {
+  finished_in_time_ = false;
   if (!needed(part)) return;
+  if (stops_at_other_numbers_ && part.kind == "matrix" && holds_any(part.index) &&
+      plan_.at("job").at("state") == "uploading") {
+    met_other_numbers_ = true;
+    throw Failure(
+        error(Code::conflict, "other numbers are being uploaded as job {}; choose another id", id_));
+  }
   const Endpoint home = part.kind == "rhs" ? Endpoint{} : home_of(part.index);
   const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
-                                         : fmt::format("declare=0&home_site={}", escape(home.site));
+                                         : fmt::format("home_site={}", escape(home.site));
   request.method = "PUT";
   request.content_type = kNumbers;
-  request.target = fmt::format("{}/{}/{}?n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index, cut().n,
-                               name_of(part.dtype), detail, part.sha256);
+  request.target = fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index,
+                               escape(run_), cut().n, name_of(part.dtype), detail, part.sha256);
   sent_ += call_while_open(request, home).has_value();
 }
 
 void Uploader::send_pieces(const Buffer& all) {
+  finished_in_time_ = false;
   std::vector<PieceRecord> records = PieceRecord::split(all, cut());
   const Endpoint home = home_of(records.front().piece().part(cut()));
-  const std::string query = fmt::format("?n={}&dtype={}", cut().n, name_of(cut().dtype));
+  const std::string query = fmt::format("?run={}&n={}&dtype={}", escape(run_), cut().n, name_of(cut().dtype));
   Index count = std::ssize(records);
   Buffer body = all;
   if (resumed_) {
@@ -215,140 +232,96 @@ void Uploader::send_pieces(const Buffer& all) {
     }
     if (std::ssize(missing) < count) count = std::ssize(missing), body = PieceRecord::join(missing);
   }
-  if (count > 0 &&
-      call_while_open({"PUT", path_ + "/pieces" + query + "&declare=0", body.view(), kNumbers}, home))
+  if (count > 0 && call_while_open({"PUT", path_ + "/pieces" + query, body.view(), kNumbers}, home))
     sent_ += count;
   const std::lock_guard lock(pieces_mutex_);
-  for (const PieceRecord& record : records) pieces_.add(record);
+  for (const PieceRecord& record : records)
+    piece_headers_ += record.bytes().view().substr(0, record.kHeaderSize);
 }
 
-std::vector<Json> Uploader::declarations(const PartDigests& digests, std::string_view pieces) const {
-  std::vector<Json> documents;
-  for (auto whole = digests.begin(); whole != digests.end() || !pieces.empty();) {
-    Json& document = documents.emplace_back(Json{{"n", cut().n}, {"dtype", name_of(cut().dtype)}});
-    for (Index i = 0; i < kMostPartsDeclaredAtOnce && !pieces.empty(); ++i) {
-      document["piece_headers"].push_back(to_hex(pieces.substr(0, PieceRecord::kHeaderSize)));
-      pieces.remove_prefix(PieceRecord::kHeaderSize);
+std::map<Index, std::vector<PieceRecord>> Uploader::pieces_by_part() const {
+  std::map<Index, std::vector<PieceRecord>> pieces;
+  const Buffer headers = Buffer::copy_of(piece_headers_);
+  for (const PieceRecord& header : PieceRecord::split(headers, cut(), PieceRecord::Form::header_only))
+    pieces[header.piece().part(cut())].push_back(header);
+  return pieces;
+}
+
+std::vector<Json> Uploader::share_documents(const PartDigests& whole) const {
+  const Json empty = {{"run", run_}, {"n", cut().n}, {"dtype", name_of(cut().dtype)}};
+  std::vector<Json> documents(1, empty);
+  RunningDigest all;
+  for (const auto& [part, digest] : whole)
+    documents[0]["parts"].push_back(part), all.add(from_hex(digest).value());
+  documents[0]["sha256"] = to_hex(all.finish());
+  Index parts = 0, pieces = 0;  // in the last document
+  for (const auto& [part, headers] : pieces_by_part()) {
+    ++parts;
+    for (const PieceRecord& header : headers) {
+      if (++pieces > kMostPiecesInShare || parts > kMostCutPartsInShare)
+        documents.push_back(empty), parts = pieces = 1;
+      documents.back()["piece_headers"].push_back(to_hex(header.bytes().view()));
     }
-    for (Index i = 0; i < kMostPartsDeclaredAtOnce && whole != digests.end(); ++i, ++whole)
-      document["parts"].push_back(whole->first), document["sha256"].push_back(whole->second);
   }
   return documents;
 }
 
-// Also if the job takes no more. The service then learns whether a commit may mean other numbers than the
-// job's.
-void Uploader::declare(const PartDigests& digests) {
-  const std::string_view pieces = std::string_view(pieces_.piece_headers).substr(declared_size_);
-  for (const Json& document : declarations(digests, pieces)) {
-    const auto reply = call_with_room({"POST", path_ + "/declare", encode(document)});
+bool Uploader::is_whole_matrix(const PartDigests& whole) const {
+  auto pieces = pieces_by_part();
+  std::erase_if(pieces, [&](const auto& of_part) { return whole.contains(of_part.first); });
+  if (std::ssize(whole) + std::ssize(pieces) < cut().count()) return false;
+  return std::ranges::all_of(pieces, [&](const auto& of_part) {
+    PartAssembly outline(cut(), of_part.first, PartAssembly::Of::geometry);
+    for (const PieceRecord& header : of_part.second) outline.add(header.piece());
+    return outline.gaps().empty();
+  });
+}
+
+Json Uploader::finish() {
+  const Json nothing = {{"run", run_}, {"n", cut().n}, {"dtype", name_of(cut().dtype)}};
+  const Json job = cluster_.call({"POST", path_ + "/compare", encode(nothing)}).value();
+  if (!is_committed(job)) finished_in_time_ = !closed_ && job.at("upload") == number();
+  return job;
+}
+
+bool Uploader::went_into(const Json& job) const {
+  return finished_in_time_ && job.at("upload") == number() && job.at("assembled") == true;
+}
+
+void Uploader::compare(const Json& job, const PartDigests& whole) {
+  const std::string target = path_ + "/compare?input=" + escape(job.at("input_sha256").get<std::string>());
+  for (const Json& document : share_documents(whole)) {
+    const auto reply = cluster_.call({"POST", target, encode(document)});
     if (!reply && reply.error().code == Code::conflict) {
-      closed_ = was_refused_ = true;
-      break;
+      throw Failure(error(Code::conflict,
+                          "the id {} is taken by a job with other rows than these, or they can no longer be "
+                          "compared; choose another",
+                          id_));
     }
     reply.value();
   }
-  declared_size_ = pieces_.piece_headers.size();
 }
 
-void Uploader::confirm(Failover& cluster, const PartDigests& digests) const {
-  for (Json& document : declarations(digests, pieces_.piece_headers)) {
-    if (!was_refused_) document["created_at_s"] = job().at("created_at_s");
-    const auto reply = cluster.call({"POST", path_ + "/declare", encode(document)});
-    if (!reply && reply.error().code == Code::conflict) {
-      throw Failure(
-          error(Code::conflict,
-                "job {} was acknowledged with other rows than these, or they can no longer be compared",
-                job().at("id").get<std::string>()));
-    }
-    reply.value();
-  }
+void Uploader::confirm(const Json& job, const PartDigests& whole) {
+  if (!went_into(job)) compare(job, whole);
 }
 
-Assembly Uploader::await_assembly() {
+std::vector<std::string> Uploader::matrix_of(const Json& job) {
+  const std::string input = escape(job.at("input_sha256").get<std::string>());
+  const auto reply = cluster_.call({"GET", path_ + "/acknowledgement?parts=1&input=" + input});
+  return reply->value("matrix_parts", std::vector<std::string>());
+}
+
+std::vector<std::string> Uploader::await_assembly() {
   while (!closed_) {
-    const auto reply = call_with_room({"POST", path_ + "/assemble"});
-    if (!reply && reply.error().code == Code::not_found)
-      break;  // the job or, if old, the route: see the commit
+    const auto reply = call_with_room({"POST", path_ + "/assemble?run=" + escape(run_)});
     if (!reply && reply.error().code == Code::invalid)
       throw Failure({Code::incomplete, reply.error().message});
-    if (reply->at("parts_left") == 0)
-      return {reply->value("matrix_parts", std::vector<std::string>()), reply->value("assembly", Index(0))};
+    if (reply->at("parts_left") == 0) return reply->value("matrix_parts", std::vector<std::string>());
     const std::lock_guard lock(observer_mutex_);
     observer_.on_waiting("the workers are putting the matrix together");
   }
   return {};
-}
-
-PartDigests Uploader::assemble_own_pieces(const PartDigests& whole) {
-  PiecesByPart left;
-  for (const PieceRecord& header : pieces_.pieces(cut())) left[header.piece().part(cut())].push_back(header);
-  const auto is_whole_too = [&](const auto& of_part) { return whole.contains(of_part.first); };
-  if (std::ssize(left) + std::ssize(whole) != cut().count() || std::ranges::any_of(left, is_whole_too) ||
-      !cover_their_parts(left, cut()))
-    return {};
-  PartDigests made;
-  while (!left.empty()) {
-    Json document = {{"n", cut().n}, {"dtype", name_of(cut().dtype)}, {"piece_headers", Json::array()}};
-    for (const auto& [part, headers] : left) {
-      if (std::ssize(document["piece_headers"]) >= kMostPartsDeclaredAtOnce) break;
-      for (const PieceRecord& header : headers)
-        document["piece_headers"].push_back(to_hex(header.bytes().view()));
-    }
-    const Json reply = call_with_room({"POST", path_ + "/assemble", encode(document)}).value();
-    if (!reply.contains("parts")) return {};  // an earlier release
-    for (std::size_t i = 0; i < reply.at("parts").size(); ++i) {
-      const Index part = reply.at("parts").at(i);
-      if (left.erase(part) == 0) throw Failure(unexpected_reply());
-      made[part] = reply.at("sha256").at(i);
-    }
-  }
-  return made;
-}
-
-// Until the acknowledgement, the id may yet go to another matrix.
-std::vector<std::string> Uploader::acknowledged_matrix() {
-  const Instant deadline = Instant(std::chrono::steady_clock::now()) + kAcknowledgementPatience;
-  for (;; std::this_thread::sleep_for(kAcknowledgementPoll)) {
-    const Json job = cluster_.call({"GET", path_}).value();
-    if (job.value("acknowledged", true)) break;
-    if (job.value("takes_parts", false) || job.at("state") == "cancelled") return {};
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw Failure(error(Code::unavailable, "job {} has been committed, and is not acknowledged yet",
-                          job.at("id").get<std::string>()));
-    }
-  }
-  const Json reply = cluster_.call({"GET", path_ + "/acknowledgement?parts=1"}).value();
-  return reply.value("matrix_parts", std::vector<std::string>());
-}
-
-PartDigests Uploader::compare_with_job(const PartDigests& whole) {
-  PiecesByPart pieces;
-  for (const PieceRecord& header : pieces_.pieces(cut()))
-    pieces[header.piece().part(cut())].push_back(header);
-  PiecesByPart needed = pieces;
-  for (Index part = 0; part < cut().count(); ++part) {
-    if (whole.contains(part)) needed.erase(part);
-    if (!whole.contains(part) && !needed.contains(part)) return {};
-  }
-  if (!cover_their_parts(needed, cut())) return {};
-
-  PartDigests of_job;
-  for (const std::string& digest : acknowledged_matrix()) of_job.emplace(std::ssize(of_job), digest);
-  if (std::ssize(of_job) != cut().count() || !std::ranges::includes(of_job, whole)) return {};
-  for (auto next = pieces.begin(); next != pieces.end();) {
-    Declaration some;
-    for (Index i = 0; i < kMostPartsComparedAtOnce && next != pieces.end(); ++i, ++next) {
-      for (const PieceRecord& header : next->second) some.add(header);
-    }
-    for (Json& document : declarations({}, some.piece_headers)) {
-      // That of no upload: every piece is then compared, and none agrees with a part that is gone.
-      document["created_at_s"] = -1;
-      cluster_.call({"POST", path_ + "/declare", encode(document)}).value();
-    }
-  }
-  declared_size_ = pieces_.piece_headers.size();
-  return of_job;
 }
 
 Result<Json> Uploader::commit(const Json& submission) {

@@ -6,9 +6,9 @@
 #include <optional>
 #include <set>
 
+#include "client/upload/fingerprint.hpp"
 #include "client/upload/scratch_pool.hpp"
 #include "client/upload/upload.hpp"
-#include "core/api/declaration.hpp"
 
 namespace farsolve::client {
 
@@ -21,21 +21,29 @@ struct Part {
   Index first_row = 0;  // of the whole array, at which `source` begins
   Index first = 0;      // entry of the whole array
   Index count = 0;
-  bool is_piece = false;    // it is only some of that part's rows
-  std::string sha256 = {};  // once it has been read
+  bool is_piece = false;        // it is only some of that part's rows
+  std::string sha256 = {};      // once it has been read
+  Fingerprint::Sum terms = {};  // likewise, if it is a whole part of A
 
   Bytes size() const { return count * entry_bytes(dtype); }
 };
 
+PartDigests digests_of(const std::vector<Part>& parts);
 Dtype matrix_dtype_in(const Json& document);
-Error takes_no_more(const std::string& id);
+// Of a job as Uploader::finish() returns it.
+bool is_committed(const Json& job);
 
-// One job's upload. Its calls throw Failure. Any number of threads may send at once.
+Error takes_no_more(const std::string& id);
+Error cancelled_early(const std::string& id);
+// Whether the job or the run's upload is not there, so that opening it again may help.
+bool is_unknown(const Error& problem);
+
+// One sender's end of an upload. Its calls throw Failure. Any number of threads may send at once.
 class Uploader {
  public:
   Uploader(Failover& cluster, const std::string& id, const UploadObserver& observer);
 
-  // Creates the job if need be.
+  // Joins the upload of the run that `shape` names, and creates it and the job if need be.
   void open(const Json& shape);
   // The same, with a pass over the input that is worth its time only if the job is admitted.
   void open(const Json& shape, const std::function<void()>& first_pass);
@@ -45,58 +53,58 @@ class Uploader {
   void reopen() { closed_ = false; }
   // With `if_begun`, it learns nothing unless that part of A was sent before. Nobody may be sending.
   void learn_what_is_stored(std::optional<Index> if_begun = {});
-  // The same, and which parts of A have been declared too.
-  void learn_what_is_declared();
+  // Makes sending fail at a part of A that is stored with other numbers, and so shows that the upload is
+  // another run's.
+  void stop_at_other_numbers(bool stop) { stops_at_other_numbers_ = stop; }
+  bool met_other_numbers() const { return met_other_numbers_; }  // since it was opened
+  // Voids all that the upload holds, from any sender.
+  void abort();
 
   MatrixParts cut() const { return {plan_.at("n"), matrix_dtype()}; }
   Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
+  std::string number() const { return plan_.at("upload"); }
   // Whether somebody has committed the job. Our commit will tell whether with the same data.
-  const Json& job() const { return plan_.at("job"); }  // as open() found it
   bool closed() const { return closed_; }
   Index sent() const { return sent_; }
   bool holds(const Part& part) const;
-  // Whether a version of that part of A is stored that some sender has declared.
-  bool holds_declared(Index part) const { return declared_.contains(part); }
+  bool holds_any(Index part_of_a) const { return stored_.contains({"matrix", part_of_a}); }
   // Equal for the parts of A that have the same home.
   Index home_number(Index part) const;
   Endpoint home_of(Index part) const;
+  // The name of its home when the first sender of the run chose its rows by the homes.
+  Endpoint share_home_of(Index part) const;
 
   std::vector<Part> matrix_parts(const RowSource& rows, Index first_row) const;
   std::vector<Part> rhs_parts(const RowSource& rhs) const;
 
   // Fills in every part's digest, and sends those that are needed.
-  void send(std::vector<Part>& parts, Bytes memory);
+  void send(std::span<Part> parts, Bytes memory);
   // The same for one part, whose entries are at hand.
   void send(Part& part, std::string_view bytes);
   // Sends those that are needed of piece records that have the same home.
   void send_pieces(const Buffer& records);
 
-  // Says that all of this sender's share has been sent. Until then, no commit takes it without naming it.
-  // It names these whole parts, and the pieces that have been sent since the last time. Nobody may be
-  // sending.
-  void declare(const PartDigests& digests);
-  // Fails with conflict unless the job, which has been committed, has these parts and all pieces that were
-  // declared.
-  void confirm(Failover& cluster, const PartDigests& digests) const;
-  // The next time, it names all pieces that it has ever sent.
-  void forget_what_is_declared() { declared_size_ = 0; }
+  // During the rest, nobody may be sending. This sender's share is the parts in `whole`, and all its pieces.
 
-  // Returns the matrix that was uploaded, or none if the job has been committed. Fails with incomplete if it
-  // has gaps.
-  Assembly await_assembly();
-  // Has the parts made that are not among `whole`, of just this sender's pieces, and returns their digests.
-  // Returns none unless those cover just these parts. Nobody may be sending.
-  PartDigests assemble_own_pieces(const PartDigests& whole);
-  // Returns the digests of the committed job's parts, if `whole` and this sender's pieces cover the matrix
-  // and are shown to have its numbers. Otherwise it returns none, or fails with conflict. Nobody may be
-  // sending.
-  PartDigests compare_with_job(const PartDigests& whole);
+  // Returns the job as it stands now that all has been sent.
+  Json finish();
+  // At least one, and more if there are many pieces.
+  std::vector<Json> share_documents(const PartDigests& whole) const;
+  bool is_whole_matrix(const PartDigests& whole) const;
+  // Whether the job's matrix was put together from an upload that had all of the share by then.
+  bool went_into(const Json& job) const;
+  // These fail with conflict unless the job, which has been committed, has the share's numbers. The second
+  // spares the comparison if the share went into the job.
+  void compare(const Json& job, const PartDigests& whole);
+  void confirm(const Json& job, const PartDigests& whole);
+  // The digests of the parts of that job's matrix, unless the cache has dropped them.
+  std::vector<std::string> matrix_of(const Json& job);
+  // Those of the run's, or none if the job has been committed. Fails with incomplete if it has gaps.
+  std::vector<std::string> await_assembly();
   Result<Json> commit(const Json& submission);
 
  private:
-  std::vector<std::string> acknowledged_matrix();
-  std::vector<Json> declarations(const PartDigests& digests, std::string_view pieces) const;
-  void list_parts(const std::string& query, const Endpoint& preferred);
+  std::map<Index, std::vector<PieceRecord>> pieces_by_part() const;
   bool needed(const Part& part) const { return !closed_ && !holds(part); }
   void read_and_send(Part& part, ScratchPool& pool, const Buffer& held);
   void put(const Part& part, Request request);
@@ -105,17 +113,18 @@ class Uploader {
   Result<Json> call_with_room(const Request& request, const Endpoint& preferred = {});
 
   Failover& cluster_;
-  const std::string path_;
+  const std::string id_, path_;
   const UploadObserver& observer_;
   std::mutex observer_mutex_;
   Json plan_;
+  std::string run_;
   Index rhs_count_ = 1;
   std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
-  std::set<Index> declared_;
   std::mutex pieces_mutex_;
-  Declaration pieces_;
-  std::size_t declared_size_ = 0;  // of their headers
-  bool was_refused_ = false;       // one of its declarations, so no commit has answered for that
+  std::string piece_headers_;  // end to end
+  bool stops_at_other_numbers_ = false;
+  std::atomic<bool> met_other_numbers_ = false;
+  std::atomic<bool> finished_in_time_ = false;  // while the upload that it opened was not sealed
   std::atomic<bool> resumed_ = false, closed_ = false;
   std::atomic<Index> sent_ = 0;  // parts and pieces
 };

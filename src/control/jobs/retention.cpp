@@ -46,7 +46,7 @@ Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
   return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
 }
 
-// A tombstone, and a committed job of data format 2, list no upload.
+// A committed job of data format 2 lists no upload.
 bool is_of_dropped_upload(const BucketName& bucket, const pb::Job& job) {
   if (bucket.kind != "matrix" && bucket.kind != "rhs") return false;
   if (job.uploads().empty() && job.state() != pb::UPLOADING) return false;
@@ -60,7 +60,6 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) && !awaits_more_room(job)
                                                        : has_given_up_room(job);
   if (bucket.kind == "matrix" && lacks_room) return Retention::cache;
-  if (bucket.kind == "rhs" && lacks_room && job.claim().starts_afresh()) return Retention::cache;
   const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch";
   if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return kept(bucket, defers_parity(job, settings));
@@ -68,8 +67,7 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
-  if (is_matrix(bucket))
-    return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
+  if (is_matrix(bucket)) return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
     return of_ended_matrix(job, settings);
@@ -95,7 +93,8 @@ std::vector<std::string> input_buckets(const pb::Job& job) {
   std::vector<std::string> buckets;
   for (const auto kind : {"matrix", "rhs"}) {
     if (job.uploads().empty()) buckets.push_back(bucket_name(kind, job.id()));
-    for (const pb::Upload& upload : job.uploads()) buckets.push_back(bucket_name(kind, job.id(), upload.number()));
+    for (const pb::Upload& upload : job.uploads())
+      buckets.push_back(bucket_name(kind, job.id(), upload.number()));
   }
   return buckets;
 }

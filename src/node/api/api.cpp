@@ -174,8 +174,9 @@ HttpReply Api::handle(HttpRequest request) {
       for (const auto& [name, value] : request.query) refuse_token_in(value, worker_);
     }
     if (found) return serve(*route, request);
-    throw Failure(
-        error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
+    throw Failure(error(Code::not_found,
+                        "the API has no {} /{}; a client must be of the same release as the cluster",
+                        request.method, fmt::join(request.path, "/")));
   });
   if (reply) return reply.value();
   throw Failure({reply.error().code, reply.error().message.substr(0, kMaxMessageLength)});

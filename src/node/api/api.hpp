@@ -66,7 +66,8 @@ class Api {
   HttpReply assemble(const HttpRequest&);
   HttpReply commit(const HttpRequest&);
   HttpReply acknowledgement(const HttpRequest&);
-  HttpReply declare(const HttpRequest&);
+  HttpReply compare(const HttpRequest&);
+  HttpReply abort(const HttpRequest&);
   HttpReply hear_sender(const HttpRequest&);
   HttpReply status(const HttpRequest&);
   HttpReply cancel(const HttpRequest&);

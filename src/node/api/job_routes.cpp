@@ -109,12 +109,14 @@ HttpReply Api::create(const HttpRequest& request) {
   check_user_exists(owner_of(id));
   Document document = read_document(request);
   const Json& json = document.json;
+  if (json.contains("stays") || json.contains("tentative"))
+    throw Failure(error(Code::invalid, "this client is of an earlier release than the cluster; upgrade it"));
   const Shape shape = parse_shape(json);
   const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
                     label = json.value("label", "");
   const Sender sender{json.value("rereadable", false), json.value("run", ""),
                       json.value("dense", false),      json.value("by_homes", false),
-                      json.value("admit_only", false),  request.check_client_waits};
+                      json.value("admit_only", false), request.check_client_waits};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {
@@ -144,10 +146,7 @@ HttpReply Api::stored_parts(const HttpRequest& request) {
     if_begun = parse_number<Index>("if_begun", part);
   std::optional<std::string> run;
   if (request.query.contains("run")) run = parameter(request, "run");
-  const StoredParts parts =
-      worker_.uploads()
-          .stored_parts(managed_job(request), run, if_begun)
-          .value();
+  const StoredParts parts = worker_.uploads().stored_parts(managed_job(request), run, if_begun).value();
   HttpReply reply;
   offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
   reply.held_until_sent = permit;
@@ -182,7 +181,8 @@ HttpReply Api::put_part(const HttpRequest& request) {
 // Takes pieces, or only their headers to say which it lacks.
 HttpReply Api::pieces(const HttpRequest& request) {
   const RunOfJob upload{managed_job(request),
-                         shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64))).parts(), parameter(request, "run")};
+                        shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64))).parts(),
+                        parameter(request, "run")};
   const bool only_asks = request.path.back() == "missing";
   limit_body(request, only_asks ? kMiB : kMaxPiecesBytes);
   const auto permit =

@@ -113,7 +113,8 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
   const std::vector<Member> workers = takers(members_);
   const std::vector<Index> homes = deal_homes(members_.workers());
   const Member& home = workers[homes[part.index % homes.size()]];
-  const auto redundancy = store_part(to, part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  const auto redundancy =
+      store_part(to, part, "matrix", home_site.empty() ? home.site : home_site, home.name);
   meter_.note_part(part.job_id, part.bytes.size());
   return redundancy;
 }
@@ -156,10 +157,12 @@ Uploads::Admitted Uploads::admit_pieces(const RunOfJob& to) {
   Admitted admitted = admit(to.job_id, to.run, to.parts.n, to.parts.dtype);
   pb::Job& job = admitted.job;
   if (job.state() != pb::UPLOADING && !job.matrix_of().empty())
-    throw Failure(error(Code::invalid, "job {} has another job's matrix, and takes only whole parts", job.id()));
+    throw Failure(
+        error(Code::invalid, "job {} has another job's matrix, and takes only whole parts", job.id()));
   if (job.sent_in_pieces()) return admitted;
   if (job.state() == pb::UPLOADING)
-    check_capacity_for_pieces({to.parts.n, job.rhs_count(), to.parts.dtype}, members_.workers(), store_).value();
+    check_capacity_for_pieces({to.parts.n, job.rhs_count(), to.parts.dtype}, members_.workers(), store_)
+        .value();
   const auto mark = [&](pb::Job& latest) -> Status {
     if (!takes_parts(latest)) return error(Code::conflict, "job {} takes no more parts", latest.id());
     latest.set_sent_in_pieces(true);
@@ -239,8 +242,9 @@ void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
   if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
   // The smallest pieces are mostly headers. All of a user's jobs together are spared at most one quota of
   // those.
-  const Bytes spared = std::max(
-      kUncountedPieces, owner.max_stored_bytes() / std::max<Index>(kMostOpenUploads, owner.max_unfinished_jobs()));
+  const Bytes spared =
+      std::max(kUncountedPieces,
+               owner.max_stored_bytes() / std::max<Index>(kMostOpenUploads, owner.max_unfinished_jobs()));
   Bytes stored = 0;
   for (const std::string& bucket : control::input_buckets(job)) {
     const auto holdings = store_.inventory(bucket);
@@ -273,7 +277,8 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::opti
     if (if_begun) {
       const auto is_begun = capture([&] {
         const pb::Job hint = table_.peek(id).value();
-        return store_.has_piece_of(bucket_of(hint, "matrix", upload_or_latest(hint, run)->number()), *if_begun);
+        return store_.has_piece_of(bucket_of(hint, "matrix", upload_or_latest(hint, run)->number()),
+                                   *if_begun);
       });
       if (!is_begun || !is_begun.value()) return StoredParts{};
     }

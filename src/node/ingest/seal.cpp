@@ -73,13 +73,16 @@ Status Uploads::hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Sh
   return capture([&] {
     check_share(share, of.parts);
     const auto upload = upload_for(job, of.run);
-    if (upload) shares_.hear({job.id(), of.parts, upload->number()}, share);
+    if (!upload || job.state() != pb::UPLOADING) return;
+    check_fits(job, upload.value(), of.parts).value();
+    shares_.hear({job.id(), of.parts, upload->number()}, share);
   });
 }
 
 Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Instant deadline) {
   const UploadKey key{job.id(), parts_of(upload), upload.number()};
-  const auto completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline); });
+  const auto completion =
+      capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline); });
   if (!completion && completion.error().code == Code::invalid) {
     std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
       if (takes_parts(latest)) control::request_parts(latest);
@@ -90,10 +93,11 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
     return completion.value();
   const std::vector<Index> rows = shares_.rows_without_sender(key, completion->digests);
   if (rows.empty()) return completion.value();
-  throw Failure(error(Code::invalid,
-                      "rows {} of A (counting from 0) have no sender that stays, and may be left from another "
-                      "run; upload them again with --stay, or upload and commit all rows with one --run",
-                      as_ranges(rows)));
+  throw Failure(
+      error(Code::invalid,
+            "rows {} of A (counting from 0) have no sender that stays, and may be left from another "
+            "run; upload them again with --stay, or upload and commit all rows with one --run",
+            as_ranges(rows)));
 }
 
 Result<Completion> Uploads::assemble(const std::string& id, const std::string& run) {
@@ -132,10 +136,11 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     if (!named.matrix_parts && named.matrix_of.empty()) {
       if (!means_matrix_of(job, named)) {
         probe("node.id_taken");
-        throw Failure(error(Code::conflict,
-                            "the id {} is taken by a job whose matrix may not be the rows of this run; choose "
-                            "another, or submit the whole matrix to learn whether it is the same",
-                            id));
+        throw Failure(
+            error(Code::conflict,
+                  "the id {} is taken by a job whose matrix may not be the rows of this run; choose "
+                  "another, or submit the whole matrix to learn whether it is the same",
+                  id));
       }
       if (takes_parts(job)) named.matrix_parts = complete(job, upload_for(job, named.run).value()).digests;
     }

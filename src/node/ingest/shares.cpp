@@ -177,10 +177,11 @@ std::vector<Index> Shares::rows_without_sender(const UploadKey& upload, const st
 
   for_each_index(std::ssize(shares), kSharesAtOnce, [&](Index i) {
     if (has({upload.bucket(), upload.parts, digests}, std::next(shares.begin(), i)->second)) return;
-    throw Failure(error(Code::conflict,
-                        "some rows of job {} were uploaded with different numbers than their sender has; give "
-                        "each run a name of its own, with --run",
-                        upload.job_id));
+    throw Failure(
+        error(Code::conflict,
+              "some rows of job {} were uploaded with different numbers than their sender has; give "
+              "each run a name of its own, with --run",
+              upload.job_id));
   }).value();
   return {};
 }

@@ -29,7 +29,7 @@ void follow_latest(pb::Job& job) {
   job.mutable_claim()->clear_buckets();
   for (const auto kind : {"matrix", "rhs"})
     job.mutable_claim()->add_buckets(bucket_name(kind, job.id(), latest.number()));
-  check_invariants(job) ;
+  check_invariants(job);
 }
 
 // By the clock, since a job that has expired leaves no record, and may leave data.
@@ -67,11 +67,12 @@ Result<pb::Upload> upload_for(const pb::Job& job, const std::string& run) {
 
 Status check_fits(const pb::Job& job, const pb::Upload& upload, const MatrixParts& parts) {
   if (upload.n() == parts.n && upload.dtype() == parts.dtype) return {};
-  return error(Code::invalid,
-               "this is a {} matrix with n = {}, and the same run of job {} has been opened for a {} one with "
-               "n = {}; all its senders must give the same n and matrix_dtype, and another matrix needs "
-               "another run",
-               name_of(parts.dtype), parts.n, job.id(), name_of(upload.dtype()), upload.n());
+  return error(
+      Code::invalid,
+      "this is a {} matrix with n = {}, and the same run of job {} has been opened for a {} one with "
+      "n = {}; all its senders must give the same n and matrix_dtype, and another matrix needs "
+      "another run",
+      name_of(parts.dtype), parts.n, job.id(), name_of(upload.dtype()), upload.n());
 }
 
 pb::Upload& open_upload(pb::Job& job, const std::string& run, const MatrixParts& parts, bool rereadable) {

@@ -189,8 +189,9 @@ Result<pb::Job> Jobs::cancel(const std::string& id, const Intent& intent) {
 // job changes, since nobody could list the jobs while its tombstone waited. So is a cancellation.
 Semaphore::Permit Jobs::check_room_for_tombstone(const std::string& id, pb::JobState next) {
   if (store_.has_piece_of(bucket_name("result", id), 0) || !members_.quorum().check()) return {};
-  const std::vector<std::string> buckets{bucket_name("result", id), bucket_name("matrix", id),
-                                         bucket_name("rhs", id)};
+  const auto hint = table_.peek(id);
+  std::vector<std::string> buckets = hint ? control::input_buckets(hint.value()) : std::vector<std::string>();
+  buckets.push_back(bucket_name("result", id));
   const store::Room room = store_.room(buckets);
   if (room.stored > 0 || std::ranges::all_of(room.pages, [](Index pages) { return pages >= kAmplePages; }))
     return {};
@@ -217,6 +218,7 @@ Status Jobs::erase(const std::string& id, const Intent& intent) {
     tombstone.set_state(pb::DELETED);
     tombstone.set_epoch(job.epoch());
     tombstone.set_input_digest(job.input_digest());
+    for (const pb::Upload& upload : job.uploads()) tombstone.add_uploads()->set_number(upload.number());
     job = tombstone;
     return {};
   };

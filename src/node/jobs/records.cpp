@@ -7,6 +7,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/jobs/provisional.hpp"
+#include "control/jobs/retention.hpp"
 #include "control/membership/history_guard.hpp"
 #include "core/api/buckets.hpp"
 #include "core/data_format.hpp"
@@ -46,7 +47,6 @@ pb::Job record_of(pb::Job job) {
     job.set_state(pb::QUEUED);
     control::resume(job);
     job.clear_recent_coordinators();
-    job.clear_compared();
     job.clear_retries();
     job.clear_stalls();
     job.clear_epoch();
@@ -246,8 +246,8 @@ Status Records::write(const pb::Job& job) {
     if (state != pb::DELETED && state != pb::CANCELLED) return put_with(store::Precedence::usual);
     const auto outcome = put_with(store::Precedence::may_free_nothing);
     if (outcome || outcome.error().code != Code::no_space) return outcome;
-    const std::vector<std::string> buckets{bucket_name("result", job.id()), bucket_name("matrix", job.id()),
-                                           bucket_name("rhs", job.id())};
+    std::vector<std::string> buckets = control::input_buckets(job);
+    buckets.push_back(bucket_name("result", job.id()));
     return store_.room(buckets).stored > 0 ? put_with(store::Precedence::frees_room) : outcome;
   };
   const auto put = [&](Epoch highest) {
@@ -261,15 +261,17 @@ Status Records::write(const pb::Job& job) {
   if (!stored) return stored;
   if (state == pb::QUEUED) unfinished_.announce_on_record(job);
   // Nobody need wait for the note: without it, the record is only written once more.
-  scope_.spawn([this, id = job.id(), input = job.input_digest(), state] {
-    std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
-      if (latest.input_digest() == input && stage_of(latest.state()) == stage_of(state))
-        latest.set_recorded_state(state);
-      return {};
-    });
-    if (state == pb::QUEUED) return;
-    for (const auto kind : {"matrix", "rhs", "result"}) store_.reconsider(bucket_name(kind, id));
-  });
+  scope_.spawn(
+      [this, id = job.id(), input = job.input_digest(), state, buckets = control::input_buckets(job)] {
+        std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
+          if (latest.input_digest() == input && stage_of(latest.state()) == stage_of(state))
+            latest.set_recorded_state(state);
+          return {};
+        });
+        if (state == pb::QUEUED) return;
+        for (const std::string& bucket : buckets) store_.reconsider(bucket);
+        store_.reconsider(bucket_name("result", id));
+      });
   return {};
 }
 

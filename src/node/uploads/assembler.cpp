@@ -304,7 +304,9 @@ void Assembler::serve() {
 void Assembler::collect(const UploadKey& upload) {
   const auto is_needed = [&](const Result<pb::Job>& job) {
     if (!job) return job.error().code != Code::not_found;
-    if (!takes_parts(job.value()) || std::ranges::count(control::input_buckets(job.value()), upload.bucket()) == 0) return false;
+    if (!takes_parts(job.value()) ||
+        std::ranges::count(control::input_buckets(job.value()), upload.bucket()) == 0)
+      return false;
     if (control::holds_room(job->claim())) return true;
     const Disk::Space space = disk_.space();
     const bool are_in_the_way = space.free < store_.room_in_demand();

@@ -29,8 +29,6 @@ constexpr char kShortOfSpace[] = "the workers' disks are short of space";
 constexpr char kDoesNotFit[] =
     "The disks of the live workers cannot hold its parity, so it has given its room to others; when workers "
     "are back or jobs are deleted, its parts may have to be sent again.";
-// Small blocks are stored in fatter codes than claims count.
-constexpr Bytes kSmallBlocksPerWorker = 8 * kPageSize;
 // A stall that was last noted so many times as long ago is over.
 constexpr Index kReviewsRemembered = 10;
 constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
@@ -45,8 +43,6 @@ constexpr Seconds kTimeToEvict{20};
 constexpr Index kInputPerRepairRoom = 8;
 // Disks that cannot take this share of a matrix are full: every grant has left several times as much.
 constexpr Index kInputPerLastRoom = 32;
-// Every grant has left room for the pieces of this share of a matrix beside its parts.
-constexpr Index kEntriesPerRepeat = 8;
 // Uploads that store less than this in the time of a lapse stand still: at 500 GB, under 4 MB/s.
 constexpr Index kClaimedPerLeastProgress = 1000;
 // A client may come back to this worker after it has asked others.
@@ -61,16 +57,16 @@ bool waits(const pb::Job& job) {
 void grant(pb::Claim& claim) {
   claim.set_state(pb::Claim::GRANTED);
   claim.set_grants(claim.grants() + 1);
-  claim.clear_starts_afresh();
 }
 
 Seconds time_since_stall(const pb::Claim& claim) {
   return Seconds(std::abs(this_runtime().cluster_time_s() - claim.stalled_at_s()));
 }
 
-// Each worker evicts in its own time, and a grant would save what the last of them still have.
-bool is_being_evicted(const pb::Claim& claim) {
-  return claim.starts_afresh() && time_since_stall(claim) < kTimeToEvict;
+std::vector<std::string> buckets_of(const pb::Claim& own, const std::vector<Upload>& others) {
+  std::vector<std::string> buckets(own.buckets().begin(), own.buckets().end());
+  for (const Upload& upload : others) std::ranges::copy(upload.claim.buckets(), back_inserter(buckets));
+  return buckets;
 }
 
 bool stands_aside(const pb::Job& job) {
@@ -186,7 +182,6 @@ bool Claims::may_store_parity(const pb::Job& job) {
   Line line = line_of(job.id());
   line.waiting_ahead.clear();
   line.stalled_ahead = line.keeps_room_for_parity = false;
-  if (is_being_evicted(job.claim())) return false;
   if (stands_aside(job)) {
     if (could_fit_alone(job, line)) rejoin_line(job);
     return false;
@@ -341,7 +336,6 @@ Status Claims::find_room(const pb::Job& job, const pb::Claim& claim, const Line&
   };
   const bool has_turn = turns_.erase(id) > 0;
   if (line.stalled_ahead && !std::ranges::all_of(line.acknowledged, holds_room)) return wait(line);
-  if (is_being_evicted(claim)) return wait(line);
 
   // The directory's figures may be from before the acknowledged jobs were stored.
   Bytes acknowledged = 0, listed_free = 0;
@@ -359,7 +353,7 @@ Status Claims::find_room(const pb::Job& job, const pb::Claim& claim, const Line&
   if (!has_turn) take_turn_to_measure(id);
 
   Line counted = line;
-  store::Room room = measure(id, claim, line);
+  store::Room room = measure(claim, line);
   if (const std::set<std::string> passed = idle_holders(id, line, room); !passed.empty()) {
     probe("node.idle_holders_passed");
     for (auto* uploads : {&counted.granted, &counted.waiting_ahead})
@@ -373,7 +367,7 @@ Status Claims::find_room(const pb::Job& job, const pb::Claim& claim, const Line&
   });
   if (counted.granted.size() < line.granted.size() ||
       counted.waiting_ahead.size() < line.waiting_ahead.size())
-    room = measure(id, claim, counted);
+    room = measure(claim, counted);
   Bytes lacking = disk_needed(claim, counted) - room.stored;
   if (lacking > room.free) lacking -= room_of_pieces(job, claim);
   const Bytes blobs = blobs_to_come(claim, counted), on_each = store_.bytes_per_worker(blobs);
@@ -385,8 +379,9 @@ Status Claims::find_room(const pb::Job& job, const pb::Claim& claim, const Line&
 
 // An upload's waiting pieces lie in the room that it claims, and make way for its parts.
 Bytes Claims::room_of_pieces(const pb::Job& job, const pb::Claim& claim) {
-  if (job.state() != pb::UPLOADING || !job.sent_in_pieces() || claim.starts_afresh()) return 0;
-  return 2 * std::min(staged_bytes(rpc_, directory_, job, 0), claim.matrix_size());
+  if (job.state() != pb::UPLOADING || !job.sent_in_pieces() || job.uploads().empty()) return 0;
+  return 2 * std::min(staged_bytes(rpc_, directory_, job.id(), job.uploads().rbegin()->number(), 0),
+                      claim.matrix_size());
 }
 
 void Claims::take_turn_to_measure(const std::string& id) {
@@ -399,13 +394,9 @@ void Claims::take_turn_to_measure(const std::string& id) {
   table_.update(id, take).value();
 }
 
-store::Room Claims::measure(const std::string& id, const pb::Claim& claim, const Line& line) {
+store::Room Claims::measure(const pb::Claim& claim, const Line& line) {
   probe("node.disks_measured");
-  std::vector<std::string> begun;
-  for (const auto kind : {"matrix", "rhs"}) {
-    if (!claim.starts_afresh()) begun.push_back(bucket_name(kind, id));
-    for (const Upload& upload : line.granted) begun.push_back(bucket_name(kind, upload.id));
-  }
+  std::vector<std::string> begun = buckets_of(claim, line.granted);
   for (const auto& [bucket, size] : shared_matrices(claim, line)) begun.push_back(bucket);
   return store_.room(begun);
 }
@@ -577,45 +568,13 @@ void Claims::review_stalled(const pb::Job& job) {
 
 // Of a job that holds room and finds the disks full: whether waiting can help it.
 void Claims::review(const pb::Job& job) {
-  if (has_surplus(job)) {
-    give_up(job, true);
-    for (const auto kind : {"matrix", "rhs"}) store_.reconsider(bucket_name(kind, job.id()));
-    const Bytes needed = disk_needed(job.claim(), {}) / std::ssize(takers(directory_));
-    store_.make_room(needed + needed / 8);
-  } else if (others_want_room() && !could_fit_alone(job, line_of(job.id()))) {
-    give_up(job, false);
-  }
-}
-
-// An earlier upload's parts, or outdated codes. They share their files with the parts that count, and may yet
-// be named by a commit, so they cannot be erased one by one.
-bool Claims::has_surplus(const pb::Job& job) {
-  const Bytes claimed = stored_size(job.claim().matrix_size() + job.claim().rhs_size());
-  const Bytes stored = store_.room({bucket_name("matrix", job.id()), bucket_name("rhs", job.id())}).stored;
-  const Bytes left = claimed + kSmallBlocksPerWorker * std::ssize(takers(directory_)) - stored;
-  return left < 0 || has_surplus_pieces(job, left);
-}
-
-// An earlier sender's pieces, which cannot be told from the present ones. Their senders may be unable to
-// repeat them, so they go only if much was sent twice, and nobody else has room to give back.
-bool Claims::has_surplus_pieces(const pb::Job& job, Bytes left_of_claim) {
-  if (job.state() != pb::UPLOADING || !job.sent_in_pieces()) return false;
-  const Line line = line_of(job.id());
-  if (!line.acknowledged.empty() || !line.granted.empty()) return false;
-  if (2 * staged_bytes(rpc_, directory_, job, 0) <= left_of_claim) return false;
-  const auto repeated =
-      capture([&] { return repeated_entries(rpc_, directory_, store_, job, shape_of(job).parts()); });
-  return repeated && repeated.value() > job.n() * job.n() / kEntriesPerRepeat;
+  if (others_want_room() && !could_fit_alone(job, line_of(job.id()))) give_up(job);
 }
 
 // With its parity and its x, once the others have ended. It has caches evicted, if that could be enough.
 bool Claims::could_fit_alone(const pb::Job& job, const Line& line) {
   const pb::Claim& claim = job.claim();
-  std::vector<std::string> begun;
-  if (!claim.starts_afresh()) begun = {bucket_name("matrix", job.id()), bucket_name("rhs", job.id())};
-  for (const Upload& upload : line.granted) {
-    for (const auto kind : {"matrix", "rhs"}) begun.push_back(bucket_name(kind, upload.id));
-  }
+  const std::vector<std::string> begun = buckets_of(claim, line.granted);
   const auto held_by = [this](const pb::Claim& other, bool deferred) -> Bytes {
     const Redundancy redundancy = deferred ? Redundancy::two_copies : Redundancy::full;
     return holds_room(other) ? store_.bytes_per_worker(other.matrix_size(), redundancy) : 0;
@@ -649,11 +608,11 @@ void Claims::stand_aside_in_time(const pb::Job& job) {
   const Instant since = unfit_since_.try_emplace(job.id(), now()).first->second;
   if (now() - since < kTimeToEvict || !others_want_room()) return;
   unfit_since_.erase(job.id());
-  give_up(job, false);
+  give_up(job);
 }
 
 // Others pass a waiting upload that cannot fit. A provisional job has to leave the line for that.
-void Claims::give_up(const pb::Job& job, bool afresh) {
+void Claims::give_up(const pb::Job& job) {
   const auto change = [&](pb::Job& latest) -> Status {
     if (latest.claim().grants() != job.claim().grants() || control::has_ended(latest.state())) return {};
     if (latest.state() == pb::UPLOADING && holds_room(latest.claim())) {
@@ -661,15 +620,14 @@ void Claims::give_up(const pb::Job& job, bool afresh) {
       latest.set_reason(stall_reason());
     } else if (can_give_way(latest) || control::has_given_up_room(latest)) {
       control::give_up_room(latest);
-      if (!afresh) latest.mutable_claim()->set_state(pb::Claim::LAPSED), latest.set_reason(kDoesNotFit);
+      latest.mutable_claim()->set_state(pb::Claim::LAPSED), latest.set_reason(kDoesNotFit);
     } else {
       return {};
     }
-    if (afresh) latest.mutable_claim()->set_starts_afresh(true);
     latest.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s());
     return {};
   };
-  probe(afresh ? "node.upload_started_afresh" : "node.unfit_job_gave_way");
+  probe("node.unfit_job_gave_way");
   std::ignore = table_.update(job.id(), change);
 }
 

@@ -30,8 +30,7 @@ Seconds touch_leeway(const Settings& settings);
 // A matrix whose parity is deferred seldom comes to need it. So it claims room for two copies, all such share
 // room for one's parity, and each asks before it takes any. If all need it, they get it one after another.
 // If the disks have shrunk so that none can, the latest give up their room: nothing is promised to them yet.
-// So does the first, for others, if it could not fit even alone; and one that is stopped by what an earlier
-// upload has left under its id.
+// So does the first, for others, if it could not fit even alone.
 class Claims {
  public:
   Claims(Rpc& rpc, control::JobTable& table, const Directory& directory, store::Store& store,
@@ -82,7 +81,7 @@ class Claims {
   bool awaits_eviction(const pb::Job& job, const Line& line);
   bool may_store_parity(const pb::Job& job);
   void take_turn_to_measure(const std::string& id);
-  store::Room measure(const std::string& id, const pb::Claim& claim, const Line& line);
+  store::Room measure(const pb::Claim& claim, const Line& line);
   static std::map<std::string, Bytes> shared_matrices(const pb::Claim& own, const Line& line);
   std::set<std::string> idle_holders(const std::string& id, const Line& line, const store::Room& room);
   Bytes disk_needed(const pb::Claim& own, const Line& line) const;
@@ -97,12 +96,10 @@ class Claims {
   void move(const std::string& id, pb::Claim::State from, pb::Claim::State to, const std::string& reason);
   void review_stalled(const pb::Job& job);
   void review(const pb::Job& job);
-  bool has_surplus(const pb::Job& job);
-  bool has_surplus_pieces(const pb::Job& job, Bytes left_of_claim);
   bool could_fit_alone(const pb::Job& job, const Line& line);
   bool others_want_room();
   void stand_aside_in_time(const pb::Job& job);
-  void give_up(const pb::Job& job, bool afresh);
+  void give_up(const pb::Job& job);
   void rejoin_line(const pb::Job& job);
   Bytes stored_size(Bytes size, store::Redundancy redundancy = store::Redundancy::full) const;
 

@@ -90,16 +90,18 @@ class Round {
     store_.quorum_inventory(upload_.bucket(), {}).value();
     store_.check_enough_live(upload_.parts.size(0)).value();
     const auto stored = stored_versions(store_, upload_.bucket(), upload_.parts, expected_);
-    return std::ranges::any_of(gaps_.parts, [&](Index part) { return stored[part].size() > stored_[part].size(); });
+    return std::ranges::any_of(gaps_.parts,
+                               [&](Index part) { return stored[part].size() > stored_[part].size(); });
   }
 
   void refuse_if_faulty() {
     const char* more = unexamined_ > 0 ? ", and perhaps more" : "";
     if (!conflicts_.parts.empty()) {
-      throw Failure(error(Code::conflict,
-                          "parts {} of A were uploaded with different numbers in {}{}; a run has one matrix, so upload "
- "all of it under a new name",
-                          conflicts_.part_numbers(), describe(conflicts_.regions), more));
+      throw Failure(
+          error(Code::conflict,
+                "parts {} of A were uploaded with different numbers in {}{}; a run has one matrix, so upload "
+                "all of it under a new name",
+                conflicts_.part_numbers(), describe(conflicts_.regions), more));
     }
     if (gaps_.parts.empty()) return;
     report_missing_parts();
@@ -182,7 +184,7 @@ class Round {
 }  // namespace
 
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& job,
- const UploadKey& upload, Instant deadline) {
+                           const UploadKey& upload, Instant deadline) {
   for (;;) {
     Round round(rpc, directory, store, upload,
                 job.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full);
@@ -209,7 +211,8 @@ double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& u
   return due > 0 ? std::clamp(arrived / due, 0.0, 1.0) : 0;
 }
 
-Bytes staged_bytes(Rpc& rpc, const Directory& directory, const std::string& job_id, std::uint64_t upload, Bytes least_file) {
+Bytes staged_bytes(Rpc& rpc, const Directory& directory, const std::string& job_id, std::uint64_t upload,
+                   Bytes least_file) {
   const std::vector<Member> workers = live_workers(directory);
   pb::AskStaged question;
   question.set_job_id(job_id);

@@ -21,6 +21,7 @@ double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& u
 
 // What one of the two copies of an upload's waiting pieces takes, by the workers that answer at once. A file
 // counts as at least `least_file` bytes.
-Bytes staged_bytes(Rpc& rpc, const Directory& directory, const std::string& job_id, std::uint64_t upload, Bytes least_file);
+Bytes staged_bytes(Rpc& rpc, const Directory& directory, const std::string& job_id, std::uint64_t upload,
+                   Bytes least_file);
 
 }  // namespace farsolve::node

@@ -101,7 +101,8 @@ class Gathering {
   }
 
   void add_stored(const pb::AssemblePart::Stored& stored) {
-    const Result<Buffer> bytes = sources_.store.get({upload_.bucket(), request_.part(), stored.digest()}, {stored.holders().begin(), stored.holders().end()});
+    const Result<Buffer> bytes = sources_.store.get({upload_.bucket(), request_.part(), stored.digest()},
+                                                    {stored.holders().begin(), stored.holders().end()});
     if (!bytes) throw Failure({Code::unavailable, bytes.error().message});
     validate(bytes->size() == upload_.parts.size(request_.part()), "an upload has parts of one shape");
     offload(Lane::io, [&] {

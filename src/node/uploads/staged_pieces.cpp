@@ -110,9 +110,9 @@ void StagedPieces::check_room(const UploadKey& upload, const std::vector<PieceRe
   for (const auto& [part, entries] : arriving) {
     if (entries_of(upload, part) + entries <= kMostCopies * upload.parts.rows(part) * upload.parts.n)
       continue;
-    throw Failure(error(Code::invalid,
-                        "rows {}-{} of A have been sent {} times over, in different pieces; begin another run",
-                        upload.parts.first_row(part), upload.parts.first_row(part + 1) - 1, kMostCopies));
+    throw Failure(error(
+        Code::invalid, "rows {}-{} of A have been sent {} times over, in different pieces; begin another run",
+        upload.parts.first_row(part), upload.parts.first_row(part + 1) - 1, kMostCopies));
   }
   const std::string owner = owner_of(upload.job_id);
   Index own = std::ssize(records), of_owner = own, of_others = 0;

@@ -248,7 +248,7 @@ Status secure_again(store::Store& store, const Directory& directory, const pb::J
                               .matrix_parts = matrix_parts,
                               .matrix_of = job.matrix_of().empty() ? job.id() : job.matrix_of(),
                               .rhs_parts = {job.rhs().digests().begin(), job.rhs().digests().end()},
- .upload = job.uploads().empty() ? 0 : job.uploads(0).number()};
+                              .upload = job.uploads().empty() ? 0 : job.uploads(0).number()};
   return store.for_whole_cluster([&] {
     InputCheck check(store, directory, submission, redundancy, wan_bytes);
     const auto secure_matrix = [&] {

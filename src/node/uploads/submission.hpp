@@ -22,7 +22,7 @@ struct Submission {
   std::string user = {};
   std::string label = {};  // if empty, the upload keeps its own
   bool rereadable =
-      false;           // its client stays until the acknowledgement, so the commit need not wait for that
+      false;  // its client stays until the acknowledgement, so the commit need not wait for that
   std::string run = {};
   bool assembled = false;    // matrix_parts are a Completion's
   Digest fingerprint = {};   // see pb::Upload

@@ -214,6 +214,7 @@ Json acknowledgement_document(const JobView& view, const std::string& run) {
           {"takes_parts", takes_parts(view.job)},
           {"upload", std::to_string(upload.number())},
           {"input_sha256", to_hex(view.job.input_digest())},
+          {"assembled", view.job.assembled()},
           {"fingerprint", to_hex(upload.fingerprint())},
           {"parts_requested_at_s", view.job.parts_requested_at_s()}};
 }
@@ -237,7 +238,7 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
           {"rhs_part_bytes", store::kBlobBlockSize},
           {"endpoints", endpoints},
           {"homes", plan.homes},
-{"share_homes", share_homes}};
+          {"share_homes", share_homes}};
 }
 
 Json parts_document(const StoredParts& parts) {

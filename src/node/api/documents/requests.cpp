@@ -14,7 +14,8 @@ constexpr Index kMaxDocumentKeysAndBrackets = 256;            // which take quad
 constexpr Index kMaxTokenLength = 4 * kKiB;
 constexpr Bytes kBytesPerValue = 96;  // its place in a list that doubles, and an empty string
 
-// The largest commit has a quoted digest and a comma for each part of A, and fewer than this for all the rest.
+// The largest commit has a quoted digest and a comma for each part of A, and fewer than this for all the
+// rest.
 constexpr Index kDigestsBesideParts = 8192, kQuotedDigestSize = 67;
 static_assert((kMostParts + kDigestsBesideParts) * kQuotedDigestSize <= kMaxDocumentBytes);
 static_assert(kMostParts + std::max(kDigestsBesideParts, kMostPiecesInShare) < kMaxDocumentValues);

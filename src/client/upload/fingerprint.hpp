@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "core/api/matrix_pieces.hpp"
+
+namespace farsolve::client {
+
+// Tells matrices apart whatever pieces they came in, and in whatever order, which their digests cannot:
+//
+//   F = Σ r(i) · s(j) · (bits(a_ij) + 1),   over the integers,
+//
+// where r and s are pseudo-random 64-bit weights that depend on the job's id. Two matrices that differ have
+// the same F with a chance of about 2^-63. The 1 makes a missing entry differ from a zero. An entry that is
+// added twice counts twice. It is not proof against forgery, so it only ever answers whether a job's owner
+// repeats their own job.
+class Fingerprint {
+ public:
+  using Sum = std::array<std::uint64_t, 4>;  // least significant first; 2^42 terms of 192 bits fit
+
+  Fingerprint(const std::string& job_id, MatrixParts parts);
+
+  // The piece's terms. It may run on any thread.
+  Sum sum_of(const MatrixPiece& piece, std::span<const double> numbers) const;
+  void add(const Sum& terms);
+  // A SHA-256 of F and the shape.
+  std::string hex() const;
+
+ private:
+  MatrixParts parts_;
+  std::uint64_t row_key_ = 0, column_key_ = 0;
+  Sum sum_ = {};
+};
+
+}  // namespace farsolve::client

@@ -1,0 +1,148 @@
+// One sender's share of the rows of a matrix.
+
+#include <thread>
+
+#include "client/jobs.hpp"
+#include "client/upload/uploader.hpp"
+#include "core/api/run.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::client {
+namespace {
+
+// How often a sender follows its run into a new upload before it has finished.
+constexpr int kMaxRounds = 6;
+// Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
+constexpr Index kMostSharesThatAsk = 32;
+constexpr Seconds kSendersPoll{2}, kLongestRest{20};
+
+class RowSender {
+ public:
+  RowSender(Failover& cluster, const RowUpload& upload, const UploadObserver& observer)
+      : cluster_(cluster),
+        upload_(upload),
+        shape_({{"n", upload.rows->cols()},
+                {"dtype", name_of(upload.rows->dtype())},
+                {"user", upload.user},
+                {"run", upload.run},
+                {"rereadable", bool(upload.stay)},
+                {"by_homes", upload.by_homes}}),
+        uploader_(cluster, upload.id, observer) {
+    uploader_.open(shape_, upload.first_pass);
+    // For good: the entries of b that this sender writes are those of these rows.
+    parts_ = uploader_.matrix_parts(*upload.rows, upload.first_row);
+    std::erase_if(parts_, [&](const Part& part) {
+      return !upload.wanted(part.index, uploader_.share_home_of(part.index));
+    });
+    uploader_.stop_at_other_numbers(upload.run.empty());
+  }
+
+  UploadCounts send() {
+    for (int round = 1; !try_to_send(); ++round, uploader_.open(shape_)) {
+      if (round == kMaxRounds)
+        throw Failure(error(Code::unavailable, "the upload of job {} keeps being begun again", upload_.id));
+    }
+    return {std::ssize(parts_) - trusted_, std::min(std::ssize(parts_), uploader_.sent())};
+  }
+
+  // Until the job is acknowledged. No outage is a reason to give up.
+  void stay() {
+    const std::string share = encode(uploader_.share_documents(digests_of(parts_)).front());
+    Instant rested_at;
+    bool is_complete = true;
+    for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
+      const auto job = cluster_.call({"POST", job_path(upload_.id) + "/senders", share});
+      if (!job && job.error().code == Code::unavailable) continue;
+      if (job->at("acknowledged") == true) {
+        const Status confirmed = capture([&] { uploader_.confirm(job.value(), digests_of(parts_)); });
+        if (!confirmed && confirmed.error().code == Code::unavailable) continue;
+        return confirmed.value();
+      }
+      if (job->at("state") == "cancelled") throw Failure(cancelled_early(upload_.id));
+      if (job->at("parts_requested_at_s") != requested_at_s || job->at("upload") != uploader_.number())
+        is_complete = false;
+      const Instant began = std::chrono::steady_clock::now();
+      if (is_complete || job->at("takes_parts") == false || began < rested_at) continue;
+      probe("client.sent_parts_again");
+      const auto resent = capture([&] { return uploader_.open(shape_), try_to_send(/*again=*/true); });
+      // Each round asks every worker, and a commit that waits for slower senders keeps calling for more.
+      const Instant ended = std::chrono::steady_clock::now();
+      rested_at = ended + std::min<Seconds>(3 * (ended - began), kLongestRest);
+      requested_at_s = job->at("parts_requested_at_s");
+      if (resent || resent.error().code != Code::unavailable) is_complete = resent.value();
+    }
+  }
+
+ private:
+  // Returns false if the run has gone on in another upload, which lacks what was sent.
+  bool try_to_send(bool again = false) {
+    learn_what_is_stored(again);
+    const auto is_due = [&](const Part& part) {
+      return !upload_.only_missing || !uploader_.holds_any(part.index);
+    };
+    trusted_ = std::ssize(std::ranges::stable_partition(parts_, is_due));
+    const Status sent =
+        capture([&] { uploader_.send(std::span(parts_).first(parts_.size() - trusted_), kUploadMemory); });
+    // Either way the upload holds rows that no commit may take.
+    const Status unchanged = capture([&] { upload_.rows->check_unchanged(); });
+    if (uploader_.met_other_numbers() || (!unchanged && uploader_.sent() > 0)) uploader_.abort();
+    unchanged.value();
+    if (uploader_.met_other_numbers()) return uploader_.stop_at_other_numbers(false), false;
+    if (!sent && is_unknown(sent.error())) return false;
+    sent.value();
+
+    const Json job = uploader_.finish();
+    if (!is_committed(job)) return job.at("upload") == uploader_.number();
+    if (again || (job.at("takes_parts") == true && !uploader_.closed())) return true;
+    const Status compared = capture([&] { uploader_.compare(job, digests_of(parts_)); });
+    if (uploader_.closed() && (compared || compared.error().code == Code::conflict))
+      throw Failure(takes_no_more(upload_.id));
+    return compared.value(), true;
+  }
+
+  void learn_what_is_stored(bool again) {
+    const bool always_asks =
+        again || upload_.only_missing || kMostSharesThatAsk * std::ssize(parts_) >= uploader_.cut().count();
+    const auto first_whole = std::ranges::find(parts_, false, &Part::is_piece);
+    if (always_asks || first_whole != parts_.end())
+      uploader_.learn_what_is_stored(always_asks ? std::nullopt : std::optional(first_whole->index));
+  }
+
+  Failover& cluster_;
+  const RowUpload& upload_;
+  const Json shape_;
+  Uploader uploader_;
+  std::vector<Part> parts_;
+  Index trusted_ = 0;  // the last of those, which only_missing has found stored
+};
+
+}  // namespace
+
+Status check_run_of_share(const std::string& run, bool stays) {
+  if (!run.empty()) return check_run_name(run);
+  if (stays) return {};
+  return error(Code::invalid,
+               "a sender that does not stay must name its run, or a commit could take the rows that an "
+               "earlier run has left under the id; give every upload and the commit the same --run NAME, "
+               "and a new name whenever the matrix changes");
+}
+
+Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, const UploadObserver& observer) {
+  const Index n = upload.rows->cols(), end_row = upload.first_row + upload.rows->rows();
+  if (end_row > n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, n);
+  if (const Status run = check_run_of_share(upload.run, bool(upload.stay)); !run) return run.error();
+  if (upload.only_missing && upload.run.empty())
+    return error(Code::invalid, "--only-missing trusts the rows of its run, and so needs --run NAME");
+  const auto counts = capture([&] {
+    RowSender sender(cluster, upload, observer);
+    const UploadCounts sent = sender.send();
+    if (upload.stay) upload.stay(), sender.stay();
+    return sent;
+  });
+  // It has expired, or the voters were rebuilt. A job that was deleted says so.
+  if (!counts && is_unknown(counts.error()))
+    return error(Code::unavailable, "the upload of job {} is lost; upload its rows again", upload.id);
+  return counts;
+}
+
+}  // namespace farsolve::client
