@@ -165,7 +165,7 @@ paths:
   /v1/jobs/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     put:
-      summary: Creates a job, or resumes its upload, and says how to cut it into parts.
+      summary: Creates a job if need be, opens or resumes a run's upload, and says how to cut it into parts.
       description: |
         A job too large for the cluster is refused here, and one that must wait for disk space gets
         no_space. If the id has been acknowledged already, put no
@@ -185,9 +185,9 @@ paths:
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
                 rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
-                by_homes: {type: boolean, default: false, description: "This sender chooses its share by `homes`. It is refused with conflict if an earlier such sender was told other homes."}
-                tentative: {type: boolean, default: false, description: "This sender has yet to check its input. Unless it stays, an open upload of another n or dtype is left as it is."}
-                stays: {type: boolean, default: false, description: "This sender will report to `senders` until the acknowledgement. Once one has said so, a commit without digests takes only rows that are reported."}
+                run: {$ref: "#/components/schemas/Run"}
+                by_homes: {type: boolean, default: false, description: "This sender chooses its share by `share_homes`."}
+                admit_only: {type: boolean, default: false, description: "Creates the job and opens no upload, for a sender that does not know its run yet. The reply is no plan."}
                 dense: {type: boolean, default: false, description: "The commit will rule out the low-rank method, so a job that fits only compressed is refused now."}
                 label: {$ref: "#/components/schemas/Label"}
       responses:
@@ -198,6 +198,7 @@ paths:
     get:
       summary: The job's status. Without a quorum, an unfinished job is paused.
       parameters:
+        - {$ref: "#/components/parameters/input"}
         - name: wait_s
           in: query
           description: Answer when the job ends, or after this long.
@@ -228,7 +229,7 @@ paths:
             A part of A. Lists nothing unless the worker that is asked has seen it, which spares a call to every worker.
             For many machines that each upload a share, and ask about its first part at that part's home.
           schema: {type: integer}
-        - {name: undeclared, in: query, description: "With 1, the parts of A that no sender has declared are marked.", schema: {type: integer}}
+        - {name: run, in: query, description: "Without it, the upload that was opened last.", schema: {$ref: "#/components/schemas/Run"}}
       responses:
         "200":
           description: One index may appear with several digests.
@@ -254,7 +255,7 @@ paths:
           in: query
           description: Where the rows should be factored. By default, where the plan says.
           schema: {type: string}
-        - {$ref: "#/components/parameters/declare"}
+        - {$ref: "#/components/parameters/run"}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -268,6 +269,7 @@ paths:
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: rhs_count, in: query, schema: {type: integer, minimum: 1, default: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
+        - {$ref: "#/components/parameters/run"}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -277,7 +279,7 @@ paths:
     put:
       summary: Takes pieces of A that are smaller than a part, as records that layouts.md describes.
       parameters:
-        - {$ref: "#/components/parameters/declare"}
+        - {$ref: "#/components/parameters/run"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
@@ -289,6 +291,7 @@ paths:
     post:
       summary: Given up to 1 MiB of the records' headers, says which of the pieces this worker has not seen.
       parameters:
+        - {$ref: "#/components/parameters/run"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
@@ -299,25 +302,25 @@ paths:
             application/json:
               schema: {type: object, required: [missing], properties: {missing: {type: array, items: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/jobs/{id}/declare:
+  /v1/jobs/{id}/compare:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
-      summary: A sender that has finished says what it has sent, or found stored, so that another's commit may take it.
-      description: It fails with conflict if the job has been committed with other numbers, and so does every later commit without digests.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [n]
-              properties:
-                n: {type: integer, minimum: 1}
-                dtype: {$ref: "#/components/schemas/Dtype"}
-                parts: {type: array, description: Whole parts of A., items: {type: integer}}
-                sha256: {type: array, description: Their digests., items: {$ref: "#/components/schemas/Digest"}}
-                piece_headers: {type: array, description: "The 88-byte header of each of its pieces' records, in hexadecimal.", items: {type: string}}
-                created_at_s: {type: number, description: "Of the upload that has taken this declaration before, if the sender only asks whether the committed job has its numbers. A sender whose declaration was refused must leave it out. With -1, every piece is compared, and none agrees with a part that is gone."}
+      summary: Says how the job stands now. If it has been committed, fails with conflict unless it has the share's numbers.
+      description: |
+        A sender asks this when it has finished, or has been refused. If the job was put together by the same run, the conflict shows that the
+        run's name has been used for two matrices, and every later commit without digests fails too. What the cache has dropped does not agree.
+      parameters:
+        - {$ref: "#/components/parameters/input"}
+      requestBody: {$ref: "#/components/requestBodies/Share"}
+      responses:
+        "200": {$ref: "#/components/responses/Acknowledgement"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/abort:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Voids all that an open upload holds. Its run goes on in an empty one.
+      parameters:
+        - {name: upload, in: query, required: true, description: From the plan., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -326,20 +329,10 @@ paths:
     post:
       summary: Makes parts of the pieces, for about ten seconds, and checks that all which was sent makes one matrix.
       description: |
-        A gap is invalid, and so is a part that no sender has declared. An overlap with different numbers is a conflict. A commit without matrix_parts does
-        the same, for as long as it takes.
-
-        A sender that has the whole matrix may give the headers of all its pieces of some parts. Those parts are then made of these pieces alone,
-        whatever else was sent, and it names their digests in its commit, without `assembly`.
-      requestBody:
-        content:
-          application/json:
-            schema:
-              type: object
-              properties:
-                n: {type: integer, minimum: 1}
-                dtype: {$ref: "#/components/schemas/Dtype"}
-                piece_headers: {type: array, items: {type: string}, description: As in `declare`.}
+        A gap is invalid, and without a run, so is a row that has no sender that stays. An overlap with different numbers is a conflict.
+        A commit without matrix_parts does the same, for as long as it takes.
+      parameters:
+        - {$ref: "#/components/parameters/run"}
       responses:
         "200":
           description: Repeat it until no part is left.
@@ -348,11 +341,8 @@ paths:
               schema:
                 type: object
                 properties:
-                  parts_left: {type: integer, description: Unless piece_headers were given.}
-                  parts: {type: array, items: {type: integer}, description: "With piece_headers: the parts that were made. Ask again for the others."}
-                  sha256: {type: array, items: {type: string}, description: Of those parts.}
+                  parts_left: {type: integer}
                   matrix_parts: {type: array, items: {type: string}, description: "For the commit, unless the job has had one."}
-                  assembly: {type: integer, description: "For the commit, with matrix_parts."}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/commit:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -361,7 +351,7 @@ paths:
       description: |
         The first commit fixes the id's data. A later one returns the same job if it names the same data and
         the same transpose and conjugate, whatever its other options, and fails with conflict otherwise.
-        Without matrix_parts it means the parts that the senders have declared.
+        Without matrix_parts it means the rows of its run, or without one, those of the senders that stay.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}
@@ -373,25 +363,17 @@ paths:
     get:
       summary: Whether the job is acknowledged. Cheap enough for hundreds to ask every two seconds.
       parameters:
-        - {name: parts, in: query, description: "With 1, an acknowledged job lists its matrix_parts, if it still knows them.", schema: {type: integer}}
+        - {$ref: "#/components/parameters/run"}
+        - {$ref: "#/components/parameters/input"}
+        - {name: parts, in: query, description: "With 1, a committed job lists its matrix_parts, if it still knows them.", schema: {type: integer}}
       responses:
         "200": {$ref: "#/components/responses/Acknowledgement"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/senders:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
-      summary: A sender that stays says every two seconds which rows it has sent, and learns whether the job is acknowledged.
-      parameters:
-        - {name: parts, in: query, description: "With 1, an acknowledged job lists its matrix_parts, if it still knows them.", schema: {type: integer}}
-      requestBody:
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [created_at_s, rows]
-              properties:
-                created_at_s: {type: number, description: "That of the plan's job."}
-                rows: {type: array, description: "Pairs [first, end), in ascending order.", items: {type: array, items: {type: integer}}}
+      summary: A sender that stays says every two seconds what it has sent, and learns whether the job is acknowledged.
+      requestBody: {$ref: "#/components/requestBodies/Share"}
       responses:
         "200": {$ref: "#/components/responses/Acknowledgement"}
         default: {$ref: "#/components/responses/Error"}
@@ -407,6 +389,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       summary: x, as n × rhs_count entries of the job's dtype, whose digest is the job's result_sha256.
+      parameters:
+        - {$ref: "#/components/parameters/input"}
       responses:
         "200":
           description: The verified result.
@@ -593,11 +577,8 @@ components:
         From `GET /v1/version`. If another request has set these shares, this user or this worker since,
         or has been refused, nothing is changed, with conflict: ask again. Give it, and a request that is carried out late undoes nothing.
       schema: {type: string}
-    declare:
-      name: declare
-      in: query
-      description: With 0, a commit without digests takes these numbers only once their sender has posted to `declare`. Give it if you will, or if your commit will name the digests.
-      schema: {type: integer, default: 1}
+    run: {name: run, in: query, schema: {$ref: "#/components/schemas/Run"}}
+    input: {name: input, in: query, description: The `input_sha256` that you mean. A job with another is a conflict., schema: {$ref: "#/components/schemas/Digest"}}
     id: {name: id, in: path, required: true, schema: {type: string, maxLength: 100, pattern: "^([a-z0-9._-]+/)?[A-Za-z0-9._-]+$"}}
     user: {name: user, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9._-]{0,31}$"}}
     token: {name: token, in: path, required: true, description: The token's id., schema: {type: string}}
@@ -605,6 +586,20 @@ components:
     part: {name: part, in: path, required: true, schema: {type: integer, minimum: 0}}
     sha256: {name: sha256, in: query, required: true, schema: {$ref: "#/components/schemas/Digest"}}
   requestBodies:
+    Share:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [n]
+            properties:
+              run: {$ref: "#/components/schemas/Run"}
+              n: {type: integer, minimum: 1}
+              dtype: {$ref: "#/components/schemas/Dtype"}
+              parts: {type: array, description: Whole parts of A., items: {type: integer}}
+              sha256: {type: string, description: "Of the 32 bytes of each of their digests, end to end."}
+              piece_headers: {type: array, maxItems: 8192, description: "The 88-byte header of each piece's record, in hexadecimal. They may lie in 16 parts.", items: {type: string}}
     Numbers:
       required: true
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
@@ -619,7 +614,11 @@ components:
               state: {type: string}
               acknowledged: {type: boolean}
               matrix_parts: {type: array, items: {type: string}, description: The digests. Compare those of your own rows.}
-              created_at_s: {type: number, description: "If it is not that of the plan's job, the id has come free since, and your rows must be sent again."}
+              takes_parts: {type: boolean, description: As in the plan.}
+              upload: {type: string, description: "The run's, or the one that the commit has sealed. If an uploading job's is not the plan's, send your rows again."}
+              input_sha256: {type: string, description: Empty until the commit.}
+              assembled: {type: boolean, description: The matrix is all that the senders of the sealed upload had sent.}
+              fingerprint: {type: string, description: "The commit's, or empty."}
               parts_requested_at_s: {type: number, description: "When it changes, send what the list of parts lacks."}
     Done:
       description: Done.
@@ -829,13 +828,17 @@ components:
       properties:
         part: {type: integer}
         sha256: {$ref: "#/components/schemas/Digest"}
-        undeclared: {type: boolean}
+    Run:
+      type: string
+      pattern: "^(~?[A-Za-z0-9._:+-]{1,64})?$"
+      description: Each run has an upload of its own. Names that begin with ~ are made up by clients that send everything themselves. All that give none share one upload.
     UploadPlan:
       type: object
       required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]
       properties:
         resumed: {type: boolean, description: Some parts may be stored already.}
-        only_admitted: {type: boolean, description: "The upload was left as it is, and this is no plan. Ask again without `tentative`."}
+        upload: {type: string, description: The number of the run's upload.}
+        share_homes: {type: array, items: {type: string}, description: "With `by_homes`: part p is in the share of the worker share_homes[p mod their number]. It never changes for a run."}
         rereadable: {type: boolean, description: Every sender so far has said so.}
         takes_parts: {type: boolean, description: "The job is uploading, or is committed and has lost some of its input."}
         job: {$ref: "#/components/schemas/Job"}
@@ -866,9 +869,11 @@ components:
         rhs_is_vector: {type: boolean, default: false, description: "b has the shape (n), not (n, 1)."}
         matrix_parts:
           type: array
-          description: Without it or matrix_of, every part must have been stored and declared with exactly one digest.
+          description: Without it or matrix_of, every part must be stored in the run's upload with exactly one digest.
           items: {$ref: "#/components/schemas/Digest"}
-        assembly: {type: integer, description: "From `assemble`, if matrix_parts are. It lets other senders repeat the commit without digests."}
+        run: {$ref: "#/components/schemas/Run"}
+        assembled: {type: boolean, default: false, description: "matrix_parts are from `assemble`. It lets the run repeat the commit without digests."}
+        fingerprint: {type: string, description: "64 hexadecimal digits that stand for the whole matrix. A later commit without digests that gives the same means the job's matrix."}
         matrix_of: {type: string}
         rereadable: {type: boolean, default: false, description: "The job may come back unacknowledged. Then ask for its status until it is acknowledged; if it `takes_parts` or is gone, upload what is missing and commit again. If its `input_sha256` becomes another, the id has been taken by other data."}
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
@@ -902,6 +907,12 @@ components:
         input_sha256: {type: string, nullable: true, description: "Names A, b and the transposition, from the commit on."}
         takes_parts: {type: boolean, description: As in the plan.}
         rereadable: {type: boolean, description: As in the plan.}
+        uploads:
+          type: array
+          description: One for each run, the latest last. After the commit, only the one that it has sealed.
+          items:
+            type: object
+            properties: {run: {$ref: "#/components/schemas/Run"}, n: {type: integer}, matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}, rereadable: {type: boolean}}
         reason: {type: string}
         pause:
           type: object

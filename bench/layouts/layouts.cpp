@@ -85,6 +85,7 @@ struct Run {
 
     farsolve_job job;
     check(farsolve_open(id, n, FARSOLVE_REAL, &job));
+    check(farsolve_set(job, "run", "benchmark"));
     if (!cyclic) check(farsolve_put(job, rows[0], cols[0], block(0, 0, n)));
     if (layout == "cyclic")
       check(farsolve_put_cyclic(job, rows[0], cols[0], kTile, kTile, grid_rows, grid_cols, block(0, 0, n)));
@@ -120,6 +121,7 @@ int main(int count, char** words) {
   const auto began = std::chrono::steady_clock::now();
   farsolve_job job;
   check(farsolve_open(run.id, run.n, FARSOLVE_REAL, &job));
+  check(farsolve_set(job, "run", "benchmark"));
   for (int status; wait(&status) > 0;) {
     if (status != 0) return 1;
   }

@@ -47,11 +47,13 @@ def call(name: str, *arguments: object) -> None:
 class Job:
     """job.put(0, 0, block) is farsolve_put. Like a process, each has its own connections and buffers."""
 
-    def __init__(self, *arguments: object, how: str = "open") -> None:
+    def __init__(self, *arguments: object, how: str = "open", run: str | None = None) -> None:
         handle = ctypes.c_int64()
         call(how, *arguments, ctypes.byref(handle))
         self.handle = handle.value
         self._callbacks: list[object] = []
+        if run is not None:
+            self.set("run", run)
 
     def __getattr__(self, name: str) -> Callable[..., None]:
         return lambda *arguments: call(name, self.handle, *arguments)

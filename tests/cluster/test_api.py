@@ -92,6 +92,9 @@ def test_a_system_is_solved_as_the_specification_says(api: Api) -> None:
     api.ok("POST", "/v1/jobs/{id}/commit", submission)
     wait_until(lambda: api.ok("GET", "/v1/jobs/{id}", wait_s=5)["state"] == "solved", "the answer")
     assert np.allclose(a @ np.frombuffer(api.ok("GET", "/v1/jobs/{id}/result")), b)
+    for path in "/v1/jobs/{id}", "/v1/jobs/{id}/result", "/v1/jobs/{id}/acknowledgement":
+        api.ok("GET", path, input=api.ok("GET", "/v1/jobs/{id}")["input_sha256"])
+        assert api.call("GET", path, input=digest(b"another system"))[0] == 409
     assert api.ok("GET", "/v1/jobs/{id}/logs")["entries"]
     assert api.put("matrix", 0, parts[0], 70)[0] == 409
     assert api.id in [job["id"] for job in api.ok("GET", "/v1/jobs")["jobs"]]
@@ -102,24 +105,30 @@ def test_a_system_is_solved_as_the_specification_says(api: Api) -> None:
 
 def test_pieces_are_taken_as_the_specification_says(api: Api) -> None:
     a, b = np.random.default_rng(0).standard_normal((70, 70)), np.ones(70)
-    assert not api.ok("PUT", "/v1/jobs/{id}", {"n": 70})["rereadable"]
+    assert not api.ok("PUT", "/v1/jobs/{id}", {"run": "r", "n": 70})["rereadable"]
 
     def record(row: int, first: int) -> bytes:
         rest = struct.pack("<7q", row, 2, first, 35, 1, 2, 1) + a[row:row + 2, first::2].tobytes("F")
         return hashlib.sha256(rest).digest() + rest
 
     even, odd = ([record(row, first) for row in range(0, 70, 2)] for first in (0, 1))
-    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(even), n=70)
-    assert api.ok("POST", "/v1/jobs/{id}/pieces/missing", odd[0][:88], n=70) == {"missing": [0]}
-    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], n=71)[0] == 400
-    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], n=0)[0] == 400
-    status, refusal = api.call("POST", "/v1/jobs/{id}/assemble")
+    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(even), run="r", n=70)
+    assert api.ok("POST", "/v1/jobs/{id}/pieces/missing", odd[0][:88], run="r", n=70) == {"missing": [0]}
+    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], run="r", n=71)[0] == 400
+    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], run="r", n=0)[0] == 400
+    status, refusal = api.call("POST", "/v1/jobs/{id}/assemble", run="r")
     assert status == 400 and "rows 0-69, columns 1, 3, 5" in refusal["message"]
-    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(odd), n=70)
-    digests: Any = wait_until(lambda: api.ok("POST", "/v1/jobs/{id}/assemble").get("matrix_parts"), "parts")
+    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(odd), run="r", n=70)
+    digests: Any = wait_until(lambda: api.ok("POST", "/v1/jobs/{id}/assemble", run="r").get("matrix_parts"),
+                              "parts")
     assert digests == [digest(a[row:row + 2].tobytes()) for row in range(0, 70, 2)]
     api.put("rhs", 0, b.tobytes(), 70)
-    api.ok("POST", "/v1/jobs/{id}/commit", {"n": 70, "rhs_parts": [digest(b.tobytes())]})
+    api.ok("POST", "/v1/jobs/{id}/commit", {"run": "r", "n": 70, "rhs_parts": [digest(b.tobytes())]})
+    share = {"run": "r", "n": 70, "piece_headers": [odd[0][:88].hex()]}
+    assert api.ok("POST", "/v1/jobs/{id}/compare", share)["assembled"]
+    assert api.ok("POST", "/v1/jobs/{id}/senders", share)["acknowledged"]
+    assert api.call("POST", "/v1/jobs/{id}/compare", share | {"parts": [0], "sha256": digests[0]})[0] == 409
+    assert api.call("POST", "/v1/jobs/{id}/compare", share | {"parts": [35], "sha256": digests[0]})[0] == 400
 
 
 def test_the_cluster_is_described_as_the_specification_says(api: Api) -> None:
@@ -167,7 +176,7 @@ def test_the_server_checks_every_part_itself(api: Api) -> None:
 def test_parts_of_another_order_cannot_be_committed(api: Api) -> None:
     api.ok("PUT", "/v1/jobs/{id}", {"n": 1})
     short, long = np.ones(1).tobytes(), np.ones(2).tobytes()
-    assert api.put("matrix", 0, long, 2)[0] == api.put("rhs", 0, short, 1)[0] == 200
+    assert api.put("matrix", 0, long, 2)[0] == 400 and api.put("rhs", 0, short, 1)[0] == 200
     submission = {"n": 1, "matrix_parts": [digest(long)], "rhs_parts": [digest(short)]}
     assert api.call("POST", "/v1/jobs/{id}/commit", submission)[0] == 422
 

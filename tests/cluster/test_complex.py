@@ -100,8 +100,8 @@ def test_several_machines_generate_a_helmholtz_model_and_check_its_answer(
         cluster: Cluster, example: Example) -> None:
     n, system = 700, example("helmholtz", 700)
     for share in ("0/2", "1/2"):
-        cluster.ask("upload", id="helmholtz-in-shares", n=n, example="helmholtz", share=share)
-    cluster.ask("commit", "helmholtz-in-shares", system.b)
+        cluster.ask("upload", id="helmholtz-in-shares", n=n, example="helmholtz", share=share, run="r")
+    cluster.ask("commit", "helmholtz-in-shares", system.b, run="r")
     cluster.finish("helmholtz-in-shares", system)
     check_beside_numpy(system)
     assert cluster.ask("example", "helmholtz", n, check=system.x)["passed"]

@@ -188,23 +188,22 @@ def test_senders_that_stay_learn_that_a_job_was_acknowledged_with_other_rows(new
     assert [sender.wait().code for sender in senders] == [TAKEN, TAKEN]
 
 
-@pytest.mark.parametrize("stays", [True, False])
-def test_a_commit_does_not_take_the_rows_of_a_sender_that_has_gone(new_cluster: NewCluster, example: Example,
-                                                                   stays: bool) -> None:
+def test_a_commit_does_not_take_the_rows_of_a_sender_that_has_gone(new_cluster: NewCluster,
+                                                                   example: Example) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
-    gone = cluster.start("upload", example("bridge", N).a, id="job", n=N, share="1/2", stay=stays)
+    gone = cluster.start("upload", example("bridge", N).a, id="job", n=N, share="1/2", stay=True)
     cluster.watch("job", lambda job: job["fraction"] == 0.5)
-    gone.kill() if stays else gone.wait().checked()
+    gone.kill()
     first = cluster.start("upload", system.a, id="job", n=N, share="0/2", stay=True)
     wait_until(lambda: cluster.status("job")["fraction"] == 1, "all rows to arrive")
     refusal = cluster.request("POST", "/v1/jobs/job/assemble")
     assert f"rows {N // 2}-{N - 1} of A (counting from 0) have no sender" in str(refusal.json)
 
     late = cluster.start("upload", system.a, id="job", n=N, share="1/2", stay=True)
-    assert cluster.run("commit", "job", system.b).code == TAKEN
-    assert cluster.status("job")["state"] == "uploading"
-    first.kill()
-    late.kill()
+    cluster.ask("commit", "job", system.b)
+    first.wait().checked()
+    late.wait().checked()
+    cluster.finish("job", system)
 
 
 def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: NewCluster,

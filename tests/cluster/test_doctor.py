@@ -100,10 +100,10 @@ def test_a_running_job_is_spared_unless_forced_and_survives_even_that(
 def test_an_abandoned_upload_does_not_keep_speeds_from_being_measured_but_a_live_one_does(
         new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=2, sites=2)
-    cluster.ask("upload", example("random", 100).a, id="abandoned", n=100)
+    cluster.ask("upload", example("random", 100).a, id="abandoned", n=100, run="r")
     assert examine(cluster)["thorough"]
 
     doctor = cluster.start("doctor", json=True)
     for seed in itertools.takewhile(lambda _: not doctor.done, itertools.count()):
-        cluster.ask("upload", example="random", seed=seed, id="live", n=100)
+        cluster.ask("upload", example="random", seed=seed, id="live", n=100, run="r")
     assert not doctor.wait().json["thorough"]

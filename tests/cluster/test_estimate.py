@@ -54,8 +54,8 @@ def test_a_job_that_fits_only_compressed_is_solved_if_it_compresses_and_else_fai
         refusal = cluster.run("submit", system.a, system.b, id="refused", method=method)
         assert refusal.code == 2 and "too large" in refusal.stderr
         assert cluster.run("status", "refused").code == 5
-    cluster.ask("upload", random.a, id="rows", n=n)
-    cluster.ask("commit", "rows", random.b)
+    cluster.ask("upload", random.a, id="rows", n=n, run="r")
+    cluster.ask("commit", "rows", random.b, run="r")
     failure = cluster.run("wait", "rows", json=True)
     assert failure.code == 1 and "does not compress" in failure.json["reason"]
     assert cluster.solve(dam)["attempts"][-1]["method"] == "low-rank"

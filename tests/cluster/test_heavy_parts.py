@@ -52,7 +52,7 @@ class Relay(socketserver.ThreadingTCPServer):
         config = cluster.config.read_text()
         cluster.config.write_text(
             config.replace(":".join(self._worker), f"127.0.0.1:{self.server_address[1]}"))
-        upload = cluster.ask("upload", example="random", id="heavy", via="worker1", **options)
+        upload = cluster.ask("upload", example="random", id="heavy", run="r", via="worker1", **options)
         cluster.config.write_text(config)
         self.shutdown()
         return upload

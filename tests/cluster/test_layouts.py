@@ -77,7 +77,7 @@ Layout = Callable[[c.Job, Array, int], None]
 
 def upload(job_id: str, a: Array, layout: Layout, ranks: range = range(RANKS)) -> None:
     def process(rank: int) -> None:
-        job = c.Job(job_id, N, c.COMPLEX if a.dtype == complex else c.REAL)
+        job = c.Job(job_id, N, c.COMPLEX if a.dtype == complex else c.REAL, run="r")
         layout(job, a, rank)
         job.close()
 
@@ -92,7 +92,7 @@ def test_a_matrix_in_any_layout_is_the_same_job_as_its_file(cluster: Cluster, sc
                                                             dtype: type) -> None:
     (a, b), job_id = random_system(dtype), new_id()
     upload(job_id, a, layout)
-    assert_solves(c.Job(job_id, how="attach").solve(b, dtype), a, b)
+    assert_solves(c.Job(job_id, how="attach", run="r").solve(b, dtype), a, b)
     assert cluster.submit(System.of(scratch, a, b), id=job_id)["state"] == "solved"
 
 
@@ -102,7 +102,7 @@ def test_a_matrix_in_any_layout_is_the_same_job_as_its_file(cluster: Cluster, sc
 def test_a_gap_is_named_and_can_be_filled(cluster: Cluster, layout: Layout, gap: str) -> None:
     (a, b), job_id = random_system(), new_id()
     upload(job_id, a, layout, range(RANKS - 1))
-    job = c.Job(job_id, N, c.REAL)
+    job = c.Job(job_id, N, c.REAL, run="r")
     with refused(c.INCOMPLETE, gap):
         job.commit(b)
     assert cluster.status(job_id)["fraction"] == pytest.approx(5 / 6, abs=0.03)
@@ -117,7 +117,7 @@ def test_an_overlap_with_different_numbers_is_named(layout: Layout, late: bool) 
     (a, b), job_id = random_system(), new_id()
     other = a[95:125, 40:80].copy()
     other[3:22, 10:13] += 1
-    job = c.Job(job_id, N, c.REAL)
+    job = c.Job(job_id, N, c.REAL, run="r")
     job.put(95, 40, other)
     if not late:
         job.flush()
@@ -211,12 +211,6 @@ def test_a_twin_that_had_flushed_before_the_commit_repeats_it_though_a_rival_lef
     assert np.array_equal(twin.solve(b), x) and np.array_equal(first.solve(b), x)
 
 
-class RepeatRefused(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=RepeatRefused,
-                   reason="its pieces have nothing left to be compared with (journal/0998)")
 def test_a_large_matrix_by_columns_can_be_repeated_after_the_cache_has_dropped_it(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
@@ -228,14 +222,10 @@ def test_a_large_matrix_by_columns_can_be_repeated_after_the_cache_has_dropped_i
         return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
 
     wait_until(is_dropped, "the cache to drop the matrix", 180, 1)
-    again = put_by_columns("job", a)
-    try:
-        again.commit(b)
-    except c.Refusal as refusal:
-        if str(refusal).startswith(f"{c.CONFLICT}: "):
-            raise RepeatRefused from refusal
-        raise
-    assert np.array_equal(again.solve(b), x)
+    assert np.array_equal(put_by_columns("job", a, 37).solve(b), x)
+    a[-1, -1] = np.nextafter(a[-1, -1], np.inf)
+    with refused(c.CONFLICT, "taken"):
+        put_by_columns("job", a).commit(b)
 
 
 CALLERS = ["command line", "Python", "C by rows", "C by columns", "HTTP"]
@@ -246,7 +236,7 @@ def hand_over(cluster: Cluster, scratch: Path, caller: str, job_id: str, a: Arra
     """The rows from `first_row` on. Returns a commit, which says whether it succeeded."""
     def put(path: str, numbers: Array) -> str:
         digest = hashlib.sha256(numbers.tobytes()).hexdigest()
-        assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}?n={N}&rhs_count=2&sha256={digest}",
+        assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}?run=r&n={N}&rhs_count=2&sha256={digest}",
                                numbers.tobytes()).status == 200
         return digest
 
@@ -259,19 +249,19 @@ def hand_over(cluster: Cluster, scratch: Path, caller: str, job_id: str, a: Arra
     if caller == "command line":
         np.save(rows := scratch / "rows.npy", a[first_row:])
         np.save(scratch / "load.npy", b)
-        cluster.ask("upload", rows, id=job_id, n=N, first_row=first_row)
-        return lambda: cluster.run("commit", job_id, scratch / "load.npy").code == 0
+        cluster.ask("upload", rows, id=job_id, n=N, first_row=first_row, run="r")
+        return lambda: cluster.run("commit", job_id, scratch / "load.npy", run="r").code == 0
     if caller == "Python":
         client = farsolve.Client()
-        client.upload(a[first_row:], id=job_id, n=N, rows=range(first_row, N))
-        return lambda: succeeds(lambda: client.commit(job_id, b))
+        client.upload(a[first_row:], id=job_id, n=N, rows=range(first_row, N), run="r")
+        return lambda: succeeds(lambda: client.commit(job_id, b, run="r"))
     if caller == "HTTP":
-        height = cluster.request("PUT", f"/v1/jobs/{job_id}", {"n": N}).json["rows_per_part"]
+        height = cluster.request("PUT", f"/v1/jobs/{job_id}", {"run": "r", "n": N}).json["rows_per_part"]
         for row in range(first_row, N, height):
             put(f"matrix/{row // height}", a[row:row + height])
-        document = {"n": N, "rhs_count": b.shape[1], "rhs_parts": [put("rhs/0", b)]}
+        document = {"run": "r", "n": N, "rhs_count": b.shape[1], "rhs_parts": [put("rhs/0", b)]}
         return lambda: cluster.request("POST", f"/v1/jobs/{job_id}/commit", document).status == 200
-    job = c.Job(job_id, N, c.REAL)
+    job = c.Job(job_id, N, c.REAL, run="r")
     for columns in [slice(0, N)] if caller == "C by rows" else [slice(0, 100), slice(100, N)]:
         job.put(first_row, columns.start, a[first_row:, columns])
         job.flush()
@@ -288,7 +278,8 @@ def abandon(cluster: Cluster, job_id: str, a: Array, b: Array, whole: bool = Tru
 
     client = farsolve.Client()
     with pytest.raises(OSError):
-        client.submit(rows, b, id=job_id) if whole else client.upload(rows, id=job_id, n=N, rows=range(N))
+        client.submit(rows, b, id=job_id) if whole else client.upload(rows, id=job_id, n=N, rows=range(N),
+                                                                      run="0")
 
 
 @pytest.mark.parametrize("caller", CALLERS)
@@ -311,20 +302,23 @@ def test_a_commit_after_a_refused_upload_is_a_repetition_only_if_the_numbers_are
     def upload_in_vain(matrix: Array) -> None:
         np.save(scratch / "late.npy", rows := matrix[first_row:])
         if caller == "command line":
-            late = cluster.run("upload", scratch / "late.npy", id=job_id, n=N, first_row=first_row)
+            late = cluster.run("upload", scratch / "late.npy", id=job_id, n=N, first_row=first_row, run="r")
             assert late.code == TAKEN
         elif caller == "Python":
             with pytest.raises(farsolve.IdTaken):
-                farsolve.Client().upload(rows, id=job_id, n=N, rows=range(first_row, N))
+                farsolve.Client().upload(rows, id=job_id, n=N, rows=range(first_row, N), run="r")
         elif caller == "HTTP":
             piece = np.array([first_row, 1, 0, N, N, N, 0], "<i8").tobytes() + rows[0].tobytes()
             part = rows[:10].tobytes()
-            path, body = ((f"pieces?n={N}", hashlib.sha256(piece).digest() + piece) if first_row
-                          else (f"matrix/0?n={N}&sha256={hashlib.sha256(part).hexdigest()}", part))
+            path, body = ((f"pieces?run=r&n={N}", hashlib.sha256(piece).digest() + piece) if first_row
+                          else (f"matrix/0?run=r&n={N}&sha256={hashlib.sha256(part).hexdigest()}", part))
             assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}", body).status == 409
+            digest = hashlib.sha256(hashlib.sha256(part).digest()).hexdigest()
+            sent = {"piece_headers": [body[:88].hex()]} if first_row else {"parts": [0], "sha256": digest}
+            cluster.request("POST", f"/v1/jobs/{job_id}/compare", {"run": "r", "n": N, **sent})
         else:
             with refused(c.CONFLICT, "takes no more"):
-                job = c.Job(job_id, N, c.REAL)
+                job = c.Job(job_id, N, c.REAL, run="r")
                 job.put(first_row, 0, rows[:-1] if caller == "C by rows" else rows[:, :100])
                 job.flush()
 
@@ -340,25 +334,25 @@ def test_nor_is_a_commit_after_a_refused_upload_of_a_complex_matrix(cluster: Clu
     commit = hand_over(cluster, scratch, "command line", job_id, a, b)
     assert commit()
     with pytest.raises(farsolve.IdTaken):
-        farsolve.Client().upload(1j * a, id=job_id, n=N, rows=range(N))
+        farsolve.Client().upload(1j * a, id=job_id, n=N, rows=range(N), run="r")
     assert not commit()
 
 
-def test_a_caller_holds_its_commit_to_its_own_pieces_though_their_upload_has_expired(
+def test_a_caller_whose_upload_has_expired_does_not_commit_a_later_run_s_rows(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
     (a, b), client, job = random_system(), farsolve.Client(), c.Job("c", N, c.REAL)
     job.put(0, 0, a[:, :100])
     job.flush()
-    client.upload(a[:5], id="python", n=N, rows=range(5))
+    client.upload(a[:5], id="python", n=N, rows=range(5), run="r")
     wait_until(lambda: not client.jobs(), "both uploads to expire")
-    farsolve.Client().upload(2 * a, id="c", n=N, rows=range(N))
-    with refused(c.CONFLICT, "different numbers"):
+    farsolve.Client().upload(2 * a, id="c", n=N, rows=range(N), run="later")
+    with refused(c.INCOMPLETE, "rows 0-332, columns 0-332 "):
         job.commit(b)
-    farsolve.Client().upload(2 * a, id="python", n=N, rows=range(N))
-    with pytest.raises(farsolve.IdTaken):
-        client.commit("python", b)
+    farsolve.Client().upload(2 * a, id="python", n=N, rows=range(N), run="later")
+    with pytest.raises(farsolve.InvalidInput, match="all rows of A are missing"):
+        client.commit("python", b, run="r")
 
 
 def test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_the_matrix(
@@ -366,25 +360,25 @@ def test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_th
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
     (a, b), client = random_system(), farsolve.Client(cluster.config)
     for rows in (slice(0, 105), slice(105, N)):
-        client.upload(a[rows], id="job", n=N, rows=rows)
-    farsolve.Client(cluster.config).commit("job", b).result()
+        client.upload(a[rows], id="job", n=N, rows=rows, run="r")
+    farsolve.Client(cluster.config).commit("job", b, run="r").result()
 
     def is_dropped() -> bool:
         return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
 
     wait_until(is_dropped, "the cache to drop the matrix", 180, 1)
-    assert_solves(client.commit("job", b).result(), a, b)
+    assert_solves(client.commit("job", b, run="r").result(), a, b)
 
 
 def test_rows_that_come_after_the_cache_is_gone_cost_only_their_own_sender_its_x(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
-    (a, b), honest, late = random_system(), c.Job("job", N, c.REAL), c.Job("job", N, c.REAL)
+    (a, b), honest, late = random_system(), c.Job("job", N, c.REAL, run="r"), c.Job("job", N, c.REAL, run="r")
     for columns in (slice(0, 100), slice(100, N)):
         honest.put(0, columns.start, a[:, columns])
         honest.flush()
-    farsolve.Client().commit("job", b).result()
+    farsolve.Client().commit("job", b, run="r").result()
 
     def is_dropped() -> bool:
         return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
@@ -407,11 +401,11 @@ def test_a_caller_can_begin_again_after_its_upload_has_expired(
     (a, b), client, job = random_system(), farsolve.Client(), c.Job("c", N, c.REAL)
     job.fill_from(a)
     job.flush()
-    client.upload(2 * a[100:105], id="python", n=N, rows=range(100, 105))
+    client.upload(2 * a[100:105], id="python", n=N, rows=range(100, 105), run="r")
     wait_until(lambda: not client.jobs(), "both uploads to expire")
     for rows in (slice(0, 55), slice(55, N)):
-        client.upload(a[rows], id="python", n=N, rows=rows)
-    assert_solves(client.commit("python", b).result(), a, b)
+        client.upload(a[rows], id="python", n=N, rows=rows, run="r")
+    assert_solves(client.commit("python", b, run="r").result(), a, b)
     assert_solves(job.solve(b), a, b)
 
 
@@ -432,13 +426,18 @@ def test_a_sender_that_stays_is_told_whether_its_pieces_were_acknowledged(cluste
             return True
         return False
 
-    def has_declared() -> bool:
-        parts = cluster.request("GET", f"/v1/jobs/{job_id}/parts?undeclared=1").json.get("matrix", [])
-        return len(parts) == 10 and not any(part.get("undeclared") for part in parts)
+    def is_staying() -> bool:
+        refusal = cluster.request("POST", f"/v1/jobs/{job_id}/assemble").json
+        return "rows 105-332 of A (counting from 0) have no sender" in str(refusal)
 
+    cluster.request("PUT", f"/v1/jobs/{job_id}", {"n": N})
+    for part in range(10, 34):
+        rows = a[10 * part:10 * part + 10].tobytes()
+        digest = hashlib.sha256(rows).hexdigest()
+        cluster.request("PUT", f"/v1/jobs/{job_id}/matrix/{part}?n={N}&sha256={digest}", rows)
     with ThreadPoolExecutor(1) as thread:
         sender = thread.submit(stay)
-        wait_until(has_declared, "the sender to finish")
+        wait_until(is_staying, "the sender to finish")
         rival = a.copy()
         rival[103] *= 1 if same else 2
         cluster.submit(System.of(scratch, rival, b), id=job_id)
@@ -450,7 +449,7 @@ def test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put(layout: 
     (a, b), x = random_system(), np.empty((N, 2))
     for is_rivals in (False, True):
         job_id = new_id()
-        job = c.Job(job_id, N, c.REAL)
+        job = c.Job(job_id, N, c.REAL, run="r")
         layout(job, a, 0)
         job.flush()
         if is_rivals:
@@ -459,7 +458,7 @@ def test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put(layout: 
                 job.result(x)
         else:
             upload(job_id, a, layout, range(1, RANKS))
-            c.Job(job_id, how="attach").commit(b)
+            c.Job(job_id, how="attach", run="r").commit(b)
             job.result(x)
             assert_solves(x, a, b)
 
@@ -479,12 +478,12 @@ def test_a_handle_that_has_put_two_contents_in_the_same_rows_gets_no_x(factors: 
 
 def test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks() -> None:
     (a, b), job_id = random_system(), new_id()
-    first, other = c.Job(job_id, N, c.REAL), c.Job(job_id, N, c.REAL)
+    first, other = c.Job(job_id, N, c.REAL, run="r"), c.Job(job_id, N, c.REAL, run="r")
     for job, columns in ((other, slice(100, N)), (first, slice(0, 100))):
         job.put(0, columns.start, a[:, columns])
         job.flush()
     x = first.solve(b)
-    again = c.Job(job_id, N, c.REAL)
+    again = c.Job(job_id, N, c.REAL, run="r")
     again.put(0, 0, 2 * a[:, :100])
     again.cancel()
     with refused(c.CONFLICT, ""):
@@ -497,7 +496,7 @@ def test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks() -> N
 
 def test_a_caller_that_has_cancelled_a_job_cannot_commit_without_its_blocks() -> None:
     (a, b), job_id = random_system(), new_id()
-    first, other, again = (c.Job(job_id, N, c.REAL) for _ in range(3))
+    first, other, again = (c.Job(job_id, N, c.REAL, run="r") for _ in range(3))
     for job, columns in ((other, slice(100, N)), (first, slice(0, 100))):
         job.put(0, columns.start, a[:, columns])
         job.flush()
@@ -587,32 +586,36 @@ def test_a_handle_whose_commit_has_failed_in_any_way_gets_no_x_of_another_b() ->
         job.result(x)
 
 
-@pytest.mark.parametrize("then_an_empty_one", [False, True])
-def test_a_share_whose_last_block_did_not_fit_fills_no_gap(then_an_empty_one: bool) -> None:
+def test_handles_that_name_no_run_share_nothing_and_are_told_so() -> None:
     (a, b), job_id = random_system(), new_id()
-    job = c.Job(job_id, N, c.REAL)
-    job.put(0, 0, 2 * a[:100])
-    with refused(c.INVALID, "does not fit"):
-        job.put(101, 0, 2 * a[100:])
-    if then_an_empty_one:
-        job.put(0, 0, a[:0])
-    job.close()
-    farsolve.Client().upload(a[100:], id=job_id, n=N, rows=range(100, N))
-    with pytest.raises(farsolve.InvalidInput, match="an unfinished upload"):
-        farsolve.Client().commit(job_id, b)
+    top, bottom = c.Job(job_id, N, c.REAL), c.Job(job_id, N, c.REAL)
+    top.put(0, 0, 2 * a[:100])
+    with refused(c.INVALID, "before the first block"):
+        top.set("run", "late")
+    with refused(c.INVALID, "named no run.*farsolve_set"):
+        top.close()
+    bottom.put(100, 0, a[100:])
+    with refused(c.INCOMPLETE, "rows 0-99, .*the same run"):
+        bottom.commit(b)
+    bottom.put(0, 0, a[:100])
+    assert_solves(bottom.solve(b), a, b)
 
 
-def test_a_share_that_is_sent_twice_does_not_make_up_for_rows_that_an_unfinished_sender_has_left(
-        cluster: Cluster) -> None:
+@pytest.mark.parametrize("rival", [np.eye(N), np.ones((N, N))], ids=["solved", "singular"])
+def test_a_handle_is_not_told_the_ending_of_another_matrix(rival: Array) -> None:
     (a, b), job_id = random_system(), new_id()
-    piece = np.array([100, 5, 0, N, N, N, 0], "<i8").tobytes() + (2 * a[100:105]).tobytes()
-    cluster.request("PUT", f"/v1/jobs/{job_id}", {"n": N})
-    path = f"/v1/jobs/{job_id}/pieces?n={N}&declare=0"
-    assert cluster.request("PUT", path, hashlib.sha256(piece).digest() + piece).status == 200
-    for rows in (slice(0, 100), slice(105, 200), slice(105, N)):
-        farsolve.Client().upload(a[rows], id=job_id, n=N, rows=rows)
-    with pytest.raises(farsolve.InvalidInput, match="rows 100-109.*an unfinished upload"):
-        farsolve.Client().commit(job_id, b)
+    committing, flushing, idle = (c.Job(job_id, N, c.REAL, run="r") for _ in range(3))
+    committing.put(0, 0, a[:100])
+    flushing.put(100, 0, a[100:])
+    flushing.flush()
+    farsolve.submit(rival, b, id=job_id)
+    with refused(c.CONFLICT, ""):
+        committing.commit(b)
+    for job in committing, flushing, idle:
+        with refused(c.CONFLICT, ""):
+            job.wait(-1.0)
+        with refused(c.CONFLICT, ""):
+            job.result(np.empty_like(b))
 
 
 @pytest.mark.parametrize("whole", [True, False], ids=["submission", "upload"])
@@ -660,18 +663,19 @@ def test_so_does_one_whose_pieces_have_met_those_of_the_abandoned_upload(cluster
     assert cluster.submit(System.of(scratch, a, b), id=job_id)["state"] == "solved"
     with refused(c.CONFLICT, "other rows"):
         earlier.result(np.zeros_like(b))
-    assert cluster.run("commit", job_id, System.of(scratch, a, b).b).code == TAKEN
+    assert cluster.run("commit", job_id, System.of(scratch, a, b).b, run="other").code == TAKEN
 
 
 @pytest.mark.parametrize("last", [slice(100, N - 1), slice(99, N)], ids=["a gap", "disagrees with itself"])
 def test_but_not_one_that_lacks_a_column_or_has_it_twice(cluster: Cluster, last: slice) -> None:
     (a, b), job_id = random_system(), new_id()
-    farsolve.Client().upload(3 * a, id=job_id, n=N, rows=range(N))
+    farsolve.Client().upload(3 * a, id=job_id, n=N, rows=range(N), run="r")
     job = c.Job(job_id, N, c.REAL)
     for columns, numbers in ((slice(0, 100), a), (last, 2 * a)):
         job.put(0, columns.start, numbers[:, columns])
         job.flush()
-    with refused(c.CONFLICT, "different numbers"):
+    with refused(c.CONFLICT, "different numbers") if last.stop == N else refused(c.INCOMPLETE,
+                                                                                 "columns 332 "):
         job.commit(b)
 
 
@@ -679,8 +683,9 @@ def test_only_missing_does_not_trust_what_was_broken_off(cluster: Cluster, scrat
     (a, b), job_id = random_system(), new_id()
     abandon(cluster, job_id, 2 * a, b)
     system = System.of(scratch, a, b)
-    cluster.ask("upload", system.a, id=job_id, n=N, only_missing=True)
-    assert cluster.run("commit", job_id, system.b).code == TAKEN
+    cluster.ask("upload", system.a, id=job_id, n=N, only_missing=True, run="r")
+    cluster.ask("commit", job_id, system.b, run="r")
+    cluster.finish(job_id, system)
 
 
 def test_options_reach_the_job_and_a_stored_matrix_takes_new_right_hand_sides() -> None:
@@ -748,14 +753,12 @@ def test_misuse_is_explained_and_harms_nothing_that_was_handed_over() -> None:
 
 def test_processes_that_disagree_on_the_size_are_told_so_and_nothing_is_lost() -> None:
     (a, b), job_id = random_system(), new_id()
-    job = c.Job(job_id, N, c.REAL)
+    job = c.Job(job_id, N, c.REAL, run="r")
     job.put(0, 0, a[:, :100])
     job.flush()
-    c.Job(job_id, N + 1, c.REAL).close()
+    with refused(c.INVALID, "n = 334, .* n = 333"):
+        c.Job(job_id, N + 1, c.REAL, run="r").put(0, 100, a[:, 100:])
     job.put(0, 100, a[:, 100:])
-    with refused(c.INVALID, "n = 333, .* n = 334"):
-        job.flush()
-    c.Job(job_id, N, c.REAL).close()
     assert_solves(job.solve(b), a, b)
 
 
@@ -781,12 +784,12 @@ def test_a_caller_that_dies_half_way_leaves_an_upload_that_can_be_finished(
         scratch: Path, ending: str, code: int) -> None:
     (a, b), job_id = random_system(), new_id()
     assert run_caller(f"""
-a, job = np.load(sys.argv[1]), c.Job(sys.argv[2], {N}, c.REAL)
+a, job = np.load(sys.argv[1]), c.Job(sys.argv[2], {N}, c.REAL, run="r")
 job.put(0, 0, a[:, :100])
 job.flush()
 job.put(0, 0, a[:200])
 {ending}""", System.of(scratch, a, b).a, job_id).returncode == code
-    job = c.Job(job_id, N, c.REAL)
+    job = c.Job(job_id, N, c.REAL, run="r")
     with refused(c.INCOMPLETE, "-332, columns 100-332 "):
         job.commit(b)
     upload(job_id, a, block_cyclic)
@@ -795,14 +798,14 @@ job.put(0, 0, a[:200])
 
 def test_a_forked_child_is_refused_its_parents_handle_and_can_open_the_job_itself() -> None:
     outcome = run_caller("""
-a, job = np.eye(200) + 1, c.Job(sys.argv[1], 200, c.REAL)
+a, job = np.eye(200) + 1, c.Job(sys.argv[1], 200, c.REAL, run="r")
 job.put(0, 0, a[:100])
 if os.fork() == 0:
     try:
         job.flush()
     except c.Refusal as refusal:
         print(refusal)
-    own = c.Job(sys.argv[1], 200, c.REAL)
+    own = c.Job(sys.argv[1], 200, c.REAL, run="r")
     own.put(100, 0, a[100:])
     sys.exit(own.close())
 assert os.wait()[1] == 0 and np.allclose(job.solve(a.sum(axis=1)), 1)""", new_id())
@@ -842,7 +845,7 @@ def fork_to_send(job_id, first_row):
         return child
     try:
         signal.alarm(120)
-        own = c.Job(job_id, 200, c.REAL)
+        own = c.Job(job_id, 200, c.REAL, run="r")
         own.put(first_row, 0, a[first_row:first_row + 10])
         own.close()
         os._exit(0)
@@ -850,7 +853,7 @@ def fork_to_send(job_id, first_row):
         os._exit(1)
 
 for _ in range(4):
-    job, children = c.Job(None, 200, c.REAL), []
+    job, children = c.Job(None, 200, c.REAL, run="r"), []
     for row in range(0, 100, 10):
         job.put(row, 0, a[row:row + 10])
         children.append(fork_to_send(job.get("id"), 100 + row))
@@ -888,7 +891,7 @@ def test_the_library_holds_at_most_256_mb_for_many_threads_and_two_jobs(
 from concurrent.futures import ThreadPoolExecutor
 from farsolve_lab.processes import peak_resident_bytes
 tile = np.ones((100, 100))
-before, jobs = peak_resident_bytes(os.getpid()), [c.Job(name, 6000, c.REAL) for name in "ab"]
+before, jobs = peak_resident_bytes(os.getpid()), [c.Job(name, 6000, c.REAL, run="r") for name in "ab"]
 with ThreadPoolExecutor(32) as threads:
     places = [divmod(int(k), 60) for k in np.random.default_rng(0).permutation(3000)]
     list(threads.map(lambda at: [job.put(100 * at[1], 100 * at[0], tile) for job in jobs], places))
@@ -904,7 +907,7 @@ def test_the_library_holds_at_most_256_mb_of_a_larger_matrix(new_cluster: NewClu
     outcome = run_caller("""
 from farsolve_lab.processes import peak_resident_bytes
 block = np.ones((8000, 500))
-before, job = peak_resident_bytes(os.getpid()), c.Job("big", 8000, c.REAL)
+before, job = peak_resident_bytes(os.getpid()), c.Job("big", 8000, c.REAL, run="r")
 for first in range(0, 4000, 500):
     job.put(0, first, block)
     job.put(first, 0, block.T)
@@ -918,7 +921,7 @@ def test_blocks_outlive_a_lost_worker_and_an_outage_and_a_callback_makes_up_for_
     cluster = new_cluster(workers=4)
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
     a, b = random_system()
-    by_blocks, by_callback = c.Job("blocks", N, c.REAL), c.Job("callback", N, c.REAL)
+    by_blocks, by_callback = c.Job("blocks", N, c.REAL, run="r"), c.Job("callback", N, c.REAL)
     upload("blocks", a, column_ranges, range(RANKS - 1))
     cluster.wipe("worker2")
     column_ranges(by_blocks, a, RANKS - 1)
@@ -943,7 +946,7 @@ def npy(array: Array) -> bytes:
 
 
 def from_pipe(name: str, data: bytes, job_id: str, first_row: int) -> subprocess.CompletedProcess[bytes]:
-    options = ["--id", job_id, "--n", str(N), "--first-row", str(first_row)]
+    options = ["--id", job_id, "--run", "r", "--n", str(N), "--first-row", str(first_row)]
     return subprocess.run([program(), "upload", name, *options], input=data, capture_output=True, timeout=120)
 
 
@@ -951,20 +954,20 @@ def test_any_runs_of_rows_come_from_files_pipes_and_python(cluster: Cluster, scr
     (a, b), job_id = random_system(), new_id()
     system, client = System.of(scratch, a, b), farsolve.Client()
     np.save(scratch / "rows.npy", a[3:47])
-    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3)["sent"] == 5
-    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3)["sent"] == 0
+    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3, run="r")["sent"] == 5
+    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3, run="r")["sent"] == 0
     (scratch / "rows.bin").write_bytes(a[47:88].tobytes("F"))
-    cluster.ask("upload", f"{scratch}/rows.bin:dtype=float64,order=F", id=job_id, n=N, first_row=47)
+    cluster.ask("upload", f"{scratch}/rows.bin:dtype=float64,order=F", id=job_id, n=N, first_row=47, run="r")
     (scratch / "rows.bin").write_bytes(a[88:105].tobytes())
-    client.upload(f"{scratch}/rows.bin:dtype=float64,order=C", id=job_id, n=N, rows=slice(88, 105))
-    client.upload(iter(a[105:151]), id=job_id, n=N, rows=range(105, 151))
-    client.upload(a[:3], id=job_id, n=N, rows=slice(3))
+    client.upload(f"{scratch}/rows.bin:dtype=float64,order=C", id=job_id, n=N, rows=slice(88, 105), run="r")
+    client.upload(iter(a[105:151]), id=job_id, n=N, rows=range(105, 151), run="r")
+    client.upload(a[:3], id=job_id, n=N, rows=slice(3), run="r")
     arrays = npy(a[151:170]) + npy(a[170]) + npy(np.asfortranarray(a[171:222]))
     from_pipe("-", arrays, job_id, 151).check_returncode()
-    early = cluster.run("commit", job_id, system.b)
+    early = cluster.run("commit", job_id, system.b, run="r")
     assert early.code == 2 and "rows 222-332, columns 0-332 " in early.stderr
     from_pipe("/dev/stdin:dtype=float64,order=C", a[222:].tobytes(), job_id, 222).check_returncode()
-    cluster.ask("commit", job_id, system.b)
+    cluster.ask("commit", job_id, system.b, run="r")
     cluster.finish(job_id, system)
 
 
@@ -979,16 +982,16 @@ def test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload(new_cluster: 
     cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
     a, b = random_system()
     system = System.of(scratch, a, b)
-    cluster.ask("upload", system.a, id="job", n=N)
+    cluster.ask("upload", system.a, id="job", n=N, run="r")
     os.mkfifo(pipe := scratch / "pipe")
-    sender = cluster.start("upload", pipe, id="job", n=N)
+    sender = cluster.start("upload", pipe, id="job", n=N, run="r")
     with pipe.open("wb") as rows:
         rows.write(npy(a[:3]))
         rows.flush()
         wait_until(lambda: cluster.run("status", "job").code == 5, "the upload to expire")
         rows.write(npy(a[3:]))
     sender.wait().checked()
-    cluster.ask("commit", "job", system.b)
+    cluster.ask("commit", "job", system.b, run="r")
     cluster.finish("job", system)
 
 
@@ -1006,12 +1009,19 @@ def test_a_bad_pipe_is_explained(name: str, data: bytes, complaint: str) -> None
     assert outcome.returncode == 2 and complaint in outcome.stderr.decode()
 
 
+def test_a_pipe_that_turns_out_too_long_leaves_no_rows_to_commit(cluster: Cluster, scratch: Path) -> None:
+    (a, b), job_id = random_system(), new_id()
+    misread = from_pipe("/dev/stdin:dtype=float64,order=C", a.astype(complex).tobytes(), job_id, 0)
+    assert misread.returncode == 2
+    assert "missing rows 0-332" in cluster.run("commit", job_id, System.of(scratch, a, b).b, run="r").stderr
+
+
 def put_own(caller: str, job_id: str, a: Array, rows: int) -> Callable[[Array], object]:
     """Sends the first rows, and returns the same caller's commit."""
     if caller == "Python":
         client = farsolve.Client()
-        client.upload(a[:rows], id=job_id, n=N, rows=range(rows))
-        return lambda b: client.commit(job_id, b)
+        client.upload(a[:rows], id=job_id, n=N, rows=range(rows), run="r")
+        return lambda b: client.commit(job_id, b, run="r")
     job = c.Job(job_id, N, c.COMPLEX if a.dtype == complex else c.REAL)
     for columns in (slice(0, 100), slice(100, N)) if caller == "C in pieces" else (slice(0, N),):
         job.put(0, columns.start, a[:rows, columns])

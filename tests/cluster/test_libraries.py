@@ -102,9 +102,9 @@ def test_the_rows_of_a_call_that_broke_off_in_octave_fill_no_gap(cluster: Cluste
     assert run("octave-cli broken.m").stdout == "7\n"
     np.save("bottom.npy", 2 * np.eye(n)[1398:])
     np.save("b.npy", np.ones(n))
-    cluster.ask("upload", Path("bottom.npy").resolve(), id=job_id, n=n, first_row=1398)
-    reply = cluster.run("commit", job_id, Path("b.npy").resolve())
-    assert reply.code == 2 and "unfinished upload" in reply.stderr
+    cluster.ask("upload", Path("bottom.npy").resolve(), id=job_id, n=n, first_row=1398, run="r")
+    reply = cluster.run("commit", job_id, Path("b.npy").resolve(), run="r")
+    assert reply.code == 2 and "missing rows 0-1397" in reply.stderr
 
 
 def test_octave_compiles_its_gateway_into_a_folder_of_any_name(

@@ -1,15 +1,17 @@
 """Bad input, admission, resuming, and matrices that several machines put together."""
 
+import hashlib
 import signal
 import time
 from pathlib import Path
 
 import numpy as np
 import pytest
-from common import Example, NewCluster, new_id, wait_until_it_serves
+from common import Example, NewCluster, new_id
 
 from farsolve import Client, InvalidInput
 from farsolve_lab import Cluster, System, farsolve, wait_until
+from farsolve_lab.command import Reply, Running
 from farsolve_lab.processes import peak_resident_bytes
 from farsolve_lab.system import Array
 
@@ -59,15 +61,16 @@ def test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id(cluster:
                                                                         n: int) -> None:
     job_id, system, client = new_id(), System.of(scratch, A, B), Client(cluster.config)
     bad = System.of(scratch / "bad", spoiled(np.eye(n), (n - 1, 5), np.nan), np.ones(n))
-    cluster.ask("upload", system.a, id=job_id, n=80)
+    run = "r" if n == 80 else "another"
+    cluster.ask("upload", system.a, id=job_id, n=80, run="r")
     for reply in (cluster.run("submit", bad.a, bad.b, id=job_id),
-                  cluster.run("upload", bad.a, id=job_id, n=n, share="1/2")):
+                  cluster.run("upload", bad.a, id=job_id, n=n, share="1/2", run=run)):
         assert reply.code == 2 and f"NaN at row {n - 1}, column 5" in reply.stderr
     with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
         client.submit(bad.a, bad.b, id=job_id)
     with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
-        client.upload(np.load(bad.a)[30:], id=job_id, n=n, rows=range(30, n))
-    cluster.ask("commit", job_id, system.b)
+        client.upload(np.load(bad.a)[30:], id=job_id, n=n, rows=range(30, n), run=run)
+    cluster.ask("commit", job_id, system.b, run="r")
     cluster.finish(job_id, system)
 
 
@@ -104,13 +107,13 @@ def test_a_job_too_large_is_refused_before_the_upload(cluster: Cluster, scratch:
 def test_so_is_a_share_of_it_and_a_call_from_python(cluster: Cluster, scratch: Path) -> None:
     """Reading these 6 TB through would take far longer than any of them is given."""
     system, n = sparse_matrix(scratch, 900_000), 900_000
-    reply = cluster.run("upload", system.a, n=n, id=new_id())
+    reply = cluster.run("upload", system.a, n=n, id=new_id(), run="r")
     assert reply.code == 2 and "too large" in reply.stderr
     client = Client(cluster.config)
     with pytest.raises(InvalidInput, match="too large"):
         client.submit(system.a, system.b, timeout=30)
     with pytest.raises(InvalidInput, match="too large"):
-        client.upload(system.a, id=new_id(), n=n, rows=range(n), timeout=30)
+        client.upload(system.a, id=new_id(), n=n, rows=range(n), timeout=30, run="r")
 
 
 @pytest.mark.parametrize("hog_n", [4000, 4200], ids=["no room to solve it", "no room to store it"])
@@ -119,7 +122,7 @@ def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, e
     cluster = new_cluster(workers=4, settings={"disk_mb": 256})
     hogs = ["hog1", "hog2", "hog3"]
     for hog in hogs:
-        cluster.ask("upload", example="random", n=hog_n, id=hog)
+        cluster.ask("upload", example="random", n=hog_n, id=hog, run="r")
     system = example("random", 4000)
     client = cluster.start("solve", system.a, system.b, "-o", system.x, id="late")
     assert cluster.watch("late", lambda job: "short of space" in job["reason"])["state"] == "uploading"
@@ -131,8 +134,8 @@ def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, e
 
 def test_a_second_upload_sends_only_what_is_missing(cluster: Cluster, example: Example) -> None:
     system, job_id = example("random", 500), new_id()
-    half = cluster.ask("upload", system.a, id=job_id, n=500, share="0/2")
-    whole = cluster.ask("upload", system.a, id=job_id, n=500)
+    half = cluster.ask("upload", system.a, id=job_id, n=500, share="0/2", run="r")
+    whole = cluster.ask("upload", system.a, id=job_id, n=500, run="r")
     assert 0 < half["sent"] == whole["parts"] - whole["sent"] < whole["parts"]
     assert cluster.status(job_id)["state"] == "uploading"
     cluster.solve(system, id=job_id)
@@ -140,14 +143,14 @@ def test_a_second_upload_sends_only_what_is_missing(cluster: Cluster, example: E
 
 def test_a_small_share_that_was_begun_before_sends_only_what_is_missing(cluster: Cluster) -> None:
     options = {"example": "random", "id": new_id(), "n": 133}  # 34 parts
-    assert cluster.ask("upload", **options, share="0/34")["sent"] == 1
-    assert cluster.ask("upload", **options, share="1/34")["sent"] == 1
-    assert cluster.ask("upload", **options, share="1/34")["sent"] == 0
+    assert cluster.ask("upload", **options, share="0/34", run="r")["sent"] == 1
+    assert cluster.ask("upload", **options, share="1/34", run="r")["sent"] == 1
+    assert cluster.ask("upload", **options, share="1/34", run="r")["sent"] == 0
 
 
 def test_a_pinned_client_that_is_under_way_outwaits_its_stalled_worker(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4)
-    client = cluster.start("upload", example="dam", id="rows", n=5000, via="worker2")
+    client = cluster.start("upload", example="dam", id="rows", n=5000, via="worker2", run="r")
     wait_until(lambda: cluster.request("GET", "/v1/jobs/rows/parts").json.get("matrix"), "the first part")
     cluster.pause("worker2")
     assert not client.done
@@ -159,7 +162,7 @@ def test_a_pinned_client_that_is_under_way_outwaits_its_stalled_worker(new_clust
 @pytest.mark.parametrize("n", [200, 199, 400])
 def test_an_abandoned_upload_does_not_taint_the_id(cluster: Cluster, example: Example, n: int) -> None:
     job_id = new_id()
-    cluster.ask("upload", example="random", seed=9, id=job_id, n=n, share="0/2")
+    cluster.ask("upload", example="random", seed=9, id=job_id, n=n, share="0/2", run="r")
     cluster.solve(example("random", 200), id=job_id)
 
 
@@ -168,20 +171,20 @@ def test_several_machines_upload_their_own_rows(cluster: Cluster, example: Examp
     for i in range(3):
         rows = farsolve("rows", n=500, share=f"{i}/3", json=True).checked().json
         np.save(scratch / f"{i}.npy", np.load(system.a)[rows["first_row"]:rows["end_row"]])
-    clients = [cluster.start("upload", scratch / f"{i}.npy", id=job_id, n=500, share=f"{i}/3")
+    clients = [cluster.start("upload", scratch / f"{i}.npy", id=job_id, n=500, share=f"{i}/3", run="r")
                for i in (0, 2)]
     for client in clients:
         client.wait().checked()
-    early = cluster.run("commit", job_id, system.b)
+    early = cluster.run("commit", job_id, system.b, run="r")
     assert early.code == 2 and "parts 11-21 of A are missing" in early.stderr
 
-    too_far = cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=336)
+    too_far = cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=336, run="r")
     assert too_far.code == 2 and "past n" in too_far.stderr
-    cluster.ask("upload", scratch / "1.npy", id=job_id, n=500, first_row=165)
-    cluster.ask("commit", job_id, system.b)
+    cluster.ask("upload", scratch / "1.npy", id=job_id, n=500, first_row=165, run="r")
+    cluster.ask("commit", job_id, system.b, run="r")
     job = cluster.finish(job_id, system)
-    assert cluster.ask("commit", job_id, example="dam") == cluster.submit(system, id=job_id) == job
-    assert cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=165).code == 4
+    assert cluster.ask("commit", job_id, example="dam", run="r") == cluster.submit(system, id=job_id) == job
+    assert cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=165, run="r").code == 4
 
 
 def test_each_worker_s_machine_generates_the_rows_that_it_will_hold(cluster: Cluster, example: Example,
@@ -189,31 +192,34 @@ def test_each_worker_s_machine_generates_the_rows_that_it_will_hold(cluster: Clu
     job_id = new_id()
     pieces = {worker: scratch / f"{worker}.npy" for worker in cluster.workers()}
     for client in [cluster.start("upload", example="dam", seed=3, id=job_id, n=400, share="home", via=worker,
-                                 rhs_out=piece) for worker, piece in pieces.items()]:
+                                 rhs_out=piece, run="r") for worker, piece in pieces.items()]:
         client.wait().checked()
-    cluster.ask("commit", job_id, *pieces.values())
+    cluster.ask("commit", job_id, *pieces.values(), run="r")
     cluster.finish(job_id, example("dam", 400, 3))
 
 
-def test_shares_by_home_are_refused_once_the_homes_have_moved(new_cluster: NewCluster, scratch: Path) -> None:
-    """They would overlap, and the commit would add some entries of b twice."""
+@pytest.mark.parametrize("returns", [True, False], ids=["a worker comes", "a worker goes"])
+def test_shares_by_home_fit_together_whichever_workers_come_and_go(
+        new_cluster: NewCluster, example: Example, scratch: Path, returns: bool) -> None:
     cluster = new_cluster(workers=4)
+    files = {worker: scratch / f"{worker}.npy" for worker in cluster.workers()}
 
-    def upload(worker: str) -> int | None:
-        return cluster.run("upload", example="dam", id="dam", n=400, share="home", via=worker,
-                           rhs_out=scratch / f"{worker}.npy").code
+    def set_live(live: bool) -> None:
+        cluster.restart("worker4") if live else cluster.kill("worker4")
+        wait_until(lambda: any(node["name"] == "worker4" and node["live"] == live
+                               for node in cluster.ask("cluster", via="worker1")["nodes"]), "the change")
 
-    def is_live() -> bool:
-        nodes = cluster.ask("cluster", via="worker1")["nodes"]
-        return any(node["name"] == "worker4" and node["live"] for node in nodes)
-
-    cluster.kill("worker4")
-    wait_until(lambda: not is_live(), "the worker to be down")
-    assert upload("worker1") == 0 and upload("worker1") == 0
-    cluster.restart("worker4")
-    wait_until(is_live, "the worker to be back")
-    wait_until_it_serves(cluster, "worker4")
-    assert upload("worker4") == 4 and not (scratch / "worker4.npy").exists()
+    if returns:
+        set_live(False)
+    parts = 0
+    for worker, file in files.items():
+        parts += cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker,
+                             rhs_out=file, run="r")["parts"]
+        if worker == "worker1":
+            set_live(returns)
+    assert parts == 34
+    cluster.ask("commit", "dam", *files.values(), run="r")
+    cluster.finish("dam", example("dam", 400))
 
 
 def test_nor_does_a_sender_that_begins_again_take_another_share(new_cluster: NewCluster,
@@ -224,19 +230,23 @@ def test_nor_does_a_sender_that_begins_again_take_another_share(new_cluster: New
         nodes = cluster.ask("cluster", via="worker1")["nodes"]
         return sum(node["live"] for node in nodes if node["name"].startswith("worker"))
 
+    def stored() -> list[int]:
+        return [part["part"] for part in cluster.request("GET", "/v1/jobs/dam/parts").json["matrix"]]
+
     cluster.kill("worker4")
     wait_until(lambda: live() == 3, "the worker to be down")
     sender = cluster.start("upload", example="dam", id="dam", n=400, share="home", via="worker1", stay=True,
                            rhs_out=scratch / "b.npy")
     try:
         wait_until(lambda: "staying" in sender.said(), "its rows to be sent")
+        share = stored()
+        assert len(share) > 34 / 4 + 1
         sender.process.send_signal(signal.SIGSTOP)
         cluster.restart("worker4")
         wait_until(lambda: live() == 4 and cluster.run("status", "dam").code == 5, "the upload to expire")
         assert cluster.request("PUT", "/v1/jobs/dam", {"n": 400}).status == 200
         sender.process.send_signal(signal.SIGCONT)
-        reply = sender.wait(60)
-        assert reply.code == 4 and "come or gone" in reply.stderr
+        wait_until(lambda: stored() == share, "the same share")
     finally:
         sender.kill()
 
@@ -254,9 +264,9 @@ def test_shares_of_b_that_leave_a_gap_give_no_x(new_cluster: NewCluster, scratch
             wait_until(lambda: cluster.run("status", "dam").code == 5, "the upload to expire")
             cluster.ask("drain", worker, via=worker)
             wait_until(is_draining, "the drain to be known")
-        cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker, rhs_out=file)
-    cluster.ask("upload", example="dam", id="dam", n=400, only_missing=True)
-    assert cluster.run("commit", "dam", *files.values()).code != 0
+        cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker, rhs_out=file, run="r")
+    cluster.ask("upload", example="dam", id="dam", n=400, only_missing=True, run="r")
+    assert cluster.run("commit", "dam", *files.values(), run="r").code != 0
 
 
 def test_the_shares_of_b_must_have_each_row_of_one_example_once(cluster: Cluster, example: Example,
@@ -266,46 +276,99 @@ def test_the_shares_of_b_must_have_each_row_of_one_example_once(cluster: Cluster
     for folder, share, seed in ((top, "0/2", 3), (bottom, "1/2", 3), (other, "1/2", 4)):
         farsolve("example", "dam", 400, folder, share=share, seed=seed).checked()
     for file, share in ((even, "0/2"), (odd, "1/2")):
-        cluster.ask("upload", example="dam", seed=3, id=job_id, n=400, share=share, rhs_out=file)
+        cluster.ask("upload", example="dam", seed=3, id=job_id, n=400, share=share, rhs_out=file, run="r")
     assert np.array_equal(np.load(even) + np.load(odd), np.load(system.b))
     for files, complaint in [([even], "gap"), ([even, even], "overlap"), ([even, odd, even, odd], "overlap"),
                              ([top / "b.npy", odd], "overlap"), ([top / "b.npy", other / "b.npy"], "seed")]:
-        reply = cluster.run("commit", job_id, *files)
+        reply = cluster.run("commit", job_id, *files, run="r")
         assert reply.code == 2 and complaint in reply.stderr
     unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="home", via="worker1",
-                          rhs_out=scratch / "b.mtx")
+                          rhs_out=scratch / "b.mtx", run="r")
     assert unnamed.code == 2 and ".npy" in unnamed.stderr
-    unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="0/3", rhs_out=scratch / "b.h5")
+    unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="0/3", rhs_out=scratch / "b.h5",
+                          run="r")
     assert unnamed.code == 2 and ".npy" in unnamed.stderr
-    cluster.ask("commit", job_id, odd, even)
-    cluster.ask("commit", job_id, top / "b.npy", bottom / "b.npy")
+    cluster.ask("commit", job_id, odd, even, run="r")
+    cluster.ask("commit", job_id, top / "b.npy", bottom / "b.npy", run="r")
     cluster.finish(job_id, system)
 
 
-def test_shares_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) -> None:
-    job_id, rows = new_id(), np.arange(80)
-    for name, share in {"top": B * (rows < 50), "bottom": B * (rows >= 40), "half": B / 2}.items():
-        np.save(scratch / f"{name}.npy", share)
-    system = System.of(scratch, A, B)
-    cluster.ask("upload", system.a, id=job_id, n=80)
-    reply = cluster.run("commit", job_id, scratch / "top.npy", scratch / "bottom.npy")
-    assert reply.code == 2 and "overlap" in reply.stderr
-    cluster.ask("commit", job_id, scratch / "half.npy", scratch / "half.npy")
+def test_files_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) -> None:
+    job_id, rows, system = new_id(), np.arange(80), System.of(scratch, A, B)
+    cluster.ask("upload", system.a, id=job_id, n=80, run="r")
+
+    def commit(one: Array, other: Array) -> Reply:
+        np.save(scratch / "one.npy", one)
+        np.save(scratch / "other.npy", other)
+        return cluster.run("commit", job_id, scratch / "one.npy", scratch / "other.npy", run="r")
+
+    for files in (B * (rows < 41), B * (rows >= 40)), (B, B), (B, B + 1e-15), (B + 0j, 1j * B):
+        reply = commit(*files)
+        assert reply.code == 2 and "overlap" in reply.stderr and "give only one" in reply.stderr
+    commit(B * (rows < 40), B * (rows >= 40)).checked()
     cluster.finish(job_id, system)
+
+
+def test_rows_count_only_for_a_commit_of_their_run(cluster: Cluster, scratch: Path) -> None:
+    job_id, system, old = new_id(), System.of(scratch, A, B), System.of(scratch / "old", 2 * A, B)
+    for words in [], ["--stay", "--only-missing"], ["--run", ""], ["--run", "~mine"]:
+        unnamed = cluster.run("upload", old.a, *words, "--id", job_id, "--n", 80)
+        assert unnamed.code == 2 and "--run" in unnamed.stderr
+    cluster.ask("upload", old.a, id=job_id, n=80, run="monday")
+    cluster.ask("upload", system.a, id=job_id, n=80, share="1/2", run="tuesday")
+    for words, complaint in [([], "no --run"), (["--run", "friday"], "monday, tuesday"),
+                             (["--run", "tuesday"], "missing rows 0-39,")]:
+        reply = cluster.run("commit", job_id, system.b, *words)
+        assert reply.code == 2 and complaint in reply.stderr
+    cluster.ask("upload", system.a, id=job_id, n=80, only_missing=True, run="tuesday")
+    cluster.ask("commit", job_id, system.b, run="tuesday")
+    cluster.finish(job_id, system)
+    assert cluster.run("commit", job_id, system.b, run="monday").code == 4
+    assert cluster.run("commit", job_id, system.b).code == 4
+
+
+@pytest.mark.parametrize("left", [slice(0, 80), slice(41, 42)], ids=["whole parts", "a piece"])
+def test_senders_that_stay_are_not_held_up_by_the_rows_of_one_that_was_killed(
+        cluster: Cluster, scratch: Path, left: slice) -> None:
+    job_id, system = new_id(), System.of(scratch, A, B)
+
+    def send(a: Array, rows: slice) -> Running:
+        np.save(file := scratch / f"{new_id()}.npy", a[rows])
+        sender = cluster.start("upload", file, id=job_id, n=80, first_row=rows.start, stay=True)
+        wait_until(lambda: "staying" in sender.said(), "its rows to be sent")
+        return sender
+
+    send(2 * A, left).kill()
+    senders = [send(A, slice(0, 41)), send(A, slice(41, 80))]
+    cluster.ask("commit", job_id, system.b)
+    for sender in senders:
+        sender.wait().checked()
+    cluster.finish(job_id, system)
+
+
+def test_a_submission_leaves_the_upload_of_a_matrix_that_only_begins_alike(cluster: Cluster,
+                                                                           scratch: Path) -> None:
+    job_id, system = new_id(), System.of(scratch, A, B)
+    run = cluster.solve(system, id=new_id())["uploads"][0]["run"]
+    other = (2 * A[10:12]).tobytes()
+    cluster.request("PUT", f"/v1/jobs/{job_id}", {"n": 80, "run": run})
+    path = f"/v1/jobs/{job_id}/matrix/5?n=80&run={run}&sha256={hashlib.sha256(other).hexdigest()}"
+    assert cluster.request("PUT", path, other).status == 200
+    assert cluster.solve(system, id=job_id)["uploads"][0]["run"] != run
 
 
 def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:
     job_id = new_id()
-    cluster.ask("upload", example="random", seed=1, id=job_id, n=64)
-    cluster.ask("upload", example="random", seed=2, id=job_id, n=64, share="5/20")
-    reply = cluster.run("commit", job_id, example="random")
+    cluster.ask("upload", example="random", seed=1, id=job_id, n=64, run="r")
+    cluster.ask("upload", example="random", seed=2, id=job_id, n=64, share="5/20", run="r")
+    reply = cluster.run("commit", job_id, example="random", run="r")
     assert reply.code == 4 and "parts 5, 25 of A" in reply.stderr
     assert "rows 10-11, 50-51, columns 0-63" in reply.stderr
 
 
 def test_the_client_s_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:
     cluster, system = new_cluster(workers=2), sparse_matrix(scratch, 8000)
-    client = cluster.start("upload", system.a, id="big", n=8000)
+    client = cluster.start("upload", system.a, id="big", n=8000, run="r")
     peaks = []
 
     def ended() -> bool:

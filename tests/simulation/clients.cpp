@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "core/api/run.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/simulation/expect.hpp"
 
@@ -22,6 +23,17 @@ node::Shape shape_of(const ClientTask& client_task) {
           client_task.system->matrix_dtype};
 }
 
+// As a real client's, it follows from the matrix. At some sizes rivals have the same, as if they began alike.
+std::string private_run_of(const ClientTask& client_task) {
+  const System& system = *client_task.system;
+  const Digest sample = system.n % 4 == 0 ? "" : system.part_digests.front();
+  const std::string matrix =
+      fmt::format("{} {} {} {}", system.n, int(system.matrix_dtype), client_task.matrix_of, sample);
+  return kPrivateRunMark + to_hex(sha256(matrix).substr(0, 8));
+}
+
+bool is_upload_gone(const Error& refusal) { return refusal.message.starts_with("There is no upload"); }
+
 node::Submission submission_of(const ClientTask& client_task) {
   node::Submission submission{.job_id = client_task.id,
                               .shape = shape_of(client_task),
@@ -29,7 +41,8 @@ node::Submission submission_of(const ClientTask& client_task) {
                               .matrix_of = client_task.matrix_of,
                               .rhs_parts = {sha256(client_task.system->b.view())},
                               .user = client_task.user,
-                              .rereadable = client_task.stays};
+                              .rereadable = client_task.stays,
+                              .run = private_run_of(client_task)};
   if (client_task.matrix_of.empty()) submission.matrix_parts = client_task.system->part_digests;
   return submission;
 }
@@ -106,18 +119,23 @@ void Clients::run_client_task(const ClientTask& client_task) {
     }
     // Parts must be sent again, or the unfinished upload went with the job table.
     const Code code = job.error().code;
-    if (code != Code::corrupt && (code != Code::not_found || rebuilds == cluster_.etcd_rebuilds()))
+    if (code != Code::corrupt && !is_upload_gone(job.error()) &&
+        (code != Code::not_found || rebuilds == cluster_.etcd_rebuilds()))
       return check_refusal(client_task, job.error());
   }
 }
 
+void Clients::open(const ClientTask& client_task, const std::string& run) {
+  insist(client_task.id, [&client_task, run](node::Worker& worker) {
+    return worker.uploads().create(client_task.id, shape_of(client_task), client_task.matrix_of, {}, {},
+                                   {client_task.stays, run});
+  }).value();
+}
+
 Result<pb::Job> Clients::submit(const ClientTask& client_task) {
   return capture([&] {
-    insist(client_task.id, [&client_task](node::Worker& worker) {
-      return worker.uploads().create(client_task.id, shape_of(client_task), client_task.matrix_of, {}, {},
-                                     {client_task.stays});
-    }).value();
     if (const auto job = client_task.in_shares ? commit_shares(client_task) : std::nullopt) return *job;
+    open(client_task, private_run_of(client_task));
     send_parts(client_task);
     const auto commit = [&client_task, &cluster = cluster_](node::Worker& worker) {
       const auto job = worker.uploads().commit(submission_of(client_task));
@@ -134,22 +152,29 @@ Result<pb::Job> Clients::submit(const ClientTask& client_task) {
 std::optional<pb::Job> Clients::commit_shares(const ClientTask& client_task) {
   const Index parts = std::ssize(client_task.system->part_digests);
   const Index left_over = client_task.abandoned ? ceil_div(parts, Index(2)) : 0;
+  const std::string run = to_hex(sha256(client_task.system->a.view())), earlier_run = "abandoned";
+  if (client_task.abandoned) open(client_task, earlier_run);
+  open(client_task, run);
   const Status sent = for_each_index(parts + 1, kPartsAtOnce, [&](Index index) {
     const System& system = index < left_over ? *client_task.abandoned : *client_task.system;
     const bool is_rhs = index == parts;
     const Buffer bytes = is_rhs ? system.b : system.part(index);
-    const node::Part part{
-        client_task.id, shape_of(client_task),        is_rhs ? 0 : index, sha256(bytes.view()),
-        bytes,          !is_rhs && index >= left_over};
+    const node::Part part{client_task.id,
+                          shape_of(client_task),
+                          is_rhs ? 0 : index,
+                          sha256(bytes.view()),
+                          bytes,
+                          index < left_over ? earlier_run : run};
     insist(client_task.id, [=](node::Worker& worker) {
       return is_rhs ? worker.uploads().put_rhs_part(part) : worker.uploads().put_matrix_part(part);
     }).value();
   });
   if (!sent) return std::nullopt;
   sleep_for(Seconds(rng_.across(0.001, 3)));
-  const auto job = insist(client_task.id, [&client_task](node::Worker& worker) {
+  const auto job = insist(client_task.id, [&client_task, run](node::Worker& worker) {
     node::Submission submission = submission_of(client_task);
     submission.matrix_parts.reset();
+    submission.run = run;
     return worker.uploads().commit(submission);
   });
   const bool alone = std::ranges::count(scenario_.client_tasks, client_task.id, &ClientTask::id) == 1;
@@ -216,8 +241,9 @@ void Clients::send_parts(const ClientTask& client_task) {
   const Status sent = for_each_index(matrix_parts + 1, kPartsAtOnce, [&](Index index) {
     const bool is_rhs = index == matrix_parts;
     const Buffer bytes = is_rhs ? system.b : system.part(index);
-    const node::Part part{client_task.id, shape_of(client_task), is_rhs ? 0 : index, sha256(bytes.view()),
-                          bytes};
+    const node::Part part{
+        client_task.id, shape_of(client_task),      is_rhs ? 0 : index, sha256(bytes.view()),
+        bytes,          private_run_of(client_task)};
     insist(client_task.id, [=](node::Worker& worker) {
       return is_rhs ? worker.uploads().put_rhs_part(part) : worker.uploads().put_matrix_part(part);
     }).value();

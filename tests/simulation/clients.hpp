@@ -40,6 +40,7 @@ class Clients {
   template <class Request>
   auto insist(const std::string& id, Request request);
   void run_client_task(const ClientTask& client_task);
+  void open(const ClientTask& client_task, const std::string& run);
   Result<pb::Job> submit(const ClientTask& client_task);
   Result<pb::Job> await_acknowledgement(const ClientTask& client_task, pb::Job job);
   void leave_to_itself(const ClientTask& client_task);

@@ -47,7 +47,7 @@ class RowSender {
 
   // Until the job is acknowledged. No outage is a reason to give up.
   void stay() {
-    const std::string share = encode(uploader_.share_documents(digests_of(parts_)).front());
+    const std::string share = uploader_.share(digests_of(parts_)).front();
     Instant rested_at;
     bool is_complete = true;
     for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {

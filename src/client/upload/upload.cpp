@@ -183,16 +183,20 @@ Json await_acknowledgement(Failover& cluster, const Submission& submission, Json
   return job;
 }
 
-// With `may_abort`, an unnamed upload that holds two matrices is begun again, and it is then cleared.
+// What a submission remembers from one try to the next.
+struct Tries {
+  Json input;                // of its first commit
+  bool has_aborted = false;  // an unnamed upload that held two matrices
+};
+
 Result<Json> submit_once(Failover& cluster, Submission submission, const UploadObserver& observer,
-                         bool& may_abort) {
+                         Tries& tries) {
   const auto checked = capture([&] { return check_input(cluster, submission); });
   if (!checked) return checked.error();
   Dtype matrix_dtype = checked.value();
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
   std::vector<Part> parts;
-  Json input;  // of the first commit
   // The corrected input will come under another id. Until it expired, this upload would hold disk and quota.
   const auto drop_if_invalid = [&](const Error& problem) {
     if (problem.code == Code::invalid && submission.id_is_generated)
@@ -223,7 +227,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       submission.rhs->check_unchanged();
       const Json queued = uploader.commit(document).value();
       const Json bound = queued.value("input_sha256", Json());
-      if (const Json before = std::exchange(input, bound); !before.is_null() && before != bound)
+      if (const Json before = std::exchange(tries.input, bound); !before.is_null() && before != bound)
         throw Failure(taken_meanwhile(submission.id));
       return await_acknowledgement(cluster, submission, queued, observer);
     });
@@ -232,7 +236,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
     if (uploader.met_other_numbers() && ++names_tried < kMostRunNames) continue;
     // The senders that are still there send their rows again, and the others' are gone.
     if (code == Code::conflict && submission.run.empty() && !uploader.closed() &&
-        std::exchange(may_abort, false)) {
+        !std::exchange(tries.has_aborted, true)) {
       if (const Status aborted = capture([&] { uploader.abort(); }); !aborted) return aborted.error();
       continue;
     }
@@ -256,10 +260,10 @@ bool has_senders_that_stay(Failover& cluster, const Submission& submission) {
 
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
   return capture([&] {
-    bool may_abort = true;
+    Tries tries;
     std::string missing;
     for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {
-      const auto job = submit_once(cluster, submission, observer, may_abort);
+      const auto job = submit_once(cluster, submission, observer, tries);
       if (job || job.error().code != Code::incomplete || !has_senders_that_stay(cluster, submission))
         return job.value();
       const Instant now = std::chrono::steady_clock::now();

@@ -6,7 +6,7 @@
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
 #include "core/api/part_assembly.hpp"
-#include "core/api/run.hpp"
+#include "core/api/share.hpp"
 #include "core/digest.hpp"
 
 namespace farsolve::client {
@@ -239,35 +239,12 @@ void Uploader::send_pieces(const Buffer& all) {
     piece_headers_ += record.bytes().view().substr(0, record.kHeaderSize);
 }
 
-std::map<Index, std::vector<PieceRecord>> Uploader::pieces_by_part() const {
-  std::map<Index, std::vector<PieceRecord>> pieces;
-  const Buffer headers = Buffer::copy_of(piece_headers_);
-  for (const PieceRecord& header : PieceRecord::split(headers, cut(), PieceRecord::Form::header_only))
-    pieces[header.piece().part(cut())].push_back(header);
-  return pieces;
-}
-
-std::vector<Json> Uploader::share_documents(const PartDigests& whole) const {
-  const Json empty = {{"run", run_}, {"n", cut().n}, {"dtype", name_of(cut().dtype)}};
-  std::vector<Json> documents(1, empty);
-  RunningDigest all;
-  for (const auto& [part, digest] : whole)
-    documents[0]["parts"].push_back(part), all.add(from_hex(digest).value());
-  documents[0]["sha256"] = to_hex(all.finish());
-  Index parts = 0, pieces = 0;  // in the last document
-  for (const auto& [part, headers] : pieces_by_part()) {
-    ++parts;
-    for (const PieceRecord& header : headers) {
-      if (++pieces > kMostPiecesInShare || parts > kMostCutPartsInShare)
-        documents.push_back(empty), parts = pieces = 1;
-      documents.back()["piece_headers"].push_back(to_hex(header.bytes().view()));
-    }
-  }
-  return documents;
+std::vector<std::string> Uploader::share(const PartDigests& whole) const {
+  return share_documents(run_, cut(), whole, piece_headers_);
 }
 
 bool Uploader::is_whole_matrix(const PartDigests& whole) const {
-  auto pieces = pieces_by_part();
+  auto pieces = pieces_by_part(piece_headers_, cut());
   std::erase_if(pieces, [&](const auto& of_part) { return whole.contains(of_part.first); });
   if (std::ssize(whole) + std::ssize(pieces) < cut().count()) return false;
   return std::ranges::all_of(pieces, [&](const auto& of_part) {
@@ -278,8 +255,7 @@ bool Uploader::is_whole_matrix(const PartDigests& whole) const {
 }
 
 Json Uploader::finish() {
-  const Json nothing = {{"run", run_}, {"n", cut().n}, {"dtype", name_of(cut().dtype)}};
-  const Json job = cluster_.call({"POST", path_ + "/compare", encode(nothing)}).value();
+  const Json job = cluster_.call({"POST", path_ + "/compare", share_documents(run_, cut()).front()}).value();
   if (!is_committed(job)) finished_in_time_ = !closed_ && job.at("upload") == number();
   return job;
 }
@@ -290,8 +266,8 @@ bool Uploader::went_into(const Json& job) const {
 
 void Uploader::compare(const Json& job, const PartDigests& whole) {
   const std::string target = path_ + "/compare?input=" + escape(job.at("input_sha256").get<std::string>());
-  for (const Json& document : share_documents(whole)) {
-    const auto reply = cluster_.call({"POST", target, encode(document)});
+  for (const std::string& document : share(whole)) {
+    const auto reply = cluster_.call({"POST", target, document});
     if (!reply && reply.error().code == Code::conflict) {
       throw Failure(error(Code::conflict,
                           "the id {} is taken by a job with other rows than these, or they can no longer be "

@@ -88,8 +88,8 @@ class Uploader {
 
   // Returns the job as it stands now that all has been sent.
   Json finish();
-  // At least one, and more if there are many pieces.
-  std::vector<Json> share_documents(const PartDigests& whole) const;
+  // See share_documents().
+  std::vector<std::string> share(const PartDigests& whole) const;
   bool is_whole_matrix(const PartDigests& whole) const;
   // Whether the job's matrix was put together from an upload that had all of the share by then.
   bool went_into(const Json& job) const;
@@ -104,7 +104,6 @@ class Uploader {
   Result<Json> commit(const Json& submission);
 
  private:
-  std::map<Index, std::vector<PieceRecord>> pieces_by_part() const;
   bool needed(const Part& part) const { return !closed_ && !holds(part); }
   void read_and_send(Part& part, ScratchPool& pool, const Buffer& held);
   void put(const Part& part, Request request);

@@ -15,8 +15,6 @@ inline constexpr std::size_t kLongestRunName = 64;
 
 // A commit names every part in one document, and so may a sender's share.
 inline constexpr Index kMostParts = 240'000;
-// In one share. Comparing them with a matrix takes the reading of their parts.
-inline constexpr Index kMostPiecesInShare = 8192, kMostCutPartsInShare = 16;
 
 constexpr bool is_private_run(std::string_view run) { return run.starts_with(kPrivateRunMark); }
 constexpr bool is_named_run(std::string_view run) { return !run.empty() && !is_private_run(run); }

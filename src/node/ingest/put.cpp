@@ -3,6 +3,7 @@
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
 #include "control/jobs/retention.hpp"
+#include "core/api/run.hpp"
 #include "core/probe.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
@@ -61,6 +62,12 @@ std::string bucket_of(const pb::Job& job, const std::string& kind, std::uint64_t
 
 Result<pb::Upload> upload_or_latest(const pb::Job& job, const std::optional<std::string>& run) {
   return upload_for(job, run.value_or(job.uploads().empty() ? "" : job.uploads().rbegin()->run()));
+}
+
+bool has_two_versions_of_a_part(store::Store& store, const std::string& bucket) {
+  const auto sorted = store.inventory(bucket, store::Redundancy::two_copies, store::Pin::no).value();
+  const auto part_of = [](const store::Holding& holding) { return holding.id.index; };
+  return std::ranges::adjacent_find(sorted, {}, part_of) != sorted.end();
 }
 
 }  // namespace
@@ -206,13 +213,17 @@ Result<std::vector<Index>> Uploads::missing_pieces(const RunOfJob& of, const Buf
   });
 }
 
-// The disks are full in spite of the grant. A job claims room for one upload, so its others give way.
+// The disks are full in spite of the grant. A job claims room for one matrix, so its other uploads give way.
+// So does one that has met two matrices for want of a name, and its senders begin again.
 Error Uploads::stall(const pb::Job& job, std::uint64_t upload) {
   std::erase_if(stalled_since_, [](const auto& stall) { return now() - stall.second > 10 * kRemembered; });
-  if (job.uploads_size() > 1 &&
+  if (job.state() == pb::UPLOADING && has_upload(job, upload) &&
       now() - stalled_since_.try_emplace(job.id(), now()).first->second > kPatienceWithFullDisks) {
+    const Shield since_a_sender_that_fails_drops_its_other_requests;
     stalled_since_.erase(job.id());
-    drop_other_uploads(job, upload);
+    if (!drop_other_uploads(job, upload) && !is_named_run(job.uploads(0).run()) &&
+        has_two_versions_of_a_part(store_, bucket_name("matrix", job.id(), upload)))
+      abort(job.id(), upload).value();
   }
   return claims_.stall(job);
 }

@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "core/api/run.hpp"
 #include "core/validation.hpp"
 #include "node/jobs/shape.hpp"
 #include "node/uploads/assembler.hpp"
@@ -18,13 +17,6 @@ constexpr Bytes kMostHeard = 4 * kMiB;
 
 std::vector<PieceRecord> headers_in(const Buffer& headers, const MatrixParts& parts) {
   return PieceRecord::split(headers, parts, PieceRecord::Form::header_only);
-}
-
-std::map<Index, std::vector<PieceRecord>> pieces_by_part(const pb::Share& share, const MatrixParts& parts) {
-  std::map<Index, std::vector<PieceRecord>> pieces;
-  for (const PieceRecord& header : headers_in(Buffer::copy_of(share.piece_headers()), parts))
-    pieces[header.piece().part(parts)].push_back(header);
-  return pieces;
 }
 
 // Of the bytes of the whole part in which it lies.
@@ -53,17 +45,6 @@ void mark_rows(std::vector<bool>& rows, const pb::Share& share, const MatrixPart
 
 }  // namespace
 
-void check_share(const pb::Share& share, const MatrixParts& parts) {
-  check_shape({parts.n, 1, parts.dtype}).value();
-  if (!all_between(share.parts(), 0, parts.count()))
-    throw Failure(error(Code::invalid, "parts are numbered 0 to {}", parts.count() - 1));
-  if (std::ssize(share.piece_headers()) > kMostPiecesInShare * PieceRecord::kHeaderSize ||
-      std::ssize(pieces_by_part(share, parts)) > kMostCutPartsInShare) {
-    throw Failure(error(Code::invalid, "one request may name {} pieces, of {} parts", kMostPiecesInShare,
-                        kMostCutPartsInShare));
-  }
-}
-
 Shares::Shares(Rpc& rpc, const Directory& directory, store::Store& store)
     : rpc_(rpc), directory_(directory), store_(store), reading_(kPartsReadAtOnce) {
   services_ = {rpc.serve<pb::AskSenders, pb::Senders>(
@@ -82,7 +63,7 @@ bool Shares::has(const Matrix& matrix, const pb::Share& share) {
   if (!share.parts().empty() && whole.finish() != share.digest()) return false;
 
   // A part's home is the likeliest to have it on its own disk.
-  const auto by_part = pieces_by_part(share, matrix.parts);
+  const auto by_part = pieces_by_part(share.piece_headers(), matrix.parts);
   if (by_part.empty()) return true;
   const std::vector<Member> workers = takers(directory_);
   const std::vector<Index> homes = deal_homes(directory_.workers());

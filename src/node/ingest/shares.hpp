@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/api/share.hpp"
 #include "core/directory.hpp"
 #include "core/runtime/rpc.hpp"
 #include "farsolve/assembly.pb.h"
@@ -9,9 +10,6 @@
 #include "store/store.hpp"
 
 namespace farsolve::node {
-
-// Throws Failure unless the share can be one of this matrix, and is within the limits of core/api/run.hpp.
-void check_share(const pb::Share& share, const MatrixParts& parts);
 
 // Holds a matrix to what its senders say that they have sent. Calls wait in a fiber, and throw Failure.
 class Shares {

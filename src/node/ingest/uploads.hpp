@@ -109,6 +109,7 @@ class Uploads {
   // Returns the job as it is now. Fails with conflict if it has been committed, and is not shown to have the
   // share's numbers.
   Result<pb::Job> compare(const RunOfJob& of, const pb::Share& share);
+  Shares& shares() { return shares_; }
 
  private:
   // A job that may store more, and the upload in which it does.

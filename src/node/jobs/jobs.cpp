@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
+#include "control/jobs/retention.hpp"
 #include "control/membership/history_guard.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"

@@ -28,10 +28,23 @@ struct System {
     }
   }
 
+  System in_run(const std::string& run) const {
+    System named = *this;
+    for (Part& part : named.parts) part.run = run;
+    named.rhs.run = named.submission.run = run;
+    return named;
+  }
+
   std::vector<Part> parts;
   Part rhs;
   Submission submission;
 };
+
+// For "matrix" and "rhs", that of the job's latest upload.
+inline std::string bucket_of(Worker& worker, const std::string& kind, const std::string& id) {
+  if (kind != "matrix" && kind != "rhs") return bucket_name(kind, id);
+  return bucket_name(kind, id, worker.table().peek(id)->uploads().rbegin()->number());
+}
 
 // Whole workers a1, a2, b1, ... d2 in the simulated world.
 class Cluster {
@@ -85,7 +98,10 @@ class Cluster {
   Status upload(const std::string& name, const System& system) {
     return at(name, [&](Worker& worker) {
       return capture([&] {
-        worker.uploads().create(system.submission.job_id, system.submission.shape).value();
+        worker.uploads()
+            .create(system.submission.job_id, system.submission.shape, {}, {}, {},
+                    {.run = system.submission.run})
+            .value();
         worker.uploads().put_rhs_part(system.rhs).value();
         for_each_index(std::ssize(system.parts), 8, [&](Index p) {
           worker.uploads().put_matrix_part(system.parts[p]).value();

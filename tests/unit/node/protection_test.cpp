@@ -168,10 +168,10 @@ TEST_P(ShownProtection, DoesNotTakeAnotherUploadsPartForALostOne) {
   cluster.run([&] {
     acknowledge();
     const Buffer other = Buffer::copy_of("other rows");
-    const std::string bucket = bucket_name("matrix", "job");
     cluster
         .at("a1",
             [&](Worker& w) {
+              const std::string bucket = bucket_of(w, "matrix", "job");
               w.store().erase({bucket, 0, system.parts[0].digest});
               return w.store().put({bucket, 0, sha256(other.view())}, other);
             })

@@ -190,7 +190,8 @@ class AWorkerThatIsDown : public WorkersThatAreToStop {
 
   std::vector<store::Holding> parts() {
     const auto look = [](Worker& w) {
-      return w.store().inventory(bucket_name("matrix", "job"), store::Redundancy::two_copies, store::Pin::no);
+      return w.store().inventory(bucket_of(w, "matrix", "job"), store::Redundancy::two_copies,
+                                 store::Pin::no);
     };
     return cluster.at("a1", look).value();
   }

@@ -4,6 +4,7 @@
 
 #include "core/api/method.hpp"
 #include "core/api/run.hpp"
+#include "core/api/share.hpp"
 
 namespace farsolve::node {
 namespace {

@@ -222,11 +222,12 @@ class SpecialFaults(OrdinaryFaults):
             time.sleep(15)
             for _ in range(6):
                 job, system = self.admin.fresh(), self._system("random:100:1", columns=0)
-                self.admin.ask("upload", job, system, "--example", "random", "--seed", 1, "--n", 100, via=via)
+                self.admin.ask("upload", job, system, "--example", "random", "--seed", 1, "--n", 100,
+                               "--run", "only", via=via)
                 self._signal((pids[name] for name in short), signal.SIGSTOP)
                 copies = [self.copy_disk(name, "etcd") for name in short]
                 self._signal((pids[name] for name in short), signal.SIGCONT)
-                entry = self.admin.ask("commit", job, system, via=via, timeout=10)
+                entry = self.admin.ask("commit", job, system, "--run", "only", via=via, timeout=10)
                 if entry["code"] == 0 and entry["t1"] - entry["t0"] < 0.95:
                     break
             self._signal((pids[name] for name in self.voters), signal.SIGKILL)

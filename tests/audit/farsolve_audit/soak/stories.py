@@ -115,7 +115,7 @@ class Actor(Client):
     def _send(self, job: str, system: System, share: str, stays: bool) -> Call:
         name, n, seed = system[0].split(":")
         return self.start("upload", job, system, "--example", name, "--seed", seed, "--n", n,
-                          "--share", share, *["--stay"] * stays, pinned=0.1)
+                          "--share", share, *["--stay"] if stays else ["--run", system[0]], pinned=0.1)
 
     def senders(self) -> None:
         """Rows from several senders, at times after an abandoned upload of another matrix under that id."""
@@ -141,7 +141,8 @@ class Actor(Client):
         if not commit and self.chance(0.15):  # Another model with the same b gets there first.
             self.ask("submit", job, self.rival(system))
         if not commit and not any(call.entry.get("code") for call in calls):
-            commit = self.start("commit", job, system, *self.options(), pinned=0.1)
+            run = [] if stay else ["--run", system[0]]
+            commit = self.start("commit", job, system, *run, *self.options(), pinned=0.1)
         succeeded = commit and self.note(commit.wait())["code"] == 0
         for call in calls:
             call.wait(15 if succeeded else 1)
@@ -213,8 +214,9 @@ class Actor(Client):
         call.allow(2)
         call.wait(0)
         file = systems.matrix_file(self.record.folder, new[0])
-        if self.ask("upload", job, new, file, "--n", 640, "--share", "1/2", pinned=0)["code"] == 0:
-            if self.ask("commit", job, new, timeout=20)["code"] == 0:
+        if self.ask("upload", job, new, file, "--n", 640, "--share", "1/2", "--run", "new",
+                    pinned=0)["code"] == 0:
+            if self.ask("commit", job, new, "--run", "new", timeout=20)["code"] == 0:
                 self.follow(job)
 
     def mixed_units(self) -> None:

@@ -14,7 +14,7 @@ class JobInOneSite : public testing::TestWithParam<int> {
   std::set<std::string> keepers() {
     std::set<std::string> names;
     const auto inventory = [](Worker& worker) {
-      return worker.store().inventory(bucket_name("matrix", "job"));
+      return worker.store().inventory(bucket_of(worker, "matrix", "job"));
     };
     const std::vector<store::Holding> holdings = cluster.at("a1", inventory).value();
     for (const store::Holding& holding : holdings)

@@ -61,7 +61,7 @@ class Minority : public testing::TestWithParam<int> {
     Index least = 16;
     for (const std::string& kind : kinds) {
       const auto held =
-          cluster.at("a1", [&](Worker& w) { return w.store().inventory(bucket_name(kind, id)); });
+          cluster.at("a1", [&](Worker& w) { return w.store().inventory(bucket_of(w, kind, id)); });
       if (held->empty()) return -1;
       for (const store::Holding& holding : held.value()) least = std::min(least, holding.tolerance);
     }

@@ -302,8 +302,8 @@ TEST_F(TightCluster, DeletingAResultFreesDisksThatAreWhollyFull) {
     submit(with_right_hand_sides({"job", kSmall, 1}, kCount));
     const Bytes result_size = std::ssize(cluster.result("a1", "job").value());
     const auto input_is_gone = [](Worker& worker) {
-      return Result(worker.store().inventory(bucket_name("rhs", "job"))->empty() &&
-                    worker.store().inventory(bucket_name("matrix", "job"))->empty() &&
+      return Result(worker.store().inventory(bucket_of(worker, "rhs", "job"))->empty() &&
+                    worker.store().inventory(bucket_of(worker, "matrix", "job"))->empty() &&
                     worker.store().inventory(bucket_name("manifest", "job"))->empty());
     };
     do sleep_for(Seconds(60));  // looking puts off the collection

@@ -28,11 +28,11 @@ class Pieces : public testing::TestWithParam<int> {
     return PieceRecord::join(records);
   }
 
-  Status put(const std::string& name, const Buffer& records, bool declares = true) {
+  Status put(const std::string& name, const Buffer& records, const std::string& run = "run") {
     return cluster.at(name, [&](Worker& worker) {
       return capture([&] {
-        worker.uploads().create("job", {kOrder}).value();
-        worker.uploads().put_pieces(key, records, declares).value();
+        worker.uploads().create("job", {kOrder}, {}, {}, {}, {.run = run}).value();
+        worker.uploads().put_pieces({"job", key.parts, run}, records).value();
       });
     });
   }
@@ -50,16 +50,6 @@ class Pieces : public testing::TestWithParam<int> {
     ASSERT_TRUE(job) << job.error().message;
     EXPECT_TRUE(cluster.commit(name, system));
     EXPECT_TRUE(cluster.result(name, "job"));
-  }
-
-  void upload_as_a_share(const std::string& name) {
-    System declared = system;
-    for (Part& part : declared.parts) part.declares = true;
-    cluster.upload(name, declared).value();
-  }
-
-  Buffer of_first_part(const Buffer& records) const {
-    return PieceRecord::split(records, key.parts).front().bytes();
   }
 
   std::string refusal_at(const std::string& name) {
@@ -88,14 +78,6 @@ class Pieces : public testing::TestWithParam<int> {
     ASSERT_TRUE(world::eventually([&] { return staged_files() == 0; }));
   }
 
-  void await_stored_part(Index part) {
-    ASSERT_TRUE(world::eventually([&] {
-      const auto stored =
-          cluster.at("c1", [](Worker& worker) { return worker.uploads().stored_parts("job"); });
-      return std::ranges::count(stored->matrix, part, &store::BlockId::index) > 0;
-    }));
-  }
-
   void fill_two_thirds_of_the_disks() {
     for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
       world::Drive& drive = cluster.world.node(name).drive();
@@ -119,7 +101,7 @@ class Pieces : public testing::TestWithParam<int> {
   }
 
   Cluster cluster{std::uint64_t(GetParam())};
-  const System system{"job", kOrder, 1};
+  const System system = System("job", kOrder, 1).in_run("run");
   const UploadKey key{"job", {kOrder}};
 };
 
@@ -216,7 +198,7 @@ TEST_P(Pieces, APartThatWasAssembledAndThenLostTakesItsPiecesAgain) {
     cluster
         .at("a1",
             [&](Worker& worker) {
-              return worker.store().erase({bucket_name("matrix", "job"), 3, system.parts[3].digest}),
+              return worker.store().erase({bucket_of(worker, "matrix", "job"), 3, system.parts[3].digest}),
                      Status();
             })
         .value();
@@ -231,7 +213,7 @@ TEST_P(Pieces, APartThatWasAssembledAndThenLostTakesItsPiecesAgain) {
 
 TEST_P(Pieces, AnOverlapThatDiffersIsFoundThoughItsHomeIsLost) {
   cluster.run([&] {
-    upload_as_a_share("a1");
+    cluster.upload("a1", system).value();
     put("a1", columns(7, 9, 1)).value();
     wipe_and_restart({"a1"});
     const auto job = commit("c1");
@@ -242,62 +224,30 @@ TEST_P(Pieces, AnOverlapThatDiffersIsFoundThoughItsHomeIsLost) {
   });
 }
 
-TEST_P(Pieces, AnOlderPartDoesNotPassForThoseThatAreLostWithBothTheirHolders) {
+TEST_P(Pieces, NothingOfAnotherRunPassesForThoseThatAreLostWithBothTheirHolders) {
   cluster.run([&] {
-    put("a1", columns(0, 70)).value();
+    put("a1", columns(0, 70, 1), "earlier").value();
     await_stored_parts();
-    put("c1", of_first_part(columns(7, 9, 1))).value();
-    wipe_and_restart({"a1", "b1"});
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0 of A were uploaded with different numbers"));
-    put("a1", columns(0, 70)).value();
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0 of A were uploaded with different numbers"));
-    EXPECT_TRUE(cluster.commit("c1", system));
-    EXPECT_TRUE(cluster.result("c1", "job"));
-  });
-}
-
-TEST_P(Pieces, OlderOnesThatWereOutOfReachDoNotPassForThemEither) {
-  cluster.run([&] {
-    const auto set_down = [&](const std::vector<std::string>& names) {
-      for (const std::string& name : names) cluster.world.node(name).crash();
-      sleep_for(Seconds(30));
-    };
-    put("a2", columns(0, 30)).value();
-    set_down({"a1", "b1"});
-    const std::vector<std::string> before = with_files();
-    put("a2", of_first_part(columns(0, 30, 1))).value();
-    std::vector<std::string> holders;
-    std::ranges::set_difference(with_files(), before, back_inserter(holders));
-    ASSERT_EQ(holders.size(), 2u);
-    for (std::string& holder : holders) holder.resize(2);
-    for (const char* name : {"a1", "b1"}) cluster.world.node(name).restart();
-    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
-    wipe_and_restart(holders);
-    put("a2", columns(30, 70)).value();
-    EXPECT_THAT(refusal_at("a2"), HasSubstr("parts 0 of A were uploaded with different numbers"));
-  });
-}
-
-TEST_P(Pieces, NorDoesAWholePartThatCameAfterThem) {
-  cluster.run([&] {
-    put("c1", of_first_part(columns(7, 9, 1))).value();
-    upload_as_a_share("a1");
-    wipe_and_restart({"a1", "b1"});
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0 of A were uploaded with different numbers"));
-  });
-}
-
-TEST_P(Pieces, NorDoARivalsThatComeAfterTheyWereLost) {
-  cluster.run([&] {
     put("a1", columns(0, 30)).value();
     wipe_and_restart({"a1", "b1"});
-    put("a1", of_first_part(columns(0, 30, 1)), false).value();
+    put("a1", columns(0, 30, 1), "rival").value();
+    cluster.upload("a1", System("job", kOrder, 2).in_run("later")).value();
     put("a1", columns(30, 70)).value();
-    await_stored_part(0);
-    std::vector<PieceRecord> rest = PieceRecord::split(columns(0, 30), key.parts);
-    rest.erase(rest.begin());
-    put("a1", PieceRecord::join(rest)).value();
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0 of A were uploaded with different numbers"));
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("are missing rows 0-1, 48-49, columns 0-29 "));
+    put("a1", columns(0, 30)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, NorDoAnEarlierRunsThatWereOutOfReach) {
+  cluster.run([&] {
+    put("a2", columns(0, 30, 1), "earlier").value();
+    for (const char* name : {"a1", "b1"}) cluster.world.node(name).crash();
+    sleep_for(Seconds(30));
+    put("a2", columns(30, 70)).value();
+    for (const char* name : {"a1", "b1"}) cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    EXPECT_THAT(refusal_at("a2"), HasSubstr("are missing rows 0-69, columns 0-29 "));
   });
 }
 
@@ -310,140 +260,20 @@ TEST_P(Pieces, WhatIsLostMayComeAgainInOtherShapes) {
   });
 }
 
-TEST_P(Pieces, OverlapsDoNotMakeUpForWhatOnlyAnUnfinishedSenderHasSent) {
-  cluster.run([&] {
-    put("a1", columns(0, 30, 1), false).value();
-    put("a1", columns(30, 70)).value(), put("a1", columns(35, 70)).value();
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("an unfinished upload"));
-  });
-}
-
-TEST_P(Pieces, ARivalsThatComeBetweenTheAssemblyAndTheCommitAreNotForgotten) {
-  cluster.run([&] {
-    upload_as_a_share("a1");
-    put("a1", of_first_part(columns(0, 5))).value();
-    System first = system;
-    first.submission.assembly =
-        cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); })->assembly;
-    put("a1", of_first_part(columns(7, 9, 1))).value();
-    cluster.commit("a1", first).value();
-    Submission unnamed = system.submission;
-    unnamed.matrix_parts.reset();
-    EXPECT_FALSE(cluster.at("c1", [&](Worker& worker) { return worker.uploads().commit(unnamed); }));
-  });
-}
-
-// The rival's last piece differs. Its pieces come after the assembly, and the worker that would compare them
-// after the commit crashes first.
-class UncomparedPieces : public Pieces {
- protected:
-  void commit_and_crash(bool with_rival = true) {
-    upload_as_a_share("a2");
-    System first = system;
-    first.submission.assembly =
-        cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); })->assembly;
-    std::vector<PieceRecord> records = PieceRecord::split(columns(7, 9), key.parts);
-    records.back() = PieceRecord::split(columns(7, 9, 1), key.parts).back();
-    if (with_rival) {
-      put("c1", PieceRecord::join(records)).value();
-      for (const PieceRecord& record : records) rivals.add(record);
-    }
-    const auto commit = [&](Worker& worker) { return worker.uploads().commit(first.submission); };
-    const auto crash = [&] {
-      while (job().state() == pb::UPLOADING) continue;
-      cluster.world.node("a2").crash();
-    };
-    side_by_side([&] { std::ignore = cluster.once_at("a2", commit); }, crash);
-    cluster.result("c1", "job").value();
-    ASSERT_TRUE(job().assembled() && !job().contested());
-  }
-
-  pb::Job job() {
-    return cluster.at("c1", [](Worker& worker) { return worker.table().peek("job"); }).value();
-  }
-
-  bool rival_is_confirmed() {
-    const double created_at_s = job().timing().created_at_s();
-    const auto ask = [&](Worker& w) {
-      return w.uploads().declare_parts("job", key.parts, rivals, created_at_s);
-    };
-    return cluster.at("c1", ask).ok();
-  }
-
-  Declaration rivals;
-};
-
-TEST_P(UncomparedPieces, AreComparedWhenTheirSenderAsks) {
-  cluster.run([&] {
-    commit_and_crash();
-    EXPECT_FALSE(rival_is_confirmed());
-  });
-}
-
-TEST_P(UncomparedPieces, AreNotConfirmedOnceTheCacheHasDroppedTheMatrix) {
-  cluster.settings.cache_retention_s = 60;
-  cluster.run([&] {
-    commit_and_crash();
-    sleep_for(Seconds(600));
-    EXPECT_FALSE(rival_is_confirmed());
-  });
-}
-
-TEST_P(UncomparedPieces, NorIsACommitWithoutDigestsThen) {
-  cluster.settings.cache_retention_s = 60;
-  cluster.run([&] {
-    commit_and_crash();
-    sleep_for(Seconds(600));
-    Submission unnamed = system.submission;
-    unnamed.matrix_parts.reset();
-    EXPECT_FALSE(cluster.at("c1", [&](Worker& worker) { return worker.uploads().commit(unnamed); }));
-  });
-}
-
-TEST_P(UncomparedPieces, ThatAgreeAreConfirmedThoughTheCommitsWorkerCrashedAndTheCacheIsGone) {
-  cluster.settings.cache_retention_s = 60;
-  cluster.run([&] {
-    std::vector<PieceRecord> records = PieceRecord::split(columns(0, kOrder), key.parts);
-    put("c1", PieceRecord::join(records)).value();
-    await_stored_parts();
-    for (const PieceRecord& record : records) rivals.add(record);
-    commit_and_crash(false);
-    sleep_for(Seconds(600));
-    ASSERT_FALSE(job().compared());
-    EXPECT_TRUE(rival_is_confirmed());
-    EXPECT_TRUE(world::eventually([&] {
-      sleep_for(Seconds(10));
-      return cluster.at("c1", [](Worker& w) { return w.store().inventory(bucket_name("declared", "job")); })
-          ->empty();
-    }));
-    EXPECT_TRUE(rival_is_confirmed());
-  });
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, UncomparedPieces, testing::Values(1));
-
 TEST_P(Pieces, ThoseThatAgreeWithAWholePartNeedBeComparedOnlyOnce) {
   cluster.run([&] {
     put("c1", columns(7, 9)).value();
-    upload_as_a_share("a1");
+    cluster.upload("a1", system).value();
     cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); }).value();
     await_stored_parts();
     expect_the_whole_matrix("c1");
   });
 }
 
-TEST_P(Pieces, ThoseOfASenderThatNeverFinishedFillNoGap) {
-  cluster.run([&] {
-    put("a1", columns(0, 30, 1), false).value();
-    put("a1", columns(30, 70)).value();
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("an unfinished upload"));
-  });
-}
-
 TEST_P(Pieces, ACommitOfThemDoesNotTakeTheJobOfARivalThatNamedItsParts) {
   cluster.run([&] {
     put("a1", columns(7, 9, 1)).value();
-    upload_as_a_share("a1");
+    cluster.upload("a1", system).value();
     cluster.commit("a1", system).value();
     Submission unnamed = system.submission;
     unnamed.matrix_parts.reset();
@@ -461,12 +291,7 @@ TEST_P(Pieces, AnAcknowledgedJobWhoseInputIsLostTakesThemAgain) {
     }));
     put("a1", columns(0, 30)).value();
     put("b1", columns(30, 70)).value();
-    Submission named = system.submission;
-    named.matrix_parts =
-        cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); })->digests;
-    cluster.at("c1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
-    cluster.at("c1", [&](Worker& worker) { return worker.uploads().commit(named); }).value();
-    EXPECT_TRUE(cluster.result("c1", "job"));
+    expect_the_whole_matrix("c1");
   });
 }
 

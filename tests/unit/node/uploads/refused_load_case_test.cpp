@@ -21,7 +21,7 @@ TEST(ALoadCaseWhoseMatrixIsGone, IsRefusedAndDoesNotCountAgainstTheQuota) {
     cluster.result("a1", "owner").value();
     ASSERT_TRUE(world::eventually([&] {
       sleep_for(Seconds(5));
-      return cluster.at("a1", [](Worker& w) { return w.store().inventory(bucket_name("matrix", "owner")); })
+      return cluster.at("a1", [](Worker& w) { return w.store().inventory(bucket_of(w, "matrix", "owner")); })
           ->empty();
     }));
 
@@ -77,7 +77,7 @@ TEST(ACachedMatrix, OutlivesDisksThatAreReplacedOneByOne) {
     cluster.commit("a1", owner).value();
     cluster.result("a1", "owner").value();
     const auto parts = [&] {
-      return cluster.at("a1", [](Worker& w) { return w.store().inventory(bucket_name("matrix", "owner")); })
+      return cluster.at("a1", [](Worker& w) { return w.store().inventory(bucket_of(w, "matrix", "owner")); })
           ->size();
     };
     const std::size_t all = parts();
@@ -111,7 +111,7 @@ TEST(ACachedMatrix, OutlivesDisksThatAreReplacedThreeAtATime) {
       for (const std::string& name : names) cluster.world.node(name).restart();
       ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
     }
-    const auto look = [](Worker& w) { return w.store().inventory(bucket_name("matrix", "owner")); };
+    const auto look = [](Worker& w) { return w.store().inventory(bucket_of(w, "matrix", "owner")); };
     const std::size_t left = cluster.at("a1", look)->size();
     EXPECT_EQ(left, owner.parts.size());
   });
@@ -145,7 +145,7 @@ class ACacheOfTwoCopies : public testing::TestWithParam<int> {
 
   std::vector<store::Holding> parts() {
     const auto look = [](Worker& w) {
-      return w.store().inventory(bucket_name("matrix", "owner"), store::Redundancy::two_copies,
+      return w.store().inventory(bucket_of(w, "matrix", "owner"), store::Redundancy::two_copies,
                                  store::Pin::no);
     };
     return cluster.at("a1", look).value();

@@ -4,7 +4,6 @@
 #include "control/jobs/provisional.hpp"
 #include "core/api/job_id.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -50,6 +49,7 @@ class SharedDisks : public testing::Test {
 
   Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
                             Sender sender = {}) {
+    sender.run = run;
     return cluster.at("a1", [&](Worker& worker) {
       return worker.uploads().create(id, shape, matrix_of, owner_of(id), {}, sender);
     });
@@ -61,7 +61,9 @@ class SharedDisks : public testing::Test {
 
   Status put_pieces(const std::string& id, Index n, const std::vector<PieceRecord>& records) {
     const Buffer body = PieceRecord::join(records);
-    return cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_pieces({id, {n}}, body); });
+    return cluster.at("a1", [&](Worker& worker) {
+      return worker.uploads().put_pieces({id, {n}, run}, body);
+    });
   }
 
   void erase(const std::string& id) {
@@ -80,8 +82,8 @@ class SharedDisks : public testing::Test {
   testing::AssertionResult is_taken(const System& system) {
     return succeeds_in_time([&] {
       create(system.submission.job_id, system.submission.shape).value();
-      cluster.upload("a1", system).value();
-      cluster.commit("a1", system).value();
+      cluster.upload("a1", system.in_run(run)).value();
+      cluster.commit("a1", system.in_run(run)).value();
     });
   }
 
@@ -103,6 +105,7 @@ class SharedDisks : public testing::Test {
   }
 
   std::vector<std::string> workers;
+  std::string run;  // in which uploads are opened, and pieces and whole systems sent
   const System small{"bob/small", 50, 1};
   Cluster cluster;
 };
@@ -192,7 +195,9 @@ class WaitingPieces : public SharedDisks {
  protected:
   static constexpr Index kSent = 600;
 
-  WaitingPieces() { resize_disks(5.5); }
+  WaitingPieces() { resize_disks(5.5), begin_run("first"); }
+
+  void begin_run(const std::string& name) { first = first.in_run(run = name); }
 
   void leave_pieces() {
     create("ann/job", {kOrder}).value();
@@ -209,13 +214,14 @@ class WaitingPieces : public SharedDisks {
     });
   }
 
-  const System first{"ann/job", kOrder, 1};
+  System first{"ann/job", kOrder, 1};
 };
 
 TEST_F(WaitingPieces, DoNotStandInTheWayOfTheirOwnUpload) {
   cluster.run([&] {
     leave_pieces();
     for (const Index n : {kOrder + 1, kOrder}) {
+      begin_run(n == kOrder ? "first" : "rival");
       const auto plan = create("ann/job", {n});
       ASSERT_TRUE(plan) << plan.error().message;
       sleep_for(Seconds(15));
@@ -249,6 +255,7 @@ TEST_F(WaitingPieces, OfAnIdleUploadMakeWayForAnotherUser) {
 TEST_F(WaitingPieces, OfAnEarlierShapeMakeWayForTheNewOne) {
   cluster.run([&] {
     leave_pieces();
+    begin_run("second");
     EXPECT_TRUE(is_taken(System("ann/job", kOrder + 1, 1)));
     EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
@@ -257,7 +264,9 @@ TEST_F(WaitingPieces, OfAnEarlierShapeMakeWayForTheNewOne) {
 TEST_F(WaitingPieces, OutliveAnotherShapeWhileSomebodyElseAsksForRoom) {
   cluster.run([&] {
     leave_pieces();
+    begin_run("rival");
     create("ann/job", {kOrder + 1}).value();
+    begin_run("first");
     cluster.at("b1", [](Worker& worker) { return worker.store().make_room(kGiB), Status(); }).value();
     sleep_for(Seconds(15));
     create("ann/job", {kOrder}).value();
@@ -297,6 +306,7 @@ class AbandonedPieces : public WaitingPieces {
 TEST_F(AbandonedPieces, MakeWayForTheSameMatrixInWholeParts) {
   cluster.run([&] {
     leave_pieces();
+    begin_run("second");
     ASSERT_TRUE(is_taken(first));
     EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
@@ -305,6 +315,7 @@ TEST_F(AbandonedPieces, MakeWayForTheSameMatrixInWholeParts) {
 TEST_F(AbandonedPieces, MakeWayForAnotherMatrixInWholeParts) {
   cluster.run([&] {
     leave_pieces();
+    begin_run("second");
     ASSERT_TRUE(is_taken(System("ann/job", kOrder, 2)));
     EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
@@ -313,7 +324,9 @@ TEST_F(AbandonedPieces, MakeWayForAnotherMatrixInWholeParts) {
 TEST_F(AbandonedPieces, MakeWayForPiecesThatAreCutDifferently) {
   cluster.run([&] {
     leave_pieces();
+    begin_run("second");
     std::ignore = put_columns(first, 1, kSent);
+    begin_run("third");
     ASSERT_TRUE(succeeds_in_time([&] {
       for (Index column = 0; column < kSent; column += 100) put_columns(first, column, column + 100).value();
     }));
@@ -325,7 +338,9 @@ TEST_F(AbandonedPieces, MakeWayThoughAllPiecesFitAndOnlyTheirPartsDoNot) {
   resize_disks(6);
   cluster.run([&] {
     leave_pieces();
+    begin_run("second");
     put_columns(first, 1, kSent).value();
+    begin_run("third");
     EXPECT_TRUE(succeeds_in_time([&] {
       for (Index column = 0; column < kSent; column += 100) put_columns(first, column, column + 100).value();
       finish().value();
@@ -416,7 +431,7 @@ TEST_F(AbandonedPieces, AndThoseWhosePartsTakeMoreThanWasClaimedOnUnevenDisks) {
     resize_disks(100);
     cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(first.rhs); }).value();
     const auto committed = succeeds_in_time([&] { cluster.at("a1", commit).value(); });
-    EXPECTED_TO_FAIL("bug 954: an upload that outgrows its claim starts afresh", EXPECT_TRUE(committed));
+    EXPECT_TRUE(committed);
   });
 }
 
@@ -428,6 +443,7 @@ TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
     create("ann/hoard", {210}).value();
     for (Index n = 210; n > 205 && create("ann/hoard", {n}); --n) {
       for (int copy = 1; copy <= 8; ++copy) std::ignore = put_columns(System("ann/hoard", n, copy), 0, n - 1);
+      run = std::to_string(n);
     }
     // Three times the charge, in up to four copies, and as much again to spare.
     eventually([&] { return used() - before <= 24 * kQuota; }, kPatience);
@@ -445,7 +461,7 @@ TEST_F(SharedDisks, PiecesThatAreSmallBesideTheQuotaAreNotCancelled) {
 }
 
 TEST_F(SharedDisks, AMatrixThatFillsTheQuotaCanComeInPiecesTwice) {
-  System system("ann/job", 210, 1);
+  System system = System("ann/job", 210, 1).in_run(run = "run");
   system.submission.matrix_parts.reset();
   cluster.run([&] {
     give_ann_a_quota(system.submission.shape.matrix_size() + 2 * system.rhs.bytes.size());
@@ -648,7 +664,7 @@ TEST_F(SharedDisks, AnAbandonedUploadsPartsMakeWayThoughManyNewOnesComeAtOnce) {
 
 TEST_F(SharedDisks, PiecesThatCompleteEveryPartAtOnceFitTheSmallestDisks) {
   constexpr Index kTimes = 3, kLarger = kTimes * kOrder;  // so that pages count for little
-  System system("ann/job", kLarger, 1);
+  System system = System("ann/job", kLarger, 1).in_run(run = "run");
   system.submission.matrix_parts.reset();
   resize_disks(4.3 * kTimes * kTimes);
   cluster.run([&] {
@@ -667,7 +683,7 @@ class TinyDisks : public SharedDisks, public testing::WithParamInterface<int> {}
 
 TEST_P(TinyDisks, AMatrixInPiecesIsSolvedOrRefusedAtOnce) {
   constexpr int kSmallestThatFit = 481;
-  System system("ann/job", kOrder, 1);
+  System system = System("ann/job", kOrder, 1).in_run(run = "run");
   system.submission.matrix_parts.reset();
   resize_disks(GetParam() / 100.0);
   cluster.run([&] {
@@ -700,7 +716,7 @@ class FourSharedDisks : public SharedDisks {
 };
 
 TEST_F(FourSharedDisks, AMatrixThatWasGrantedRoomCanComeInPieces) {
-  System system("ann/job", kOrder, 1);
+  System system = System("ann/job", kOrder, 1).in_run(run = "run");
   system.submission.matrix_parts.reset();
   resize_disks(3);
   cluster.run([&] {

@@ -6,15 +6,18 @@ namespace {
 
 TEST(StrayBlocks, OneWithANegativeIndexIsNotTakenForAPart) {
   Cluster cluster(1);
-  System system("job", 100, 1);
+  System system = System("job", 100, 1).in_run("run");
   system.submission.matrix_parts.reset();
-  for (Part& part : system.parts) part.declares = true;
   cluster.run([&] {
     cluster.upload("a1", system).value();
     const Part& part = system.parts[0];
     for (const Index index : {Index(-1), -(Index(1) << 36)}) {
-      const store::BlockId stray{bucket_name("matrix", "job"), index, part.digest};
-      cluster.at("a1", [&](Worker& w) { return w.store().put(stray, part.bytes); }).value();
+      cluster
+          .at("a1",
+              [&](Worker& w) {
+                return w.store().put({bucket_of(w, "matrix", "job"), index, part.digest}, part.bytes);
+              })
+          .value();
     }
     cluster.commit("a1", system).value();
     EXPECT_TRUE(cluster.result("a1", "job"));
@@ -36,6 +39,7 @@ class StraysOfAProvisionalJob : public testing::Test {
             [&](Worker& worker) {
               return capture([&] {
                 worker.uploads().create("job", system.submission.shape, "", {}, {}, {true}).value();
+                bucket = bucket_of(worker, "matrix", "job");
                 worker.uploads().put_rhs_part(system.rhs).value();
                 for (const Part& part : system.parts) worker.uploads().put_matrix_part(part).value();
               });
@@ -53,7 +57,7 @@ class StraysOfAProvisionalJob : public testing::Test {
 
   Cluster cluster{1};
   System first{"job", 160, 1, "dam"}, second{"job", 160, 1, "bridge"};
-  const std::string bucket = bucket_name("matrix", "job");
+  std::string bucket;
 };
 
 TEST_F(StraysOfAProvisionalJob, AWorkerThatWakesLateErasesNothingOfTheJobThatHasTheIdByThen) {

@@ -170,7 +170,9 @@ TEST(LoadCases, GetTheMatrixThatTheyNameWhateverRivalsNameMeanwhile) {
       };
       cluster.at("a1", [&](Worker& worker) { return worker.table().update(id, lapse); }).value();
       side_by_side(
-          [&] { EXPECT_EQ(cluster.commit("a1", load)->matrix().bucket(), bucket_name("matrix", "named")); },
+          [&] {
+            EXPECT_EQ(parse_bucket_name(cluster.commit("a1", load)->matrix().bucket())->job_id, "named");
+          },
           [&] {
             sleep_for(round / 5 * Seconds(0.01));
             side_by_side([&] { begin("other"); },
