@@ -17,7 +17,7 @@ from common import ROOT, Example, NewCluster, NewTrial
 from threadpoolctl import threadpool_limits
 
 from farsolve_audit.trial import Trial
-from farsolve_lab import Cluster, System
+from farsolve_lab import Cluster, System, holds
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -26,6 +26,9 @@ def pytest_configure(config: pytest.Config) -> None:
     # On a busy machine, OpenBLAS's threads spend seconds waiting for each other, here and in our children.
     threadpool_limits(1)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    until_the_end = ExitStack()
+    until_the_end.enter_context(holds.enabled())
+    config.add_cleanup(until_the_end.close)
 
 
 @pytest.hookimpl(tryfirst=True)  # before xdist reads the groups
@@ -47,7 +50,7 @@ def _missing_privileges() -> bool:
 
 
 def pytest_runtest_setup(item: pytest.Function) -> None:
-    # A trial's jobs last until its fault only because each of their steps waits for a round trip.
+    # Without delays, a trial's fault would find no message on its way.
     if (item.get_closest_marker("wan") or "new_trial" in item.fixturenames) and _missing_privileges():
         pytest.skip("emulating the links between sites needs root, network namespaces and TUN devices")
     is_small = len(os.sched_getaffinity(0)) < 4 and not os.environ.get("FARSOLVE_ALL_TESTS")
@@ -65,6 +68,12 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
             for cluster in value.started if isinstance(value, Clusters) else [value]:
                 if isinstance(cluster, Cluster):
                     report.sections.append((f"logs of {cluster.folder.name}", cluster.log_tails()))
+
+
+@pytest.fixture(autouse=True)
+def _no_hold_outlasts_its_test() -> Iterator[None]:
+    yield
+    holds.release_all()
 
 
 @contextmanager

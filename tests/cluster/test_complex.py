@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from common import Example, NewTrial
 
-from farsolve_lab import Cluster, Json, System
+from farsolve_lab import Cluster, Json, System, holds
 from farsolve_lab.system import Array
 
 N = 211
@@ -117,9 +117,10 @@ def test_a_complex_job_survives_a_kill_and_then_a_site_cut_in_one_attempt(
     with trial.busy() as job:
         victim = job["coordinator"]
         trial.cluster.kill(victim)
-    trial.watch("running", lambda job: bool(job.get("recoveries")))
-    site = next(site for site in trial.cluster.sites() if victim not in trial.cluster.workers(site))
-    trial.cluster.cut(site)
+        holds.hold("running", job["steps"] - 1)
+        trial.watch("running", lambda job: bool(job.get("recoveries")))
+        site = next(site for site in trial.cluster.sites() if victim not in trial.cluster.workers(site))
+        trial.cluster.cut(site)
     with trial.faults.during("cut", [site], trial.cluster.workers(site)):
         outcome = trial.outcome("running")
     assert (outcome["state"], len(outcome["attempts"])) == ("solved", 1)

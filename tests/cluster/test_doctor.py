@@ -9,7 +9,7 @@ import pytest
 from common import Example, NewCluster, wait_until_it_serves
 from preloading import BUILT, FAKETIME, preload
 
-from farsolve_lab import Cluster, Json, wait_until
+from farsolve_lab import Cluster, Json, holds, wait_until
 
 DAY_S = 86400
 SPEEDS = {"kernels", "disks", "network", "latency", "bandwidth"}
@@ -90,10 +90,11 @@ def test_a_cluster_with_long_links_takes_work_as_soon_as_it_is_up(new_cluster: N
 def test_a_running_job_is_spared_unless_forced_and_survives_even_that(
         new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(workers=4), example("random", 1200)
-    cluster.submit(system, id="job", panel_width=8)
-    gentle = examine(cluster)
-    assert not gentle["thorough"] and all(link["bytes_per_s"] is None for link in gentle["links"])
-    assert examine(cluster, force=True)["median"]["fp64_flops_per_s"] > 0
+    with holds.held("job", "refining"):
+        cluster.submit(system, id="job", panel_width=8)
+        gentle = examine(cluster)
+        assert not gentle["thorough"] and all(link["bytes_per_s"] is None for link in gentle["links"])
+        assert examine(cluster, force=True)["median"]["fp64_flops_per_s"] > 0
     assert not cluster.finish("job", system)["recoveries"]
 
 

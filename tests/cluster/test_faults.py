@@ -6,16 +6,14 @@ Every request is recorded, and `verify` checks the record against all the promis
 import itertools
 import os
 import random
-import re
 import signal
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 import pytest
-from common import NewCluster, NewTrial
+from common import NewCluster, NewTrial, wait_until_it_serves
 
 from farsolve_audit.damage import Backup, corrupt_files, corrupt_memory, disk_limit
 from farsolve_audit.data import Recipe
@@ -24,7 +22,7 @@ from farsolve_audit.injector import is_whole
 from farsolve_audit.load import Load, race
 from farsolve_audit.storm import storm
 from farsolve_audit.trial import ON_ALL_SITES, Trial, is_factoring
-from farsolve_lab import Json, wait_until
+from farsolve_lab import Json, holds, wait_until
 
 Victim = Callable[[Json], str]
 SITES = ["site1", "site2", "site3", "site4"]
@@ -44,38 +42,11 @@ def is_paused(job: Json) -> bool:
 
 
 def strike_in_phase(trial: Trial, phase: str, number: signal.Signals, victim_of: Victim = coordinator) -> str:
-    """Signals a worker while a new job is in a brief phase, which long round trips stretch.
-
-    A status takes longer than such a phase, so the phase is read from the coordinator's log. Publishing
-    begins when x reaches a disk. The job's id is the phase's name. Returns the victim.
-    """
-    def segments() -> set[Path]:
-        return set(trial.cluster.folder.glob("data/worker*/store/*.segment"))
-
-    def holds_x(segment: Path) -> bool:
-        with suppress(FileNotFoundError):
-            return f"result.{phase.encode().hex()}".encode() in segment.read_bytes()
-        return False
-
-    def phases() -> list[tuple[str, str]]:
-        """Each that the job has entered, with its coordinator."""
-        entered = rf'"node":"(\w+)".*"job":"{phase}".*"msg":"Now (loading|factoring|refining)"'
-        logs = sorted(trial.cluster.folder.glob("logs/worker*.log"))
-        return [found for log in logs for found in re.findall(entered, log.read_text())]
-
-    strike = send(trial, number)
-    seen_as = "refining" if phase == "publishing" else phase
-    trial.cluster.shape(rtt_ms=300)
-    trial.submit(phase, 600, options=["--precision", "fp64", *ON_ALL_SITES]).result()
-    older = segments()
-    wait_until(lambda: seen_as in {name for _, name in phases()}, f"the job to be {seen_as}", every_s=0.01)
-    worker, latest = phases()[-1]
-    assert latest == seen_as, f"the job was never seen {seen_as}"
-    if phase == "publishing":
-        wait_until(lambda: any(map(holds_x, segments() - older)), "x to reach a disk", every_s=0.01)
-    victim = victim_of({"coordinator": worker})
-    strike(victim)
-    trial.cluster.shape(rtt_ms="25-40")
+    """Signals a worker while a new job, whose id is the phase's name, is held there. Returns the victim."""
+    with holds.held(phase, phase):
+        trial.submit(phase, 600, options=["--precision", "fp64", *ON_ALL_SITES]).result()
+        victim = victim_of({"coordinator": holds.await_coordinator(phase)})
+        send(trial, number)(victim)
     return victim
 
 
@@ -100,7 +71,7 @@ def test_a_job_resumes_from_its_checkpoint_without_a_killed_worker(trial: Trial,
 
 @pytest.mark.wan
 @pytest.mark.parametrize("victim_of", [bystander, coordinator])
-@pytest.mark.parametrize("phase", ["loading", "refining", "publishing"])
+@pytest.mark.parametrize("phase", ["loading", "refining", "storing", "publishing"])
 def test_a_job_survives_a_kill_in_any_other_phase(trial: Trial, phase: str, victim_of: Victim) -> None:
     with trial.uploading():
         victim = strike_in_phase(trial, phase, signal.SIGKILL, victim_of)
@@ -112,8 +83,8 @@ def test_a_second_crash_during_recovery_is_ordinary(trial: Trial) -> None:
     with trial.busy() as job:
         first = bystander(job)
         trial.cluster.kill(first)
-    second = trial.watch("running", lambda now: bool(now["epoch"] > job["epoch"]))["coordinator"]
-    trial.cluster.kill(second)
+        second = trial.watch("running", lambda now: bool(now["epoch"] > job["epoch"]))["coordinator"]
+        trial.cluster.kill(second)
     trial.verify(left_down=[first, second])
 
 
@@ -214,6 +185,7 @@ def test_bits_flipped_on_the_disks_of_a_minority_do_no_harm(trial: Trial, files:
 
 def test_bits_flipped_in_memory_never_give_a_wrong_answer(trial: Trial) -> None:
     options = ["--panel-width", "50", "--precision", "fp64"]
+    holds.hold("running", 18)  # of 60
     with trial.recorder.data(Recipe("random", 3000, 1)) as data:
         assert trial.recorder.call("submit", "running", data, options=options).exit == 0
     job = trial.watch("running", is_factoring)
@@ -221,6 +193,7 @@ def test_bits_flipped_in_memory_never_give_a_wrong_answer(trial: Trial) -> None:
     trial.cluster.pause(victim.name)
     assert corrupt_memory(victim, random.Random(1))
     trial.cluster.resume(victim.name)
+    holds.release("running")
     outcome = trial.outcome("running")
     trial.verify()
     assert len(outcome["attempts"]) > 1 or outcome.get("recoveries"), "the flips missed the tiles"
@@ -231,14 +204,14 @@ def test_bits_flipped_in_memory_never_give_a_wrong_answer(trial: Trial) -> None:
 def test_bits_flipped_in_every_worker_during_refinement_never_give_a_wrong_answer(trial: Trial) -> None:
     """This also hits x, and any copy of the input that the verification might take from memory."""
     workers = trial.cluster.nodes("worker")
-    trial.cluster.shape(rtt_ms=200)
+    holds.hold("refining", "refining")
     options = ["--precision", "fp64", *ON_ALL_SITES]
     with trial.recorder.data(Recipe("random", 1000, 1)) as data:
         assert trial.recorder.call("submit", "refining", data, options=options).exit == 0
-    assert trial.watch("refining", lambda job: job.get("phase") == "refining")["state"] == "running"
+    holds.await_coordinator("refining")
     for worker in workers:
         assert corrupt_memory(worker, random.Random(worker.name))
-    trial.cluster.shape(rtt_ms="25-40")
+    holds.release("refining")
     trial.verify()
 
 
@@ -266,10 +239,11 @@ def test_a_pause_of_two_seconds_is_no_death(trial: Trial) -> None:
     stop, wake = send(trial, signal.SIGSTOP), send(trial, signal.SIGCONT)
     with trial.busy() as job:
         victims = [bystander(job), job["coordinator"]]
-    for victim in victims:
-        stop(victim)
-        time.sleep(2)
-        wake(victim)
+        holds.hold("running", "refining")
+        for victim in victims:
+            stop(victim)
+            time.sleep(2)
+            wake(victim)
     outcome = trial.outcome("running")
     assert (outcome["epoch"], outcome.get("recoveries")) == (job["epoch"], None)
     trial.verify()
@@ -279,10 +253,11 @@ def test_a_worker_that_wakes_after_being_replaced_does_no_harm(trial: Trial) -> 
     with trial.busy() as job:
         sleeper = bystander(job)
         trial.cluster.pause(sleeper)
-    later = trial.watch("running", lambda now: now["epoch"] > job["epoch"] and is_factoring(now, 0.6),
-                        via=job["coordinator"])
-    assert later["epoch"] > job["epoch"]
-    trial.cluster.resume(sleeper)
+        holds.hold("running", job["steps"] - 1)
+        later = trial.watch("running", lambda now: now["epoch"] > job["epoch"] and is_factoring(now, 0.6),
+                            via=job["coordinator"])
+        assert later["epoch"] > job["epoch"] and later["state"] == "running"
+        trial.cluster.resume(sleeper)
     trial.verify()
 
 
@@ -306,10 +281,10 @@ def test_a_coordinator_that_wakes_while_its_successor_runs_the_job_cannot_publis
     """Its x would be right too, but its record of the job lacks the recovery that a client has seen."""
     job_id, sleeper = "publishing", strike_in_phase(trial, "publishing", signal.SIGSTOP)
     other, wake = bystander({"coordinator": sleeper}), send(trial, signal.SIGCONT)
-    trial.cluster.shape(rtt_ms=300)
-    taken_over = trial.watch(job_id, lambda job: bool(job.get("recoveries")), via=other)
-    wake(sleeper)
-    trial.cluster.shape(rtt_ms="25-40")
+    with holds.held(job_id, "loading"):
+        taken_over = trial.watch(job_id, lambda job: bool(job.get("recoveries")), via=other)
+        wake(sleeper)
+        wait_until_it_serves(trial.cluster, sleeper)
     assert taken_over["state"] == "running", "the successor had finished"
     assert trial.outcome(job_id, via=other).get("recoveries"), "the replaced coordinator published"
     wait_until(lambda: is_whole(trial.recorder), "the sleeper to rejoin")

@@ -6,7 +6,7 @@ import signal
 import pytest
 from common import BAD_INPUT, NOT_ALLOWED, Example, NewCluster
 
-from farsolve_lab import Cluster, Json, wait_until
+from farsolve_lab import Cluster, Json, holds, wait_until
 
 LABEL = "Talsperre Süd, <load> 7"
 
@@ -51,12 +51,14 @@ def test_a_story_is_told_to_those_who_may_read_the_job_and_has_no_line_of_anothe
 def test_a_story_outlives_its_coordinator_and_names_the_workers_that_are_down(
         new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(), example("random", 1200)
+    holds.hold("job", 149)  # of 150
     cluster.submit(system, id="job", panel_width=8)
     running = cluster.watch("job", lambda job: job["step"] > 25)
     first = running["coordinator"]
     assert any("Attempt 1" in line for line in messages(cluster.ask("logs", "job"), first))
     cluster.watch("job", lambda job: job["step"] > running["step"] + 5)
     cluster.kill(first)
+    holds.release("job")
     job = cluster.finish("job", system)
     # The paused worker is still listed as live.
     paused = next(name for name in cluster.workers()

@@ -7,7 +7,7 @@ from farsolve_audit.data import Recipe
 from farsolve_audit.history import Call
 from farsolve_audit.injector import is_whole
 from farsolve_audit.trial import ON_ALL_SITES, Trial, is_factoring
-from farsolve_lab import wait_until
+from farsolve_lab import holds, wait_until
 
 FIRST_LOSS = ["worker1", "worker4", "worker6"]
 SECOND_LOSS = ["worker2", "worker3", "worker7"]
@@ -21,6 +21,7 @@ def trial(new_trial: NewTrial) -> Trial:
 
 def hold_the_queue(trial: Trial, steps: int = 250) -> None:
     """Later jobs wait behind this one, so they must read their input after the fault."""
+    holds.hold("ahead", steps - 1)
     trial.submit("ahead", options=["--panel-width", str(1500 // steps)]).result()
     trial.watch("ahead", lambda job: is_factoring(job, 0))
 
@@ -47,6 +48,7 @@ def test_repair_makes_a_second_minority_safe_to_lose(trial: Trial) -> None:
     trial.cluster.restart(*FIRST_LOSS)
     wait_until(lambda: is_whole(trial.recorder), "repair")
     trial.cluster.wipe(*SECOND_LOSS)
+    holds.release("ahead")
     trial.verify(left_down=SECOND_LOSS)
 
 
@@ -56,6 +58,7 @@ def test_a_minority_may_be_wiped_although_another_was_down_at_the_upload(trial: 
     trial.submit("fresh").result()
     trial.cluster.wipe(*SECOND_LOSS)
     trial.cluster.restart(*FIRST_LOSS)
+    holds.release("ahead")
     trial.verify(left_down=SECOND_LOSS)
 
 
@@ -98,6 +101,7 @@ def test_new_load_cases_are_acknowledged_only_on_a_fully_protected_matrix(trial:
     hold_the_queue(trial, steps=125)
     assert submit_load_cases(trial, "second", first).exit in (0, 5)
     trial.cluster.wipe(*SECOND_LOSS)
+    holds.release("ahead")
     trial.verify(left_down=SECOND_LOSS)
 
 
@@ -124,6 +128,7 @@ def test_a_shared_matrix_outlives_its_first_job_and_the_cache(new_trial: NewTria
     assert submit_load_cases(trial, "second", first).exit == 0
     assert trial.recorder.call("delete", "first").exit == 0
     assert trial.recorder.call("status", "second").state == "queued"
+    holds.release("ahead")
     trial.outcome("ahead")
     trial.cluster.wipe(*FIRST_LOSS)
     trial.verify(left_down=FIRST_LOSS)

@@ -9,7 +9,7 @@ from common import NewTrial
 from farsolve_audit.damage import corrupt_copies_in_memory, stored_bytes
 from farsolve_audit.injector import is_whole
 from farsolve_audit.trial import Trial
-from farsolve_lab import Json, wait_until
+from farsolve_lab import Json, holds, wait_until
 
 pytestmark = pytest.mark.wan
 
@@ -18,12 +18,11 @@ N = 1600
 
 
 def start(trial: Trial, tile: int = 16) -> None:
-    """Long round trips make a small job's steps last, and many loads on thin links its refinement."""
+    """The job is held when half of its steps are done."""
     trial.submit("published", 300, options=["--method", "low-rank"]).result()
-    trial.cluster.shape(rtt_ms=200)
+    holds.hold(JOB, N // tile // 2)
     trial.submit(JOB, N, options=["--method", "low-rank", "--panel-width", str(tile)], load_cases=200)
     trial.watch(JOB, lambda job: job["state"] == "running")
-    trial.cluster.shape(mbit=40)
 
 
 def await_checkpoint(trial: Trial) -> Json:
@@ -46,7 +45,7 @@ def members_of_team(trial: Trial) -> tuple[list[str], list[str]]:
 
 
 def expect_resumed(trial: Trial, before: Json, via: str = "") -> Json:
-    trial.cluster.shape(rtt_ms="25-40", mbit=2000)
+    holds.release(JOB)
     outcome = trial.outcome(JOB, via)
     assert outcome["attempts"] == ["solved"]
     for recovery in outcome.get("recoveries", []):
@@ -60,6 +59,7 @@ def test_a_job_survives_the_crash_of_a_team_member_and_then_of_its_coordinator(t
     job = await_checkpoint(trial)
     member = next(name for name in members_of_team(trial)[0] if name != job["coordinator"])
     trial.cluster.kill(member)
+    holds.hold(JOB, "refining")
     later = trial.watch(JOB, lambda now: now["checkpoint_step"] > job["checkpoint_step"]
                         and now.get("phase") == "refining")
     assert later["state"] == "running", "the job ended before the second fault"
@@ -104,7 +104,7 @@ def test_bits_flipped_in_the_panels_in_memory_never_give_a_wrong_answer(trial: T
     panels = [content for content in stored_bytes(workers).values() if bucket in content[:256]]
     assert corrupt_copies_in_memory(workers, panels, random.Random(1))
     trial.cluster.resume(*trial.cluster.workers())
-    trial.cluster.shape(rtt_ms="25-40", mbit=2000)
+    holds.release(JOB)
     outcome = trial.outcome(JOB)
     trial.verify()
     assert outcome["state"] == "solved"

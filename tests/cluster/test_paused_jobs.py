@@ -10,7 +10,7 @@ from common import TAKEN, UNAVAILABLE, Example, NewCluster, wait_until_it_serves
 from preloading import BUILT, preload
 
 import farsolve
-from farsolve_lab import wait_until
+from farsolve_lab import holds, wait_until
 
 
 @pytest.mark.wan
@@ -19,10 +19,12 @@ def test_jobs_whose_input_is_gone_are_paused_until_the_same_data_is_sent_again(
     cluster = new_cluster(rtt_ms=100)
     systems = {"shell": example("random", 1000, 1), "python": example("random", 1000, 2)}
     for job_id, system in systems.items():
+        holds.hold(job_id, 30)
         cluster.submit(system, id=job_id, precision="fp64", panel_width=16)
     coordinator = cluster.watch("shell", lambda job: job["state"] == "running")["coordinator"]
     lost = [name for name in cluster.workers() if name != coordinator]
     cluster.wipe(*lost)
+    holds.release(*systems)
     cluster.restart(*lost)
     cluster.shape(rtt_ms=2)
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from common import Example, NewCluster
 
-from farsolve_lab import Cluster, Json, System
+from farsolve_lab import Cluster, Json, System, holds
 
 
 def started(cluster: Cluster, job_id: str) -> Json:
@@ -101,7 +101,9 @@ def test_jobs_in_one_site_and_in_all_outlive_a_fault_together(new_cluster: NewCl
     cluster = new_cluster(settings={"one_site_up_to_n": 6000})
     systems = {"wide1": example("random", 1000, 1), "wide2": example("dam", 1000),
                "local": example("random", 6000)}
+    holds.hold("local", 2)
     for job_id in ("wide1", "wide2"):
+        holds.hold(job_id, 499)  # of 500
         cluster.submit(systems[job_id], id=job_id, panel_width=2)
     cluster.submit(systems["local"], id="local", precision="fp64")
     job = started(cluster, "local")
@@ -112,6 +114,7 @@ def test_jobs_in_one_site_and_in_all_outlive_a_fault_together(new_cluster: NewCl
         cluster.wipe(*cluster.workers(site))
     else:
         cluster.kill(job["coordinator"])
+    holds.release(*systems)
     for job_id, system in systems.items():
         assert cluster.finish(job_id, system)["recoveries"], f"{job_id} ended before the fault"
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from common import Example, NewCluster
 
-from farsolve_lab import Cluster, Json, System, wait_until
+from farsolve_lab import Cluster, Json, System, holds, wait_until
 
 pytestmark = pytest.mark.wan  # without the round trips, a job may end before its fault
 ODD = ["worker2", "worker4", "worker6"]
@@ -30,11 +30,12 @@ def restart_with(cluster: Cluster, names: list[str], setting: str, value: int) -
 
 
 def solve_despite_losing(cluster: Cluster, system: System, holders: int, victims: list[str]) -> Json:
-    job_id = cluster.submit(system, **EVERYWHERE)["id"]
-    seen = cluster.watch(job_id, lambda job: 3 * job.get("step", 0) > 2 * job.get("steps", 0) > 0)
-    assert seen["workers"] == holders
-    cluster.kill(*victims)
-    job = cluster.finish(job_id, system)
+    with holds.held("job", 43):  # of 63
+        cluster.submit(system, id="job", **EVERYWHERE)
+        seen = cluster.watch("job", lambda job: 3 * job.get("step", 0) > 2 * job.get("steps", 0) > 0)
+        assert seen["workers"] == holders
+        cluster.kill(*victims)
+    job = cluster.finish("job", system)
     assert job["recoveries"] and job["recoveries"][0]["replayed_tiles"] > 0
     return job
 
@@ -67,11 +68,12 @@ def test_products_are_split_by_all_of_an_attempts_workers_or_by_none(new_cluster
         pytest.skip("this CPU gains nothing from split products")
     system = example("dam", 6000)
     cluster.kill("worker2")
-    job_id = cluster.submit(system, panel_width=32)["id"]
-    cluster.watch(job_id, lambda job: job.get("step", 0) > 0)
-    restart_with(cluster, ["worker2"], "most_vector_bits", 256)
-    cluster.kill("worker3")
-    job = cluster.finish(job_id, system)
+    with holds.held("job", 60):
+        cluster.submit(system, id="job", panel_width=32)
+        cluster.watch("job", lambda job: job.get("step", 0) > 0)
+        restart_with(cluster, ["worker2"], "most_vector_bits", 256)
+        cluster.kill("worker3")
+    job = cluster.finish("job", system)
     assert [attempt["precision"] for attempt in job["attempts"]] == ["bf16x3"]
     assert job["recoveries"] and job["workers"] == 3
 

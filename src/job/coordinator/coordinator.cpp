@@ -12,6 +12,7 @@
 #include "job/coordinator/low_rank/run.hpp"
 #include "job/coordinator/record/stall_detector.hpp"
 #include "job/group/rounding.hpp"
+#include "job/protocol/hold_points.hpp"
 #include "scheduler/ladder.hpp"
 #include "scheduler/memory_model.hpp"
 
@@ -312,7 +313,9 @@ class Coordinator {
 
   // x is in the store, at two sites, before the one write that makes it the job's result.
   void conclude(JobJournal& job_journal, Solution) {
+    wait_while_held(job_id_, "storing", services_.directory.self().name);
     store_result(services_, job_journal, *carried_.rhs);
+    wait_while_held(job_id_, "publishing", services_.directory.self().name);
     job_journal.attempt().set_outcome("solved");
     job_journal.job().mutable_progress()->set_fraction(1);
     end(job_journal, pb::SOLVED, "");

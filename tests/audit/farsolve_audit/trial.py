@@ -1,6 +1,7 @@
 """A directed fault test: jobs in every state, a fault, and then the same check as a storm gets."""
 
 import itertools
+import math
 import queue
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -8,7 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from farsolve_lab import Cluster, Json, wait_until
+from farsolve_lab import Cluster, Json, holds, wait_until
 
 from .data import Recipe
 from .final import final_phase
@@ -82,9 +83,12 @@ class Trial:
 
     @contextmanager
     def busy(self, steps: int = 125, fraction: float = 0.3) -> Iterator[Json]:
-        """In the block one job is uploading, "running" and another are being factored, and two wait."""
-        with self.uploading():
-            # Narrow panels make a small job last: each step waits for a round trip.
+        """In the block one job is uploading, "running" is held at a step, and two wait.
+
+        Another, "beside", goes on being factored, so that messages are on their way. It cannot end.
+        """
+        with (self.uploading(), holds.held("running", math.ceil(fraction * steps)),
+              holds.held("beside", "refining")):
             narrow = ["--panel-width", str(N // steps)]
             for early in [self.submit(job_id, options=narrow) for job_id in ("running", "beside")]:
                 early.result()

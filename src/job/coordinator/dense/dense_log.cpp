@@ -1,5 +1,6 @@
 #include "job/coordinator/dense/dense_log.hpp"
 
+#include "job/protocol/hold_points.hpp"
 #include "job/protocol/wire.hpp"
 
 namespace farsolve::job {
@@ -18,8 +19,10 @@ DenseLog::DenseLog(JobJournal& job_journal)
 Status DenseLog::commit(const lu::PanelLog& log) {
   const Index first = checkpoint_.steps();
   require(log.starts_with(first, checkpoint_.fingerprint(first)), "a checkpoint extends the one before it");
-  const Index end = std::min(log.steps(), first + kMostWinnersInEntry / layout_.panel_width());
-  if (end == first) return capture([this] { job_journal_.save(); });
+  // A held job's log stays ahead of its checkpoint, as that of a running one is.
+  const Index end = std::min({log.steps(), first + kMostWinnersInEntry / layout_.panel_width(),
+                              held_step(job_journal_.job().id()) - 1});
+  if (end <= first) return capture([this] { job_journal_.save(); });
 
   const wire::Winners entry = winners_between(log, first, end);
   if (const Status written = job_journal_.append(entry, end); !written) return written;

@@ -107,6 +107,7 @@ EpochRun::Ending DenseRun::work() {
   set_up_ = now() - carried_.epoch_began;
   if (const auto fault = std::exchange(carried_.fault, std::nullopt))
     tracker_.record_recovery(*fault, restarted);
+  pass_hold_point("loading");
   if (auto attempt_failure = load(restarted)) return *attempt_failure;
   job_journal_.job().clear_reason();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "job/protocol/hold_points.hpp"
 #include "numeric/refinement/transposed_system.hpp"
 #include "scheduler/ladder.hpp"
 
@@ -106,7 +107,14 @@ void EpochRun::enter_phase(const char* phase) {
   log().info("Now {}", phase);
 }
 
-void EpochRun::count_pass() { job_journal_.attempt().set_passes(job_journal_.attempt().passes() + 1); }
+void EpochRun::pass_hold_point(std::string_view point) {
+  wait_while_held(job_journal_.job().id(), point, services_.directory.self().name);
+}
+
+void EpochRun::count_pass() {
+  pass_hold_point("refining");
+  job_journal_.attempt().set_passes(job_journal_.attempt().passes() + 1);
+}
 
 const numeric::TransposedScaling& EpochRun::transposed_scaling() {
   if (!carried_.transposed_scaling) carried_.transposed_scaling = matrix_.equilibrate_transpose();

@@ -77,6 +77,7 @@ class EpochRun {
 
   JobLog log() const { return {job_journal_.job().id(), job_journal_.epoch()}; }
   void enter_phase(const char* phase);
+  void pass_hold_point(std::string_view point);
   // Whether the attempt factors A in special_scales(), and not in its own.
   bool has_special_scales() const;
   // Those that the equations are judged in, if the job is transposed or the attempt is unit-free.

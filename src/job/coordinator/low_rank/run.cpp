@@ -142,6 +142,7 @@ void Run::begin_activity(const char* activity) {
 }
 
 EpochRun::Ending Run::solve() {
+  pass_hold_point("loading");
   if (auto attempt_failure = obtain_analysis())
     return *attempt_failure;  // P·A·Q, so that most tiles have low rank
   std::optional<AttemptFailure> given_up;

@@ -1,6 +1,7 @@
 #include "job/worker/dense/engine_driver.hpp"
 
 #include "core/probe.hpp"
+#include "job/protocol/hold_points.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -34,6 +35,8 @@ EngineDriver::EngineDriver(const Services& services, Peers& peers, Factors& fact
     : runtime_(services.runtime),
       peers_(peers),
       timeline_(timeline),
+      job_id_(plan.job_id()),
+      log_(factors.shard.log),
       epoch_(plan.epoch()),
       engine_(factors.shard, decode_placement(plan), peers.self(), arithmetic_of(factors),
               engine_window(factors, services.directory.self().memory)),
@@ -111,7 +114,8 @@ void EngineDriver::send(const lu::Outbox& outbox) {
 
 bool EngineDriver::launch_task() {
   if (!started_) return false;
-  auto task = stopping_ || held_ ? engine_.next_started_task() : engine_.next_task();
+  const bool only_started = stopping_ || held_ || log_.steps() >= held_step(job_id_);
+  auto task = only_started ? engine_.next_started_task() : engine_.next_task();
   if (!task) return false;
   ++running_;
   runtime_.offload(Lane::compute, task->work,

@@ -47,6 +47,8 @@ class EngineDriver {
   Runtime& runtime_;
   Peers& peers_;
   Timeline& timeline_;
+  const std::string job_id_;
+  const lu::PanelLog& log_;
   const Epoch epoch_;
   lu::Engine engine_;
 

@@ -41,7 +41,7 @@ void Session::start(const wire::StartTeam& plan) {
   factors_->attempt.set_compressed_bytes(plan.compressed_bytes());
   factors_->expected_bytes = 0;
   factors_->gathering.clear();
-  member_.emplace(services_, peers_, *factors_, timeline_, plan);
+  member_.emplace(services_, peers_, *factors_, timeline_, plan, job_id_);
   started_.notify();
 }
 

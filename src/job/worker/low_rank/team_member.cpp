@@ -13,12 +13,13 @@ constexpr Index kPanelsInFlight = 4;
 }  // namespace
 
 TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
-                       const wire::StartTeam& plan)
+                       const wire::StartTeam& plan, std::string job_id)
     : services_(services),
       peers_(peers),
       factors_(factors),
       timeline_(timeline),
       plan_(plan),
+      job_id_(std::move(job_id)),
       team_(decode_team(plan, tiling_.blocks(), peers.size())) {
   check_holdings();
   for (const wire::GroupMember& peer : peers.all()) worker_slots_.push_back({.site = peer.site()});
@@ -260,7 +261,8 @@ Buffer TeamMember::sweep(const Slab& slab, const wire::SweepSlab& request, const
 }
 
 void TeamMember::report(const wire::Poll& request, Seconds interval, wire::PollReply& poll_reply) {
-  const Index limit = request.has_factor_below() ? request.factor_below() : tiling_.blocks();
+  const Index limit =
+      std::min(request.has_factor_below() ? request.factor_below() : tiling_.blocks(), held_step(job_id_));
   if (std::exchange(factor_below_, limit) != limit) changed_.notify();
   fetcher_.avoid({request.lost().begin(), request.lost().end()});
   const Index known = std::clamp<Index>(request.known_panels(), 0, std::ssize(reports_));

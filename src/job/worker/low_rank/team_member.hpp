@@ -1,5 +1,6 @@
 #pragma once
 
+#include "job/protocol/hold_points.hpp"
 #include "job/protocol/timeline.hpp"
 #include "job/worker/low_rank/factors.hpp"
 #include "job/worker/low_rank/panel_fetcher.hpp"
@@ -11,7 +12,7 @@ namespace farsolve::job::low_rank {
 class TeamMember {
  public:
   TeamMember(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
-             const wire::StartTeam& plan);
+             const wire::StartTeam& plan, std::string job_id);
   ~TeamMember();
 
   const Team& team() const { return team_; }
@@ -45,6 +46,7 @@ class TeamMember {
   Factors& factors_;
   Timeline& timeline_;
   const wire::StartTeam plan_;
+  const std::string job_id_;
   const Tiling& tiling_ = factors_.tiling();
   Engine& engine_ = *factors_.engine;
   const Team team_;
@@ -52,7 +54,7 @@ class TeamMember {
   PanelFetcher fetcher_{peers_};
   std::vector<wire::PanelReport> reports_;  // of the panels that were finished here in this epoch
   Seconds computed_{};
-  Index factor_below_ = tiling_.blocks();
+  Index factor_below_ = std::min(tiling_.blocks(), held_step(job_id_));
   bool has_tiles_ = false;
   bool checkpoint_lost_ = false;
   bool told_of_shortage_ = false;
