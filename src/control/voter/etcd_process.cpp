@@ -73,7 +73,7 @@ std::vector<std::string> command_line(const EtcdLaunch& launch) {
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=2m",
       "--snapshot-count=10000",
-      fmt::format("--quota-backend-bytes={}", 8 * kGiB),
+      fmt::format("--quota-backend-bytes={}", launch.quota),
       "--enable-grpc-gateway=false",
       "--logger=zap",
       "--log-level=error",

@@ -11,6 +11,8 @@
 
 namespace farsolve::control {
 
+inline constexpr Bytes kEtcdQuota = 8 * kGiB;
+
 std::string peer_url(const VoterConfig& voter, const Credentials& own);
 
 // How etcd starts if its folder holds no log. If it does, the log decides.
@@ -22,6 +24,7 @@ struct EtcdLaunch {
   bool joining = false;  // a running cluster, which has added this member
   Credentials credentials = {};
   EtcdProxy::Gate gate = {};  // at its peer port
+  Bytes quota = kEtcdQuota;
 };
 
 // A child process that runs etcd, and the proxies to it. It stays in our process group, and dies with the

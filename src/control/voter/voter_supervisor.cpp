@@ -8,6 +8,7 @@
 #include "control/etcd/etcd_client.hpp"
 #include "control/etcd/etcd_wire.hpp"
 #include "control/voter/database_check.hpp"
+#include "control/voter/database_space.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -110,6 +111,7 @@ void VoterSupervisor::watch_etcd() {
     damaged = true;
   });
   beside.spawn([&] { report_status(); });
+  beside.spawn([&] { keep_making_room({transport_, self_.client_address}, kEtcdQuota); });
   beside.spawn([&] {
     if (is_stuck_at_start()) damaged = true;
   });

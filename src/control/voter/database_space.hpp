@@ -1,0 +1,15 @@
+#pragma once
+
+#include "control/voter/own_etcd.hpp"
+
+// etcd's file never shrinks by itself. When it reaches the quota at one voter, etcd raises an alarm, and all
+// of them refuse writes until somebody clears it. Calls wait in a fiber.
+namespace farsolve::control {
+
+// Shrinks a file that is nearly full, and then clears the alarms. If `at_leisure`, it also shrinks one that
+// is mostly free pages. Returns whether there is room. Throws Failure.
+bool make_room(const OwnEtcd& etcd, Bytes quota, bool at_leisure);
+
+[[noreturn]] void keep_making_room(const OwnEtcd& etcd, Bytes quota);
+
+}  // namespace farsolve::control
