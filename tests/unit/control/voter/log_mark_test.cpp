@@ -24,7 +24,7 @@ class EtcdLog : public testing::Test {
   // As etcd frames them, and not synced.
   void append(Index records) {
     for (; records > 0; --records) {
-      write(end, std::string("\xe9\x03\0\0\0\0\0\x87", 8) + std::string(1001, 'x'));
+      write(end, std::string("\xe9\x03\0\0\0\0\0\x87", 8).append(1001, 'x'));
       end += 8 + 1001 + 7;
     }
   }
