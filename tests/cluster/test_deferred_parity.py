@@ -14,9 +14,11 @@ from common import ROOT, TAKEN, Example, NewCluster
 import farsolve
 from farsolve_lab import Cluster, System, wait_until
 from farsolve_lab.command import Json, Running
+from farsolve_lab.holds import hold, release, release_all
 
 N = 1280
 SLOWLY = {"method": "low-rank", "panel_width": 16}  # each step waits for the links
+HELD_AT = 2  # the step at which a job waits for its fault
 DEFERRING = {"defer_parity_from_n": 0, "low_rank_from_n": 0}
 MINORITY = ["worker1", "worker4", "worker6"]
 pytestmark = pytest.mark.wan
@@ -45,6 +47,7 @@ def wipe_both_copies(cluster: Cluster, system: System) -> None:
     holders = holders_of_first_row(cluster, system)
     assert len(holders) == 2
     cluster.wipe(*holders)
+    release_all()
     cluster.restart(*holders)
 
 
@@ -84,6 +87,7 @@ def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
         submit: Callable[[Cluster, System, str], None]) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    hold("job", HELD_AT)
     with ThreadPoolExecutor() as thread:
         submitted = thread.submit(submit, cluster, system, "job")
         await_window(cluster, "job")
@@ -97,6 +101,7 @@ def test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost(
         new_cluster: NewCluster, example: Example, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    hold("job", HELD_AT)
     first_run = cluster.start("submit", system.a, system.b, id="job", **SLOWLY)
     await_window(cluster, "job")
     first_run.kill()
@@ -114,12 +119,14 @@ def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, exam
     cluster = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300})
     system, other = example("dam", N), example("random", N)
     for job_id in "solved", "lost":
+        hold(job_id, HELD_AT)
         client = cluster.start("submit", system.a, system.b, id=job_id, **SLOWLY)
         await_window(cluster, job_id)
         client.kill()
         if job_id == "solved":
             assert cluster.ask("cluster")["protection"]["unacknowledged_jobs"] == 1
             assert cluster.run("submit", other.a, other.b, id=job_id).code == TAKEN
+            release(job_id)
             cluster.finish(job_id, system)
             cluster.watch(job_id, lambda job: job["acknowledged"])
             system = example("bridge", N)
@@ -160,7 +167,7 @@ def staying(cluster: Cluster, system: System) -> list[Running]:
 def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_job_for_its_own(
         new_cluster: NewCluster, example: Example, start: Callable[[Cluster, System], list[Running]]) -> None:
     cluster, system = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300}), example("dam", N)
-    cluster.shape(rtt_ms=300)  # or its passes take a second in all, and a job that is solved keeps its id
+    hold("job", HELD_AT)
     clients = start(cluster, system)
     await_window(cluster, "job")
     cluster.watch("job", lambda job: job["step"] > 0)
@@ -168,7 +175,6 @@ def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_j
         client.process.send_signal(signal.SIGSTOP)
     try:
         wipe_both_copies(cluster, system)
-        cluster.shape(rtt_ms="25-40")
         job = cluster.watch("job", lambda job: job["state"] in ("uploading", "solved"))
         assert job["state"] == "uploading", "the job ended before the fault"
         cluster.solve(example("random", N), id="job")
