@@ -182,6 +182,8 @@ paths:
                 rhs_count: {type: integer, minimum: 1, default: 1}
                 dtype: {$ref: "#/components/schemas/Dtype"}
                 matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
+                matrix_float32: {type: boolean, default: false, description: "This sender's entries of A were in single precision before it widened them."}
+                scales: {type: boolean, default: false, description: As in the commit.}
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
                 rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
@@ -267,6 +269,7 @@ paths:
         - {$ref: "#/components/parameters/sha256"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: rhs_count, in: query, schema: {type: integer, minimum: 1, default: 1}}
+        - {name: scales, in: query, description: "1 if the scales follow b.", schema: {type: integer, enum: [0, 1], default: 0}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
@@ -360,7 +363,7 @@ paths:
       summary: Says which parts make the job, and queues it. Without `rereadable`, success is the acknowledgement.
       description: |
         The first commit fixes the id's data. A later one returns the same job if it names the same data and
-        the same transpose and conjugate, whatever its other options, and fails with conflict otherwise.
+        the same scales, entry_error, transpose and conjugate, whatever its other options, and fails with conflict otherwise.
         Without matrix_parts it means the parts that the senders have declared.
       requestBody:
         required: true
@@ -410,6 +413,15 @@ paths:
       responses:
         "200":
           description: The verified result.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/scales:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The job's n scales as float64, for a client to send with a load case on its matrix. A job that failed or was cancelled keeps none.
+      responses:
+        "200":
+          description: The scales.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/timeline:
@@ -880,6 +892,10 @@ components:
         precision: {type: string, enum: [auto, fp64], default: auto, description: "fp64 implies the dense method, and is refused with low-rank."}
         panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that. Above n = 4,096, so is less than n/1,500. Panels that would not fit the workers' memory are narrowed. It is also the side of a low-rank tile, which is at least n/600."}
         user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
+        scales: {type: boolean, default: false, description: "The parts of b have n more entries of its dtype at their end: each unknown's typical size, real and above zero."}
+        entry_error: {type: number, minimum: 0, maximum: 1, exclusiveMaximum: true, description: "The relative error of A's and b's entries. Without it, that which matrix_of has stated, or else that of their types."}
+        matrix_float32: {type: boolean, description: "A was in single precision. Without it, it was if any sender has said so."}
+        rhs_float32: {type: boolean, default: false, description: b was in single precision.}
         transpose: {type: boolean, default: false, description: Solve A^T x = b.}
         conjugate: {type: boolean, default: false, description: "With transpose: solve A^H x = b."}
         label: {$ref: "#/components/schemas/Label"}
@@ -896,6 +912,8 @@ components:
         matrix_of: {type: string, nullable: true}
         transpose: {type: boolean}
         conjugate: {type: boolean}
+        scales: {type: boolean, description: "Whether it has scales; during an upload with matrix_of, also whether that job has."}
+        entry_error: {type: number, description: The relative error that A's entries are taken to have.}
         label: {$ref: "#/components/schemas/Label"}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
         acknowledged: {type: boolean, description: "It is saved. A large job may start, and even end, before that."}

@@ -4,6 +4,9 @@
 #include <cstring>
 
 #include "client/jobs.hpp"
+#include "client/rows/rows_in_memory.hpp"
+#include "client/upload/scales.hpp"
+#include "core/api/accuracy.hpp"
 #include "core/api/label.hpp"
 
 namespace farsolve::c_library {
@@ -158,6 +161,12 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     if (std::from_chars(value.data(), end, width).ptr != end || width < 1)
       refuse("panel_width is a whole number from 1 on, and not '{}'", value);
     submission_.panel_width = width;
+  } else if (option == "entry_error") {
+    double entry_error = -1;
+    const char* const end = value.data() + value.size();
+    if (std::from_chars(value.data(), end, entry_error).ptr != end || !check_entry_error(entry_error))
+      refuse("entry_error is a number from 0 to under 1, such as 1e-6, and not '{}'", value);
+    submission_.entry_error = entry_error;
   } else if (option == "transpose") {
     if (value != "N" && value != "T" && value != "C") refuse("transpose is N, T or C, and not '{}'", value);
     submission_.transpose = value != "N";
@@ -167,8 +176,18 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     check_label(value).value();
     submission_.label = value;
   } else {
-    refuse("there is no option '{}'; there are method, precision, panel_width, transpose and label", option);
+    refuse(
+        "there is no option '{}'; there are method, precision, panel_width, entry_error, transpose and label",
+        option);
   }
+}
+
+void OpenJob::set_scales(const client::RowSource& scales) {
+  const std::vector<double> numbers = client::read_scales(scales);
+  const auto copy = std::make_shared<client::RowsInMemory>(std::ssize(numbers), 1, true);
+  std::ranges::copy(numbers, copy->numbers().begin());
+  const std::lock_guard lock(mutex_);
+  scales_ = copy;
 }
 
 void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
@@ -182,7 +201,8 @@ void OpenJob::try_to_commit(const ArrayView& b) {
   if (b.rows == 0 || b.cols == 0) refuse("b is empty: it is {} x {}", b.rows, b.cols);
   const client::ViewedRows rhs(b);
   client::Submission submission = (std::lock_guard(mutex_), submission_);
-  submission.rhs = &rhs;
+  const auto scales = (std::lock_guard(mutex_), scales_);
+  submission.rhs = &rhs, submission.scales = scales.get();
   if (blocks_) submission.own_shape = blocks_->cut();
   // The caller means a block that came too late.
   if (blocks_ && committed_ && broken_off_) throw Failure(client::takes_no_more(id_));

@@ -34,6 +34,7 @@ class OpenJob {
   // Does nothing if the job takes no blocks.
   void flush();
   void set(std::string_view option, const std::string& value);
+  void set_scales(const client::RowSource& scales);  // copies them
   void commit(const std::function<ArrayView()>& checked_b);
 
   Json status();
@@ -64,6 +65,7 @@ class OpenJob {
 
   std::mutex mutex_;
   client::Submission submission_;
+  std::shared_ptr<const client::RowSource> scales_;
   bool has_set_transpose_ = false;
   std::vector<Fill> fills_;
 };

@@ -31,6 +31,8 @@ struct Options {
   std::string method = "auto";
   std::string precision = "auto";
   Index panel_width = 0;
+  std::optional<std::string> scales;
+  std::optional<double> entry_error;
   std::string user;
   std::string label;
   bool transpose = false;
@@ -97,6 +99,7 @@ void read_through(const RowSource& file, client::RowRange rows, Index offset, Pr
 }
 
 Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource& b) {
+  const auto scales = options.scales ? client::open_array(*options.scales, Wanted::rhs).value() : nullptr;
   ProgressBar bar;
   const std::string id = options.id.value_or(client::generate_job_id());
   advise_to_repeat(id);
@@ -119,7 +122,9 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .only_needs_result = !options.output.empty(),
                                       .method = options.method,
                                       .looks_dense = a && options.method == "auto" && looks_dense(*a),
-                                      .first_pass = first_pass};
+                                      .first_pass = first_pass,
+                                      .scales = scales.get(),
+                                      .entry_error = options.entry_error};
   Json job = submit_with_senders(cluster, submission, bar).value();
   remember_job(job);
   return job;
@@ -167,6 +172,8 @@ void solve(Invocation& invocation, const Options& options) {
     misuse(fmt::format("{} holds A; write x to a file of its own", options.output));
   if (same_file(options.files.back(), options.output))
     misuse(fmt::format("{} holds b; write x to a file of its own", options.output));
+  if (options.scales && same_file(*options.scales, options.output))
+    misuse(fmt::format("{} holds the scales; write x to a file of its own", options.output));
   const auto cluster = connect(invocation);
   input.read_rhs_through();
   const std::string id = acknowledge(*cluster, options, input.a.get(), *input.b).at("id");
@@ -357,6 +364,12 @@ void add_solver_options(CLI::App& command, Options& options) {
                   "Columns per step, and the side of a low-rank tile: up to 1024, and at least n/1500 above "
                   "n = 4096 (low-rank: n/600); by default the service chooses")
       ->check(CLI::Range(Index(1), Index(1) << 40));
+  command.add_option("--scales", options.scales,
+                     "A file of n numbers: each unknown's typical size, if they are in very different units");
+  command
+      .add_option("--entry-error", options.entry_error,
+                  "The relative error of A's and b's entries, such as 1e-6; by default that of their type")
+      ->check(CLI::Number);
   CLI::Option* transpose = command.add_flag("--transpose", options.transpose, "Solve A^T x = b");
   command.add_flag("--conjugate", options.conjugate, "Solve A^H x = b, with the conjugate transpose")
       ->needs(transpose);

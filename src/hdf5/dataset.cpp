@@ -42,6 +42,12 @@ std::optional<Parts> complex_parts(hid_t type) {
   return std::nullopt;
 }
 
+bool has_narrow_floats(hid_t type) {
+  if (H5Tget_class(type) != H5T_COMPOUND) return H5Tget_class(type) == H5T_FLOAT && H5Tget_size(type) < 8;
+  return has_narrow_floats(Handle(H5Tget_member_type(type, 0))) ||
+         has_narrow_floats(Handle(H5Tget_member_type(type, 1)));
+}
+
 // Long integers stay so, for the client to check that float64 holds them.
 std::optional<Element> element_of(hid_t dataset) {
   const Handle type(H5Dget_type(dataset));
@@ -130,6 +136,7 @@ Description describe(hid_t dataset, const std::string& name, bool by_columns) {
   Description description{
       .rank = std::ssize(size), .element = *element_of(dataset), .by_columns = by_columns};
   std::ranges::copy(size, description.size.begin());
+  description.is_float32 = has_narrow_floats(Handle(H5Dget_type(dataset)));
   description.grain = grain_of(dataset, description, name);
   return description;
 }

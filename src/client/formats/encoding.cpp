@@ -33,7 +33,7 @@ struct Known {
 };
 
 template <class Element, Dtype dtype = pb::FLOAT64>
-constexpr Encoding kOf = {sizeof(Element), dtype, widen<Element>};
+constexpr Encoding kOf = {sizeof(Element), dtype, widen<Element>, std::is_same_v<Element, float>};
 
 constexpr Known kKnown[] = {
     {"f8", "float64", kOf<double>},     {"c16", "complex128", kOf<double, pb::COMPLEX128>},

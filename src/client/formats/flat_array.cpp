@@ -23,7 +23,9 @@ ArrayLayout layout_of(const ByteSource& file, const FlatArray& array) {
           array.shape.size() == 1,
           array.encoding.dtype,
           by_columns,
-          by_columns ? kColumnGrain : 1};
+          by_columns ? kColumnGrain : 1,
+          1,
+          array.encoding.is_float32};
 }
 
 class StoredFlat final : public StoredArray {

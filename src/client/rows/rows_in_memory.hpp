@@ -16,6 +16,7 @@ class RowsInMemory final : public RowSource {
   Index cols() const override { return cols_; }
   bool is_vector() const override { return is_vector_; }
   Dtype dtype() const override { return dtype_; }
+  bool is_float32() const override { return is_float32_; }
   void read(Index first_row, std::span<double> out) const override;
 
   std::span<double> numbers() { return numbers_; }
@@ -27,6 +28,7 @@ class RowsInMemory final : public RowSource {
   Index cols_;
   bool is_vector_;
   Dtype dtype_;
+  bool is_float32_ = false;
 };
 
 }  // namespace farsolve::client

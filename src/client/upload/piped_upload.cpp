@@ -126,6 +126,9 @@ class PipeReader {
     if (rows > most_rows) refuse("has rows up to {}, past n = {}", next_row_ + rows, n);
     if (rows == 0) return;
     const Dtype dtype = stretch.encoding.dtype;
+    if (blocks_ && stretch.encoding.is_float32 && !is_float32_)
+      refuse("goes on in single precision after double");
+    is_float32_ |= stretch.encoding.is_float32;
     expected_ = (next_row_ + rows - upload_.first_row) * n * entry_bytes(dtype);
     const Index lines = stretch.by_columns ? n : rows, length = stretch.by_columns ? rows : n;
     const Bytes line_size = length * stretch.encoding.entry_size();
@@ -150,7 +153,10 @@ class PipeReader {
 
   void put(Index first_row, Index first_column, const ArrayView& block) {
     if (!blocks_) {
-      const Json shape = {{"n", upload_.n}, {"dtype", name_of(block.dtype)}, {"user", upload_.user}};
+      const Json shape = {{"n", upload_.n},
+                          {"dtype", name_of(block.dtype)},
+                          {"user", upload_.user},
+                          {"matrix_float32", is_float32_}};
       UploadObserver observer = observer_;
       observer.on_progress = [this](Bytes done, Bytes) {
         observer_.on_progress(done, std::max(done, expected_.load()));
@@ -169,6 +175,7 @@ class PipeReader {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> opened_{nullptr, std::fclose};
   FileStamp stamp_ = {};
   Index next_row_;
+  bool is_float32_ = false;
   std::atomic<Bytes> expected_ = 0;    // as far as the pipe has told
   std::optional<BlockUpload> blocks_;  // from the first rows on, which tell the dtype
 };

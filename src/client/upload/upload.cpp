@@ -6,7 +6,9 @@
 #include "client/jobs.hpp"
 #include "client/rows/complex_rows.hpp"
 #include "client/rows/parallel.hpp"
+#include "client/upload/scales.hpp"
 #include "client/upload/uploader.hpp"
+#include "core/api/accuracy.hpp"
 #include "core/api/label.hpp"
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
@@ -40,18 +42,21 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
 Dtype check_input(Failover& cluster, const Submission& submission) {
   check_label(submission.label).value();
   parse_method(submission.method, submission.fp64_only).value();
+  check_entry_error(submission.entry_error.value_or(0)).value();
   const RowSource& b = *submission.rhs;
   const auto [n, matrix_dtype] = describe_matrix(cluster, submission);
   if (b.rows() != n) {
     throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}", b.rows(), n));
   }
+  if (const Index count = submission.scales ? std::ssize(read_scales(*submission.scales)) : n; count != n)
+    throw Failure(error(Code::invalid, "there are {} scales, and A has {} unknowns", count, n));
   scan_rows(b, {0, n}, [&](Index first_row, std::span<const double> rows) {
     check_finite("b", b.cols(), first_row * b.cols(), rows, b.dtype()).value();
   });
   return matrix_dtype;
 }
 
-Json shape_of(const Submission& submission, Dtype matrix_dtype) {
+Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales) {
   // It will wait for its parity anyway, which is ready sooner if each part gets it as it arrives.
   const bool is_dense =
       submission.matrix && (submission.fp64_only || submission.method == "dense" || submission.looks_dense);
@@ -63,15 +68,20 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
                 {"user", submission.user},
                 {"label", submission.label}};
   if (is_dense) shape["dense"] = true;
+  if (has_scales) shape["scales"] = true;
+  if (submission.matrix) shape["matrix_float32"] = submission.matrix->is_float32();
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
   return shape;
 }
 
-Json commit_document(const Submission& submission, Dtype matrix_dtype, const std::vector<Part>& parts) {
-  Json document = shape_of(submission, matrix_dtype);
+Json commit_document(const Submission& submission, Dtype matrix_dtype, bool has_scales,
+                     const std::vector<Part>& parts) {
+  Json document = shape_of(submission, matrix_dtype, has_scales);
   document.erase("dense");
   document["rereadable"] = true;
   document["rhs_is_vector"] = submission.rhs->is_vector();
+  document["rhs_float32"] = submission.rhs->is_float32();
+  if (submission.entry_error) document["entry_error"] = *submission.entry_error;
   document["method"] = submission.method;
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
   document["panel_width"] = submission.panel_width;
@@ -133,6 +143,17 @@ void refuse_if_own_parts_are_lost(Uploader& uploader, const Submission& submissi
   throw Failure(error(Code::incomplete,
                       "parts {} of A are missing rows {} (counting from 0); upload them and commit again",
                       as_ranges(lost), as_ranges(rows)));
+}
+
+// `job` is the load case's own. Once that is committed, a repetition does not need the lender.
+std::vector<double> inherited_scales(Failover& cluster, const Submission& submission, const Json& job) {
+  if (submission.matrix_of.empty() || !job.value("scales", false)) return {};
+  const bool has_its_own = !job.value("takes_parts", true);
+  const auto own = capture([&] {
+    return scales_of_job(cluster, has_its_own ? submission.id : submission.matrix_of, submission.transpose);
+  });
+  return own || !has_its_own ? own.value()
+                             : scales_of_job(cluster, submission.matrix_of, submission.transpose);
 }
 
 bool is_unknown(const Error& problem) {
@@ -255,6 +276,8 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   Dtype matrix_dtype = checked.value();
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
+  std::vector<double> scales;
+  std::optional<RhsAndScales> rhs_and_scales;
   std::vector<Part> parts;
   Json input;  // of the first commit
   // The corrected input will come under another id. Until it expired, this upload would hold disk and quota.
@@ -264,7 +287,13 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   };
   for (int round = 1;; ++round) {
     const Status opened = capture([&] {
-      uploader.open(shape_of(submission, matrix_dtype), round == 1 ? submission.first_pass : nullptr);
+      if (round == 1 && submission.scales) scales = read_scales(*submission.scales);
+      uploader.open(shape_of(submission, matrix_dtype, !scales.empty()),
+                    round == 1 ? submission.first_pass : nullptr);
+      if (round == 1 && scales.empty()) {
+        scales = inherited_scales(cluster, submission, uploader.job());
+        if (!scales.empty()) uploader.open(shape_of(submission, matrix_dtype, true));
+      }
       // Asking waits for every worker, which takes longer than sending a small b again.
       if (submission.matrix || submission.rhs->rows() * submission.rhs->cols() > kSmallRhs)
         uploader.learn_what_is_stored();
@@ -272,13 +301,14 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
     if (!opened) return drop_if_invalid(opened.error()), opened.error();
     if (parts.empty()) {
       if (!submission.matrix_of.empty()) matrix_dtype = uploader.matrix_dtype();
-      parts = uploader.rhs_parts(matrix_dtype == pb::COMPLEX128 ? complex_rhs : *submission.rhs);
+      const RowSource& b = matrix_dtype == pb::COMPLEX128 ? complex_rhs : *submission.rhs;
+      parts = uploader.rhs_parts(scales.empty() ? b : rhs_and_scales.emplace(b, scales));
       if (submission.matrix)
         std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
     }
     const auto job = capture([&] {
       const Assembly assembly = send_and_assemble(uploader, submission, parts);
-      Json document = commit_document(submission, matrix_dtype, parts);
+      Json document = commit_document(submission, matrix_dtype, !scales.empty(), parts);
       if (!assembly.digests.empty())
         document["matrix_parts"] = assembly.digests, document["assembly"] = assembly.number;
       if (submission.matrix) submission.matrix->check_unchanged();

@@ -58,6 +58,10 @@ struct Submission {
   std::string method = "auto";
   bool looks_dense = false;               // a sample of the matrix does not compress
   std::function<void()> first_pass = {};  // once the job is admitted, and before anything is sent
+  // Each unknown's typical size, and the relative error of A's and b's entries. Without them, a load case has
+  // those of `matrix_of`.
+  const RowSource* scales = nullptr;
+  std::optional<double> entry_error = {};
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged. Fails

@@ -72,6 +72,7 @@ void Uploader::open(const Json& shape) {
   if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
   observer_.on_created(plan_.at("job"));
   rhs_count_ = shape.value("rhs_count", Index(1));
+  has_scales_ = shape.value("scales", false);
   resumed_ = plan_.at("resumed").get<bool>();
   closed_ = !plan_.value("takes_parts", plan_.at("job").at("state") == "uploading");
 }
@@ -189,7 +190,7 @@ void Uploader::send(Part& part, std::string_view bytes) {
 void Uploader::put(const Part& part, Request request) {
   if (!needed(part)) return;
   const Endpoint home = part.kind == "rhs" ? Endpoint{} : home_of(part.index);
-  const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
+  const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
                                          : fmt::format("declare=0&home_site={}", escape(home.site));
   request.method = "PUT";
   request.content_type = kNumbers;

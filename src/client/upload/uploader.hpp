@@ -110,6 +110,7 @@ class Uploader {
   std::mutex observer_mutex_;
   Json plan_;
   Index rhs_count_ = 1;
+  bool has_scales_ = false;
   std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
   std::set<Index> declared_;
   std::mutex pieces_mutex_;

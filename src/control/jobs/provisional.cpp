@@ -71,8 +71,10 @@ void unbind(pb::Job& job) {
   upload.set_reason("its input was lost before the acknowledgement, and was not sent again; submit it anew");
   upload.set_n(job.n());
   upload.set_rhs_count(job.rhs_count());
+  upload.set_has_scales(job.has_scales());
   upload.set_dtype(job.dtype());
   upload.mutable_matrix()->set_dtype(job.matrix().dtype());
+  upload.mutable_matrix()->set_float32(job.matrix().float32());
   upload.set_rereadable(job.rereadable());
   upload.set_senders_stay(job.senders_stay());
   upload.set_sent_in_pieces(job.sent_in_pieces());

@@ -71,6 +71,7 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
     return of_ended_matrix(job, settings);
+  if (bucket.kind == "rhs" && job.has_scales() && job.state() == pb::SOLVED) return Retention::keep;
   if (bucket.kind == "rhs" || saves_work || bucket.kind == "panel" || bucket.kind == "rehearsal")
     return Retention::drop;
   if (bucket.kind == "result" && job.state() == pb::DELETED) return Retention::drop;

@@ -108,6 +108,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/jobs/{id}/senders", &Api::hear_sender},
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
+    {"GET", "/v1/jobs/{id}/scales", &Api::scales},
     {"GET", "/v1/jobs/{id}/timeline", &Api::timeline},
     {"GET", "/v1/jobs/{id}/logs", &Api::logs},
     {"PUT", "/v1/jobs/{id}/shares/{user}", &Api::share},

@@ -72,6 +72,7 @@ class Api {
   HttpReply cancel(const HttpRequest&);
   HttpReply erase(const HttpRequest&);
   HttpReply result(const HttpRequest&);
+  HttpReply scales(const HttpRequest&);
   HttpReply timeline(const HttpRequest&);
   HttpReply logs(const HttpRequest&);
   void measure_uploads(std::span<JobView> views);

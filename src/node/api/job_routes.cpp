@@ -6,6 +6,7 @@
 #include "core/api/parts.hpp"
 #include "core/site_sizes.hpp"
 #include "core/validation.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 #include "job/protocol/timeline.hpp"
 #include "node/api/api.hpp"
 #include "node/api/documents/trace.hpp"
@@ -103,9 +104,10 @@ HttpReply Api::create(const HttpRequest& request) {
   const Shape shape = parse_shape(json);
   const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
                     label = json.value("label", "");
-  const Sender sender{json.value("rereadable", false), json.value("stays", false),
-                      json.value("dense", false),      json.value("by_homes", false),
-                      json.value("tentative", false),  request.check_client_waits};
+  const Sender sender{json.value("rereadable", false),    json.value("stays", false),
+                      json.value("dense", false),         json.value("by_homes", false),
+                      json.value("tentative", false),     request.check_client_waits,
+                      json.value("matrix_float32", false)};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {
@@ -282,6 +284,20 @@ HttpReply Api::result(const HttpRequest& request) {
   reply.rest_size = size - reply.body.size();
   reply.next_piece = [this, job, piece = 0]() mutable { return worker_.jobs().result(job, ++piece); };
   return reply;
+}
+
+HttpReply Api::scales(const HttpRequest& request) {
+  const pb::Job job = worker_.jobs().status(readable_job(request))->job;
+  if (!job.has_scales() || job.input_digest().empty() || job.state() == pb::FAILED ||
+      job.state() == pb::CANCELLED)
+    throw Failure(
+        error(Code::invalid, "job {} keeps no scales to lend; state them with --scales", request.path[2]));
+  const auto permit =
+      result_memory_.acquire(request.caller.name, std::min(job.rhs().size(), Jobs::kResultPieceSize));
+  const std::vector<double> scales = job::read_scales(worker_.store(), job);
+  const Buffer body = Buffer::allocate(job.n() * kNumberBytes);
+  std::ranges::copy(scales, body.as<double>().begin());
+  return {200, "application/octet-stream", body, permit};
 }
 
 HttpReply Api::timeline(const HttpRequest& request) {

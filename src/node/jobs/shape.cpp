@@ -12,9 +12,11 @@ constexpr Bytes kMaxRhsRowBytes = 512 * kMiB;
 
 Bytes Shape::matrix_size() const { return n * n * entry_bytes(matrix_dtype); }
 
-Bytes Shape::rhs_size() const { return n * rhs_count * entry_bytes(dtype); }
+Bytes Shape::rhs_size() const { return n * (rhs_count + has_scales) * entry_bytes(dtype); }
 
-Shape shape_of(const pb::Job& job) { return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype()}; }
+Shape shape_of(const pb::Job& job) {
+  return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype(), job.has_scales()};
+}
 
 Status check_shape(const Shape& shape) {
   if (shape.n < 1 || shape.rhs_count < 1) return error(Code::invalid, "n and rhs_count must be at least 1");

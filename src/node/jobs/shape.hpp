@@ -11,13 +11,16 @@ struct Shape {
   Index rhs_count = 1;
   Dtype dtype = pb::FLOAT64;  // of b and x
   Dtype matrix_dtype = dtype;
+  bool has_scales = false;  // they follow b, as n more entries
 
   bool operator==(const Shape&) const = default;
   MatrixParts parts() const { return {n, matrix_dtype}; }
   // For load cases on a stored matrix.
-  Shape with_matrix(Dtype stored) const { return {n, rhs_count, common_dtype(dtype, stored), stored}; }
+  Shape with_matrix(Dtype stored) const {
+    return {n, rhs_count, common_dtype(dtype, stored), stored, has_scales};
+  }
   Bytes matrix_size() const;
-  Bytes rhs_size() const;
+  Bytes rhs_size() const;  // with the scales
 };
 
 Shape shape_of(const pb::Job& job);

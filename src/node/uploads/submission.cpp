@@ -1,5 +1,6 @@
 #include "node/uploads/submission.hpp"
 
+#include "core/api/accuracy.hpp"
 #include "core/api/buckets.hpp"
 #include "core/api/label.hpp"
 #include "node/jobs/admission.hpp"
@@ -13,6 +14,7 @@ Status check_submission(const Submission& submission) {
   if (submission.options.panel_width() < 0) return error(Code::invalid, "panel_width cannot be negative");
   if (submission.options.conjugate() && !submission.options.transpose())
     return error(Code::invalid, "conjugate needs transpose");
+  if (const Status stated = check_entry_error(submission.options.entry_error()); !stated) return stated;
   if (const Status label = check_label(submission.label); !label) return label;
   if (const Status user = check_user(submission.user); !user) return user;
   if (submission.matrix_parts && !submission.matrix_of.empty())
@@ -53,9 +55,13 @@ pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts
 Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
   const pb::JobOptions& options = submission.options;
   const char* const transposition = options.conjugate() ? "H " : options.transpose() ? "T " : "";
-  return sha256(fmt::format("{}{} {} {} {} {}{}", transposition, name_of(submission.shape.dtype),
-                            submission.shape.n, submission.shape.rhs_count, submission.rhs_is_vector,
-                            fmt::join(manifest.digests(), ""), fmt::join(submission.rhs_parts, "")));
+  // Scales are among b's parts. Both they and a stated error can change the verdict.
+  const std::string entry_error =
+      options.has_entry_error() ? fmt::format("E{:a} ", options.entry_error()) : "";
+  return sha256(fmt::format("{}{}{} {} {} {} {}{}", entry_error, transposition,
+                            name_of(submission.shape.dtype), submission.shape.n, submission.shape.rhs_count,
+                            submission.rhs_is_vector, fmt::join(manifest.digests(), ""),
+                            fmt::join(submission.rhs_parts, "")));
 }
 
 }  // namespace farsolve::node

@@ -24,6 +24,7 @@ struct Submission {
   bool rereadable =
       false;           // its client stays until the acknowledgement, so the commit need not wait for that
   Index assembly = 0;  // if matrix_parts are a Completion's, its assembly
+  std::optional<bool> matrix_float32 = {};  // or else it is what the upload's senders have said
 };
 
 // Whether it agrees with itself.

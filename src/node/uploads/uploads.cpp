@@ -5,6 +5,7 @@
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
 #include "control/jobs/retention.hpp"
+#include "core/api/accuracy.hpp"
 #include "core/api/buckets.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/label.hpp"
@@ -81,10 +82,20 @@ void check_part(const Part& part, Bytes expected_size, std::string_view array, I
   });
 }
 
+void check_scales_in(const Part& part) {
+  const Shape& shape = part.shape;
+  const Index first =
+      part.index * store::kBlobBlockSize / entry_bytes(shape.dtype) - shape.n * shape.rhs_count;
+  const auto numbers = part.bytes.as<const double>();
+  const Index of_b = std::clamp<Index>(-first * numbers_per_entry(shape.dtype), 0, std::ssize(numbers));
+  check_scales(numbers.subspan(of_b), std::max<Index>(first, 0), shape.dtype).value();
+}
+
 void set_shape(pb::Job& job, const Shape& shape) {
   job.set_n(shape.n);
   job.set_rhs_count(shape.rhs_count);
   job.set_dtype(shape.dtype);
+  job.set_has_scales(shape.has_scales);
 }
 
 pb::Claim claim_for(const pb::Job& fresh) {
@@ -101,12 +112,15 @@ pb::Claim claim_for(const pb::Job& fresh) {
 
 // Makes an upload the one that `fresh` describes. The parts that it has stay.
 void reshape(pb::Job& job, const pb::Job& fresh) {
+  const bool has_float32_rows =
+      job.matrix().float32() && job.matrix_of().empty() && fresh.matrix_of().empty();
   set_shape(job, shape_of(fresh));
   job.set_matrix_of(fresh.matrix_of());
   if (!fresh.label().empty()) job.set_label(fresh.label());
   job.set_rereadable(job.rereadable() && fresh.rereadable());
   job.set_senders_stay(job.senders_stay() || fresh.senders_stay());
   *job.mutable_matrix() = fresh.matrix();
+  if (has_float32_rows) job.mutable_matrix()->set_float32(true);
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
   if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
@@ -145,7 +159,11 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.set_matrix_of(submission.matrix_of);
   job.set_input_digest(input_digest(submission, input.matrix.manifest()));
   *job.mutable_options() = submission.options;
-  *job.mutable_matrix() = input.matrix;
+  const bool float32 = submission.matrix_float32.value_or(job.matrix().float32());
+  pb::StoredMatrix& matrix = *job.mutable_matrix() = input.matrix;
+  if (submission.matrix_of.empty()) matrix.set_float32(float32);
+  if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());
+  matrix.set_with_scales(submission.shape.has_scales);
   *job.mutable_rhs() = input.rhs;
   job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
   job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
@@ -299,6 +317,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   control::begin_generation(fresh);
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
+  if (sender.float32 && matrix_of.empty()) fresh.mutable_matrix()->set_float32(true);
   fresh.set_matrix_of(matrix_of);
   *fresh.mutable_claim() = claim_for(fresh);
   fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
@@ -308,7 +327,8 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   // The workers share one clock, so a rival's upload may bear the same time.
   const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
                        shape_of(holder) == shape && holder.matrix_of() == matrix_of &&
-                       holder.rereadable() == sender.rereadable && holder.senders_stay() == sender.stays;
+                       holder.rereadable() == sender.rereadable && holder.senders_stay() == sender.stays &&
+                       holder.matrix().float32() == fresh.matrix().float32();
   if (holder.state() == pb::UPLOADING && is_ours) limit_open_uploads(id, true);
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
   if (is_left_alone(holder, shape, matrix_of, sender)) return holder;
@@ -376,6 +396,7 @@ Status Uploads::put_rhs_part(const Part& part) {
     check_index(part.index, std::ssize(sizes));
     check_part(part, sizes[part.index], "b", part.shape.rhs_count,
                part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype), part.shape.dtype);
+    if (part.shape.has_scales) check_scales_in(part);
     put_part(part, "rhs", {}, {});
   });
 }

@@ -38,6 +38,7 @@ struct Sender {
   bool tentative = false;
   // Throws Failure if it has hung up, and so may have opened another upload since.
   std::function<void()> check_waits = [] {};
+  bool float32 = false;  // its entries of A were in single precision
 };
 
 struct Part {

@@ -26,17 +26,20 @@ RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
       factors_(job.attempts().rbegin()->factors()),
       count_(job.rhs_count()),
       saved_(services, job) {
-  const Bytes size = job.rhs().size(), column_size = job.n() * entry_bytes(job.dtype());
+  const Bytes column_size = job.n() * entry_bytes(job.dtype());
+  const Bytes stored = job.rhs().size(), size = stored - (job.has_scales() ? column_size : 0);
   validate(count_ > 0 && columns_per_rhs(job) > 0 && size % count_ == 0 && size / count_ == column_size &&
-               job.rhs().digests_size() == ceil_div(size, store::kBlobBlockSize),
+               job.rhs().digests_size() == ceil_div(stored, store::kBlobBlockSize),
            "b has the job's shape");
   is_solved_.resize(count_);
   const bool spills = rhs_spill(size, services.directory.self().memory) > 0;
   if (spills) probe("solve.spilled_right_hand_sides");
   rows_ = spills ? spill(size, services) : Buffer::allocate(size);
-  for_each_index(job.rhs().digests_size(), kBlocksAtOnce, [&](Index i) {
-    const Buffer read = Buffer::allocate(block(i).size());
-    services.store.read_blob(job.rhs(), i, read).value();
+  for_each_index(ceil_div(size, store::kBlobBlockSize), kBlocksAtOnce, [&](Index i) {
+    const Buffer whole =
+        Buffer::allocate(std::min(store::kBlobBlockSize, stored - i * store::kBlobBlockSize));
+    services.store.read_blob(job.rhs(), i, whole).value();
+    const Buffer read = whole.slice(0, block(i).size());
     std::uint64_t sum = 0;
     offload(Lane::io, [&] {
       sum = additive_checksum(read.as<const double>(), i * kNumbersPerBlock);

@@ -2,6 +2,7 @@
 
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -150,6 +151,8 @@ Json job_document(const JobView& view) {
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
           {"transpose", job.options().transpose()},
           {"conjugate", job.options().conjugate()},
+          {"scales", job.has_scales() || job.matrix().with_scales()},
+          {"entry_error", job::entry_errors_of(job).of_matrix},
           {"state", state_of(view)},
           {"reason", job.reason()},
           {"acknowledged", view.is_acknowledged()},

@@ -49,8 +49,10 @@ std::string parameter(const HttpRequest& request, const std::string& name, const
 }
 
 Shape shape_in_query(const HttpRequest& request, const std::string& dtype) {
-  return {parse_number<Index>("n", parameter(request, "n")),
-          parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")), parse_dtype(dtype).value()};
+  return {.n = parse_number<Index>("n", parameter(request, "n")),
+          .rhs_count = parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")),
+          .dtype = parse_dtype(dtype).value(),
+          .has_scales = parameter(request, "scales") == "1"};
 }
 
 void limit_body(const HttpRequest& request, Bytes most) {
@@ -91,7 +93,7 @@ bool is_fp64_only(const std::string& precision) {
 Shape parse_shape(const Json& document) {
   const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
   return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
-          parse_dtype(document.value("matrix_dtype", dtype)).value()};
+          parse_dtype(document.value("matrix_dtype", dtype)).value(), document.value("scales", false)};
 }
 
 Declaration parse_declaration(const Json& document) {
@@ -120,6 +122,10 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
   submission.label = document.value("label", "");
   submission.options.set_transpose(document.value("transpose", false));
   submission.options.set_conjugate(document.value("conjugate", false));
+  if (document.contains("matrix_float32")) submission.matrix_float32 = document["matrix_float32"].get<bool>();
+  if (document.contains("entry_error"))
+    submission.options.set_entry_error(document["entry_error"].get<double>());
+  submission.options.set_rhs_float32(document.value("rhs_float32", false));
   submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
   if (const auto method =
           parse_method(document.value("method", "auto"), submission.options.fp64_only()).value())

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <limits>
+
+namespace farsolve::numeric {
+
+// By so much of itself, each of the user's numbers may be off.
+struct EntryErrors {
+  double of_matrix = std::numeric_limits<double>::epsilon();
+  double of_rhs = std::numeric_limits<double>::epsilon();
+};
+
+}  // namespace farsolve::numeric

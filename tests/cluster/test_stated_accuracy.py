@@ -1,0 +1,72 @@
+"""Scales, the entries' error and their type reach the job, are checked, and belong to its input."""
+
+import h5py
+import numpy as np
+import pytest
+
+from farsolve_lab import System
+
+N, SINGLE, DOUBLE = 40, 2.0**-23, 2.0**-52
+
+
+@pytest.fixture
+def system(scratch):
+    random = np.random.default_rng(1)
+    np.save(scratch / "scales.npy", random.uniform(1, 8, N))
+    return System.of(scratch, random.standard_normal((N, N)) + 9 * np.eye(N), random.standard_normal((N, 3)))
+
+
+@pytest.mark.parametrize("loads", [3, 27_000])  # with the second, the scales lie in a later part than b's first
+@pytest.mark.parametrize("factor", [1, 1j])
+def test_scales_travel_behind_b_and_a_load_case_inherits_them(cluster, system, scratch, loads, factor):
+    b = factor * np.random.default_rng(2).standard_normal((N, loads))
+    np.save(system.b, b)
+    job = cluster.ask("solve", system.a, system.b, output=system.x, scales=scratch / "scales.npy", entry_error=1e-9)
+    assert np.allclose(np.load(system.a) @ np.load(system.x), b)
+    later = cluster.ask("solve", system.b, output=system.x, matrix_of=job["id"])
+    again = cluster.ask("solve", system.b, output=system.x, matrix_of=job["id"], id=later["id"])
+    assert np.allclose(np.load(system.a) @ np.load(system.x), b)
+    for each in job, later, again:
+        assert each["scales"] and each["entry_error"] == 1e-9
+    assert not cluster.ask("solve", system.b, output=system.x, matrix_of=job["id"], transpose=True)["scales"]
+
+
+def test_other_scales_or_another_error_are_other_data(cluster, system, scratch):
+    stated = {"scales": scratch / "scales.npy", "entry_error": 1e-9}
+    job = cluster.ask("submit", system.a, system.b, **stated)
+    np.save(scratch / "other.npy", np.ones(N))
+    assert cluster.run("submit", system.a, system.b, id=job["id"], **stated).code == 0
+    for other in ({"scales": stated["scales"]}, {"entry_error": 1e-9}, stated | {"entry_error": 1e-8},
+                  stated | {"scales": scratch / "other.npy"}):
+        assert cluster.run("submit", system.a, system.b, id=job["id"], **other).code == 4, other
+
+
+@pytest.mark.parametrize("scales", [np.ones(N + 1), np.ones((N, 2)), np.zeros(N), -np.ones(N), np.full(N, np.nan),
+                                    np.full(N, np.inf), np.full(N, 1j)])
+def test_bad_scales_are_refused(cluster, system, scratch, scales):
+    np.save(scratch / "scales.npy", scales)
+    reply = cluster.run("submit", system.a, system.b, scales=scratch / "scales.npy")
+    assert reply.code == 2 and "scale" in reply.stderr
+
+
+@pytest.mark.parametrize("error", ["-1e-6", "1", "nan", "inf", "small"])
+def test_a_bad_entry_error_is_refused(cluster, system, error):
+    reply = cluster.run("submit", system.a, system.b, f"--entry-error={error}")
+    assert reply.code == 2 and "entry" in reply.stderr
+
+
+def test_single_precision_is_known_however_the_matrix_comes(cluster, system, scratch):
+    assert cluster.ask("submit", system.a, system.b)["entry_error"] == DOUBLE
+    single = np.load(system.a).astype("f4")
+    np.save(system.a, single)
+    with h5py.File(scratch / "A.h5", "w") as file:
+        file["A"] = single.astype("c8")
+    assert cluster.ask("submit", f"{scratch}/A.h5:order=C", system.b)["entry_error"] == SINGLE
+    job = cluster.ask("submit", system.a, system.b)
+    assert job["entry_error"] == cluster.ask("submit", system.b, matrix_of=job["id"])["entry_error"] == SINGLE
+
+    shared = job["id"] + "-shared"
+    for first, rows in (0, single[:N // 2]), (N // 2, single[N // 2:].astype("f8")):
+        np.save(scratch / "rows.npy", rows)
+        cluster.ask("upload", scratch / "rows.npy", id=shared, n=N, first_row=first)
+    assert cluster.ask("commit", shared, system.b, scales=scratch / "scales.npy")["entry_error"] == SINGLE
