@@ -16,12 +16,13 @@ def system(scratch):
     return System.of(scratch, random.standard_normal((N, N)) + 9 * np.eye(N), random.standard_normal((N, 3)))
 
 
-@pytest.mark.parametrize("loads", [3, 27_000])  # with the second, the scales lie in a later part than b's first
+@pytest.mark.parametrize("loads", [3, 26_214])  # with the second, the scales straddle two parts
 @pytest.mark.parametrize("factor", [1, 1j])
 def test_scales_travel_behind_b_and_a_load_case_inherits_them(cluster, system, scratch, loads, factor):
     b = factor * np.random.default_rng(2).standard_normal((N, loads))
     np.save(system.b, b)
-    job = cluster.ask("solve", system.a, system.b, output=system.x, scales=scratch / "scales.npy", entry_error=1e-9)
+    job = cluster.ask("solve", system.a, system.b, output=system.x, scales=scratch / "scales.npy",
+                      entry_error=1e-9)
     assert np.allclose(np.load(system.a) @ np.load(system.x), b)
     later = cluster.ask("solve", system.b, output=system.x, matrix_of=job["id"])
     again = cluster.ask("solve", system.b, output=system.x, matrix_of=job["id"], id=later["id"])
@@ -41,8 +42,8 @@ def test_other_scales_or_another_error_are_other_data(cluster, system, scratch):
         assert cluster.run("submit", system.a, system.b, id=job["id"], **other).code == 4, other
 
 
-@pytest.mark.parametrize("scales", [np.ones(N + 1), np.ones((N, 2)), np.zeros(N), -np.ones(N), np.full(N, np.nan),
-                                    np.full(N, np.inf), np.full(N, 1j)])
+@pytest.mark.parametrize("scales", [np.ones(N + 1), np.ones((N, 2)), np.zeros(N), -np.ones(N),
+                                    np.full(N, np.nan), np.full(N, np.inf), np.full(N, 1j)])
 def test_bad_scales_are_refused(cluster, system, scratch, scales):
     np.save(scratch / "scales.npy", scales)
     reply = cluster.run("submit", system.a, system.b, scales=scratch / "scales.npy")
