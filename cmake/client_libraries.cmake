@@ -8,7 +8,7 @@ set(from_core api/matrix_pieces api/part_assembly api/parts buffer digest error 
 set(from_tls context openssl session vector_gcm)
 set(from_client http/connection http/endpoints http/failover http/idle_connections http/reply jobs rows/array_view
                 rows/parallel rows/row_source upload/block_upload upload/draft_memory upload/send_queue
-                upload/upload upload/uploader)
+                rows/rows_in_memory upload/scales upload/upload upload/uploader)
 foreach(folder core net/tls client)
   get_filename_component(layer ${folder} NAME)
   list(TRANSFORM from_${layer} REPLACE "(.+)" "src/${folder}/\\1.cpp")
