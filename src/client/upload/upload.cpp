@@ -348,6 +348,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     Uploader uploader(cluster, upload.id, observer);
     const Json shape = {{"n", cut.n},
                         {"dtype", name_of(cut.dtype)},
+                        {"matrix_float32", upload.rows->is_float32()},
                         {"user", upload.user},
                         {"rereadable", bool(upload.stay)},
                         {"stays", bool(upload.stay)}};
