@@ -4,11 +4,11 @@ enable_language(Fortran)
 
 # The C library takes only what it needs of the layers, since a caller has a BLAS and much else of its own.
 file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp)
-set(from_core api/matrix_pieces api/part_assembly api/parts buffer digest error headroom probe)
+set(from_core api/matrix_pieces api/part_assembly api/parts api/share buffer digest error headroom probe)
 set(from_tls context openssl session vector_gcm)
 set(from_client http/connection http/endpoints http/failover http/idle_connections http/reply jobs rows/array_view
                 rows/parallel rows/row_source upload/block_upload upload/draft_memory upload/send_queue
-                upload/upload upload/uploader)
+                rows/rows_in_memory upload/fingerprint upload/row_upload upload/scales upload/upload upload/uploader)
 foreach(folder core net/tls client)
   get_filename_component(layer ${folder} NAME)
   list(TRANSFORM from_${layer} REPLACE "(.+)" "src/${folder}/\\1.cpp")

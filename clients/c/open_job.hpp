@@ -36,6 +36,7 @@ class OpenJob {
   // Flushes, and fails if that leaves blocks which no commit can take.
   void close();
   void set(std::string_view option, const std::string& value);
+  void set_scales(const client::RowSource& scales);  // copies them
   void commit(const std::function<ArrayView()>& checked_b);
 
   Json status();
@@ -67,6 +68,7 @@ class OpenJob {
   std::mutex mutex_;
   client::Submission submission_;
   std::string input_;  // the digest of what it has committed
+  std::shared_ptr<const client::RowSource> scales_;
   bool has_set_transpose_ = false;
   std::vector<Fill> fills_;
 };

@@ -79,6 +79,7 @@ void Uploader::open(const Json& shape) {
   if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
   observer_.on_created(plan_.at("job"));
   rhs_count_ = shape.value("rhs_count", Index(1));
+  has_scales_ = shape.value("scales", false);
   resumed_ = plan_.at("resumed").get<bool>();
   closed_ = !plan_.at("takes_parts").get<bool>();
   run_ = shape.at("run");
@@ -205,7 +206,7 @@ void Uploader::put(const Part& part, Request request) {
         error(Code::conflict, "other numbers are being uploaded as job {}; choose another id", id_));
   }
   const Endpoint home = part.kind == "rhs" ? Endpoint{} : home_of(part.index);
-  const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
+  const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
                                          : fmt::format("home_site={}", escape(home.site));
   request.method = "PUT";
   request.content_type = kNumbers;

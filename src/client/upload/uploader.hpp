@@ -62,6 +62,7 @@ class Uploader {
 
   MatrixParts cut() const { return {plan_.at("n"), matrix_dtype()}; }
   Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
+  const Json& job() const { return plan_.at("job"); }  // as open() found it
   std::string number() const { return plan_.at("upload"); }
   // Whether somebody has committed the job. Our commit will tell whether with the same data.
   bool closed() const { return closed_; }
@@ -118,6 +119,7 @@ class Uploader {
   Json plan_;
   std::string run_;
   Index rhs_count_ = 1;
+  bool has_scales_ = false;
   std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
   std::mutex pieces_mutex_;
   std::string piece_headers_;  // end to end

@@ -3,6 +3,7 @@
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
 #include "control/jobs/retention.hpp"
+#include "core/api/accuracy.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
 #include "node/ingest/uploads.hpp"
@@ -46,6 +47,15 @@ void check_part(const Part& part, Bytes expected_size, std::string_view array, I
     }
     check_finite(array, cols, first, part.bytes.as<const double>(), dtype).value();
   });
+}
+
+void check_scales_in(const Part& part) {
+  const Shape& shape = part.shape;
+  const Index first =
+      part.index * store::kBlobBlockSize / entry_bytes(shape.dtype) - shape.n * shape.rhs_count;
+  const auto numbers = part.bytes.as<const double>();
+  const Index of_b = std::clamp<Index>(-first * numbers_per_entry(shape.dtype), 0, std::ssize(numbers));
+  check_scales(numbers.subspan(of_b), std::max<Index>(first, 0), shape.dtype).value();
 }
 
 // Or a client could keep on the disks, just by asking, what no claim and no quota counts.
@@ -92,6 +102,7 @@ Status Uploads::put_rhs_part(const Part& part) {
     check_index(part.index, std::ssize(sizes));
     check_part(part, sizes[part.index], "b", part.shape.rhs_count,
                part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype), part.shape.dtype);
+    if (part.shape.has_scales) check_scales_in(part);
     store_part(admit(part.job_id, part.run, part.shape.n, {}), part, "rhs", {}, {});
   });
 }

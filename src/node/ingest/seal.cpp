@@ -52,7 +52,10 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.set_matrix_of(submission.matrix_of);
   job.set_input_digest(input_digest(submission, input.matrix.manifest()));
   *job.mutable_options() = submission.options;
-  *job.mutable_matrix() = input.matrix;
+  pb::StoredMatrix& matrix = *job.mutable_matrix() = input.matrix;
+  if (submission.matrix_of.empty()) matrix.set_float32(submission.matrix_float32.value_or(sealed.float32()));
+  if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());
+  matrix.set_with_scales(submission.shape.has_scales);
   *job.mutable_rhs() = input.rhs;
   job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
   job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);

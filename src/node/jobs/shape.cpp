@@ -12,14 +12,17 @@ constexpr Bytes kMaxRhsRowBytes = 512 * kMiB;
 
 Bytes Shape::matrix_size() const { return n * n * entry_bytes(matrix_dtype); }
 
-Bytes Shape::rhs_size() const { return n * rhs_count * entry_bytes(dtype); }
+Bytes Shape::rhs_size() const { return n * (rhs_count + has_scales) * entry_bytes(dtype); }
 
-Shape shape_of(const pb::Job& job) { return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype()}; }
+Shape shape_of(const pb::Job& job) {
+  return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype(), job.has_scales()};
+}
 
 void set_shape(pb::Job& job, const Shape& shape) {
   job.set_n(shape.n);
   job.set_rhs_count(shape.rhs_count);
   job.set_dtype(shape.dtype);
+  job.set_has_scales(shape.has_scales);
 }
 
 Status check_shape(const Shape& shape) {

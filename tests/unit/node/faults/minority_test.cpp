@@ -78,10 +78,9 @@ class Minority : public testing::TestWithParam<int> {
 
 TEST_P(Minority, PartsAreNotCalledMissingWhileMostWorkersAreAway) {
   cluster.run([&] {
-    System declared = system;
-    for (Part& part : declared.parts) part.declares = true;
-    cluster.upload("a1", declared).value();
-    Submission of_any_parts = system.submission;
+    const System named = system.in_run("run");
+    cluster.upload("a1", named).value();
+    Submission of_any_parts = named.submission;
     of_any_parts.matrix_parts.reset();
     const auto commit = [&](Worker& worker) { return worker.uploads().commit(of_any_parts); };
     for (const Names& names : {kSeven, kSevenOthers}) each(names, &world::Node::crash);

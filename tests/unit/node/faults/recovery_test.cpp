@@ -334,16 +334,16 @@ TEST_P(ALateRecord, DoesNotWinBecauseAForcedRecoverySawNoOther) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ALateRecord, testing::Range(1, 4));
 
 TEST_P(LostVoters, ARefusedSendersCommitIsStillRefusedAfterTheRecovery) {
-  System own = system;
-  for (Part& part : own.parts) part.declares = true;
+  System own = system.in_run("run");
   own.submission.matrix_parts.reset();
-  Part rival = System("job", 24, 2).parts.front();
-  rival.declares = true;
+  pb::Share rival;
+  rival.add_parts(0);
+  rival.set_digest(sha256("other numbers"));
   cluster.run([&] {
     cluster.upload("a1", own).value();
     cluster.commit("a1", own).value();
     cluster.result("a1", "job").value();
-    const auto send = [&](Worker& worker) { return worker.uploads().put_matrix_part(rival); };
+    const auto send = [&](Worker& worker) { return worker.uploads().compare({"job", {24}, "run"}, rival); };
     ASSERT_EQ(cluster.at("b1", send).error().code, Code::conflict);
     ASSERT_FALSE(cluster.commit("b1", own));
     lose_the_voters();
@@ -689,18 +689,18 @@ class RewoundVoters : public LostVoters {
 };
 
 TEST_P(RewoundVoters, DoNotForgetThatASenderWasRefused) {
-  System own = system;
-  for (Part& part : own.parts) part.declares = true;
+  System own = system.in_run("run");
   own.submission.matrix_parts.reset();
-  Part rival = System("job", 24, 2).parts.front();
-  rival.declares = true;
+  pb::Share rival;
+  rival.add_parts(0);
+  rival.set_digest(sha256("other numbers"));
   cluster.run([&] {
     cluster.upload("a1", own).value();
     cluster.commit("a1", own).value();
     cluster.result("a1", "job").value();
     sleep_for(kUntilAllIsQuiet);
     const Snapshot old = cluster.etcd.snapshot();
-    const auto send = [&](Worker& worker) { return worker.uploads().put_matrix_part(rival); };
+    const auto send = [&](Worker& worker) { return worker.uploads().compare({"job", {24}, "run"}, rival); };
     ASSERT_EQ(cluster.at("b1", send).error().code, Code::conflict);
     cluster.etcd.roll_back(old);
     sleep_for(kUntilAllIsQuiet);
