@@ -17,7 +17,6 @@ namespace farsolve::node {
 namespace {
 
 constexpr int kTriesToClose = 3;  // a touch may come between
-constexpr Seconds kAcknowledgementPoll{1}, kLongestAcknowledgementPoll{30};
 // So that a reply comes well within a client's timeout.
 constexpr Seconds kLongestAssembly{10};
 
@@ -188,6 +187,10 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     const auto redundancy = submission.rereadable && upload.rereadable() ? redundancy_for(open_job, "matrix")
                                                                          : store::Redundancy::full;
     StoredInput stored = secure_input(store_, members_, submission, open_job.matrix(), redundancy).value();
+    // Strays cannot be erased before the acknowledgement, and might leave a deferred parity no room.
+    if (!stored.has_parity &&
+        std::ranges::count(stored.strays, stored.matrix.bucket(), &store::BlockId::bucket) > 0)
+      stored = secure_input(store_, members_, submission, open_job.matrix(), store::Redundancy::full).value();
     if (stored.has_parity) check_room_to_end(shape, members_, store_).value();
     return stored;
   });
@@ -219,8 +222,14 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   if (open_job.uploads_size() > 1) {
     for (const std::string& bucket : control::input_buckets(open_job)) store_.reconsider(bucket);
   }
-  if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
-    scope_.spawn([this, job, strays = input.strays] { erase_once_acknowledged(job, strays); });
+  // An erasure can arrive at any later time. Until the acknowledgement is on record, the id can still come
+  // free and be bound to these very parts.
+  if (!input.strays.empty() && control::is_acknowledged(job) &&
+      job.input_digest() == input_digest(submission, input.matrix.manifest())) {
+    scope_.spawn([this, job, strays = input.strays] {
+      if (!records_.secure(job)) return;
+      for (const store::BlockId& stray : strays) store_.erase(stray);
+    });
   }
   return job;
 }
@@ -255,21 +264,6 @@ void Uploads::close_load_case(const Submission& submission) {
     if (table_.get(submission.job_id)->matrix_of() != submission.matrix_of) return;
     table_.expire(*listing).value();
   }
-}
-
-// An erasure can arrive at any later time. Until the acknowledgement is on record, the id can still come free
-// and be bound to these very parts.
-void Uploads::erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays) {
-  for (Seconds pause = kAcknowledgementPoll;; pause = std::min(1.1 * pause, kLongestAcknowledgementPoll)) {
-    const auto job = table_.get(bound.id());
-    if (job ? job->input_digest() != bound.input_digest() : job.error().code == Code::not_found) return;
-    if (job && control::is_acknowledged(job.value()) && records_.secure(job.value())) break;
-    if (job && job->has_provisional() &&
-        (!control::awaits_acknowledgement(job.value()) || control::is_abandoned(job.value(), settings_)))
-      return;
-    sleep_for(pause);
-  }
-  for (const store::BlockId& stray : strays) store_.erase(stray);
 }
 
 Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {

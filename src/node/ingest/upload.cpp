@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "core/api/buckets.hpp"
+#include "control/jobs/retention.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
@@ -23,12 +23,10 @@ void check_invariants(const pb::Job& job) {
 }
 
 // After every change.
-void follow_latest(pb::Job& job) {
-  const pb::Upload& latest = *job.uploads().rbegin();
-  job.set_rereadable(latest.rereadable());
-  job.mutable_claim()->clear_buckets();
-  for (const auto kind : {"matrix", "rhs"})
-    job.mutable_claim()->add_buckets(bucket_name(kind, job.id(), latest.number()));
+void keep_job_in_step(pb::Job& job) {
+  job.set_rereadable(job.uploads().rbegin()->rereadable());
+  const std::vector<std::string> buckets = control::input_buckets(job);
+  job.mutable_claim()->mutable_buckets()->Assign(buckets.begin(), buckets.end());
   check_invariants(job);
 }
 
@@ -94,7 +92,7 @@ pb::Upload& open_upload(pb::Job& job, const std::string& run, const MatrixParts&
   upload.set_rereadable(upload.rereadable() && rereadable);
   if (uploads.size() == kMostUploads) drop_least_valuable(job);
   pb::Upload& latest = *uploads.Add() = std::move(upload);
-  follow_latest(job);
+  keep_job_in_step(job);
   return latest;
 }
 
@@ -105,7 +103,7 @@ void abort_upload(pb::Job& job, std::uint64_t number) {
     if (!is_named_run(upload.run())) upload.clear_float32();  // its senders that are left open it again
     upload.set_number(next_number(job));
   }
-  follow_latest(job);
+  keep_job_in_step(job);
 }
 
 void keep_only_upload(pb::Job& job, std::uint64_t number) {
@@ -113,7 +111,7 @@ void keep_only_upload(pb::Job& job, std::uint64_t number) {
   const pb::Upload kept = *std::ranges::find(job.uploads(), number, &pb::Upload::number);
   job.clear_uploads();
   *job.add_uploads() = kept;
-  follow_latest(job);
+  keep_job_in_step(job);
 }
 
 bool has_upload(const pb::Job& job, std::uint64_t number) {

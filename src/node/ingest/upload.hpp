@@ -9,7 +9,7 @@
 // which names its buckets and its pieces, so nothing has to find out whose rows it holds.
 //
 //   1. A job has at most one upload for each run, and at most kMostUploads. The latest to be opened is last,
-//      and the job's claim to disk room is for that one.
+//      and the job claims room for that one. The others lie in the same room, and go when it runs out.
 //   2. No number is used twice under an id, and an upload never changes its run or its shape.
 //   3. A committed job has only the upload that its commit has sealed. One of data format 2 has none.
 //

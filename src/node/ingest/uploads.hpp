@@ -146,7 +146,6 @@ class Uploads {
 
   Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max());
   pb::Job seal(const pb::Job& open_job, Submission submission);
-  void erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays);
   void close_load_case(const Submission& submission);
   pb::Job commit_again(pb::Job job, const Submission& submission);
   bool has_share(const pb::Job& job, const MatrixParts& parts, const pb::Share& share);

@@ -379,9 +379,11 @@ Status Claims::find_room(const pb::Job& job, const pb::Claim& claim, const Line&
 
 // An upload's waiting pieces lie in the room that it claims, and make way for its parts.
 Bytes Claims::room_of_pieces(const pb::Job& job, const pb::Claim& claim) {
-  if (job.state() != pb::UPLOADING || !job.sent_in_pieces() || job.uploads().empty()) return 0;
-  return 2 * std::min(staged_bytes(rpc_, directory_, job.id(), job.uploads().rbegin()->number(), 0),
-                      claim.matrix_size());
+  if (job.state() != pb::UPLOADING || !job.sent_in_pieces()) return 0;
+  Bytes staged = 0;
+  for (const pb::Upload& upload : job.uploads())
+    staged += staged_bytes(rpc_, directory_, job.id(), upload.number(), 0);
+  return 2 * std::min(staged, claim.matrix_size());
 }
 
 void Claims::take_turn_to_measure(const std::string& id) {

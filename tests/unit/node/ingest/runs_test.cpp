@@ -244,6 +244,26 @@ TEST_F(Runs, AnIdThatHasComeFreeTakesNothingOfItsEarlierSenders) {
   });
 }
 
+TEST_F(Runs, AWorkerThatWakesLateErasesNothingOfTheJobThatHasTheIdByThen) {
+  cluster.run([&] {
+    send(own, 0, 32, true), send(other, 0, 32, true);
+    other.submission.rereadable = true;
+    ASSERT_TRUE(cluster.commit("a1", other)->has_provisional());
+    sleep_for(Seconds(0.001));
+    cluster.world.node("a1").pause();
+    const auto unbind = [](pb::Job& job) { return control::unbind(job), Status(); };
+    cluster.at("b1", [&](Worker& w) { return w.table().update("job", unbind); }).value();
+    cluster.upload("b1", own).value();
+    const pb::Job job = cluster.commit("b1", own).value();
+    ASSERT_FALSE(job.has_provisional());
+
+    cluster.world.node("a1").resume();
+    sleep_for(Seconds(30));
+    EXPECT_EQ(cluster.at("b1", [&](Worker& w) { return w.store().inventory(job.matrix().bucket()); })->size(),
+              32u);
+  });
+}
+
 TEST_F(Runs, SharesByHomeStayWhenWorkersComeAndGo) {
   const auto plan = [&] {
     const Sender sender{.run = "own", .by_homes = true};

@@ -264,7 +264,7 @@ TEST_P(Pieces, ThoseThatAgreeWithAWholePartNeedBeComparedOnlyOnce) {
   cluster.run([&] {
     put("c1", columns(7, 9)).value();
     cluster.upload("a1", system).value();
-    cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); }).value();
+    cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job", "run"); }).value();
     await_stored_parts();
     expect_the_whole_matrix("c1");
   });
@@ -284,7 +284,7 @@ TEST_P(Pieces, ACommitOfThemDoesNotTakeTheJobOfARivalThatNamedItsParts) {
 TEST_P(Pieces, AnAcknowledgedJobWhoseInputIsLostTakesThemAgain) {
   cluster.run([&] {
     cluster.upload("a1", system).value();
-    cluster.commit("a1", system).value();
+    commit("a1").value();
     wipe_and_restart({"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"});
     ASSERT_TRUE(world::eventually([&] {
       return cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); })->takes_parts_again();

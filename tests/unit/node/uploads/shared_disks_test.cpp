@@ -256,6 +256,7 @@ TEST_F(WaitingPieces, OfAnEarlierShapeMakeWayForTheNewOne) {
   cluster.run([&] {
     leave_pieces();
     begin_run("second");
+    create("ann/job", {kOrder}).value();
     EXPECT_TRUE(is_taken(System("ann/job", kOrder + 1, 1)));
     EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
@@ -307,6 +308,7 @@ TEST_F(AbandonedPieces, MakeWayForTheSameMatrixInWholeParts) {
   cluster.run([&] {
     leave_pieces();
     begin_run("second");
+    create("ann/job", {kOrder}).value();
     ASSERT_TRUE(is_taken(first));
     EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
@@ -316,6 +318,7 @@ TEST_F(AbandonedPieces, MakeWayForAnotherMatrixInWholeParts) {
   cluster.run([&] {
     leave_pieces();
     begin_run("second");
+    create("ann/job", {kOrder}).value();
     ASSERT_TRUE(is_taken(System("ann/job", kOrder, 2)));
     EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
@@ -325,8 +328,10 @@ TEST_F(AbandonedPieces, MakeWayForPiecesThatAreCutDifferently) {
   cluster.run([&] {
     leave_pieces();
     begin_run("second");
+    create("ann/job", {kOrder}).value();
     std::ignore = put_columns(first, 1, kSent);
     begin_run("third");
+    create("ann/job", {kOrder}).value();
     ASSERT_TRUE(succeeds_in_time([&] {
       for (Index column = 0; column < kSent; column += 100) put_columns(first, column, column + 100).value();
     }));
@@ -339,8 +344,10 @@ TEST_F(AbandonedPieces, MakeWayThoughAllPiecesFitAndOnlyTheirPartsDoNot) {
   cluster.run([&] {
     leave_pieces();
     begin_run("second");
+    create("ann/job", {kOrder}).value();
     put_columns(first, 1, kSent).value();
     begin_run("third");
+    create("ann/job", {kOrder}).value();
     EXPECT_TRUE(succeeds_in_time([&] {
       for (Index column = 0; column < kSent; column += 100) put_columns(first, column, column + 100).value();
       finish().value();
@@ -604,8 +611,9 @@ TEST_F(StayingSender, AnAbandonedUploadsLargeBMakesWayToo) {
   const Buffer b = Buffer::copy_of(std::string(shape.rhs_size(), '1'));
   resize_disks(4.7);
   cluster.run([&] {
+    run = "abandoned";
     create("ann/large", shape, {}, {.rereadable = true}).value();
-    const Part part{"ann/large", shape, 0, sha256(b.view()), b};
+    const Part part{"ann/large", shape, 0, sha256(b.view()), b, std::exchange(run, "")};
     cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(part); }).value();
     send(large);
     cluster.commit("a1", large).value();

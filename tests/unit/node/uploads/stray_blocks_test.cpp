@@ -24,10 +24,10 @@ TEST(StrayBlocks, OneWithANegativeIndexIsNotTakenForAPart) {
   });
 }
 
-// With two copies of each part, and a commit that does not wait for the acknowledgement.
-class StraysOfAProvisionalJob : public testing::Test {
+// With two copies of each part, and a commit that need not wait for the acknowledgement.
+class Strays : public testing::Test {
  protected:
-  StraysOfAProvisionalJob() {
+  Strays() {
     cluster.settings.defer_parity_from_n = 0;
     second.submission.rereadable = true;
     second.submission.options.set_method(pb::LOW_RANK);
@@ -60,43 +60,12 @@ class StraysOfAProvisionalJob : public testing::Test {
   std::string bucket;
 };
 
-TEST_F(StraysOfAProvisionalJob, AWorkerThatWakesLateErasesNothingOfTheJobThatHasTheIdByThen) {
+// So its id cannot come free and go to the parts that are being erased.
+TEST_F(Strays, AreErasedOnlyOfAJobThatItsCommitHasAcknowledged) {
   cluster.run([&] {
     upload(first), upload(second);
-    // More than one message takes, and ahead of the parts.
-    cluster
-        .at("a1",
-            [&](Worker& worker) {
-              return for_each_index(600, 64, [&](Index i) {
-                const Buffer bytes = Buffer::copy_of(std::to_string(i));
-                worker.store().put({bucket, -1, sha256(bytes.view())}, bytes).value();
-              });
-            })
-        .value();
-    ASSERT_TRUE(cluster.commit("a1", second)->has_provisional());
-    sleep_for(Seconds(0.001));
-    cluster.world.node("a1").pause();
-    const auto unbind = [](pb::Job& job) {
-      return job.has_provisional() ? control::unbind(job) : void(), Status();
-    };
-    ASSERT_EQ(cluster.at("b1", [&](Worker& w) { return w.table().update("job", unbind); })->state(),
-              pb::UPLOADING);
-    cluster.upload("b1", first).value();
-    ASSERT_FALSE(cluster.commit("b1", first)->has_provisional());
-
-    cluster.world.node("a1").resume();
-    sleep_for(Seconds(30));
-    EXPECT_EQ(stored_parts_of(first), std::ssize(first.parts));
-  });
-}
-
-TEST_F(StraysOfAProvisionalJob, TheyAreErasedOnceItIsAcknowledged) {
-  cluster.run([&] {
-    upload(first), upload(second);
-    ASSERT_TRUE(cluster.commit("a1", second)->has_provisional());
+    ASSERT_TRUE(control::is_acknowledged(cluster.commit("a1", second).value()));
     EXPECT_TRUE(world::eventually([&] { return stored_parts_of(first) == 0; }));
-    EXPECT_FALSE(
-        cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); })->has_provisional());
     EXPECT_EQ(stored_parts_of(second), std::ssize(second.parts));
   });
 }
