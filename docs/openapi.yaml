@@ -782,6 +782,7 @@ components:
       properties:
         name: {type: string}
         admin: {type: boolean}
+        had_token: {type: boolean, description: "Whether the user has a token, or ever had one."}
         quota: {$ref: "#/components/schemas/Amounts"}
         usage: {$ref: "#/components/schemas/Amounts"}
         tokens:

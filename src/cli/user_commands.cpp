@@ -112,11 +112,11 @@ void add_user(Invocation& invocation, const Options& options) {
   issue_token(invocation, options, [&](Failover& cluster) {
     const auto earlier = cluster.call({"GET", user_path(options.name)});
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
-    if (earlier && !earlier->at("tokens").empty()) {
+    if (earlier && earlier->value("had_token", true)) {
       throw Failure(
           error(Code::conflict, "there is a user {0} already; try `farsolve token add {0}`", options.name));
     }
-    // Without a token, the user may be left from an attempt that was cut short, or be somebody who has gone.
+    // A user who never had a token is left from an attempt that was cut short.
     if (earlier && earlier->at("admin") && !options.admin.has_value()) {
       throw Failure(error(Code::conflict,
                           "there is an admin {0} already, without a token; add --admin or --no-admin, or try "

@@ -67,12 +67,26 @@ def test_a_token_in_place_of_a_name_is_refused_and_reaches_no_voter(cluster: Clu
 
 
 def test_a_new_user_does_not_inherit_the_rights_of_an_admin_without_tokens(cluster: Cluster) -> None:
-    name = "former-admin"
-    cluster.ask("token", "revoke", name, cluster.ask("user", "add", name, "--admin")["token_id"])
+    name = "half-made-admin"
+    assert cluster.request("PUT", f"/v1/users/{name}", {"admin": True}).status == 200
     assert cluster.run("user", "add", name).code == 4
     assert cluster.ask("token", "list", name)["tokens"] == []
     token = cluster.ask("user", "add", name, "--no-admin")["token"]
     assert cluster.request("GET", "/v1/users", token=token).status == 403
+
+
+def test_a_name_that_was_somebodys_is_given_to_no_newcomer(cluster: Cluster, example: Example) -> None:
+    (owner, user), (idle, _) = new_user(cluster), new_user(cluster)
+    user.solve(example("random", 60), id="model")
+    cluster.ask("token", "revoke", owner, user.ask("whoami")["tokens"][0]["id"])
+    assert cluster.run("user", "add", owner).code == 4
+    for name in owner, idle:
+        cluster.ask("user", "remove", name)
+        again = cluster.run("user", "add", name)
+        assert again.code == 4 and "was another user's" in again.stderr
+        assert cluster.request("PUT", f"/v1/users/{name}", {"admin": False}).status == 409
+        assert cluster.run("token", "add", name).code == NOT_ALLOWED
+    assert cluster.status(f"{owner}/model")["state"] == "solved"
 
 
 def test_a_token_without_its_prefix_is_not_in_the_audit_log(cluster: Cluster) -> None:

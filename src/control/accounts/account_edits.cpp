@@ -29,6 +29,16 @@ void erase_where(Items& items, Condition condition) {
   items.erase(std::remove_if(items.begin(), items.end(), condition), items.end());
 }
 
+// Those whose digest begins so.
+void drop_tokens(pb::Accounts& accounts, const std::string& start) {
+  for (pb::User& user : *accounts.mutable_users()) {
+    const int before = user.tokens_size();
+    erase_where(*user.mutable_tokens(),
+                [&](const pb::Token& token) { return token.sha256().starts_with(start); });
+    if (user.tokens_size() < before) user.set_lost_a_token(true);
+  }
+}
+
 void keep_a_way_in(const pb::Accounts& accounts) {
   const auto can_manage = [](const pb::User& user) { return user.admin() && user.tokens_size() > 0; };
   if (std::ranges::any_of(accounts.users(), can_manage)) return;
@@ -38,6 +48,7 @@ void keep_a_way_in(const pb::Accounts& accounts) {
 void check_room(const pb::Accounts& accounts) {
   pb::Accounts only_users;
   *only_users.mutable_users() = accounts.users();
+  *only_users.mutable_former_names() = accounts.former_names();
   if (only_users.ByteSizeLong() < kMaxAccountsSize) return;
   throw Failure(error(Code::invalid, "there are too many users and tokens; remove some"));
 }
@@ -46,9 +57,7 @@ void check_room(const pb::Accounts& accounts) {
 void retire(pb::Accounts& accounts, const std::string& id) {
   const std::string start = from_hex(id).value();
   if (!is_retired(accounts, start)) accounts.add_retired(start);
-  for (pb::User& user : *accounts.mutable_users())
-    erase_where(*user.mutable_tokens(),
-                [&](const pb::Token& token) { return token_id(token.sha256()) == id; });
+  drop_tokens(accounts, start);
 }
 
 bool is_token_id(const std::string& id) {
@@ -74,6 +83,12 @@ Status check_user_name(const std::string& name) {
       kMaxNameLength);
 }
 
+Error name_is_spent(const std::string& name) {
+  return error(Code::conflict,
+               "the name {} was another user's, and jobs, shares and logs still go by it; choose another",
+               name);
+}
+
 bool is_retired(const pb::Accounts& accounts, const Digest& token) {
   return std::ranges::any_of(accounts.retired(),
                              [&](const std::string& start) { return token.starts_with(start); });
@@ -86,9 +101,7 @@ bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
   for (const std::string& start : other.retired()) {
     if (!known.insert(start).second) continue;
     accounts.add_retired(start);
-    for (pb::User& user : *accounts.mutable_users())
-      erase_where(*user.mutable_tokens(),
-                  [&](const pb::Token& token) { return token.sha256().starts_with(start); });
+    drop_tokens(accounts, start);
   }
   return accounts.retired_size() > before;
 }
@@ -97,6 +110,7 @@ pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
   check_user_name(name).value();
   if (name == kEveryone) throw Failure(error(Code::invalid, "the name {} stands for all users", name));
   if (std::ranges::count(accounts.users(), name, &pb::User::name) == 0) {
+    if (std::ranges::count(accounts.former_names(), name) > 0) throw Failure(name_is_spent(name));
     check_room(accounts);
     accounts.add_users()->set_name(name);
   }
@@ -118,6 +132,7 @@ void remove_user(pb::Accounts& accounts, const std::string& name) {
       found != accounts.users().end()) {
     const pb::User removed = *found;
     for (const pb::Token& token : removed.tokens()) retire(accounts, token_id(token.sha256()));
+    if (found->lost_a_token()) accounts.add_former_names(name);
   }
   erase_where(*accounts.mutable_users(), [&](const pb::User& user) { return user.name() == name; });
   keep_a_way_in(accounts);

@@ -12,12 +12,14 @@ namespace farsolve::control {
 inline constexpr char kEveryone[] = "everyone";
 
 Status check_user_name(const std::string& name);
+// A name stands for one person for good, since jobs, shares and logs know a user by nothing else.
+Error name_is_spent(const std::string& name);
 // Whether the token with this digest was ever revoked, alone or with its user.
 bool is_retired(const pb::Accounts& accounts, const Digest& token);
 // Revokes what the other copy has revoked. Returns whether any of that was news.
 bool retire_too(pb::Accounts& accounts, const pb::Accounts& other);
 
-// Adds the user if need be.
+// Adds the user if need be, but never under a former user's name.
 pb::User& enrol(pb::Accounts& accounts, const std::string& name);
 void set_admin(pb::Accounts& accounts, const std::string& name, bool admin);
 void remove_user(pb::Accounts& accounts, const std::string& name);

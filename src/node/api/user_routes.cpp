@@ -3,6 +3,7 @@
 #include "control/accounts/account_edits.hpp"
 #include "control/accounts/overlooked_accounts.hpp"
 #include "control/jobs/quota.hpp"
+#include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
 #include "node/api/api.hpp"
 #include "node/api/versioned_change.hpp"
@@ -27,7 +28,8 @@ Json user_document(const pb::User& user) {
   return {{"name", user.name()},
           {"admin", user.admin()},
           {"quota", amounts(limit(user.max_stored_bytes()), limit(user.max_unfinished_jobs()))},
-          {"tokens", tokens}};
+          {"tokens", tokens},
+          {"had_token", user.lost_a_token() || !tokens.empty()}};
 }
 
 // Null is no limit, which the accounts have as zero.
@@ -43,6 +45,14 @@ void apply_user_document(const Json& document, const std::string& name, pb::Acco
   if (quota.contains("stored_bytes")) user.set_max_stored_bytes(parse_limit(quota["stored_bytes"]));
   if (quota.contains("unfinished_jobs")) user.set_max_unfinished_jobs(parse_limit(quota["unfinished_jobs"]));
   if (document.contains("admin")) control::set_admin(accounts, name, document["admin"]);
+}
+
+// Before data format 3 a removed user's name was not recorded, so only the jobs can tell of it.
+void check_no_job_knows(Worker& worker, const std::string& name) {
+  const auto knows_it = [&](const pb::Job& job) {
+    return owner_of(job.id()) == name || std::ranges::count(job.shared_with(), name) > 0;
+  };
+  if (!worker.table().list_after("", 1, knows_it)->empty()) throw Failure(control::name_is_spent(name));
 }
 
 const std::string& self_or_managed(const HttpRequest& request) {
@@ -104,7 +114,9 @@ HttpReply Api::put_user(const HttpRequest& request) {
   const Document document = read_document(request);
   const std::string& name = request.path[2];
   change_user(worker_, request, document.json.dump(), [&](pb::Accounts& all) {
+    const int before = all.users_size();
     apply_user_document(document.json, name, all);
+    if (all.users_size() > before) check_no_job_knows(worker_, name);
   }).value();
   return describe_user(name);
 }

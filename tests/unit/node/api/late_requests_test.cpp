@@ -238,6 +238,18 @@ TEST_F(LateRequests, ARequestThatChangesNothingStillFailsEarlierConditions) {
   });
 }
 
+TEST_F(LateRequests, ANameThatOnlyJobsRememberDoesNotComeBack) {
+  run([&] {
+    cluster.upload("a1", System("ann/job", 2, 1)).value();
+    send("b1", {"PUT", "/v1/jobs/job/shares/bob"}).value();
+    const auto forget_bob = [](pb::Accounts& all) { all.mutable_users()->RemoveLast(); };
+    cluster.at("a1", [&](Worker& worker) { return worker.accounts().change(forget_bob); }).value();
+    for (const std::string name : {"ann", "bob"})
+      EXPECT_EQ(send("b1", {"PUT", "/v1/users/" + name, "{}"}).error().code, Code::conflict) << name;
+    EXPECT_TRUE(send("b1", {"PUT", "/v1/users/an", "{}"}));
+  });
+}
+
 TEST_F(LateRequests, ATokenDoesNotComeBack) {
   run([&] {
     const Call add{"POST", "/v1/users/bob/tokens", Json{{"sha256", to_hex(sha256("another"))}}.dump()};

@@ -532,7 +532,7 @@ TEST_P(LostVotersAfterGrowth, NothingThatWasTakenAwayBetweenTheRecoveriesComesBa
     grow_lose_and_force();
     for (const char* user : {"removed", "renewed", "ann"})
       change([&](pb::Accounts& all) { control::remove_user(all, user); });
-    give_token("renewed", "renewed 3");
+    EXPECT_THROW(give_token("renewed", "renewed 3"), Failure);
     revoke("revoked", "revoked 1"), revoke("guessed", "guessed 2");
     change([&](pb::Accounts& all) { control::set_admin(all, "demoted", false); });
     expect_all_back_with_the_newcomers();
@@ -540,7 +540,7 @@ TEST_P(LostVotersAfterGrowth, NothingThatWasTakenAwayBetweenTheRecoveriesComesBa
       for (const char* label : {"ann", "removed 1", "removed 2", "renewed 1", "renewed 2", "revoked 1",
                                 "revoked 2", "guessed 2", "demoted 2"})
         EXPECT_THAT(callers(label), ElementsAre("nobody")) << label;
-      EXPECT_THAT(callers("renewed 3"), ElementsAre("renewed"));
+      EXPECT_THAT(callers("renewed 3"), ElementsAre("nobody"));
       EXPECT_THAT(callers("demoted 1"), ElementsAre("demoted"));
     }
   });
