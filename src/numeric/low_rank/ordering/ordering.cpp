@@ -1,16 +1,9 @@
 #include "numeric/low_rank/ordering/ordering.hpp"
 
-#include <metis.h>
-
-#include <mutex>
 #include <queue>
 
 #include "numeric/low_rank/compression/compression.hpp"
-
-// METIS calls these to take over SIGTERM and SIGABRT while it works, with handlers that jump out of whichever
-// thread gets the signal. Ours take their place.
-extern "C" [[gnu::visibility("default")]] int gk_sigtrap() { return 1; }
-extern "C" [[gnu::visibility("default")]] int gk_siguntrap() { return 1; }
+#include "numeric/low_rank/ordering/partition.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -96,11 +89,6 @@ class Matching {
   Index effort_left_;
 };
 
-// Undirected and unweighted: weights gave higher ranks.
-struct Graph {
-  std::vector<int> starts, targets;
-};
-
 Graph graph_of(std::span<const Neighbour> neighbours, const std::vector<Index>& row_of) {
   const Index n = std::ssize(row_of);
   std::vector<std::vector<int>> lists(n);
@@ -118,19 +106,6 @@ Graph graph_of(std::span<const Neighbour> neighbours, const std::vector<Index>& 
     graph.starts.push_back(int(graph.targets.size()));
   }
   return graph;
-}
-
-// The cluster of each vertex. Clusters with nearby numbers lie near each other.
-std::vector<int> partition(Graph& graph, int clusters) {
-  static std::mutex one_at_a_time;  // METIS seeds and draws from the process's one rand()
-  const std::lock_guard lock(one_at_a_time);
-  int n = int(graph.starts.size()) - 1, constraints = 1, cut = 0;
-  std::vector<int> cluster_of(n);
-  const int outcome =
-      METIS_PartGraphKway(&n, &constraints, graph.starts.data(), graph.targets.data(), nullptr, nullptr,
-                          nullptr, &clusters, nullptr, nullptr, nullptr, &cut, cluster_of.data());
-  require(outcome == METIS_OK, "a well-formed graph can be partitioned");
-  return cluster_of;
 }
 
 // The entries that lie outside the diagonal tiles, among each row's largest.
@@ -159,6 +134,7 @@ Tiling choose_tiling(std::span<const Neighbour> neighbours, Index width) {
   const std::vector<Index>& row_of = matching.row_of_column();
   Graph graph = graph_of(neighbours, row_of);
   std::vector<int> cluster_of = partition(graph, int(natural.blocks()));
+  if (cluster_of.empty()) return natural;  // any order gives the right x
   // Constraints have no place, and would raise the ranks of any strip that they joined.
   for (const Index column : matching.unmatched()) cluster_of[column] = int(natural.blocks());
 
