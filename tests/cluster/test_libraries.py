@@ -141,6 +141,20 @@ def test_one_program_gets_the_same_answers_from_scalapack_and_after_relinking() 
                                rtol=0, atol=1e-9)
 
 
+def test_after_the_stand_in_a_program_gets_the_right_x_or_an_error_and_nans() -> None:
+    run(f"mpif90.mpich -c {CALLERS}/after_gesv.f90 -o gesv.o")
+    theirs = gesv_cases("-lscalapack-mpich")
+    ours = gesv_cases("$(pkg-config --libs farsolve-scalapack) -lscalapack-mpich")
+    for name in "complex-N", "complex-T", "complex-c", "without-loads", "transposed", "copied", "own-getrs":
+        for info, error in ours[name], theirs[name]:
+            assert info == 0 and abs(error) < 1e-9, name
+    for name, info in {"part": -4, "scaled": -4, "gecon": -3, "getri": -2}.items():
+        assert ours[name][0] == info and np.isnan(ours[name][1]), name
+    assert np.isnan(ours["pivot"][1])
+    for name in "own-gecon", "own-getri":
+        assert ours[name][0] == 0 and ours[name][1] == pytest.approx(theirs[name][1])
+
+
 def test_the_stand_in_sets_info_and_says_why_if_it_has_no_cluster() -> None:
     outcome = run(f"unset FARSOLVE_CONFIG; {EXAMPLES['circle_scalapack.f90']}", 1)
     assert "set FARSOLVE_CONFIG" in outcome.stderr and "pdgesv failed" in outcome.stderr
