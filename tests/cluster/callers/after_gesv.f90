@@ -16,7 +16,7 @@ program after_gesv
   call blacs_gridinfo(context, nprow, npcol, myrow, mycol)
   rows = numroc(m, nb, myrow, 0, nprow)
   call descinit(desc, m, m, nb, nb, 0, 0, context, rows, info)
-  whole = reshape([((cmplx(sin(real(i*i*j + j, dp)), cos(real(i*j*j, dp)), dp), i=1, n), j=1, n)], [n, n])
+  whole = reshape([((cmplx(sin(real(i*i*j + 3*j*j + i, dp)), cos(real(i*j*j, dp)), dp), i=1, n), j=1, n)], [n, n])
   x = [(cmplx(i, -1, dp), i=1, n)]
 
   z = spread_out(whole)
@@ -36,7 +36,7 @@ program after_gesv
   call solve("without-loads", "N", n, whole)
   a = 2*before
   call pdgesv(n, 1, a, first, first, desc, pivots, b, first, first, desc, info)
-  if (any(before == 7 .neqv. a == 7)) error stop "entries outside A were changed"
+  if (any(before == 7 .neqv. a == 14)) error stop "entries outside A were changed"
   call solve("transposed", "Conjugate", n, 2*transpose(whole))
   a = copy
   call solve("copied", "N", n, whole)
