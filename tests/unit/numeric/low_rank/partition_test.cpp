@@ -38,7 +38,8 @@ std::vector<int> partition_a_ring(std::function<void()> meanwhile = {}) {
 
 TEST(Partition, LeavesSigtermToTheProgram) {
   static volatile std::sig_atomic_t heard;
-  int sent = heard = 0;
+  heard = 0;
+  int sent = 0;
   const auto usual = std::signal(SIGTERM, [](int) { heard = heard + 1; });
   const std::vector<int> clusters = partition_a_ring([&] { ++sent, std::raise(SIGTERM); });
   std::signal(SIGTERM, usual);
