@@ -62,6 +62,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   std::optional<Instant> failing_since;
   Instant outage_since = Instant::max();
   for (Index failures = 0;; ++failures) {
+    if (stop_.stop_requested()) throw Stopped();
     check_headroom(0);
     const Instant started = now();
     Choice choice{choose_known(preferred)};
@@ -202,8 +203,8 @@ Result<Json> Failover::ask(Worker& worker, const Request& request) {
 }
 
 bool Failover::is_alive(Worker& worker, Seconds timeout) {
-  return worker.liveness.is_alive(timeout,
-                                  [&] { return health_of(worker.endpoint.address, login_, timeout).ok(); });
+  return worker.liveness.is_alive(
+      timeout, [&] { return health_of(worker.endpoint.address, login_, timeout, stop_.get_token()).ok(); });
 }
 
 Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
@@ -221,7 +222,8 @@ Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
   for (auto connection = idle_.take(address);; connection = nullptr) {
     const bool reused = connection != nullptr;
     if (!reused) connection = std::make_unique<Connection>(address, login_);
-    auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting});
+    auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting, stop_.get_token()});
+    if (stop_.stop_requested()) throw Stopped();
     if (!reply && reused && !gave_up) continue;  // the worker closes idle connections
     if (reply) idle_.keep(address, std::move(connection));
     return reply;

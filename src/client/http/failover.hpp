@@ -19,6 +19,9 @@
 
 namespace farsolve::client {
 
+// It is no Failure, so nothing takes it for a reason to try again.
+struct Stopped : std::exception {};
+
 // Gets each request answered by some worker. A slow worker is told from a silent one by asking for its
 // health on the side, so no request needs a long timeout. Any number of threads may use it.
 class Failover {
@@ -33,6 +36,8 @@ class Failover {
   // Tries `preferred`, then its site, then the rest. Returns the reply's document, or the service's error.
   // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
   Result<Json> call(const Request& request, const Endpoint& preferred = {});
+  // Makes every call throw Stopped: at once those that are under way, and all later ones.
+  void stop() { stop_.request_stop(); }
   // Makes the next call look afresh for a worker that has a quorum.
   void look_again();
   // While the result lives, a call tells `observer` why it has been kept waiting by an outage for some
@@ -72,6 +77,7 @@ class Failover {
   std::atomic<bool> under_way_ = false;  // some call has succeeded
   std::atomic<Index> outages_seen_ = 0;
   std::function<void(const std::string&)> on_outage_;
+  std::stop_source stop_;
   std::mutex mutex_;
   std::deque<Worker> workers_;
   std::shared_future<Choice> discovery_;  // the one under way, if any
