@@ -4,14 +4,12 @@
 #include "clients/c/farsolve.h"
 #pragma GCC visibility pop
 
-#include <openssl/crypto.h>
 #include <pthread.h>
 
-#include <boost/beast/http/field.hpp>
-#include <cfenv>
 #include <cstring>
 
 #include "client/jobs.hpp"
+#include "clients/c/entry.hpp"
 #include "clients/c/open_job.hpp"
 #include "clients/c/out_of_memory.hpp"
 #include "core/fork_guard.hpp"
@@ -23,17 +21,6 @@ namespace {
 // So that no small number, such as a variable that was never set, is a handle.
 constexpr farsolve_job kFirstHandle = 0x6661727300000001;
 constexpr Index kLargestStride = Index(1) << 38;
-
-thread_local std::string message;
-thread_local bool lacked_memory = false;  // then there may be none for a message either
-
-struct Singular {
-  std::string why;
-};
-
-void check(bool holds, const char* otherwise) {
-  if (!holds) throw Failure({Code::invalid, otherwise});
-}
 
 class Handles {
  public:
@@ -87,67 +74,10 @@ Handles* own_handles = nullptr;
 });
 
 Handles& handles() {
+  prepare_process();
   const ForkGuard guard;
-  [[maybe_unused]] static const bool started = [] {
-    check_headroom(0);
-    // A program may exit while blocks are being sent, and those threads use OpenSSL.
-    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-    // Beast would make its table of names on first use, under no guard.
-    boost::beast::http::to_string(boost::beast::http::field::host);
-    own_handles = new Handles(kFirstHandle);
-    return true;
-  }();
+  [[maybe_unused]] static const bool made = (own_handles = new Handles(kFirstHandle));
   return *own_handles;
-}
-
-// The caller's rounding mode would change the numbers that are read from a reply, such as the time that tells
-// one job from another. So a call, and each thread that it starts, has the default one, and no traps.
-class OwnArithmetic {
- public:
-  OwnArithmetic() { enter(); }
-  ~OwnArithmetic() { leave(); }
-
-  static void enter() { std::fegetenv(&callers_), std::fesetenv(FE_DFL_ENV); }
-  static void leave() { std::fesetenv(&callers_); }
-
- private:
-  static inline thread_local std::fenv_t callers_;
-};
-
-// For a callback.
-struct CallersArithmetic {
-  CallersArithmetic() { OwnArithmetic::leave(); }
-  ~CallersArithmetic() { OwnArithmetic::enter(); }
-};
-
-template <class Body>
-int as_code(Body body) noexcept try {
-  const OwnArithmetic arithmetic;
-  lacked_memory = false;
-  try {
-    std::string warning;
-    if constexpr (std::is_void_v<decltype(body())>) {
-      body();
-    } else {
-      warning = body();
-    }
-    message = warning;
-    return FARSOLVE_OK;
-  } catch (const Failure& failure) {
-    message = failure.error.message;
-    return failure.error.code == Code::incomplete ? FARSOLVE_INCOMPLETE : exit_code_of(failure.error.code);
-  } catch (const Singular& singular) {
-    message = singular.why;
-    return FARSOLVE_SINGULAR;
-  } catch (const std::bad_alloc&) {
-    throw;
-  } catch (const std::exception& problem) {
-    message = fmt::format("the call could not be completed: {}", problem.what());
-    return FARSOLVE_UNAVAILABLE;
-  }
-} catch (const std::bad_alloc&) {
-  lacked_memory = true;
-  return FARSOLVE_UNAVAILABLE;
 }
 
 std::string text_or_empty(const char* text) { return text ? text : ""; }

@@ -8,11 +8,10 @@ The functions here use the cluster that $FARSOLVE_CONFIG names. A Client can nam
 from numpy.linalg import LinAlgError
 from scipy.linalg import LinAlgWarning
 
-from .client import Client, attach, estimate, solve, submit
+from .client import Client, attach, estimate, share_of_rows, solve, submit
 from .errors import (Error, IdTaken, Inaccurate, InvalidInput, JobCancelled, JobFailed, NoSuchJob, NotAllowed,
                      OverQuota, SingularMatrix, Timeout, Unavailable)
 from .job import Job
-from .parts import share_of_rows
 from .status import Attempt, Recovery, Status
 
 __version__ = "0.1.0"

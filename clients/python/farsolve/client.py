@@ -2,36 +2,37 @@
 
 from __future__ import annotations  # or help() would spell out every alias
 
+from collections.abc import Iterator
 from contextlib import ExitStack
 from urllib.parse import urlencode
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from .config import PathLike
+from . import library
+from .arrays import Array, travels_as
 from .deadline import Deadline
 from .errors import InvalidInput, concerning
-from .failover import Json
-from .inputs import Matrix, Numbers, on_own_rows, on_stored_matrix, open_share, open_system
-from .job import Job, Method, Precision, Session, acknowledge, job_options
-from .progress import ProgressBar
-from .rows import Array, travels_as
-from .status import Status, status_of_withheld
-from .upload import Sent, Uploader
+from .inputs import Matrix, Numbers, open_columns, open_matrix
+from .job import Job, Method, Precision, acknowledge, job_options
+from .session import Session
+from .sources import PathLike, Source
+from .status import Json, Status, status_of_withheld
 
 JOBS_PER_PAGE = 1000
 
 
-def _latest(shares: list[tuple[tuple[int, str], list[Sent]]]) -> list[Sent]:
-    """Leaves out the rows that were uploaded again, and those of a matrix of another order or dtype."""
-    latest: list[Sent] = []
-    again: set[int] = set()
-    for shape, sent in reversed(shares):
-        if shape != shares[-1][0]:
-            break
-        latest += [each for each in sent if not again.issuperset(each.rows)]
-        again.update(row for each in sent for row in each.rows)
-    return latest
+def _open_system(a: Matrix, b: Numbers, open_files: ExitStack) -> dict[str, Source]:
+    return {"A": open_matrix(a, open_files), "b": open_columns(b, "b", open_files)}
+
+
+def _empty_answer(a: Source, b: Source, shape: tuple[int, ...], deadline: Deadline) -> Array:
+    known = a.description
+    if "path" in known:
+        known = library.call("describe", sources={"A": a}, deadline=deadline)
+    if "shape" in known and tuple(known["shape"]) != (shape[0], shape[0]):
+        raise InvalidInput(f"b has the wrong length: it has {shape[0]} rows, and A is {known['shape']}")
+    return np.empty(shape, np.result_type(known["dtype"], b.dtype))
 
 
 class Client:
@@ -40,9 +41,6 @@ class Client:
     def __init__(self, config: PathLike | None = None, *, via: str | None = None,
                  progress: bool | None = None) -> None:
         self._session = Session(config, via, progress)
-        self._cluster = self._session.cluster
-        # By id, for the commit: what each upload() has sent, with A's order and dtype.
-        self._shares: dict[str, list[tuple[tuple[int, str], list[Sent]]]] = {}
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
@@ -51,9 +49,9 @@ class Client:
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, label)
         with ExitStack() as open_files:
-            system = open_system(a, b, open_files)
-            if system.b.size == 0:
-                return np.empty_like(system.b, system.dtype)
+            system = _open_system(a, b, open_files)
+            if 0 in (shape := system["b"].shape or ()):
+                return _empty_answer(system["A"], system["b"], shape, deadline)
             job = acknowledge(self._session, id, system, options, deadline)
         return job.result(deadline.remaining_s())
 
@@ -64,7 +62,7 @@ class Client:
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, label)
         with ExitStack() as open_files:
-            job = acknowledge(self._session, id, open_system(a, b, open_files), options, deadline)
+            job = acknowledge(self._session, id, _open_system(a, b, open_files), options, deadline)
         return job
 
     def attach(self, id: str) -> Job:
@@ -78,7 +76,7 @@ class Client:
         """As farsolve.estimate."""
         query = {"n": n, "rhs_count": rhs_count, "dtype": travels_as(np.dtype(dtype), "A").name,
                  "method": method, "precision": precision}
-        return self._cluster.ask("GET", f"/v1/estimate?{urlencode(query)}", Deadline())
+        return self._get(f"/v1/estimate?{urlencode(query)}")
 
     # `stay` gave x after 83.8 s instead of 97.0 at n = 64,000 on 64 machines (journal/0501). It is off since
     # the call then returns only after a commit made elsewhere. Turn it on for a large matrix, at all its
@@ -96,13 +94,12 @@ class Client:
             raise InvalidInput(f"{rows} is not a run of rows of a matrix with n = {n}; give a slice")
         if not rows:
             return
-        with ExitStack() as open_files, ProgressBar(self._session.progress) as bar:
-            with concerning(id, "It is safe to repeat the call."):
-                share = open_share(a_rows, n, rows, open_files)
-                uploader = Uploader(self._cluster, id, deadline, bar)
-                uploader.upload_share(share, rows, stay)
-        if not stay:
-            self._shares.setdefault(id, []).append(((n, share.dtype.name), uploader.sent()))
+        if stay and isinstance(a_rows, Iterator):
+            raise InvalidInput("to stay, it must be able to read the rows again: give an array or a function")
+        with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
+            self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows),
+                               sources={"A": open_matrix(a_rows, open_files, (len(rows), n))},
+                               stay=bool(stay), deadline=deadline, progress=self._session.progress)
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
@@ -110,19 +107,8 @@ class Client:
         """Adds b to the rows that were uploaded, and returns once the job is acknowledged."""
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, label)
-        status = Job(self._session, id).status()
-        shares = self._shares.get(id, [])
-        # A rival may have opened the upload with another order or dtype since.
-        system = on_own_rows(*shares[-1][0], b) if shares else on_stored_matrix(status, b)
-        sent = _latest(shares)
-        # The commit holds an open upload to the whole parts by itself.
-        forgotten = [each for each in sent if each.created_at_s != status.document["created_at_s"]]
-        if again := [each for each in forgotten if each.header or status.state != "uploading"]:
-            with concerning(id, "It is safe to repeat the call."), ProgressBar(False) as bar:
-                Uploader(self._cluster, id, deadline, bar).stand_by(system, again)
-        own_parts = {each.part: each.digest for each in sent if each.digest}
-        job = acknowledge(self._session, id, system, options, deadline, own_parts)
-        self._shares.pop(id, None)
+        with ExitStack() as open_files:
+            job = acknowledge(self._session, id, {"b": open_columns(b, "b", open_files)}, options, deadline)
         return job
 
     def jobs(self) -> list[Status]:
@@ -135,7 +121,7 @@ class Client:
         after: str | None = ""
         while after is not None:
             query = urlencode({"limit": JOBS_PER_PAGE, "after": after, "withhold": 1})
-            page = self._cluster.ask("GET", f"/v1/jobs?{query}", Deadline())
+            page = self._get(f"/v1/jobs?{query}")
             jobs += page["jobs"]
             withheld += map(status_of_withheld, page.get("withheld", []))
             after = page.get("next")
@@ -143,11 +129,14 @@ class Client:
 
     def cluster(self) -> Json:
         """Sites, nodes, quorum, protection and disk."""
-        return self._cluster.ask("GET", "/v1/cluster", Deadline())
+        return self._get("/v1/cluster")
 
     def close(self) -> None:
         """Closes idle connections. The client and its jobs open new ones when they are used again."""
-        self._cluster.close()
+        self._session.call("close")
+
+    def _get(self, target: str) -> Json:
+        return self._session.call("get", target=target)
 
     def __enter__(self) -> "Client":
         return self
@@ -228,3 +217,12 @@ def estimate(n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64", method
     """The memory, disk and time that such a system would take on this cluster."""
     with Client() as client:
         return client.estimate(n, rhs_count=rhs_count, dtype=dtype, method=method, precision=precision)
+
+
+def share_of_rows(n: int, index: int, count: int, dtype: DTypeLike = "float64") -> range:
+    """An even share of the rows for machine `index` of `count`, from 0. It is made of whole parts."""
+    if n < 1 or not 0 <= index < count:
+        raise InvalidInput(f"there is no share {index} of {count} for n = {n}; they count from 0")
+    height = library.call("rows_per_part", n=int(n), dtype=travels_as(np.dtype(dtype), "A").name)
+    parts = -(-n // height)
+    return range(min(n, parts * index // count * height), min(n, parts * (index + 1) // count * height))

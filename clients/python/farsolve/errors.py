@@ -1,7 +1,5 @@
 """What can go wrong. Each class is also the one that SciPy or Python would raise in its place."""
 
-import signal
-import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -58,27 +56,16 @@ class OverQuota(NotAllowed):
     """Your quota has no room for the job. Delete some, or wait for them to end."""
 
 
-class PartsLost(Unavailable):
-    """The cluster wants some parts again."""
-
-
-class NoSpace(Unavailable):
-    """The upload must wait for disk space."""
-
-
-BY_HTTP_STATUS: dict[int, type[Error]] = {
-    400: InvalidInput, 401: NotAllowed, 403: NotAllowed, 404: NoSuchJob, 409: IdTaken, 410: JobFailed,
-    422: PartsLost, 429: OverQuota, 507: NoSpace,
+BY_CODE: dict[str, type[Error]] = {
+    "invalid": InvalidInput, "unauthenticated": NotAllowed, "denied": NotAllowed, "not_found": NoSuchJob,
+    "conflict": IdTaken, "failed": JobFailed, "over_quota": OverQuota,
 }
 
 
-def is_from_signal_handler(problem: BaseException) -> bool:
-    """An alarm's handler often raises TimeoutError, as a silent socket does."""
-    handlers = (signal.getsignal(number) for number in signal.valid_signals())
-    callables = [getattr(handler, "func", handler) for handler in handlers if callable(handler)]
-    callables += [type(each).__call__ for each in callables]
-    codes = [getattr(each, "__code__", None) for each in callables]
-    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(problem.__traceback__))
+def error_of(code: str, message: str) -> Error:
+    """The codes are the HTTP API's."""
+    is_cancelled = code == "failed" and "cancelled" in message
+    return (JobCancelled if is_cancelled else BY_CODE.get(code, Unavailable))(message)
 
 
 @contextmanager

@@ -2,17 +2,12 @@
 
 from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeVar
-from urllib.parse import quote
 
 from .errors import Inaccurate, JobCancelled, JobFailed, SingularMatrix
-from .failover import Json
 
+Json = dict[str, Any]
 State = Literal["uploading", "queued", "running", "paused", "solved", "failed", "cancelled", "unknown"]
 T = TypeVar("T")
-
-
-def job_path(job_id: str) -> str:
-    return "/v1/jobs/" + quote(job_id, safe="")
 
 
 def _filled(kind: type[T], document: Json) -> T:

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cfenv>
+
+#include "clients/c/farsolve.h"
+#include "core/error.hpp"
+
+// What every function of the library does on its way in and out.
+namespace farsolve::c_library {
+
+inline thread_local std::string message;
+inline thread_local bool lacked_memory = false;  // then there may be none for a message either
+
+struct Singular {
+  std::string why;
+};
+
+inline void check(bool holds, const char* otherwise) {
+  if (!holds) throw Failure({Code::invalid, otherwise});
+}
+
+// Before the first connection. It does its work once.
+void prepare_process();
+
+// The caller's rounding mode would change the numbers that are read from a reply, such as the time that tells
+// one job from another. So a call, and each thread that it starts, has the default one, and no traps.
+class OwnArithmetic {
+ public:
+  OwnArithmetic() { enter(); }
+  ~OwnArithmetic() { leave(); }
+
+  static void enter() { std::fegetenv(&callers_), std::fesetenv(FE_DFL_ENV); }
+  static void leave() { std::fesetenv(&callers_); }
+
+ private:
+  static inline thread_local std::fenv_t callers_;
+};
+
+// For a callback.
+struct CallersArithmetic {
+  CallersArithmetic() { OwnArithmetic::leave(); }
+  ~CallersArithmetic() { OwnArithmetic::enter(); }
+};
+
+template <class Body>
+int as_code(Body body) noexcept try {
+  const OwnArithmetic arithmetic;
+  lacked_memory = false;
+  try {
+    std::string warning;
+    if constexpr (std::is_void_v<decltype(body())>) {
+      body();
+    } else {
+      warning = body();
+    }
+    message = warning;
+    return FARSOLVE_OK;
+  } catch (const Failure& failure) {
+    message = failure.error.message;
+    return failure.error.code == Code::incomplete ? FARSOLVE_INCOMPLETE : exit_code_of(failure.error.code);
+  } catch (const Singular& singular) {
+    message = singular.why;
+    return FARSOLVE_SINGULAR;
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (const std::exception& problem) {
+    message = fmt::format("the call could not be completed: {}", problem.what());
+    return FARSOLVE_UNAVAILABLE;
+  }
+} catch (const std::bad_alloc&) {
+  lacked_memory = true;
+  return FARSOLVE_UNAVAILABLE;
+}
+
+}  // namespace farsolve::c_library

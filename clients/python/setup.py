@@ -1,0 +1,78 @@
+"""Gives the package libfarsolve.so, farsolve-hdf5, and those of their libraries that a machine may lack.
+
+They are built from the checkout around this folder, or taken from the build or installation that
+$FARSOLVE_PREFIX names.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from setuptools import Distribution, setup
+from setuptools.command.build_py import build_py
+
+try:
+    from setuptools.command.bdist_wheel import bdist_wheel
+except ImportError:  # before setuptools 70.1
+    from wheel.bdist_wheel import bdist_wheel
+
+HERE = Path(__file__).resolve().parent
+CHECKOUT = HERE.parent.parent
+CARRIED = ["lib/libfarsolve.so", "bin/farsolve-hdf5"]
+# These must match the rest of the process, and OpenSSL must get the machine's updates.
+THE_MACHINES_OWN = re.compile(r"lib(c|m|dl|rt|pthread|resolv|mvec|stdc\+\+|gcc_s|ssl|crypto|z)\.so")
+MEMORY_PER_COMPILER = 1 << 30
+
+
+def build() -> Path:
+    if not (CHECKOUT / "cmake/for_python.cmake").exists():
+        raise SystemExit("farsolve needs its whole repository to build its C library. Install clients/python "
+                         "from a checkout or a git URL, or set FARSOLVE_PREFIX to a build of this release.")
+    folder = CHECKOUT / "build-python"
+    configure = ["cmake", "-G", "Ninja", "-DFOR_PYTHON=ON", "-S", str(CHECKOUT), "-B", str(folder)]
+    if not shutil.which("cmake") or subprocess.run(configure).returncode:
+        packages = " ".join((HERE / "build-packages.txt").read_text().split())
+        raise SystemExit("farsolve cannot build its C library: CMake, or what it names above, is missing. "
+                         f"On Debian or Ubuntu, run\n    sudo apt-get install {packages}\n"
+                         "or install a wheel, which needs none of them.")
+    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    compilers = max(1, min(len(os.sched_getaffinity(0)), memory // MEMORY_PER_COMPILER))
+    os.environ.setdefault("CMAKE_BUILD_PARALLEL_LEVEL", str(compilers))
+    subprocess.run(["cmake", "--build", folder], check=True)
+    return folder
+
+
+def libraries_of(binary: Path) -> dict[str, str]:
+    listing = subprocess.run(["ldd", binary], capture_output=True, text=True, check=True).stdout
+    found = re.findall(r"^\s*(lib\S+) => (/.+) \(0x", listing, re.MULTILINE)
+    return {name: path for name, path in found if not THE_MACHINES_OWN.match(name)}
+
+
+class BuildWithLibrary(build_py):  # type: ignore[misc]
+    def run(self) -> None:
+        super().run()
+        prefix = Path(os.environ.get("FARSOLVE_PREFIX") or build())
+        package = (HERE if self.editable_mode else Path(self.build_lib)) / "farsolve"
+        for name in CARRIED:
+            if not (prefix / name).exists():
+                raise SystemExit(f"{prefix} has no {name}; correct FARSOLVE_PREFIX, or unset it")
+            shutil.rmtree((package / name).parent, ignore_errors=True)
+            (package / name).parent.mkdir()
+            shutil.copy(prefix / name, package / name)
+            for library, path in libraries_of(prefix / name).items():
+                shutil.copy(path, package / "lib" / library)
+
+
+class WithBinaries(Distribution):  # type: ignore[misc]
+    def has_ext_modules(self) -> bool:
+        return True
+
+
+class WheelForAnyPython(bdist_wheel):  # type: ignore[misc]
+    def get_tag(self) -> tuple[str, str, str]:
+        return "py3", "none", super().get_tag()[2]
+
+
+setup(distclass=WithBinaries, cmdclass={"build_py": BuildWithLibrary, "bdist_wheel": WheelForAnyPython})
