@@ -147,6 +147,7 @@ def checkout(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
         (folder / shared).symlink_to(ROOT / shared)
     monkeypatch.chdir(folder)
     monkeypatch.setenv("PATH", f"{program().parent}:{Path(sys.executable).parent}", prepend=":")
+    monkeypatch.setenv("FARSOLVE_PREFIX", str(folder / "build"))
     monkeypatch.setenv("PIP_NO_INDEX", "1")
     monkeypatch.setenv("PIP_NO_BUILD_ISOLATION", "0")  # pip reads this one backwards
     monkeypatch.setenv("no_proxy", "*")

@@ -861,24 +861,22 @@ for _ in range(4):
 
 def test_nor_does_one_that_is_forked_during_a_handshake_of_the_python_package() -> None:
     assert run_caller("""
-import farsolve, signal, ssl, threading, time
-in_openssl, begun, step = threading.Lock(), threading.Event(), ssl.SSLSocket.do_handshake
-
-def slow_step(secured):
-    with in_openssl:
-        begun.set()
-        time.sleep(0.2)
-        step(secured)
-
-ssl.SSLSocket.do_handshake = slow_step
+import farsolve, signal, threading
 client = farsolve.Client(via="worker1")
-threading.Thread(target=client.jobs).start()
-assert begun.wait(120)
-if os.fork() == 0:
-    signal.alarm(120)
-    client.jobs()
-    os._exit(0)
-assert os.wait()[1] == 0""").returncode == 0
+
+def shake_hands():
+    while True:
+        client.cluster()
+        client.close()
+
+for _ in range(4):
+    threading.Thread(target=shake_hands, daemon=True).start()
+for _ in range(100):
+    if os.fork() == 0:
+        signal.alarm(120)
+        client.cluster()
+        os._exit(0)
+    assert os.wait()[1] == 0""").returncode == 0
 
 
 def test_the_library_holds_at_most_256_mb_for_many_threads_and_two_jobs(

@@ -3,6 +3,7 @@
 import hashlib
 import inspect
 import pickle
+import threading
 import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,8 +18,8 @@ import scipy.sparse
 from common import Example, new_id
 
 import farsolve
-from farsolve.upload import Uploader
-from farsolve_lab import Cluster, System
+from farsolve.progress import ProgressBar
+from farsolve_lab import Cluster, System, wait_until
 from farsolve_lab.system import Array
 
 N = 150
@@ -54,6 +55,7 @@ FORMS: dict[str, Callable[[Array], Any]] = {
     "by columns": np.asfortranarray,
     "strided": lambda a: np.repeat(np.repeat(a, 2, axis=0), 3, axis=1)[::2, ::3],
     "reversed": lambda a: a[::-1, ::-1].copy()[::-1, ::-1],
+    "a field of packed records": lambda a: np.rec.fromarrays([a > 0, a])["f1"],
     "big-endian": lambda a: a.astype(">f8"),
     "float32": lambda a: a.astype(np.float32),
     "float16": lambda a: a.astype(np.float16),
@@ -125,8 +127,8 @@ def with_entry(array: Array, index: tuple[int, ...], value: float) -> Array:
     (np.ones((2, 2, 2)), np.ones(2), "must be square"),
     (np.eye(3), np.ones(2), "wrong length"),
     (np.eye(2), np.ones((2, 1, 1)), "vector or a matrix"),
-    (with_entry(np.eye(99), (70, 5), np.nan), np.ones(99), "A has a NaN or an infinity at row 70, column 5"),
-    (np.eye(3), with_entry(np.ones(3), (2,), np.inf), "b has a NaN or an infinity at row 2"),
+    (with_entry(np.eye(99), (70, 5), np.nan), np.ones(99), "A has a NaN at row 70, column 5"),
+    (np.eye(3), with_entry(np.ones(3), (2,), np.inf), "b has an infinity at row 2"),
     (scipy.sparse.eye(3), np.ones(3), "sparse"),
     (np.ma.MaskedArray(np.eye(2)), np.ones(2), "masked"),  # type: ignore[no-untyped-call]
     ([["a"]], [1], "numbers"),
@@ -135,7 +137,7 @@ def with_entry(array: Array, index: tuple[int, ...], value: float) -> Array:
     (lambda: [np.eye(3), np.ones(3)], np.ones(3), "more than 3 rows"),
     (lambda: [np.ones((3, 2))], np.ones(3), "n is 3"),
     (lambda: [np.ones(2), [1j, 1]], np.ones(2), "the first must be complex too"),
-    ("nowhere.npy", np.ones(3), "no such file"),
+    ("nowhere.npy", np.ones(3), "No such file"),
 ])
 def test_bad_input_is_a_value_error(a: Any, b: Any, message: str) -> None:
     with pytest.raises(ValueError, match=message) as raised:
@@ -313,17 +315,42 @@ def test_bad_input_without_an_id_leaves_nothing_to_fill_a_quota(cluster: Cluster
 
 
 def test_an_alarm_after_the_commit_does_not_delete_the_job(monkeypatch: pytest.MonkeyPatch) -> None:
-    def interrupted(uploader: Uploader, options: Any) -> None:
-        ids.append(commit(uploader, options)["id"])
-        raise RuntimeError("time is up")
+    def interrupted(bar: ProgressBar, progress: dict[str, Any]) -> None:
+        if "sent" in progress:
+            wait_until(lambda: any(job.acknowledged for job in client.jobs() if job.label == label), "it")
+            raise RuntimeError("time is up")
 
-    (a, b), commit = random_system(), Uploader._commit
-    ids: list[str] = []
-    monkeypatch.setattr(Uploader, "_commit", interrupted)
-    with pytest.raises(RuntimeError) as raised:
-        farsolve.solve(a, b)
-    assert_solves(farsolve.attach(ids[0]).result(), a, b)
-    assert ids[0] in raised.value.__notes__[0]
+    (a, b), client, label = random_system(), farsolve.Client(), new_id()
+    with monkeypatch.context() as patch, pytest.raises(RuntimeError) as raised:
+        patch.setattr(ProgressBar, "follow", interrupted)
+        client.solve(a, b, label=label)
+    [job_id] = [job.id for job in client.jobs() if job.label == label]
+    assert_solves(farsolve.attach(job_id).result(), a, b)
+    assert job_id in raised.value.__notes__[0]
+
+
+def test_a_function_runs_once_and_in_the_callers_thread() -> None:
+    def blocks() -> Iterator[Array]:
+        for row in a:
+            threads.append(threading.get_ident())
+            yield row
+
+    a, b = random_system()
+    threads: list[int] = []
+    assert_solves(farsolve.solve(blocks, b), a, b)
+    assert threads == [threading.get_ident()] * N
+
+
+def test_a_timeout_in_one_thread_leaves_the_clients_other_calls_alone() -> None:
+    (a, b), client = random_system(), farsolve.Client()
+    slow = client.submit(*random_system(900), panel_width=1)
+    with ThreadPoolExecutor() as threads:
+        patient = threads.submit(slow.wait)
+        with pytest.raises(farsolve.Timeout):
+            slow.wait(timeout=0.1)
+        slow.cancel()
+    assert patient.result().state == "cancelled"
+    assert_solves(client.solve(a, b), a, b)
 
 
 def test_help_shows_a_signature_that_fits_a_few_lines() -> None:

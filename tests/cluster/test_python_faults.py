@@ -7,12 +7,12 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import numpy as np
 import pytest
 from common import NewCluster
+from tap import Tap
 
 import farsolve
 from farsolve_lab import Cluster, wait_until
@@ -63,7 +63,7 @@ def test_lost_parts_are_read_and_sent_again_but_never_mixed_with_others(
         other = pool.submit(client.solve, expiring_once("other", A + 1), B, id="other")
         once = pool.submit(client.solve, expiring_once("once", A)(), B, id="once")
     assert np.allclose(A @ same.result(), B)
-    with pytest.raises(farsolve.InvalidInput, match="other numbers"):
+    with pytest.raises(farsolve.InvalidInput, match="A changed while it was read"):
         other.result()
     with pytest.raises(farsolve.Unavailable, match="only once"):
         once.result()
@@ -153,41 +153,6 @@ def test_an_alarms_timeout_error_is_not_taken_for_a_silent_worker(scratch: Path)
                 farsolve.Client(config).jobs()
     finally:
         signal.signal(signal.SIGUSR1, usual)
-
-
-class Tap(ThreadingHTTPServer):
-    """Stands between a client and the cluster. It notes the parts that pass, and can flip a bit of x."""
-
-    def __init__(self, cluster: Cluster, folder: Path) -> None:
-        super().__init__(("127.0.0.1", 0), TappedRequest)
-        self.cluster = cluster
-        self.parts: list[str] = []
-        self.results_to_damage = 0
-        config = folder / "tapped.toml"
-        config.write_text(f'[[endpoints]]\nname = "tap"\naddress = "127.0.0.1:{self.server_port}"')
-        self.client = farsolve.Client(config, via="tap")
-
-
-class TappedRequest(BaseHTTPRequestHandler):
-    """It hangs up after each reply, as a worker does on a connection that has been idle."""
-
-    server: Tap
-
-    def do_GET(self) -> None:
-        sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        reply = self.server.cluster.request(self.command, self.path, sent)
-        body = bytearray(reply.body)
-        if "/matrix/" in self.path:
-            self.server.parts.append(self.path)
-        if self.path.endswith("/result") and self.server.results_to_damage:
-            self.server.results_to_damage -= 1
-            body[0] ^= 1
-        self.send_response(reply.status)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-    do_PUT = do_POST = do_GET
 
 
 @pytest.fixture

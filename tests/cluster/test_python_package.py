@@ -2,6 +2,7 @@
 
 import os
 import pty
+import re
 import shutil
 import subprocess
 import sys
@@ -10,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from common import NewCluster
+from common import ROOT, NewCluster
 from jupyter_client.manager import run_kernel
 
 pytestmark = pytest.mark.usefixtures("configured")
@@ -25,14 +26,57 @@ def run(*command: object, **environment: str) -> subprocess.CompletedProcess[str
     return done
 
 
-def test_pip_installs_it_offline_and_it_needs_no_program(scratch: Path) -> None:
-    source = shutil.copytree(os.environ["PYTHONPATH"], scratch / "source")  # pip builds inside it
+PIP = ["-I", "-m", "pip"]
+OFFLINE = ["--no-index", "--no-build-isolation", "--no-cache-dir"]
+SOLVE_FROM_HDF5 = """
+import farsolve, h5py, sys
+with h5py.File(sys.argv[1], "w") as file:
+    file["A"] = [[1, 2], [0, 4]]
+print(farsolve.solve(sys.argv[1] + ":order=C", [5, 8]))
+"""
+
+
+def copy_sources(folder: Path) -> Path:
+    """pip builds inside them."""
+    for name in ("clients", "cmake", "proto", "src"):
+        shutil.copytree(ROOT / name, folder / name)
+    shutil.copy(ROOT / "CMakeLists.txt", folder)
+    return folder
+
+
+def install_and_solve(what: object, scratch: Path) -> Path:
     run(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", scratch / "venv")
     python = scratch / "venv/bin/python"
-    run(python, "-I", "-m", "pip", "install", "--no-index", "--no-build-isolation", source)
-    shutil.rmtree(source)
-    assert run(python, "-I", "-c", SOLVE.format(""), PATH="").stdout == "[1. 2.]\n"
-    assert list(scratch.glob("venv/lib/*/site-packages/farsolve/py.typed"))
+    run(python, *PIP, "install", *OFFLINE, what)
+    shutil.rmtree(scratch / "source")
+    assert run(python, "-I", "-c", SOLVE_FROM_HDF5, scratch / "A.h5", PATH="").stdout == "[1. 2.]\n"
+    [typed] = scratch.glob("venv/lib/*/site-packages/farsolve/py.typed")
+    return typed.parent
+
+
+def test_a_wheel_carries_the_library_the_program_and_what_they_need(scratch: Path) -> None:
+    run(sys.executable, *PIP, "wheel", *OFFLINE, "--no-deps", "--wheel-dir", scratch,
+        copy_sources(scratch / "source") / "clients/python", FARSOLVE_PREFIX=str(ROOT / "build"))
+    [wheel] = scratch.glob("farsolve-*-py3-none-linux_*.whl")
+    package = install_and_solve(wheel, scratch)
+    needed = run("ldd", package / "lib/libfarsolve.so", package / "bin/farsolve-hdf5").stdout
+    foreign = {name for name, path in re.findall(r"lib(\S+)\.so\S* => (.*)", needed) if "venv" not in path}
+    assert "c" in foreign and foreign <= {"c", "m", "resolv", "stdc++", "gcc_s", "ssl", "crypto", "z"}
+
+
+def test_pip_builds_it_from_a_git_url(scratch: Path) -> None:
+    """It is quick, since ccache has the library's objects from the checkout's own build."""
+    source = copy_sources(scratch / "source")
+    for words in (["init"], ["add", "."], ["commit", "-m", "All"]):
+        run("git", "-C", source, "-c", "user.name=test", "-c", "user.email=test@farsolve.example", *words)
+    install_and_solve(f"git+file://{source}#subdirectory=clients/python", scratch)
+
+
+@pytest.mark.parametrize("hidden, named", [("PATH", "CMake"), ("PKG_CONFIG_LIBDIR", "hdf5-serial")])
+def test_a_build_says_what_it_lacks_and_how_to_get_it(scratch: Path, hidden: str, named: str) -> None:
+    with pytest.raises(AssertionError, match=f"(?s){named}.*apt-get install .*libhdf5-dev"):
+        run(sys.executable, *PIP, "wheel", *OFFLINE, "--no-deps", "--wheel-dir", scratch,
+            copy_sources(scratch / "source") / "clients/python", **{hidden: str(scratch)})
 
 
 def test_it_works_in_a_thread_that_outlives_the_main_one() -> None:
@@ -74,29 +118,26 @@ def test_progress_shows_in_a_notebook() -> None:
     assert "uploading" in str(shown) and "Warning" not in str(shown)
 
 
-# The package's budget is scaled down with the matrix, which has 128 MB.
+# The matrix has 512 MB.
 GROWTH = """
 import sys, farsolve, h5py, numpy
-farsolve.upload.BYTES_IN_FLIGHT = farsolve.rows.SLAB_BYTES = 8 << 20
 def blocks():
-    return (numpy.eye(50, 4000, first) for first in range(0, 4000, 50))
-def peak_mb():
+    return (numpy.eye(50, 8000, first) for first in range(0, 8000, 50))
+def peak_mib():
     return int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) // 1024
-with h5py.File(sys.argv[1], "w") as file:
-    dataset = file.create_dataset("A", (4000, 4000), float)
-    for index, block in enumerate(blocks()):
-        dataset[50 * index:50 * index + 50] = block
-with open(sys.argv[2], "wb") as file:
-    file.writelines(blocks())
-before = peak_mb()
-for a in blocks, sys.argv[1], sys.argv[2] + ":dtype=float64,order=C":
-    farsolve.submit(a, numpy.ones(4000), id="bounded").cancel()
-print(peak_mb() - before)
+file = h5py.File(sys.argv[1], "w")
+dataset = file.create_dataset("A", (8000, 8000), float, chunks=(10, 8000), compression=1)
+for index, block in enumerate(blocks()):
+    dataset[50 * index:50 * index + 50] = block
+before = peak_mib()
+farsolve.submit(eval(sys.argv[2]), numpy.ones(8000), id="bounded").cancel()
+print(peak_mib() - before)
 """
 
 
 def test_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(sites=3, workers=3)
-    growth = run(sys.executable, "-c", GROWTH, scratch / "A.h5", scratch / "A.bin",
-                 FARSOLVE_CONFIG=str(cluster.config))
-    assert int(growth.stdout) < 64
+    for a in "blocks", "dataset", "sys.argv[1] + ':order=C'":
+        growth = run(sys.executable, "-c", GROWTH, scratch / "A.h5", a, FARSOLVE_CONFIG=str(cluster.config))
+        print(a, growth.stdout)
+        assert int(growth.stdout) < 256 + 2 * 64, a

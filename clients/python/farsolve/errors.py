@@ -64,8 +64,9 @@ BY_CODE: dict[str, type[Error]] = {
 
 def error_of(code: str, message: str) -> Error:
     """The codes are the HTTP API's."""
-    is_cancelled = code == "failed" and "cancelled" in message
-    return (JobCancelled if is_cancelled else BY_CODE.get(code, Unavailable))(message)
+    if code == "failed" and "cancelled" in message:
+        return JobCancelled(message)
+    return BY_CODE.get(code, Unavailable)(message)
 
 
 @contextmanager

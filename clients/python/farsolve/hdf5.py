@@ -5,7 +5,7 @@ import math
 import os
 import sys
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Any
 
 from .sources import File, PathLike, Sliced, Source

@@ -130,7 +130,8 @@ class Job:
             rhs = open_columns(b, "b", open_files)
             if rhs.shape and rhs.shape[0] != status.n:
                 raise InvalidInput(f"b has the wrong length: it has {rhs.shape[0]} rows, not {status.n}")
-            return acknowledge(self._session, id, {"b": rhs}, options, deadline)
+            job = acknowledge(self._session, id, {"b": rhs}, options, deadline)
+        return job
 
     def solve(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,

@@ -77,8 +77,8 @@ def call(operation: str, connection: Connection | None = None, *, deadline: Dead
             while True:
                 _check(_library.farsolve_call_next(handle, c_double(POLL_S), byref(text)))
                 event = json.loads(text.value or b"")
-                for progress in event.get("progress", ()):
-                    bar.follow(progress)
+                for report in event.get("progress", ()):
+                    bar.follow(report)
                 if "error" in event:
                     raise error_of(**event["error"])
                 if "reply" in event:

@@ -18,6 +18,11 @@ class Session:
         self._file, self._via = os.path.abspath(file), via
         self._connection = library.Connection(os.fspath(file), via)
 
+    @property
+    def caller(self) -> str:
+        """Tells whether two sessions have the same token, and nothing else of it."""
+        return self.call("caller")
+
     def call(self, operation: str, **request: Any) -> Any:
         return library.call(operation, self._connection, **request)
 
