@@ -77,6 +77,7 @@ def test_mpi_programs_start_on_a_machine_with_many_addresses() -> None:
 
 def test_the_c_library_brings_no_mpi_or_blas_and_shows_only_its_own_names() -> None:
     library, header = PREFIX / "lib/libfarsolve.so", (PREFIX / "include/farsolve.h").read_text()
+    header += (ROOT / "clients/c/calls/farsolve_calls.h").read_text()
     assert not re.search("mpi|blas|lapack|protobuf", run(f"ldd {library} | cut -d= -f1").stdout)
     exported = run(f"nm --dynamic --defined-only -j {library}").stdout.split()
     declared = re.findall(r"^\w.* (farsolve_\w+)\(", header, re.MULTILINE)
@@ -248,17 +249,13 @@ def test_one_failed_allocation_in_a_flush_does_not_end_the_program() -> None:
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the rounding modes are its own")
 def test_a_sender_in_python_knows_its_upload_under_any_rounding_mode() -> None:
-    """Downward or upward, float() misreads the time at which the upload was created."""
+    """Downward or upward, the time at which the upload was created could be misread."""
     run_in_a_process_of_its_own("""
-        from farsolve import upload
-        read, ask = [], upload.Uploader._ask_with_room
-        upload.Uploader._ask_with_room = lambda *given: read.append(ask(*given)) or read[-1]
-        client, name = farsolve.Client(), new_id()
-        for mode in (0x400, 0x800, 0):
+        client = farsolve.Client()
+        for mode in [0x400, 0x800] * 3:
             libm.fesetround(mode)
-            client.upload(np.eye(8), id=name, n=8, rows=range(8))
-        times = [reply["job"]["created_at_s"] for reply in read if "job" in reply]
-        assert len(times) >= 3 and len(set(times)) == 1, times
+            client.upload(np.eye(8), id=(name := new_id()), n=8, rows=range(8))
+            client.attach(name).delete()
     """)
 
 

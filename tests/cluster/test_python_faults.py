@@ -88,7 +88,7 @@ def test_a_cluster_with_another_authority_is_told_nothing(cluster: Cluster, scra
     cluster.run("init", scratch / "inventory.toml", scratch).checked()
     config = scratch / "client.toml"
     config.write_text(config.read_text().replace("127.0.0.1:12000", cluster.node("worker1").api_address))
-    with pytest.raises(farsolve.Unavailable, match="certificate verify failed"):
+    with pytest.raises(farsolve.Unavailable, match="certificate is refused"):
         farsolve.Client(config).jobs()
 
 
