@@ -272,7 +272,7 @@ def test_neither_client_passes_over_a_matrix_that_it_cannot_read(cluster: Cluste
             root["M"] = REAL
             add(root)
         assert "several datasets" in refusal(cluster, file)
-        with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+        with pytest.raises(farsolve.InvalidInput, match="name one after a colon"):
             farsolve.Client(cluster.config).solve(file, B)
 
 
@@ -409,7 +409,7 @@ def test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers(cluster:
             root["meant"] = FORMULA[None] if kind == "cube" else FORMULA
     for a, b in ("m.h5", "b.npy"), ("m.h5:M", "m.h5"):
         assert "several datasets" in refusal(cluster, a, b)
-        with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+        with pytest.raises(farsolve.InvalidInput, match="name one after a colon"):
             farsolve.Client(cluster.config).solve(a, b)
     assert_solves(cluster, "m.h5:M", REAL, "m.h5:xyz")
 
@@ -424,7 +424,7 @@ def test_both_clients_upload_the_only_dataset_with_n_columns_or_none(cluster: Cl
     client, name, job_id = farsolve.Client(cluster.config), f"rank.h5:order={order}", f"files-rank-{order}"
     write(K_rows=REAL[:32], M=FORMULA)
     assert "several datasets" in cluster.run("upload", name, id=job_id, n=N).stderr
-    with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+    with pytest.raises(farsolve.InvalidInput, match="name one after a colon"):
         client.upload(name, id=job_id, n=N, rows=range(32))
     write(K=REAL, f=B[:, 0], loads=B)
     cluster.run("upload", name, id=job_id, n=N)
@@ -598,7 +598,7 @@ def test_python_guesses_no_dataset_beside_a_pair_of_arrays(cluster: Cluster) -> 
     with h5py.File("m.h5", "w") as root:
         root["M"] = REAL
         root.create_dataset("K", (), [("real", float, (N, N)), ("imag", float, (N, N))])
-    with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+    with pytest.raises(farsolve.InvalidInput, match="name one after a colon"):
         farsolve.Client(cluster.config).solve("m.h5", "b.npy")
 
 
@@ -633,7 +633,7 @@ def test_no_rows_are_guessed_beside_those_that_another_order_would_give(cluster:
     assert cluster.run("upload", "rank.h5", id=job_id, n=N).code == 2
     save_hdf5("rank.h5", FORMULA, name="M")
     assert "several datasets" in cluster.run("upload", "rank.h5", id=job_id, n=N).stderr
-    with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+    with pytest.raises(farsolve.InvalidInput, match="name one after a colon"):
         client.upload("rank.h5", id=job_id, n=N, rows=range(N))
     hdf5storage.savemat("m.mat", {"K": REAL, "f": B})  # whose order is known
     assert cluster.run("upload", "m.mat", id=job_id, n=N).code == 0

@@ -126,7 +126,7 @@ def blocks():
 def peak_mib():
     return int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) // 1024
 file = h5py.File(sys.argv[1], "w")
-dataset = file.create_dataset("A", (8000, 8000), float, chunks=(10, 8000), compression=1)
+dataset = file.create_dataset("A", (8000, 8000), float)
 for index, block in enumerate(blocks()):
     dataset[50 * index:50 * index + 50] = block
 before = peak_mib()

@@ -112,6 +112,8 @@ class Bands {
   }
 
   void gather(const Band& band, Index first, Index count, char* out) const {
+    if (const Bytes row_size = layout_.cols * entry_; width_ >= layout_.cols)  // a piece would be as large
+      return band.windows.read(first * row_size, count * row_size, out);
     std::vector<char> piece;
     for (Index col = 0; col < layout_.cols; col += width_) {
       const Bytes run = std::min(width_, layout_.cols - col) * entry_;
