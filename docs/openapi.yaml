@@ -877,6 +877,7 @@ components:
           enum: [auto, low-rank, dense]
           default: auto
           description: auto factors in compressed form if the matrix allows it. The other two forbid each other.
+        keep: {type: string, description: "For how long the matrix stays stored after the job's end, against the quota, as in 90s, 30m, 12h or 7d. none frees it once the job has ended and is acknowledged. By default it is a cache."}
         precision: {type: string, enum: [auto, fp64], default: auto, description: "fp64 implies the dense method, and is refused with low-rank."}
         panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that. Above n = 4,096, so is less than n/1,500. Panels that would not fit the workers' memory are narrowed. It is also the side of a low-rank tile, which is at least n/600."}
         user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
@@ -894,6 +895,15 @@ components:
         matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
         rhs_is_vector: {type: boolean}
         matrix_of: {type: string, nullable: true}
+        matrix:
+          type: object
+          nullable: true
+          description: Null only in the overview, for a job that has ended.
+          required: [stored, kept_until_s]
+          properties:
+            stored: {type: boolean, description: "Whether load cases can use it. False until the commit, and once it has been freed, evicted or lost."}
+            kept_until_s: {type: number, nullable: true, description: "Unix time. While a job needs the matrix, it stays beyond that."}
+            pinned: {type: boolean, description: "Whether `keep` holds it now. If not, it may be evicted sooner, once no job needs it."}
         transpose: {type: boolean}
         conjugate: {type: boolean}
         label: {$ref: "#/components/schemas/Label"}

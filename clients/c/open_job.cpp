@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "client/jobs.hpp"
+#include "core/api/keep.hpp"
 #include "core/api/label.hpp"
 
 namespace farsolve::c_library {
@@ -149,6 +150,9 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     if (value != "auto" && value != "low-rank" && value != "dense")
       refuse("method is auto, low-rank or dense, and not '{}'", value);
     submission_.method = value;
+  } else if (option == "keep") {
+    parse_keep(value).value();
+    submission_.keep = value;
   } else if (option == "precision") {
     if (value != "auto" && value != "fp64") refuse("precision is auto or fp64, and not '{}'", value);
     submission_.fp64_only = value == "fp64";
@@ -167,7 +171,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     check_label(value).value();
     submission_.label = value;
   } else {
-    refuse("there is no option '{}'; there are method, precision, panel_width, transpose and label", option);
+    refuse("there is no option '{}'; there are method, keep, precision, panel_width, transpose and label", option);
   }
 }
 

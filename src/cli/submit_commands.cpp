@@ -13,6 +13,7 @@
 #include "client/rows/generated_rows.hpp"
 #include "client/rows/steady_rows.hpp"
 #include "client/upload/piped_upload.hpp"
+#include "core/api/keep.hpp"
 #include "core/api/parts.hpp"
 #include "job/protocol/wire.hpp"
 #include "numeric/low_rank/compression/sample.hpp"
@@ -33,6 +34,7 @@ struct Options {
   Index panel_width = 0;
   std::string user;
   std::string label;
+  std::string keep;
   bool transpose = false;
   bool conjugate = false;
 
@@ -116,6 +118,7 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .transpose = options.transpose,
                                       .conjugate = options.conjugate,
                                       .label = options.label,
+                                      .keep = options.keep,
                                       .only_needs_result = !options.output.empty(),
                                       .method = options.method,
                                       .looks_dense = a && options.method == "auto" && looks_dense(*a),
@@ -361,6 +364,14 @@ void add_solver_options(CLI::App& command, Options& options) {
   command.add_flag("--conjugate", options.conjugate, "Solve A^H x = b, with the conjugate transpose")
       ->needs(transpose);
   command.add_option("--label", options.label, "Your own words for the job, shown wherever it is listed");
+  command
+      .add_option("--keep", options.keep,
+                  "For how long A stays stored after the job's end, against your quota, as in 12h or 7d; "
+                  "none frees it at once; by default it stays for a day, if there is room")
+      ->check([](const std::string& text) {
+        const auto time = parse_keep(text);
+        return time ? "" : time.error().message;
+      });
   add_user_option(command, options);
 }
 

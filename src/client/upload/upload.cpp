@@ -59,7 +59,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
-                {"rereadable", !is_dense},
+                {"rereadable", !is_dense && (submission.keep.empty() || submission.keep == "none")},
                 {"user", submission.user},
                 {"label", submission.label}};
   if (is_dense) shape["dense"] = true;
@@ -72,6 +72,7 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, const std
   document.erase("dense");
   document["rereadable"] = true;
   document["rhs_is_vector"] = submission.rhs->is_vector();
+  if (!submission.keep.empty()) document["keep"] = submission.keep;
   document["method"] = submission.method;
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
   document["panel_width"] = submission.panel_width;

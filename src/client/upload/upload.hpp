@@ -54,6 +54,7 @@ struct Submission {
   bool transpose = false;
   bool conjugate = false;  // as well
   std::string label = {};
+  std::string keep = {};           // see parse_keep(); if it is empty, the matrix ends as a cache
   bool only_needs_result = false;  // so once there is one, nothing is sent again for an acknowledgement
   std::string method = "auto";
   bool looks_dense = false;               // a sample of the matrix does not compress
