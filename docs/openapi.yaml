@@ -898,7 +898,7 @@ components:
         matrix:
           type: object
           nullable: true
-          description: Null only in the overview, for a job that has ended.
+          description: Null if the job has ended and the matrix's record was not read, as in the overview.
           required: [stored, kept_until_s]
           properties:
             stored: {type: boolean, description: "Whether load cases can use it. False until the commit, and once it has been freed, evicted or lost."}

@@ -171,7 +171,8 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     check_label(value).value();
     submission_.label = value;
   } else {
-    refuse("there is no option '{}'; there are method, keep, precision, panel_width, transpose and label", option);
+    refuse("there is no option '{}'; there are method, keep, precision, panel_width, transpose and label",
+           option);
   }
 }
 

@@ -61,6 +61,16 @@ std::string factors_summary(const Json& job) {
                      text(attempt, "passes"));
 }
 
+std::string matrix_summary(const Json& job) {
+  const Json matrix = job.value("matrix", Json());
+  if (matrix.is_null() || job.at("state") == "uploading") return "";
+  if (!matrix.at("stored")) return "no longer stored";
+  if (matrix.at("kept_until_s").is_null()) return "stored while a job needs it";
+  return fmt::format("stored until {:%F %R} UTC{}",
+                     fmt::gmtime(std::time_t(number_in(matrix, "kept_until_s"))),
+                     matrix.at("pinned") ? "" : ", if there is room");
+}
+
 std::string answer_report(const Json& job) {
   const Json& seconds = job.at("seconds");
   const auto took = [&](const char* key) { return format_duration(number_in(seconds, key)); };
@@ -140,7 +150,8 @@ std::string job_report(const Json& job) {
                                  if_complex("dtype"), job.at("rhs_count") == 1 ? "" : "s")) +
       line("stored at",
            fmt::format("{}{}", fmt::join(sites, ", "),
-                       sites.empty() || job.value("acknowledged", true) ? "" : " (not acknowledged)"));
+                       sites.empty() || job.value("acknowledged", true) ? "" : " (not acknowledged)")) +
+      line("matrix", matrix_summary(job));
   if (state == "uploading" || state == "running" || state == "paused")
     report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);

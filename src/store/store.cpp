@@ -294,7 +294,7 @@ Status Store::read_blob(const pb::Blob& blob, Index first, const Buffer& bytes) 
   });
 }
 
-void Store::maintain(AskRetention retention) {
+void Store::maintain(AskRetention retention, AnnounceEviction announce) {
   Parts& parts = *parts_;
   require(parts.repairer && !parts.repair_scanner, "maintenance starts once, after open()");
   parts.retention = [&parts, retention](const std::string& bucket, Retention confirm_from) {
@@ -306,7 +306,7 @@ void Store::maintain(AskRetention retention) {
     });
   };
   parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.local_store,
-                          parts.retention);
+                          parts.retention, std::move(announce));
   parts.cache_keeper.emplace(parts.peers, *parts.collector);
   parts.repair_scanner.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, *parts.repairer,
                                *parts.cache_keeper, parts.retention,

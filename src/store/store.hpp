@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/api/buckets.hpp"
+#include "core/api/portion.hpp"
 #include "core/config.hpp"
 #include "core/digest.hpp"
 #include "core/directory.hpp"
@@ -81,9 +82,10 @@ class Store {
   // Fills `bytes` with whole blocks of it, from number `first` on.
   Status read_blob(const pb::Blob& blob, Index first, const Buffer& bytes);
 
-  // Starts collection, repair and scrubbing. `retention` may wait; when it fails, the bucket is kept.
-  void maintain(
-      std::function<Result<Retention>(const std::string& bucket, Retention confirm_from)> retention);
+  // Starts collection, repair and scrubbing. Both functions may wait; when one fails, the bucket is kept.
+  // `announce` comes before this worker erases any of a cache, and says whether it may.
+  void maintain(std::function<Result<Retention>(const std::string& bucket, Retention confirm_from)> retention,
+                std::function<Result<bool>(const std::string& bucket, Portion portion)> announce = {});
   // For as long as the result lives, `listener` hears of the buckets of which this worker has pieces, and
   // that nobody needs any more. Evictions do not count. It must not wait. There is room for one.
   using DropListener = std::function<void(const std::string& bucket)>;

@@ -25,19 +25,18 @@ inline constexpr Folder kJobs{"job/"};                 // JobRecord
 inline constexpr Folder kUploads{"upload/"};           // JobSummary; modified when touched
 inline constexpr Folder kQueue{"queue/"};              // JobSummary; created at the commit
 inline constexpr Folder kProvisional{"provisional/"};  // empty; while a job awaits its acknowledgement
-inline constexpr Folder kBorrowers{"borrower/"};  // JobSummary, from the queue, until the ending is on record
-inline constexpr Folder kServed{"served/"};       // empty; modified when one of the user's jobs starts
-inline constexpr Folder kEnded{"ended/"};         // JobSummary, at its last epoch; each user's latest runs
-inline constexpr Folder kWorkers{"worker/"};      // WorkerRecord
-inline constexpr Folder kBeats{"beat/"};          // pb::Heartbeat
-inline constexpr Folder kCharges{"charge/"};      // Charge, at OWNER/ID
-inline constexpr Folder kAdmitted{"admitted/"};   // empty; modified when a charge of the user rises
-inline constexpr Folder kExpiries{"expiry/"};     // of a voter's certificate: Unix time, in decimal
-inline constexpr Folder kReceipts{"receipt/"};    // of each node's latest commit; see etcd_wire.hpp
-inline constexpr char kDamagedKey[] = "damaged";  // the voter that last took a turn to be replaced
-inline constexpr Folder kBookmarks{"bookmark/"};  // empty; named at random, and never changed
-inline constexpr char kAccountsKey[] = "accounts";        // Accounts
-inline constexpr char kEpochKey[] = "epoch";              // the highest so far, in decimal
+inline constexpr Folder kServed{"served/"};            // empty; modified when one of the user's jobs starts
+inline constexpr Folder kEnded{"ended/"};           // JobSummary, at its last epoch; each user's latest runs
+inline constexpr Folder kWorkers{"worker/"};        // WorkerRecord
+inline constexpr Folder kBeats{"beat/"};            // pb::Heartbeat
+inline constexpr Folder kCharges{"charge/"};        // Charge, at OWNER/ID
+inline constexpr Folder kAdmitted{"admitted/"};     // empty; modified when a charge of the user rises
+inline constexpr Folder kExpiries{"expiry/"};       // of a voter's certificate: Unix time, in decimal
+inline constexpr Folder kReceipts{"receipt/"};      // of each node's latest commit; see etcd_wire.hpp
+inline constexpr char kDamagedKey[] = "damaged";    // the voter that last took a turn to be replaced
+inline constexpr Folder kBookmarks{"bookmark/"};    // empty; named at random, and never changed
+inline constexpr char kAccountsKey[] = "accounts";  // Accounts
+inline constexpr char kEpochKey[] = "epoch";        // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's Calibration
 

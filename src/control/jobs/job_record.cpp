@@ -6,7 +6,7 @@
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
-#include "core/api/buckets.hpp"
+#include "core/api/job_id.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
 #include "farsolve/control.pb.h"
@@ -33,6 +33,8 @@ bool same_input(const pb::Job& a, const pb::Job& b) {
 Status check_change(const pb::Job& before, const pb::Job& after) {
   if (after.id() != before.id()) return error(Code::invalid, "A job's id cannot change.");
   if (after.state() == pb::DELETED) return {};
+  if (pins_matrix(after) && owner_of(matrix_id_of(after)) != owner_of(after.id()))
+    return error(Code::denied, "only the owner of a matrix may keep it; submit the job without that option");
   if (has_ended(before.state())) {
     pb::Job allowed = before;
     *allowed.mutable_shared_with() = after.shared_with();
@@ -78,16 +80,6 @@ pb::Job outline_of(const pb::Job& job) {
   return outline;
 }
 
-std::vector<std::string> lenders_to(const pb::Job& job) {
-  std::vector<std::string> lenders;
-  if (!job.matrix_of().empty()) lenders.push_back(job.matrix_of());
-  for (const auto& bucket : {job.matrix().bucket(), job.matrix().manifest().bucket()}) {
-    const auto name = parse_bucket_name(bucket);
-    if (name && name->job_id != job.id()) lenders.push_back(name->job_id);
-  }
-  return lenders;
-}
-
 // Where an unfinished job is listed, and as what.
 std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   if (!job || has_ended(job->state())) return std::nullopt;
@@ -99,7 +91,6 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   summary.mutable_claim()->set_parity_deferred(job->state() == pb::UPLOADING ? job->rereadable()
                                                                              : job->has_provisional());
   if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
-  for (const std::string& lender : lenders_to(*job)) summary.add_borrows_from(lender);
   const Folder& folder = job->state() == pb::UPLOADING ? kUploads : kQueue;
   return Transaction::Put{folder.key(job->id()), summary.SerializeAsString()};
 }
@@ -132,12 +123,7 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   const auto is = listing_of(after);
   if (was && (!is || is->key != was->key)) transaction.erasures.push_back(KeyRange::only(was->key));
   if (is && (!was || was->value != is->value)) transaction.puts.push_back(*is);
-  // Until its ending is on record, a disaster would bring the job back, and it would need what it borrows.
-  if (has_ended(after.state()) && after.recorded_state() == after.state()) {
-    transaction.erasures.push_back(KeyRange::only(kBorrowers.key(after.id())));
-  } else if (was && !is && !before->input_digest().empty() && !lenders_to(*before).empty()) {
-    transaction.puts.push_back({kBorrowers.key(after.id()), was->value});
-  }
+  keep_matrix_in_step(before, after, transaction);
   keep_charge_in_step(before, after, transaction);
 }
 
@@ -242,7 +228,11 @@ std::vector<Transaction> transactions_to_enter(std::vector<pb::Job> jobs) {
     own.puts.push_back({key, encode(record)});
 
     size += std::ssize(own.puts.back().value);
-    if (all.empty() || size > kMostBytes ||
+    // Jobs that share a matrix write the same keys, which one transaction cannot.
+    const auto is_written = [&](const Transaction::Put& put) {
+      return std::ranges::count(all.back().puts, put.key, &Transaction::Put::key) > 0;
+    };
+    if (all.empty() || size > kMostBytes || std::ranges::any_of(own.puts, is_written) ||
         all.back().puts.size() + all.back().erasures.size() > kMostOperations) {
       all.emplace_back();
       size = std::ssize(own.puts.back().value);

@@ -20,8 +20,8 @@ struct Draft {
 
 // Reads the job and the `guard_keys`, runs `edit`, and writes the outcome if none of them has changed
 // meanwhile; otherwise starts again. So the edit takes effect at most once, however often it runs. It
-// leaves a job in the draft or throws Failure. Keeps the queue, the uploads, the charges and the log in step,
-// and refuses any change that would break promise 3.
+// leaves a job in the draft or throws Failure. Keeps the queue, the uploads, the charges, the matrices and
+// the log in step, and refuses any change that would break promise 3.
 Result<pb::Job> rewrite_job(KeyValue& etcd, const std::string& id, const std::vector<std::string>& guard_keys,
                             const std::function<void(Draft&)>& edit);
 

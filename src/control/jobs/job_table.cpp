@@ -6,6 +6,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/etcd/lineage.hpp"
+#include "control/etcd/pages.hpp"
 #include "control/jobs/fair_queue.hpp"
 #include "control/jobs/job_record.hpp"
 #include "control/jobs/quota.hpp"
@@ -61,16 +62,6 @@ void apply_in_epoch(Draft& draft, const std::string& id, Epoch epoch, const JobT
 }
 
 Epoch epoch_in(const Entry& counter) { return counter.value.empty() ? 0 : std::stoll(counter.value); }
-
-std::vector<Entry> read_in_pages(KeyValue& etcd, KeyRange range, Index page_size) {
-  std::vector<Entry> entries;
-  for (;;) {
-    auto page = std::move(etcd.commit({.reads = {{range, page_size}}}).value().reads.front());
-    std::ranges::move(page, std::back_inserter(entries));
-    if (std::ssize(page) < page_size) return entries;
-    range.begin = KeyRange::only(entries.back().key).end;
-  }
-}
 
 void take_allocation(pb::Job& job, const Allocation& allocation) {
   job.set_first_epoch(job.epoch());

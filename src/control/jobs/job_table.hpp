@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "control/etcd/key_value.hpp"
+#include "control/jobs/matrix_use.hpp"
 #include "control/jobs/pause.hpp"
 #include "core/error.hpp"
 #include "core/units.hpp"
@@ -107,6 +108,10 @@ class JobTable {
   // With `users`, create() and update() fail with over_quota rather than take a job's owner past the quota.
   explicit JobTable(KeyValue& etcd, Users users = {}, Instant process_start = {});
 
+  // Those that the jobs refer to.
+  MatrixTable& matrices() { return matrices_; }
+  bool make_matrices_agree() { return control::make_matrices_agree(etcd_); }
+
   // Returns the job that holds the id: this one, or an earlier one. Refuses new ids, with unavailable,
   // while a rebuilt etcd waits to be reconciled.
   Result<pb::Job> create(const pb::Job& job);
@@ -191,6 +196,7 @@ class JobTable {
   };
 
   KeyValue& etcd_;
+  MatrixTable matrices_{etcd_};
   const Users users_;
   const Instant process_start_;
   std::optional<pb::Incarnation> incarnation_;  // from the first epoch that this process begins

@@ -50,7 +50,8 @@ void request_parts(pb::Job& job) {
   job.set_parts_requested_at_s(this_runtime().cluster_time_s());
 }
 
-void acknowledge(pb::Job& job) {
+void acknowledge(pb::Job& job, pb::Durability checked) {
+  require(checked >= durability_to_be_saved(job), "a job is acknowledged only once it is saved");
   job.clear_provisional();
   job.clear_takes_parts_again();
   job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/config.hpp"
-#include "farsolve/job.pb.h"
+#include "farsolve/matrix.pb.h"
 
 // The rules for a job between its commit and its acknowledgement, as changes to its record. docs/store.md
 // explains them.
@@ -28,7 +28,8 @@ bool waits_for_parity(const pb::Job& job);
 void give_up_room(pb::Job& job);
 bool has_given_up_room(const pb::Job& job);
 void request_parts(pb::Job& job);
-void acknowledge(pb::Job& job);
+// `checked` is what every part of its matrix has just been found to have.
+void acknowledge(pb::Job& job, pb::Durability checked);
 // What its senders have declared, and the pieces that they have sent, no longer count.
 void begin_generation(pb::Job& job);
 // Makes it an upload again, which any data can take over and which expires.

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "control/etcd/keys.hpp"
 #include "control/jobs/job_table.hpp"
 #include "core/api/dtype.hpp"
 #include "core/api/job_id.hpp"
+#include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
 
@@ -31,7 +33,7 @@ void check_room(const pb::User& owner, const pb::Charge& others, const pb::Charg
   probe("control.over_quota");
   throw Failure(error(Code::over_quota,
                       "the job needs {}, and the other jobs of {} take {} of a quota of {}; wait for jobs to "
-                      "end, delete results, or ask an admin for more",
+                      "end, delete results or kept matrices, or ask an admin for more",
                       in_words(rise_to.stored_bytes()), owner.name(), in_words(others.stored_bytes()),
                       in_words(most_bytes)));
 }
@@ -41,7 +43,10 @@ std::string borrowed_bucket(const std::optional<pb::Job>& job) {
   return job && !has_ended(job->state()) && !job->matrix_of().empty() ? job->matrix().bucket() : "";
 }
 
-Bytes matrix_size_of(const pb::Job& job) { return job.n() * job.n() * entry_bytes(job.matrix().dtype()); }
+Bytes matrix_size_of(const pb::Job& job) {
+  const Index n = std::clamp<Index>(job.n(), 0, kMaxOrder);
+  return n * n * entry_bytes(job.matrix().dtype());
+}
 
 // The sizes by bucket, so that each matrix counts once however many jobs use it.
 std::map<std::string, Bytes> borrowed_by_other_jobs(KeyValue& etcd, const std::string& id) {
@@ -50,7 +55,7 @@ std::map<std::string, Bytes> borrowed_by_other_jobs(KeyValue& etcd, const std::s
   const auto count = [&](const std::string& other, const Entry& listing) {
     if (other == id || owner_of(other) != owner_of(id)) return;
     const auto summary = decode<pb::JobSummary>(listing);
-    if (summary.borrows_from().empty()) return;
+    if (summary.claim().matrix_size() > 0) return;
     if (summary.has_outline()) {
       sizes[summary.outline().matrix().bucket()] = matrix_size_of(summary.outline());
     } else {
@@ -59,6 +64,7 @@ std::map<std::string, Bytes> borrowed_by_other_jobs(KeyValue& etcd, const std::s
   };
   for (const Entry& listing : seen.reads[0]) count(kUploads.name(listing), listing);
   for (const Entry& listing : seen.reads[1]) count(kQueue.name(listing), listing);
+  sizes.erase("");
   return sizes;
 }
 
@@ -77,18 +83,44 @@ void check_borrowing(KeyValue& etcd, const pb::User& owner, const pb::Job& job) 
             in_words(matrix_size_of(job)), owner.name(), in_words(kept), in_words(owner.max_stored_bytes())));
 }
 
+std::vector<pb::Charge> charges_of(KeyValue& etcd, const std::string& user, const std::string& except_job) {
+  const Outcome seen = etcd.commit({.reads = {{KeyRange::under(kCharges.key(user + "/"))}}}).value();
+  std::vector<pb::Charge> charges;
+  for (const Entry& entry : seen.reads[0]) {
+    if (entry.key != charge_key(except_job)) charges.push_back(decode<pb::Charge>(entry));
+  }
+  return charges;
+}
+
+// Without a matrix that is `counted` elsewhere.
+pb::Charge sum_of(const std::vector<pb::Charge>& charges, std::set<std::string> counted = {}) {
+  pb::Charge sum;
+  for (const pb::Charge& charge : charges) {
+    const bool is_over = charge.matrix_until_s() != 0 && charge.matrix_until_s() <= time_for_expiry_s();
+    const bool counts = !is_over && counted.insert(charge.matrix_id()).second;
+    sum.set_stored_bytes(sum.stored_bytes() + charge.stored_bytes() - (counts ? 0 : charge.matrix_bytes()));
+    sum.set_unfinished_jobs(sum.unfinished_jobs() + charge.unfinished_jobs());
+  }
+  return sum;
+}
+
 }  // namespace
 
 pb::Charge charge_of(const std::optional<pb::Job>& job) {
   pb::Charge charge;
   if (!job) return charge;
-  if (has_ended(job->state())) {
-    charge.set_stored_bytes(job->result().size());
-    return charge;
+  const bool ended = has_ended(job->state());
+  const Bytes claimed = ended ? 0 : job->claim().matrix_size();
+  const Bytes matrix = pins_matrix(*job) ? matrix_size_of(*job) : claimed;
+  if (matrix > 0 && !job->input_digest().empty()) {
+    charge.set_matrix_id(matrix_id_of(*job));
+    charge.set_matrix_bytes(matrix);
+    if (ended) charge.set_matrix_until_s(pinned_until_s(*job));
   }
   const pb::Claim& claim = job->claim();
-  charge.set_stored_bytes(std::max(claim.matrix_size() + 2 * claim.rhs_size(), claim.earlier_size()));
-  charge.set_unfinished_jobs(1);
+  charge.set_stored_bytes(ended ? matrix + job->result().size()
+                                : std::max(matrix + 2 * claim.rhs_size(), claim.earlier_size()));
+  charge.set_unfinished_jobs(ended ? 0 : 1);
   return charge;
 }
 
@@ -107,17 +139,7 @@ std::string charge_key(const std::string& job_id) {
   return kCharges.key(owner_of(job_id) + "/" + own_id(job_id));
 }
 
-pb::Charge usage_of(KeyValue& etcd, const std::string& user, const std::string& except_job) {
-  const Outcome seen = etcd.commit({.reads = {{KeyRange::under(kCharges.key(user + "/"))}}}).value();
-  pb::Charge sum;
-  for (const Entry& entry : seen.reads[0]) {
-    if (entry.key == charge_key(except_job)) continue;
-    const auto charge = decode<pb::Charge>(entry);
-    sum.set_stored_bytes(sum.stored_bytes() + charge.stored_bytes());
-    sum.set_unfinished_jobs(sum.unfinished_jobs() + charge.unfinished_jobs());
-  }
-  return sum;
-}
+pb::Charge usage_of(KeyValue& etcd, const std::string& user) { return sum_of(charges_of(etcd, user, {})); }
 
 bool has_quota(const pb::User& user) { return user.max_stored_bytes() > 0 || user.max_unfinished_jobs() > 0; }
 
@@ -135,7 +157,8 @@ Result<pb::Job> rewrite_within_quota(KeyValue& etcd, const pb::User& owner, cons
     const bool rises = is_new || after.stored_bytes() > before.stored_bytes();
     const std::string borrowed = borrowed_bucket(draft.job);
     const bool borrows = owner.max_stored_bytes() > 0 && !borrowed.empty() && borrowed != had_borrowed;
-    if (rises) check_room(owner, usage_of(etcd, owner.name(), id), after, is_new);
+    if (rises)
+      check_room(owner, sum_of(charges_of(etcd, owner.name(), id), {after.matrix_id()}), after, is_new);
     if (borrows) check_borrowing(etcd, owner, *draft.job);
     if (rises || borrows) draft.also.puts.push_back({guard_keys.back(), ""});
   });

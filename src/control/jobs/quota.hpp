@@ -10,7 +10,7 @@
 // total can drift.
 namespace farsolve::control {
 
-// A, b and x until the job ends, and then x until it is deleted. The matrix of an ended job is only a cache.
+// A, b and x until the job ends, and then x until it is deleted. A counts for as long as the job pins it too.
 pb::Charge charge_of(const std::optional<pb::Job>& job);
 void keep_charge_in_step(const std::optional<pb::Job>& before, const pb::Job& after,
                          Transaction& transaction);
@@ -19,7 +19,7 @@ void keep_charge_in_step(const std::optional<pb::Job>& before, const pb::Job& af
 std::string charge_key(const std::string& job_id);
 
 // The sum of the user's charges, never stale. Throws Failure.
-pb::Charge usage_of(KeyValue& etcd, const std::string& user, const std::string& except_job = {});
+pb::Charge usage_of(KeyValue& etcd, const std::string& user);
 
 bool has_quota(const pb::User& user);
 

@@ -12,38 +12,33 @@
 namespace farsolve::control {
 namespace {
 
-bool is_matrix(const BucketName& bucket) { return bucket.kind == "matrix" || bucket.kind == "manifest"; }
+// Reads from the voters, as a hint or with their confirmation.
+using Look = std::function<Outcome(const std::vector<Read>&)>;
 
-std::vector<Read> reads_for(const BucketName& bucket) {
-  std::vector<Read> reads{{KeyRange::only(kLineageKey)}, {KeyRange::only(kJobs.key(bucket.job_id))}};
-  if (is_matrix(bucket)) reads.insert(reads.end(), {{kUploads.all()}, {kQueue.all()}, {kBorrowers.all()}});
-  return reads;
+// Of the parts of A that no matrix's record names.
+Retention of_upload(const pb::JobRecord& record, const Settings& settings) {
+  const pb::Job& job = record.job();
+  if (!record.has_job() || job.state() != pb::UPLOADING) return Retention::drop;
+  if (!holds_room(job.claim()) && !awaits_more_room(job)) return Retention::cache;
+  return defers_parity(job, settings) ? Retention::keep_copies : Retention::keep;
 }
 
-Retention kept(const BucketName& bucket, bool parity_deferred) {
-  return bucket.kind == "matrix" && parity_deferred ? Retention::keep_copies : Retention::keep;
+Retention of_matrix(const std::string& bucket, const BucketName& name, const pb::JobRecord& record,
+                    const Matrix& matrix, const Settings& settings) {
+  const Retention sealed = tenure_of(matrix, settings, time_for_expiry_s()).retention;
+  const Retention unsealed = of_upload(record, settings);
+  // A manifest is small, and its parts are useless without it.
+  if (name.kind == "manifest")
+    return std::min(sealed, unsealed) == Retention::drop ? Retention::drop : Retention::keep;
+  return matrix.record && matrix.record->stored().bucket() == bucket ? std::min(sealed, unsealed) : unsealed;
 }
 
-// The most that any of the jobs which share it needs.
-Retention for_borrowers(const BucketName& bucket, const std::vector<Entry>& listings) {
-  Retention most = Retention::drop;
-  for (const Entry& listing : listings) {
-    const auto summary = decode<pb::JobSummary>(listing);
-    const bool idle = summary.state() == pb::UPLOADING && summary.claim().state() == pb::Claim::LAPSED;
-    if (!idle && std::ranges::count(summary.borrows_from(), bucket.job_id) > 0)
-      most = std::min(most, kept(bucket, summary.claim().parity_deferred()));
-  }
-  return most;
-}
-
-// Clocks of two nodes meet here, but their skew can only change how long a cache lasts. The cluster's time
-// may have come from one machine that started with a wrong clock, so this machine's must agree that it is
-// over.
-Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
-  if (job.state() == pb::DELETED || job.matrix().manifest().digests().empty()) return Retention::drop;
-  const double time_s = std::min(this_runtime().cluster_time_s(), this_runtime().unix_time_s());
-  const double age_s = time_s - job.timing().ended_at_s();
-  return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
+// Of what serves only those who come back to the job's matrix.
+Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& settings) {
+  if (job.state() == pb::DELETED || job.input_digest().empty()) return Retention::drop;
+  const Outcome seen = look({{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(matrix_id_of(job))}});
+  const Tenure tenure = tenure_of(matrix_in(seen.reads[1]), settings, time_for_expiry_s());
+  return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
 }
 
 bool may_need_comparing(const pb::Job& job) {
@@ -52,39 +47,44 @@ bool may_need_comparing(const pb::Job& job) {
   return (!job.compared() || awaits_acknowledgement(job)) && age_s < 2 * kTimeToCompareS;
 }
 
-Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const Settings& settings) {
+Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Look& look,
+                 const Settings& settings) {
   const pb::Job& job = record.job();
   const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) && !awaits_more_room(job)
                                                        : has_given_up_room(job);
-  if (bucket.kind == "matrix" && lacks_room) return Retention::cache;
   if (bucket.kind == "rhs" && lacks_room && job.claim().starts_afresh()) return Retention::cache;
   const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch";
   if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
-  if (record.has_job() && !has_ended(job.state())) return kept(bucket, defers_parity(job, settings));
-  const bool is_input = is_matrix(bucket) || bucket.kind == "rhs";
-  if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);
+  if (record.has_job() && !has_ended(job.state())) return Retention::keep;
+  if (bucket.kind == "rhs" && awaits_acknowledgement(job) && !is_abandoned(job, settings))
+    return Retention::keep;
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
-  if (bucket.kind == "declared" && may_need_comparing(job)) return Retention::keep;
-  if (is_matrix(bucket) || bucket.kind == "declared")
-    return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
+  if (bucket.kind == "declared")
+    return may_need_comparing(job) ? Retention::keep : beside_matrix(job, look, settings);
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
-    return of_ended_matrix(job, settings);
+    return beside_matrix(job, look, settings);
   if (bucket.kind == "rhs" || saves_work || bucket.kind == "panel" || bucket.kind == "rehearsal")
     return Retention::drop;
   if (bucket.kind == "result" && job.state() == pb::DELETED) return Retention::drop;
   return Retention::keep;
 }
 
-Retention judge(const BucketName& bucket, const Outcome& seen, const std::string& lineage,
-                const Settings& settings) {
+Retention judge(const std::string& bucket, const BucketName& name, const Look& look,
+                const std::string& lineage, const Settings& settings) {
+  const bool is_matrix = name.kind == "matrix" || name.kind == "manifest";
+  std::vector<Read> reads{{KeyRange::only(kLineageKey)}, {KeyRange::only(kJobs.key(name.job_id))}};
+  if (is_matrix)
+    reads.insert(reads.end(), {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}});
+  const Outcome seen = look(reads);
   if (decode<pb::Lineage>(seen.single(0)).id() != lineage || awaits_recovery(seen.single(0)))
     return Retention::keep;
-  const Retention own = for_owner(bucket, decode<pb::JobRecord>(seen.single(1)), settings);
-  if (!is_matrix(bucket)) return own;
-  return std::min({own, for_borrowers(bucket, seen.reads[2]), for_borrowers(bucket, seen.reads[3]),
-                   for_borrowers(bucket, seen.reads[4])});
+  const auto record = decode<pb::JobRecord>(seen.single(1));
+  if (!is_matrix) return of_job(name, record, look, settings);
+  if (seen.single(2).value != kMatricesAgree)
+    throw Failure(error(Code::unavailable, "The records of the matrices are being restored."));
+  return of_matrix(bucket, name, record, matrix_in(seen.reads[3]), settings);
 }
 
 }  // namespace
@@ -96,10 +96,12 @@ Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const 
   if (lineage.empty()) return error(Code::unavailable, "This worker has not joined the cluster yet.");
   return capture([&] {
     // A hint is enough to keep something, but not to lose it.
-    const auto reads = reads_for(*name);
-    const Retention hint = judge(*name, etcd.peek(reads).value(), lineage, settings);
-    if (hint < confirm_from) return hint;
-    return judge(*name, etcd.commit({.reads = reads}).value(), lineage, settings);
+    const Look peek = [&](const std::vector<Read>& reads) { return etcd.peek(reads).value(); };
+    const Look confirm = [&](const std::vector<Read>& reads) {
+      return etcd.commit({.reads = reads}).value();
+    };
+    const Retention hint = judge(bucket, *name, peek, lineage, settings);
+    return hint < confirm_from ? hint : judge(bucket, *name, confirm, lineage, settings);
   });
 }
 

@@ -15,8 +15,8 @@ inline constexpr double kTimeToCompareS = 24 * 3600;
 // The store's policy, from the job table. `lineage` is Membership::lineage(). Waits in a fiber.
 //
 //   rhs, snapshot      kept until the job ends, but a snapshot is a cache while the job's x lacks room
-//   matrix, manifest   kept while an unfinished job refers to them, then a cache for cache_retention_s
-//                      a matrix needs no parity while all those jobs defer it
+//   matrix             as its record and its uses say; until the commit, as its upload's claim does
+//   manifest, panel    stay as long as the matrix does; the panels of a solved job are a cache
 //   result             kept until the job is deleted
 //   calibration          belongs to no job, and is dropped once it is left alone
 //   record             kept, since a deleted job's is its tombstone

@@ -43,15 +43,16 @@ std::string Api::readable_job(const HttpRequest& request) {
   return job_to_read(request.caller, request.path[2], worker_.jobs());
 }
 
-// What was acknowledged stays so, even if the matrix is no longer shared.
+// What was acknowledged stays so, even if the matrix is no longer shared or stored.
 std::string Api::matrix_to_reuse(const HttpRequest& request, const std::string& name) {
   if (name.empty()) return name;
-  const auto id = capture([&] { return job_to_read(request.caller, name, worker_.jobs()); });
-  if (id || id.error().code != Code::denied) return id.value();
+  const auto id = capture([&] { return job_to_reuse(request.caller, name, worker_.jobs()); });
+  if (id || id.error().code == Code::unavailable) return id.value();
   const auto own = worker_.jobs().confirmed(managed_job(request));
-  if (own && own->state() != pb::UPLOADING && name_for(request.caller, own->matrix_of()) == name)
-    return own->matrix_of();
-  return id.value();
+  if (!own && own.error().code != Code::not_found) own.value();
+  if (!own || own->state() == pb::UPLOADING) return id.value();
+  if (name_for(request.caller, own->matrix_of()) == name) return own->matrix_of();
+  return id.error().code == Code::denied ? id.value() : job_to_read(request.caller, name, worker_.jobs());
 }
 
 // The job table does not know how much of an upload has arrived.
@@ -218,7 +219,8 @@ HttpReply Api::commit(const HttpRequest& request) {
   Submission submission = parse_submission(id, std::exchange(held.json, {}));
   submission.matrix_of = matrix_to_reuse(request, submission.matrix_of);
   submission.user = turn_for(request.caller, id, submission.user);
-  return reply_with(job_document({worker_.uploads().commit(submission).value()}, request.caller));
+  return reply_with(
+      job_document(worker_.jobs().view(worker_.uploads().commit(submission).value()), request.caller));
 }
 
 HttpReply Api::acknowledgement(const HttpRequest& request) {
@@ -266,7 +268,7 @@ HttpReply Api::status(const HttpRequest& request) {
 
 HttpReply Api::cancel(const HttpRequest& request) {
   const pb::Job job = worker_.jobs().cancel(managed_job(request), intent_of(request)).value();
-  return reply_with(job_document({job}, request.caller));
+  return reply_with(job_document(worker_.jobs().view(job), request.caller));
 }
 
 HttpReply Api::erase(const HttpRequest& request) {

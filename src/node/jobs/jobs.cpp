@@ -71,10 +71,36 @@ Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
     if (known) return paused(*known, job.error());
   }
   return capture([&] {
-    JobView view{shown(job.value())};
+    JobView view = this->view(shown(job.value()));
     if (view.job.state() == pb::QUEUED) explain_waits({&view, 1});
     return view;
   });
+}
+
+control::Tenure Jobs::tenure(const pb::Job& job, const control::Matrix& matrix) const {
+  return tenure_of(as_used_by(job, matrix), settings_, control::time_for_expiry_s());
+}
+
+JobView Jobs::view(pb::Job job) {
+  JobView view{std::move(job)};
+  const std::string id = control::matrix_id_of(view.job);
+  const auto matrix =
+      capture([&] { return id.empty() ? control::SeenMatrix() : table_.matrices().peek(id); });
+  if (matrix) view.matrix = tenure(view.job, matrix.value());
+  return view;
+}
+
+Status Jobs::check_matrix_is_stored(const pb::Job& job) {
+  const auto matrix = capture([&] { return table_.matrices().get(control::matrix_id_of(job)); });
+  if (!matrix) return matrix.error();
+  if (tenure(job, matrix.value()).stored) return {};
+  const pb::Matrix::State state = matrix->record ? matrix->record->state() : pb::Matrix::WHOLE;
+  return error(Code::not_found,
+               "the matrix of job {} has been evicted from the store, since {}; submit it again with A.npy",
+               job.id(),
+               state == pb::Matrix::WHOLE  ? "no job kept it any longer"
+               : state == pb::Matrix::LOST ? "parts of it were lost"
+                                           : "the disks were short");
 }
 
 Result<pb::Job> Jobs::glance(const std::string& id) {
@@ -163,8 +189,10 @@ Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, co
     std::erase_if(jobs, [&](const pb::Job& job) { return withheld.contains(job.id()); });
     page.withheld.assign(withheld.begin(), withheld.end());
     std::ranges::stable_sort(jobs, {}, [](const pb::Job& job) { return job.timing().created_at_s(); });
+    auto matrices = table_.matrices().list();
     for (pb::Job& job : jobs) {
-      if (job.state() != pb::DELETED) page.views.push_back({std::move(job)});
+      const control::Tenure matrix = tenure(job, matrices[control::matrix_id_of(job)]);
+      if (job.state() != pb::DELETED) page.views.push_back({.job = std::move(job), .matrix = matrix});
     }
     explain_waits(page.views);
     return page;
@@ -217,6 +245,8 @@ Status Jobs::erase(const std::string& id, const Intent& intent) {
     tombstone.set_state(pb::DELETED);
     tombstone.set_epoch(job.epoch());
     tombstone.set_input_digest(job.input_digest());
+    // It holds the matrix until it is on record.
+    if (!job.input_digest().empty()) tombstone.mutable_matrix()->set_bucket(job.matrix().bucket());
     job = tombstone;
     return {};
   };

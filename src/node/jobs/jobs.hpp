@@ -27,6 +27,7 @@ struct JobView {
   bool paused = false;  // there is no quorum, and `job` is the last that is known of it
   std::optional<Seconds> estimated_start = {};  // from now, if it is queued
   std::optional<Seconds> estimated_finish = {};
+  std::optional<control::Tenure> matrix = {};  // if its record was read
 };
 
 struct JobPage {
@@ -59,6 +60,10 @@ class Jobs {
 
   // Answers after `wait`, or as soon as the job has ended, is no longer provisional, or needs its sender.
   Result<JobView> status(const std::string& id, Seconds wait = {});
+  // With what is known of its matrix.
+  JobView view(pb::Job job);
+  // Fails with not_found unless new jobs can use the job's matrix.
+  Status check_matrix_is_stored(const pb::Job& job);
   // For the many senders who ask again and again. It is a hint, unless it says that the job is acknowledged
   // or has ended.
   Result<pb::Job> glance(const std::string& id);
@@ -84,6 +89,7 @@ class Jobs {
   Result<pb::Job> doubting_absence(const std::function<Result<pb::Job>()>& ask);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);
+  control::Tenure tenure(const pb::Job& job, const control::Matrix& matrix) const;
   Semaphore::Permit check_room_for_tombstone(const std::string& id, pb::JobState next);
   void explain_waits(std::span<JobView> views);
 

@@ -3,6 +3,7 @@
 #include "core/api/parts.hpp"
 #include "node/jobs/job_cache.hpp"
 #include "node/jobs/records.hpp"
+#include "node/jobs/shape.hpp"
 #include "node/jobs/tombstones.hpp"
 
 namespace farsolve::node {
@@ -24,6 +25,13 @@ pb::StoreRequired blocks_of(const pb::Blob& blob) {
   return required;
 }
 
+std::vector<pb::StoreRequired> matrix_of(const pb::Job& job) {
+  const pb::StoredMatrix& matrix = job.matrix();
+  pb::StoreRequired parts = blocks_of(matrix.bucket(), 0, MatrixParts{job.n(), matrix.dtype()}.count());
+  *parts.mutable_manifest() = matrix.manifest();
+  return {parts, blocks_of(matrix.manifest())};
+}
+
 std::vector<pb::StoreRequired> required_by(const pb::Job& job) {
   if (const auto tombstone = tombstone_on_file(job))
     return {blocks_of(tombstone->bucket, tombstone->index, 0)};
@@ -34,10 +42,7 @@ std::vector<pb::StoreRequired> required_by(const pb::Job& job) {
   if (job.state() == pb::SOLVED && !job.result().digests().empty())
     required.push_back(blocks_of(job.result()));
   if (control::has_ended(job.state()) || job.has_provisional()) return required;
-  const pb::StoredMatrix& matrix = job.matrix();
-  required.push_back(blocks_of(matrix.bucket(), 0, MatrixParts{job.n(), matrix.dtype()}.count()));
-  *required.back().mutable_manifest() = matrix.manifest();
-  required.push_back(blocks_of(matrix.manifest()));
+  std::ranges::move(matrix_of(job), std::back_inserter(required));
   if (!job.rhs().digests().empty()) required.push_back(blocks_of(job.rhs()));
   return required;
 }
@@ -62,6 +67,10 @@ store::Protection RequiredData::protection(Reading reading) {
   for (const auto& [id, of_job] : by_job_) {
     for (const pb::StoreRequired& required : of_job) by_bucket[required.bucket()] = &required;
   }
+  std::erase_if(pins_, [](const auto& pin) { return pin.second.until_s <= control::time_for_expiry_s(); });
+  for (const auto& [id, pin] : pins_) {
+    for (const pb::StoreRequired& required : pin.blocks) by_bucket[required.bucket()] = &required;
+  }
   std::vector<pb::StoreRequired> all;
   for (const auto& [bucket, required] : by_bucket) all.push_back(*required);
   store::Protection protection =
@@ -75,12 +84,17 @@ void RequiredData::read_changes(Reading reading) {
   members_.quorum().check().value();
   // An etcd that was rebuilt, or has gone back in time, uses its revisions again.
   if (std::exchange(endorsement_, members_.endorsement()) != members_.endorsement())
-    by_job_.clear(), provisional_.clear(), complete_to_ = table_size_ = 0, recent_until_ = now();
+    by_job_.clear(), pins_.clear(), provisional_.clear(), complete_to_ = table_size_ = 0,
+                                                          recent_until_ = now();
   if (reading == Reading::recent && now() < recent_until_) return;
   Index created = 0;
   const auto take = [&](const control::JobChanges& page) {
     for (const pb::Job& job : page.jobs) {
       if ((by_job_[job.id()] = required_by(job)).empty()) by_job_.erase(job.id());
+      pins_.erase(job.id());
+      if (control::pins_matrix(job) && control::is_acknowledged(job) && control::has_ended(job.state()) &&
+          check_shape(shape_of(job)))
+        pins_[job.id()] = {control::pinned_until_s(job), matrix_of(job)};
       provisional_.erase(job.id());
       if (job.has_provisional() && !control::has_ended(job.state())) provisional_.insert(job.id());
     }

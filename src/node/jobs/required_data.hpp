@@ -11,8 +11,8 @@
 
 namespace farsolve::node {
 
-// What the job table says must be in the store: the input of every acknowledged job that has not ended, the
-// result of every job that has not been deleted, and the record of every job.
+// What the job table says must be in the store: the input of every acknowledged job that has not ended,
+// every pinned matrix, the result of every job that has not been deleted, and the record of every job.
 class RequiredData {
  public:
   // A voter looks at every record to find those that changed. Whoever asks again and again makes do with a
@@ -25,6 +25,11 @@ class RequiredData {
   store::Protection protection(Reading reading = Reading::fresh);
 
  private:
+  struct Pin {
+    double until_s = 0;
+    std::vector<pb::StoreRequired> blocks;
+  };
+
   void read_changes(Reading reading);
 
   control::JobTable& table_;
@@ -32,6 +37,7 @@ class RequiredData {
   store::Store& store_;
   std::uint64_t endorsement_ = 0;
   std::map<std::string, std::vector<pb::StoreRequired>> by_job_;
+  std::map<std::string, Pin> pins_;    // by the job, which has ended
   std::set<std::string> provisional_;  // and unfinished
   control::Revision complete_to_ = 0;
   Index table_size_ = 0;

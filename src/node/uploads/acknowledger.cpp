@@ -41,14 +41,15 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
     const std::vector<Digest> digests(job.result().digests().begin(), job.result().digests().end());
     store.for_whole_cluster([&] { store.protect(job.result().bucket(), digests).value(); }).value();
   };
-  const auto redundancy = ended ? store::Redundancy::two_copies : store::Redundancy::full;
+  const pb::Durability durability = control::durability_to_be_saved(job);
+  const auto redundancy = durability == pb::PARITY ? store::Redundancy::full : store::Redundancy::two_copies;
   side_by_side(secure_outcome,
                [&] { secure_again(store, directory, job, {}, redundancy, &wan_bytes).value(); });
   if (!ended) check_room_to_end(shape_of(job), directory, store).value();
 
   const auto acknowledge = [&](pb::Job& latest) -> Status {
     if (!same_binding(latest, job)) return {};
-    control::acknowledge(latest);
+    control::acknowledge(latest, durability);
     latest.set_parity_wan_bytes(wan_bytes);
     return {};
   };

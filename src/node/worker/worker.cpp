@@ -7,6 +7,7 @@
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
+#include "node/jobs/matrix_keeper.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/tombstones.hpp"
 #include "scheduler/schedule.hpp"
@@ -74,10 +75,17 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   scope_.spawn([this] {
     for (;; store_.wait_for_loss()) members_.renew_disk_mark();
   });
-  store_.maintain([this](const std::string& bucket, Retention confirm_from) {
+  const auto record_eviction = [this](const std::string& bucket, Portion portion) {
+    return capture([&] {
+      return table_.matrices().record_erasure(bucket, portion, config_.name, store_.wanted_tolerance(),
+                                              config_.settings);
+    });
+  };
+  const auto retention = [this](const std::string& bucket, Retention confirm_from) {
     return control::retention_of(bucket, members_.history().believed(), members_.lineage(), config_.settings,
                                  confirm_from);
-  });
+  };
+  store_.maintain(retention, record_eviction);
   solver_.emplace(services());
   delegation_.emplace(services(), members_);
   dispatcher_.emplace(
@@ -102,6 +110,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   scope_.spawn([this] { keep_tombstones(members_, table_, store_, records_); });
   scope_.spawn([this] { review_pauses_while_coordinator(); });
   scope_.spawn([this] { count_newcomers_while_coordinator(); });
+  scope_.spawn([this] { keep_matrices(members_, table_, store_, config_.settings); });
 }
 
 void Worker::leave() {

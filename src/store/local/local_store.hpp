@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "core/api/portion.hpp"
 #include "core/runtime/fiber.hpp"
 #include "store/local/segment.hpp"
 #include "store/local/spare_pages.hpp"
@@ -30,7 +31,7 @@ class LocalStore {
 
     auto operator<=>(const Key&) const = default;
   };
-  enum class Portion { spares, everything };
+  using Portion = farsolve::Portion;
   // See Precedence.
   struct Terms {
     Bytes leave_free;

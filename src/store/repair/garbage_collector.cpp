@@ -29,12 +29,13 @@ Seconds delay(const LocalStore::BucketState& state) {
 }  // namespace
 
 GarbageCollector::GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk,
-                                   LocalStore& local_store, AskRetention retention)
+                                   LocalStore& local_store, AskRetention retention, AnnounceEviction announce)
     : runtime_(runtime),
       peers_(peers),
       disk_(disk),
       local_store_(local_store),
       retention_(std::move(retention)),
+      announce_(std::move(announce)),
       scope_(runtime) {
   listeners_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
     if (local_store_.state(hint.bucket())) verdicts_[hint.bucket()].hinted = true;
@@ -112,10 +113,15 @@ void GarbageCollector::evict(LocalStore::Portion portion, Bytes wanted_free) {
     if (state && can_wait && !is_settled(*state) && verdicts_[bucket].retention == Retention::cache) return;
     if (!state || !is_worth_asking(bucket, *state, portion)) continue;
     if (disk_.space().free >= wanted_free) return;
-    if (ask(bucket, *state, Retention::cache) == Retention::cache &&
-        local_store_.drop(bucket, portion, state->version)) {
-      probe(portion == LocalStore::Portion::spares ? "store.spares_evicted" : "store.bucket_evicted");
+    if (ask(bucket, *state, Retention::cache) != Retention::cache) continue;
+    if (const auto may = announce_ ? announce_(bucket, portion) : true; !may || !may.value()) {
+      verdicts_[bucket].spares_stay_until = now() + interval(*state);
+      continue;
     }
+    if (local_store_.drop(bucket, portion, state->version))
+      probe(portion == Portion::spares ? "store.spares_evicted" : "store.bucket_evicted");
+    // What the others have may be of no use now.
+    if (portion == Portion::everything) ask(bucket, *state);
   }
 }
 
@@ -125,7 +131,8 @@ bool GarbageCollector::is_worth_asking(const std::string& bucket, const LocalSto
   const Verdict& verdict = verdicts_[bucket];
   // A half-full disk is an everyday state, in which the routine asks must do.
   if (portion == LocalStore::Portion::spares)
-    return state.spare_bytes > 0 && verdict.retention == Retention::cache;
+    return state.spare_bytes > 0 && verdict.retention == Retention::cache &&
+           now() >= verdict.spares_stay_until;
   return verdict.retention == Retention::cache || now() - verdict.asked_at >= delay(state);
 }
 

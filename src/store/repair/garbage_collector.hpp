@@ -7,6 +7,8 @@ namespace farsolve::store {
 
 // An answer before `confirm_from` may be out of date.
 using AskRetention = std::function<Result<Retention>(const std::string& bucket, Retention confirm_from)>;
+// Comes before any of a cache is erased, so that it can be recorded. Says whether to go on.
+using AnnounceEviction = std::function<Result<bool>(const std::string& bucket, Portion portion)>;
 
 // Gives this worker's disk space back. Every worker holds some of every bucket, so each asks about a
 // bucket only rarely, and the first to learn of a change tells the others to ask now.
@@ -14,7 +16,7 @@ using AskRetention = std::function<Result<Retention>(const std::string& bucket, 
 class GarbageCollector {
  public:
   GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, LocalStore& local_store,
-                   AskRetention retention);
+                   AskRetention retention, AnnounceEviction announce);
 
   Bytes evictable() const;
   // With less free than this, a disk of that size loses this portion of its caches.
@@ -28,6 +30,7 @@ class GarbageCollector {
     Index version = 0;  // of the bucket when it was given
     Instant asked_at{};
     Instant due{};
+    Instant spares_stay_until{};
     bool hinted = false;
   };
 
@@ -46,6 +49,7 @@ class GarbageCollector {
   Disk& disk_;
   LocalStore& local_store_;
   AskRetention retention_;
+  AnnounceEviction announce_;
   std::map<std::string, Verdict> verdicts_;
   std::map<LocalStore::Portion, Instant> short_since_;
   Index workers_ = 1;

@@ -19,6 +19,20 @@ std::string resolve(const Caller& caller, const std::string& name) {
   return id;
 }
 
+bool is_readable(const Caller& caller, const std::string& id, Jobs& jobs) {
+  if (may_manage(caller, id)) return true;
+  const auto job = jobs.confirmed(id);
+  return (job || job.error().code != Code::not_found) && may_read(caller, job.value());
+}
+
+// By sharing a job of their own on it: this one, the one that it was lent by, or the first.
+bool is_lent_by_owner(const Caller& caller, const pb::Job& job, Jobs& jobs) {
+  const std::string matrix = control::matrix_id_of(job);
+  if (owner_of(job.id()) == owner_of(matrix)) return may_read(caller, job);
+  return is_readable(caller, matrix, jobs) ||
+         (owner_of(job.matrix_of()) == owner_of(matrix) && is_readable(caller, job.matrix_of(), jobs));
+}
+
 }  // namespace
 
 bool may_manage(const Caller& caller, const std::string& job_id) {
@@ -41,10 +55,23 @@ std::string job_to_manage(const Caller& caller, const std::string& name) {
 
 std::string job_to_read(const Caller& caller, const std::string& name, Jobs& jobs) {
   const std::string id = resolve(caller, name);
-  if (may_manage(caller, id)) return id;
-  const auto job = jobs.confirmed(id);
-  if ((job || job.error().code != Code::not_found) && may_read(caller, job.value())) return id;
+  if (is_readable(caller, id, jobs)) return id;
   throw Failure(error(Code::denied, "there is no job {} that is shared with {}", name, caller.name));
+}
+
+std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jobs) {
+  const pb::Job job = jobs.confirmed(job_to_read(caller, name, jobs)).value();
+  if (job.state() == pb::DELETED)
+    throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", name));
+  // It could be given any matrix after this check.
+  if (job.input_digest().empty())
+    throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", name));
+  if (!is_lent_by_owner(caller, job, jobs)) {
+    throw Failure(error(Code::denied, "the matrix of job {} is another user's, who does not share it with {}",
+                        name, caller.name));
+  }
+  if (control::has_ended(job.state())) jobs.check_matrix_is_stored(job).value();
+  return job.id();
 }
 
 std::string turn_for(const Caller& caller, const std::string& job_id, const std::string& asked) {

@@ -14,9 +14,11 @@ using control::Caller;
 bool may_manage(const Caller& caller, const std::string& job_id);
 bool may_read(const Caller& caller, const pb::Job& job);
 
-// These give the id inside the service, or throw Failure. The second waits in a fiber.
+// These give the id inside the service, or throw Failure. The last two wait in a fiber.
 std::string job_to_manage(const Caller& caller, const std::string& name);
 std::string job_to_read(const Caller& caller, const std::string& name, Jobs& jobs);
+// For a new job on its matrix, which must be stored. The owner of the matrix decides, whoever owns that job.
+std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jobs);
 
 // Whose turn in the queue the job takes, if the caller `asked` for that one, or for none. Throws Failure.
 std::string turn_for(const Caller& caller, const std::string& job_id, const std::string& asked);

@@ -80,6 +80,16 @@ Json pause_of(const JobView& view) {
           {"retry_at_s", measure(!view.paused && pause.retry_at_s() > 0, pause.retry_at_s())}};
 }
 
+// Without its record, only the matrix of an unfinished job is known to be kept.
+Json matrix_of(const JobView& view) {
+  if (!view.matrix && control::has_ended(view.job.state())) return {};
+  const control::Tenure tenure = view.matrix.value_or(
+      control::Tenure{.stored = view.job.matrix().has_manifest(), .pinned = control::pins_matrix(view.job)});
+  return {{"stored", tenure.stored},
+          {"kept_until_s", tenure.kept_until_s ? Json(*tenure.kept_until_s) : Json()},
+          {"pinned", tenure.pinned}};
+}
+
 Json worker_document(const Member& worker, bool joining, bool drained) {
   const char* const working = !worker.draining ? (joining ? "joining" : "live")
                               : drained        ? "drained"
@@ -148,6 +158,7 @@ Json job_document(const JobView& view) {
           {"dtype", name_of(job.dtype())},
           {"matrix_dtype", name_of(job.matrix().dtype())},
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
+          {"matrix", matrix_of(view)},
           {"transpose", job.options().transpose()},
           {"conjugate", job.options().conjugate()},
           {"state", state_of(view)},

@@ -119,7 +119,8 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
   submission.user = document.value("user", "");
   submission.rereadable = document.value("rereadable", false);
   submission.label = document.value("label", "");
-  if (document.contains("keep")) submission.options.set_keep_s(parse_keep(document.value("keep", "")).value());
+  if (document.contains("keep"))
+    submission.options.set_keep_s(parse_keep(document.value("keep", "")).value());
   submission.options.set_transpose(document.value("transpose", false));
   submission.options.set_conjugate(document.value("conjugate", false));
   submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));

@@ -7,6 +7,7 @@
 
 #include "core/api/parts.hpp"
 #include "farsolve/store.pb.h"
+#include "node/jobs/matrix_keeper.hpp"
 #include "store/coding/plan.hpp"
 
 namespace farsolve::node {
@@ -18,6 +19,9 @@ constexpr Index kPingsAtOnce = 64;
 constexpr Seconds kPingTimeout{2};
 constexpr Seconds kTimeToHearOfVoter{3}, kAskAgainAfter{0.25};
 constexpr std::size_t kMostNamed = 8;
+constexpr char kMayBeOnTheDown[] =
+    "cannot be read, and may be on the named workers that are down. Start those with their disks. If a disk "
+    "is lost for good, start its worker with an empty one, or `farsolve remove` it";
 // What load cases read.
 constexpr std::array kCachedKinds{"matrix", "manifest", "panel"};
 
@@ -72,12 +76,8 @@ bool keeps_quorum(const Names& stopping, const control::Quorum& quorum) {
 // `stopping` counts the live ones. Those that are down are in no count, but may have what the others lack.
 std::string objection_of_store(Index stopping, bool some_are_down, const store::Protection& protection) {
   if (!protection.complete) return "the store is still counting its blocks";
-  if (protection.unreadable > 0 && some_are_down) {
-    return fmt::format(
-        "{} blocks cannot be read, and may be on the named workers that are down. Start those with their "
-        "disks. If a disk is lost for good, start its worker with an empty one, or `farsolve remove` it",
-        protection.unreadable);
-  }
+  if (protection.unreadable > 0 && some_are_down)
+    return fmt::format("{} blocks {}", protection.unreadable, kMayBeOnTheDown);
   if (protection.unreadable > 0) return fmt::format("{} blocks cannot be read", protection.unreadable);
   if (stopping > 1 && protection.unacknowledged_jobs > 0)
     return "a job that is not acknowledged yet can spare only 1 worker";
@@ -101,6 +101,16 @@ std::string objection_of_caches(const std::vector<Member>& stopping, store::Stor
     if (store.is_copying_caches(bucket_name(kCachedKinds[i], ""), stopping, is_lent)) is_copying = true;
   }).value();
   return is_copying ? "the matrix of a job that has ended is still being copied" : "";
+}
+
+std::string objection_for_the_down(Worker& worker) {
+  const auto gapped = capture([&] {
+    return matrices_with_gaps(worker.table().matrices(), worker.store(), worker.members().workers(),
+                              worker.config().settings);
+  });
+  if (!gapped) return "the stored matrices cannot be counted now: " + gapped.error().message;
+  if (gapped->empty()) return {};
+  return fmt::format("parts of {} stored matrices {}", gapped->size(), kMayBeOnTheDown);
 }
 
 // Restarts that follow each other too closely would have a job replay tiles for as long as they go on.
@@ -166,6 +176,7 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   }
   const bool some_are_down = std::erase_if(workers, [](const Member& member) { return !member.live; }) > 0;
   std::string objection = objection_of_store(std::ssize(workers), some_are_down, protection);
+  if (objection.empty() && some_are_down) objection = objection_for_the_down(worker);
   if (workers.empty()) return objection;
   if (objection.empty())
     objection = objection_of_new_jobs(names, member_snapshot.workers, worker.members().joining());

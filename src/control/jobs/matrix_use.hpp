@@ -1,0 +1,32 @@
+#pragma once
+
+#include "control/matrices/matrix_table.hpp"
+
+// What a job asks of its matrix, and what it has found of it.
+namespace farsolve::control {
+
+// Empty until the commit, unless the job is a load case.
+std::string matrix_id_of(const pb::Job& job);
+// Whether the matrix may not be evicted for some time after the job's end.
+bool pins_matrix(const pb::Job& job);
+// Of a job that pins its matrix, and has ended.
+double pinned_until_s(const pb::Job& job);
+
+// Promise 1: the job is saved once its matrix has this much. The outcome of a job that has ended has parity
+// in place of the matrix, unless that is pinned.
+pb::Durability durability_to_be_saved(const pb::Job& job);
+
+std::optional<pb::MatrixUse> use_of(const pb::Job& job);
+// For a reading of the matrix that may be older than the job.
+Matrix as_used_by(const pb::Job& job, Matrix matrix);
+
+// Adds the writes that go with this change of the job.
+void keep_matrix_in_step(const std::optional<pb::Job>& before, const pb::Job& after,
+                         Transaction& transaction);
+
+// Gives the jobs of an earlier data format, or of a restored table, their matrices and uses, and erases the
+// uses of jobs that are gone. Returns at once, with false, if they are known to agree. Waits in a fiber, and
+// throws Failure.
+bool make_matrices_agree(KeyValue& etcd);
+
+}  // namespace farsolve::control

@@ -1,0 +1,67 @@
+#include "control/matrices/matrix.hpp"
+
+#include <algorithm>
+
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::control {
+namespace {
+
+// Each costs a write, and when disks fill evenly every worker comes.
+constexpr Index kMostErasersListed = 8;
+
+bool is_waiting_for_it(const pb::MatrixUse& use, const Settings& settings, double time_s) {
+  return use.phase() == pb::MatrixUse::ACTIVE || (use.phase() == pb::MatrixUse::UNACKNOWLEDGED &&
+                                                  time_s - use.awaited_since_s() <= settings.upload_expiry_s);
+}
+
+Index workers_to_spare(pb::Durability durability, Index minority) {
+  if (durability == pb::PARITY) return std::clamp<Index>(minority, 1, kMostErasersListed);
+  return durability == pb::TWO_SITES ? 1 : 0;
+}
+
+}  // namespace
+
+Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) {
+  const bool whole = matrix.record && matrix.record->state() == pb::Matrix::WHOLE;
+  Tenure tenure;
+  for (const auto& [job, use] : matrix.uses) {
+    const double until_s = use.since_s() + (use.caches() ? settings.cache_retention_s : use.pinned_for_s());
+    const bool in_time = until_s > std::max(time_s, use.since_s());
+    const bool waits = is_waiting_for_it(use, settings, time_s);
+    const bool pins = use.pinned_for_s() > 0 && (in_time || waits);
+    const bool will_ask_again = use.phase() == pb::MatrixUse::WITHOUT_ROOM;
+
+    Retention asked = will_ask_again || (whole && in_time) ? Retention::cache : Retention::drop;
+    if (!will_ask_again && (waits || pins || use.phase() == pb::MatrixUse::UNRECORDED))
+      asked = use.needs() == pb::PARITY ? Retention::keep : Retention::keep_copies;
+    tenure.retention = std::min(tenure.retention, asked);
+    if (!whole) continue;
+    tenure.stored |= waits || in_time || will_ask_again;
+    tenure.pinned |= pins && !will_ask_again;
+    if (in_time) tenure.kept_until_s = std::max(tenure.kept_until_s.value_or(until_s), until_s);
+  }
+  require(!tenure.stored || tenure.retention != Retention::drop, "a matrix that is shown as stored is kept");
+  require(!tenure.pinned || tenure.is_held(), "a pinned matrix cannot be evicted");
+  return tenure;
+}
+
+double time_for_expiry_s() { return std::min(this_runtime().cluster_time_s(), this_runtime().unix_time_s()); }
+
+std::optional<pb::Matrix> after_erasure(pb::Matrix record, const std::string& worker, Portion portion,
+                                        Index minority) {
+  if (record.state() != pb::Matrix::WHOLE) return record;
+  const Index spared = workers_to_spare(record.durability(), minority);
+  if (std::ranges::count(record.erased_by(), worker) == 0) record.add_erased_by(worker);
+  if (portion == Portion::everything) record.set_home_copies_erased(true);
+  if (record.erased_by_size() <= spared) return record;
+
+  record.set_durability(pb::ONE_COPY);
+  record.clear_erased_by();
+  if (!record.home_copies_erased()) return record;
+  if (portion == Portion::spares) return std::nullopt;
+  record.set_state(pb::Matrix::EVICTED);
+  return record;
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "core/api/buckets.hpp"
+#include "core/api/portion.hpp"
+#include "core/config.hpp"
+#include "farsolve/matrix.pb.h"
+
+// A matrix: its record, and what its users ask of it. These are the rules, without I/O.
+//
+// Invariants:
+//  1. A use is a function of its job, and is written in the job's transaction.
+//  2. A record becomes whole, or more durable, only with a job that has just checked every part.
+//  3. It becomes less only while no use holds the matrix.
+//  4. A worker erases pieces only after the record says so, or once the time of every use is over.
+//  5. A record is whole only if what it lets workers erase leaves every part readable.
+// So if a stored matrix lacks a part, that part is on a silent disk or was lost. It was not evicted.
+namespace farsolve::control {
+
+struct Matrix {
+  std::optional<pb::Matrix> record;
+  std::map<std::string, pb::MatrixUse> uses = {};  // by job
+};
+
+// What a matrix's record and uses come to at one time.
+struct Tenure {
+  bool is_held() const { return retention < Retention::cache; }
+
+  Retention retention = Retention::drop;  // of its parts
+  bool stored = false;                    // so a new job can use it
+  bool pinned = false;
+  std::optional<double> kept_until_s = {};  // none if only a job's need keeps it
+};
+
+Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s);
+
+// The time by which a matrix's time is over. The cluster's clock may have come from one machine that started
+// with a wrong one, so this machine's must agree.
+double time_for_expiry_s();
+
+// The record that lets `worker` erase that portion of its pieces. None if the spares are not worth the loss
+// of the matrix. `minority` is how many workers parity can spare.
+std::optional<pb::Matrix> after_erasure(pb::Matrix record, const std::string& worker, Portion portion,
+                                        Index minority);
+
+}  // namespace farsolve::control

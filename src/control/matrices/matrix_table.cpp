@@ -1,0 +1,101 @@
+#include "control/matrices/matrix_table.hpp"
+
+#include "control/etcd/keys.hpp"
+#include "control/etcd/pages.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Folder kMatrices{"matrix/"};
+constexpr std::string_view kRecord = "record", kUse = "use/", kUsed = "used";
+constexpr Index kEntriesPerPage = 1000;
+
+std::string key_of(const std::string& id, std::string_view name) {
+  return kMatrices.key(to_hex(id) + "/").append(name);
+}
+
+std::vector<Transaction::Condition> is_unchanged(const std::string& id, const SeenMatrix& seen) {
+  return {{record_key(id), seen.record_revision}, {key_of(id, kUsed), seen.uses_revision}};
+}
+
+void take(const Entry& entry, SeenMatrix& matrix) {
+  const std::string path = kMatrices.name(entry), name = path.substr(path.find('/') + 1);
+  if (name == kRecord) matrix.record = decode<pb::Matrix>(entry), matrix.record_revision = entry.modified;
+  if (name == kUsed) matrix.uses_revision = entry.modified;
+  if (name.starts_with(kUse)) matrix.uses[name.substr(kUse.size())] = decode<pb::MatrixUse>(entry);
+}
+
+}  // namespace
+
+KeyRange keys_of_matrix(const std::string& id) { return KeyRange::under(key_of(id, "")); }
+
+std::string record_key(const std::string& id) { return key_of(id, kRecord); }
+
+std::string use_key(const std::string& id, const std::string& job_id) { return key_of(id, kUse) + job_id; }
+
+void put_use(const std::string& id, const std::string& job_id, const pb::MatrixUse& use,
+             Transaction& transaction) {
+  transaction.puts.push_back({use_key(id, job_id), encode(use)});
+  transaction.puts.push_back({key_of(id, kUsed), ""});
+}
+
+SeenMatrix matrix_in(const std::vector<Entry>& entries) {
+  SeenMatrix matrix;
+  for (const Entry& entry : entries) take(entry, matrix);
+  return matrix;
+}
+
+SeenMatrix MatrixTable::get(const std::string& id) {
+  return matrix_in(etcd_.commit({.reads = {{keys_of_matrix(id)}}})->reads[0]);
+}
+
+SeenMatrix MatrixTable::peek(const std::string& id) {
+  return matrix_in(etcd_.peek({{keys_of_matrix(id)}})->reads[0]);
+}
+
+std::map<std::string, SeenMatrix> MatrixTable::list() {
+  std::map<std::string, SeenMatrix> all;
+  for (const Entry& entry : read_in_pages(etcd_, kMatrices.all(), kEntriesPerPage)) {
+    const std::string path = kMatrices.name(entry);
+    take(entry, all[from_hex(path.substr(0, path.find('/'))).value()]);
+  }
+  return all;
+}
+
+// A round fails only if another has lessened the record, which ends, or if a use has changed.
+bool MatrixTable::record_erasure(const std::string& bucket, Portion portion, const std::string& worker,
+                                 Index minority, const Settings& settings) {
+  const auto name = parse_bucket_name(bucket);
+  if (!name || name->kind != "matrix") return true;
+  for (;;) {
+    const SeenMatrix seen = get(name->job_id);
+    if (!seen.record || seen.record->stored().bucket() != bucket) return true;
+    if (tenure_of(seen, settings, time_for_expiry_s()).is_held()) return false;
+    const auto less = after_erasure(*seen.record, worker, portion, minority);
+    if (!less) return false;
+    if (encode(*less) == encode(*seen.record) || lessen(name->job_id, seen, *less)) return true;
+  }
+}
+
+void MatrixTable::record_loss(const std::string& id, const SeenMatrix& seen, const Settings& settings) {
+  if (!seen.record || tenure_of(seen, settings, time_for_expiry_s()).is_held()) return;
+  pb::Matrix lost = *seen.record;
+  lost.set_state(pb::Matrix::LOST);
+  if (lessen(id, seen, lost)) probe("control.matrix_lost");
+}
+
+void MatrixTable::forget_if_unused(const std::string& id) {
+  if (const SeenMatrix seen = get(id); seen.uses.empty())
+    etcd_.commit({.conditions = is_unchanged(id, seen), .erasures = {keys_of_matrix(id)}}).value();
+}
+
+bool MatrixTable::lessen(const std::string& id, const SeenMatrix& seen, const pb::Matrix& less) {
+  require(less.state() != pb::Matrix::WHOLE || seen.record->state() == pb::Matrix::WHOLE,
+          "only a job's check makes a matrix whole");
+  require(less.durability() == seen.record->durability() || less.durability() == pb::ONE_COPY,
+          "only a job's check makes a matrix more durable");
+  return etcd_.commit({.conditions = is_unchanged(id, seen), .puts = {{record_key(id), encode(less)}}})->held;
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "control/etcd/key_value.hpp"
+#include "control/matrices/matrix.hpp"
+
+// The matrices, in etcd:
+//
+//   matrix/<id in hex>/record       Matrix
+//   matrix/<id in hex>/use/<job>    MatrixUse. Each job has its own key, so load cases never contend.
+//   matrix/<id in hex>/used         empty; modified with any use, which voids an eviction that is under way
+namespace farsolve::control {
+
+// It has this value once the records agree with the job table. Until then no matrix is collected. Whoever
+// writes jobs by other means than job_record.hpp erases it.
+inline constexpr char kMatricesAgreeKey[] = "matrices", kMatricesAgree[] = "agree";
+
+KeyRange keys_of_matrix(const std::string& id);
+std::string record_key(const std::string& id);
+std::string use_key(const std::string& id, const std::string& job_id);
+void put_use(const std::string& id, const std::string& job_id, const pb::MatrixUse& use,
+             Transaction& transaction);
+
+// A matrix as it was read.
+struct SeenMatrix : Matrix {
+  Revision record_revision = 0, uses_revision = 0;
+};
+
+// From the entries of keys_of_matrix(). Throws Failure.
+SeenMatrix matrix_in(const std::vector<Entry>& entries);
+
+// Calls wait in a fiber, and throw Failure.
+class MatrixTable {
+ public:
+  explicit MatrixTable(KeyValue& etcd) : etcd_(etcd) {}
+
+  // Never stale.
+  SeenMatrix get(const std::string& id);
+  // Only a hint.
+  SeenMatrix peek(const std::string& id);
+  // By id. The pages are read at different times.
+  std::map<std::string, SeenMatrix> list();
+
+  // Records that `worker` is about to erase that portion of a cache, if the bucket is a matrix's. Returns
+  // whether it may.
+  bool record_erasure(const std::string& bucket, Portion portion, const std::string& worker, Index minority,
+                      const Settings& settings);
+  // Does nothing if the matrix has changed since get() gave it, or if some use holds it.
+  void record_loss(const std::string& id, const SeenMatrix& seen, const Settings& settings);
+  void forget_if_unused(const std::string& id);
+
+ private:
+  bool lessen(const std::string& id, const SeenMatrix& seen, const pb::Matrix& less);
+
+  KeyValue& etcd_;
+};
+
+}  // namespace farsolve::control

@@ -1,0 +1,78 @@
+#include "node/jobs/matrix_keeper.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "core/api/parts.hpp"
+#include "core/validation.hpp"
+#include "store/coding/cluster_map.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Seconds kLookInterval{2}, kRestAfterSweep{10}, kRoutineSweep{3600};
+constexpr Index kInventoriesAtOnce = 4;
+
+bool has_gaps(const pb::Matrix& record, store::Store& store, const std::vector<std::string>& witnesses) {
+  validate(record.stored().rows_per_part() > 0, "a part has rows");
+  const Index parts = ceil_div(record.n(), record.stored().rows_per_part());
+  const auto holdings = store.quorum_inventory(record.stored().bucket(), witnesses, store::Pin::no).value();
+  std::set<Index> readable;
+  for (const store::Holding& holding : holdings) {
+    if (is_below(holding.id.index, parts)) readable.insert(holding.id.index);
+  }
+  return std::ssize(readable) < parts;
+}
+
+void sweep(control::MatrixTable& matrices, store::Store& store, const Directory& directory,
+           const Settings& settings) {
+  const std::vector<Member> workers = directory.workers();
+  const auto gapped = matrices_with_gaps(matrices, store, workers, settings);
+  // A newcomer may have been given the part in between.
+  if (directory.workers().size() != workers.size()) return;
+  for (const auto& [id, matrix] : gapped) matrices.record_loss(id, matrix, settings);
+  for (const auto& [id, matrix] : matrices.list()) {
+    if (matrix.uses.empty()) matrices.forget_if_unused(id);
+  }
+}
+
+}  // namespace
+
+std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTable& matrices,
+                                                              store::Store& store,
+                                                              const std::vector<Member>& workers,
+                                                              const Settings& settings) {
+  std::vector<std::string> live;
+  for (const Member& worker : workers) {
+    if (worker.live) live.push_back(worker.name);
+  }
+  const auto is_wanting = [&](const control::Matrix& matrix) {
+    return tenure_of(matrix, settings, control::time_for_expiry_s()).stored &&
+           has_gaps(*matrix.record, store, live);
+  };
+  const auto listed = matrices.list();
+  const std::vector all(listed.begin(), listed.end());
+  std::map<std::string, control::SeenMatrix> gapped;
+  for_each_index(std::ssize(all), kInventoriesAtOnce, [&](Index i) {
+    if (!is_wanting(all[i].second)) return;
+    // It may have been evicted since the listing.
+    if (const auto latest = matrices.get(all[i].first); is_wanting(latest)) gapped[all[i].first] = latest;
+  }).value();
+  return gapped;
+}
+
+void keep_matrices(const control::Membership& members, control::JobTable& table, store::Store& store,
+                   const Settings& settings) {
+  std::optional<std::uint64_t> swept;
+  for (Instant swept_at = now();; sleep_for(kLookInterval)) {
+    if (!members.is_coordinator()) continue;
+    const auto restored = capture([&] { return table.make_matrices_agree(); });
+    if (!restored || restored.value() || now() - swept_at > kRoutineSweep) swept.reset();
+    const std::uint64_t latest = store::ClusterMap(members.workers()).membership_hash();
+    if (!restored || swept == latest || !std::ranges::all_of(members.workers(), &Member::live)) continue;
+    if (capture([&] { sweep(table.matrices(), store, members, settings); })) swept = latest, swept_at = now();
+    sleep_for(kRestAfterSweep);
+  }
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "control/jobs/job_table.hpp"
+#include "control/membership/membership.hpp"
+#include "store/store.hpp"
+
+// Compares the matrices' records with the disks. Calls wait in a fiber.
+namespace farsolve::node {
+
+// By id, the stored matrices of which the live workers cannot read some part. Every eviction is recorded
+// first, so that part is lost, or on a worker that is down. Throws Failure unless all live workers answer.
+std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTable& matrices,
+                                                              store::Store& store,
+                                                              const std::vector<Member>& workers,
+                                                              const Settings& settings);
+
+// As the coordinator, makes the records agree with the jobs after an upgrade or a recovery, and records the
+// loss of caches after each change to the workers or their disks.
+[[noreturn]] void keep_matrices(const control::Membership& members, control::JobTable& table,
+                                store::Store& store, const Settings& settings);
+
+}  // namespace farsolve::node
