@@ -60,7 +60,7 @@ the engineers' own term. The audit in `tests/audit` is an independent check, and
 **A name was part of the protocol.** A request's kind on the wire is the checksum of its type's full name, so renaming `Hail` would have made
 two releases mark each other down. The choices were to keep the old names of requests, to raise the protocol's oldest version, or to
 remember each first name. The first keeps the words that we wanted gone, and the second forbids a rolling upgrade for the sake of spelling. So
-[`message_kind.cpp`](../src/core/runtime/message_kind.cpp) lists five requests and one package, and a test pins their checksums.
+`message_kind.cpp` lists five requests and one package, and a test pins their checksums.
 
 **How.** A script renamed whole tokens, with other rules for code, comments and strings, and listed every changed string and every pair of names that
 became one. The strings showed that it had renamed the API's `berth`, together with the test that would have noticed, and the key `cluster/roster` in a benchmark.

@@ -36,9 +36,14 @@ def write(archive: Path, scratch: Path) -> None:
         cluster.ask("delete", "deleted")
         cluster.submit(system_of("cancelled", scratch), id="cancelled", panel_width=1)
         cluster.run("cancel", "cancelled")
+        lender = system_of("lender", scratch)
+        cluster.solve(lender, id="lender")
+        cluster.ask("submit", lender.b, matrix_of="lender", id="case", precision="fp64", panel_width=1)
+        cluster.ask("delete", "lender")
         cluster.submit(system_of("unfinished", scratch), id="unfinished", panel_width=1)
         cluster.watch("unfinished", lambda job: job["checkpoint_step"] > 0)
         assert cluster.status("unfinished")["state"] == "running"
+        assert cluster.status("case")["state"] in ("queued", "running")
         cluster.kill(*cluster.workers(), *cluster.voters())
     (cluster.folder / "results.json").write_text(json.dumps(results))
     subprocess.run(["tar", "--create", "--xz", "--sparse", "--exclude=*.run", "--file", archive,

@@ -63,11 +63,11 @@ std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTab
 
 void keep_matrices(const control::Membership& members, control::JobTable& table, store::Store& store,
                    const Settings& settings) {
-  std::optional<std::uint64_t> swept;
+  std::uint64_t swept = 0;  // the hash of the membership at the time
   for (Instant swept_at = now();; sleep_for(kLookInterval)) {
     if (!members.is_coordinator()) continue;
     const auto restored = capture([&] { return table.make_matrices_agree(); });
-    if (!restored || restored.value() || now() - swept_at > kRoutineSweep) swept.reset();
+    if (!restored || restored.value() || now() - swept_at > kRoutineSweep) swept = 0;
     const std::uint64_t latest = store::ClusterMap(members.workers()).membership_hash();
     if (!restored || swept == latest || !std::ranges::all_of(members.workers(), &Member::live)) continue;
     if (capture([&] { sweep(table.matrices(), store, members, settings); })) swept = latest, swept_at = now();

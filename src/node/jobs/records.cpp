@@ -261,7 +261,7 @@ Status Records::write(const pb::Job& job) {
   if (!stored) return stored;
   if (state == pb::QUEUED) unfinished_.announce_on_record(job);
   // Nobody need wait for the note: without it, the record is only written once more.
-  scope_.spawn([this, id = job.id(), input = job.input_digest(), state] {
+  scope_.spawn([this, id = job.id(), input = job.input_digest(), matrix = job.matrix().bucket(), state] {
     std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
       if (latest.input_digest() == input && stage_of(latest.state()) == stage_of(state))
         latest.set_recorded_state(state);
@@ -269,6 +269,7 @@ Status Records::write(const pb::Job& job) {
     });
     if (state == pb::QUEUED) return;
     for (const auto kind : {"matrix", "rhs", "result"}) store_.reconsider(bucket_name(kind, id));
+    store_.reconsider(matrix);
   });
   return {};
 }

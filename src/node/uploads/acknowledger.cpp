@@ -54,6 +54,7 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
     return {};
   };
   const pb::Job latest = table.update(job.id(), acknowledge).value();
+  if (ended) store.reconsider(job.matrix().bucket());
   probe(ended ? "node.acknowledged_by_outcome" : "node.acknowledged_by_parity");
   return latest;
 }

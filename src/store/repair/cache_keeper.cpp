@@ -16,13 +16,10 @@ bool is_among(const std::vector<Member>& workers, const std::string& name) {
   return std::ranges::count(workers, name, &Member::name) > 0;
 }
 
-// A release that keeps no spares takes it for a block that is to have two copies.
 pb::StoreRepair request_to_keep(const Holding& block) {
   pb::StoreRepair request;
   *request.mutable_block() = to_message(block.id);
   request.set_keep_spare(true);
-  request.set_only_copies(true);
-  request.set_has_home(true);
   request.mutable_holders()->Assign(block.holders.begin(), block.holders.end());
   return request;
 }

@@ -5,7 +5,6 @@
 
 #include "store/coding/plan.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -229,14 +228,13 @@ TEST_F(AWorkerThatIsDown, IsNotLetGoWithTheLastCopyOfACachedMatrix) {
     cluster.world.node(holders[0]).restart();
     take_down({holders[1]});
     ASSERT_LT(parts().size(), system.parts.size());
-    EXPECTED_TO_FAIL("bug 948: the caches of a worker that is down are not seen",
-                     EXPECT_FALSE(may_stop({holders[1]})));
+    EXPECT_FALSE(may_stop({holders[1]}));
     cluster.world.node(holders[1]).restart();
     EXPECT_TRUE(world::eventually([&] { return parts().size() == system.parts.size(); }));
   });
 }
 
-TEST_F(AWorkerThatIsDown, IsNotHeldUpByACacheThatOthersHaveEvictedInPart) {
+TEST_F(AWorkerThatIsDown, IsNotHeldUpByACacheThatOthersHaveEvicted) {
   cluster.run([&] {
     const std::vector<std::string> holders = cache_matrix();
     ASSERT_EQ(holders.size(), 2u);
@@ -246,7 +244,7 @@ TEST_F(AWorkerThatIsDown, IsNotHeldUpByACacheThatOthersHaveEvictedInPart) {
     }
     sleep_for(Seconds(300));
     for (const std::string& name : holders) cluster.world.node(name).drive().set_taken_by_others(0);
-    ASSERT_THAT(parts().size(), testing::AllOf(testing::Gt(0u), testing::Lt(system.parts.size())));
+    ASSERT_THAT(parts(), testing::IsEmpty());
     take_down({holders[1]});
     EXPECT_TRUE(may_stop({holders[1]}));
   });

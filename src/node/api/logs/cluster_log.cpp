@@ -275,7 +275,6 @@ std::string ClusterLog::read_own(const pb::ReadAudit& query) {
 ClusterLog::Handover ClusterLog::ask_to_hand_over(const Member& worker, const std::set<std::string>& leaving,
                                                   Seconds timeout) {
   pb::ReadAudit request;
-  request.set_user("/");  // a release that knows no handover finds nothing to read
   request.add_leaving(worker.name);
   for (const std::string& name : leaving) request.add_leaving(name);
   const Instant asked_at = now();

@@ -17,6 +17,7 @@ class RetentionPolicy : public testing::Test {
     return cluster
         .on(at,
             [&](Worker& worker) {
+              std::ignore = capture([&] { return worker.jobs.make_matrices_agree(); });
               return retention_of(bucket_name(kind, id), worker.etcd, worker.members.lineage(),
                                   cluster.settings);
             })
@@ -31,12 +32,19 @@ class RetentionPolicy : public testing::Test {
   void solve(const std::string& id) {
     pb::Job job = job_named(id);
     job.set_n(10);
-    job.mutable_matrix()->mutable_manifest()->add_digests("digest");
+    job.set_input_digest("digest");
+    job.mutable_matrix()->set_bucket(bucket_name("matrix", id));
     create(job).value();
     for (const char* kind : {"matrix", "manifest", "rhs", "snapshot", "result"})
       EXPECT_EQ(of(kind, id), Retention::keep);
     ASSERT_TRUE(cluster.reaches("b1", id, pb::SOLVED));
+    note_record(id);
   }
+  void note_record(const std::string& id) {
+    const auto note = [](pb::Job& job) { return job.set_recorded_state(job.state()), Status(); };
+    cluster.on("b1", [&](Worker& worker) { return worker.jobs.update(id, note); }).value();
+  }
+  void erase(const std::string& id) { set_state(id, pb::DELETED), note_record(id); }
 
   Cluster cluster;
 };
@@ -50,7 +58,7 @@ TEST_F(RetentionPolicy, FollowsAJobThroughItsLife) {
     sleep_for(Seconds(101));
     EXPECT_EQ(of("matrix", "j"), Retention::drop);
     EXPECT_EQ(of("result", "j"), Retention::keep);
-    set_state("j", pb::DELETED);
+    erase("j");
     EXPECT_EQ(of("result", "j"), Retention::drop);
     EXPECT_EQ(of("record", "j"), Retention::keep);
     EXPECT_EQ(of("matrix", "an expired upload"), Retention::drop);
@@ -95,7 +103,7 @@ TEST_F(RetentionPolicy, KeepsABorrowedMatrixEvenIfItsOwnerIsDeleted) {
     borrower.set_matrix_of("an earlier borrower");
     borrower.mutable_matrix()->set_bucket(bucket_name("matrix", "owner"));
     create(borrower).value();
-    set_state("owner", pb::DELETED);
+    erase("owner");
     EXPECT_EQ(of("matrix", "owner"), Retention::keep);
     EXPECT_EQ(of("manifest", "owner"), Retention::keep);
     set_state("borrower", pb::CANCELLED);
@@ -107,7 +115,7 @@ TEST_F(RetentionPolicy, KeepsABorrowedMatrixEvenIfItsOwnerIsDeleted) {
 TEST_F(RetentionPolicy, KeepsABorrowedMatrixUntilTheBorrowersEndingIsOnRecord) {
   cluster.run([&] {
     solve("owner");
-    set_state("owner", pb::DELETED);
+    erase("owner");
     pb::Job borrower = job_named("borrower");
     borrower.set_input_digest("digest");
     borrower.mutable_matrix()->set_bucket(bucket_name("matrix", "owner"));
@@ -116,8 +124,7 @@ TEST_F(RetentionPolicy, KeepsABorrowedMatrixUntilTheBorrowersEndingIsOnRecord) {
     EXPECT_EQ(of("matrix", "owner"), Retention::keep);
     set_state("borrower", pb::DELETED);
     EXPECT_EQ(of("manifest", "owner"), Retention::keep);
-    const auto note = [](pb::Job& job) { return job.set_recorded_state(job.state()), Status(); };
-    cluster.on("b1", [&](Worker& worker) { return worker.jobs.update("borrower", note); }).value();
+    note_record("borrower");
     EXPECT_EQ(of("matrix", "owner"), Retention::drop);
   });
 }

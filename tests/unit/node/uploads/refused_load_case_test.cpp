@@ -34,7 +34,7 @@ TEST(ALoadCaseWhoseMatrixIsGone, IsRefusedAndDoesNotCountAgainstTheQuota) {
     });
     ASSERT_FALSE(submitted);
     const auto usage = cluster.at("a1", [](Worker& worker) {
-      return capture([&] { return control::usage_of(worker.etcd(), owner_of("case"), ""); });
+      return capture([&] { return control::usage_of(worker.etcd(), owner_of("case")); });
     });
     const Index unfinished = usage->unfinished_jobs();
     EXPECT_EQ(unfinished, 0) << "after: " << submitted.error().message;

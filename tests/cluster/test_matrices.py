@@ -1,0 +1,80 @@
+"""A stored matrix as its users see it: status, --keep, the quota, and who may use it."""
+
+import time
+import uuid
+
+import pytest
+from common import NOT_ALLOWED, Example
+
+from farsolve_lab import Cluster
+
+DAY_S = 86400
+
+
+def new_users(cluster: Cluster, count: int, **options: object) -> list[tuple[str, Cluster]]:
+    names = ["m" + uuid.uuid4().hex[:8] for _ in range(count)]
+    return [(name, cluster.add_user(name, **options)) for name in names]
+
+
+def test_status_says_whether_the_matrix_is_stored_and_until_when(cluster: Cluster, example: Example) -> None:
+    (_, user), = new_users(cluster, 1)
+    system = example("random", 100)
+    for job, options, days in ("cached", {}, 1), ("pinned", {"keep": "7d"}, 7):
+        matrix = user.solve(system, id=job, **options)["matrix"]
+        assert matrix == {"stored": True, "pinned": job == "pinned",
+                          "kept_until_s": pytest.approx(time.time() + days * DAY_S, abs=300)}
+        assert "stored until" in user.run("status", job).stdout
+
+    user.solve(system, id="freed", keep="none")
+    assert user.status("freed")["matrix"] == {"stored": False, "pinned": False, "kept_until_s": None}
+    assert "no longer stored" in user.run("status", "freed").stdout
+    refusal = user.run("submit", system.b, matrix_of="freed")
+    assert refusal.code == 5 and "submit it again with A.npy" in refusal.stderr
+    assert {job["id"]: job["matrix"]["stored"] for job in user.ask("list")["jobs"]} == {
+        "cached": True, "pinned": True, "freed": False}
+
+
+@pytest.mark.parametrize("keep", ["7", "-1d", "forever", ""])
+def test_a_bad_time_to_keep_is_refused(cluster: Cluster, example: Example, keep: str) -> None:
+    system = example("random", 100)
+    refusal = cluster.run("submit", system.a, system.b, "--keep", keep)
+    assert refusal.code == 2 and "keep is none, or a time" in refusal.stderr
+
+
+def test_a_kept_matrix_counts_against_the_quota(cluster: Cluster, example: Example) -> None:
+    (_, user), = new_users(cluster, 1, max_bytes=120_000)
+    system = example("random", 100)
+    user.solve(system, id="cached")
+    user.solve(system, id="pinned", keep="7d")
+    user.ask("solve", system.b, "-o", system.x, matrix_of="pinned", id="again", keep="8d")
+    for words in [system.a, system.b], [system.b, "--matrix-of", "cached", "--keep", "1d"]:
+        refusal = user.run("submit", *words)
+        assert refusal.code == NOT_ALLOWED and "quota" in refusal.stderr
+    for job in "pinned", "again":
+        user.ask("delete", job)
+    user.solve(system)
+
+
+@pytest.mark.parametrize("ending", ["unshare", "delete"])
+@pytest.mark.parametrize("lent", ["first", "case"])
+def test_the_owner_of_a_matrix_decides_at_each_use(cluster: Cluster, example: Example, ending: str,
+                                                   lent: str) -> None:
+    (owner_name, owner), (reader_name, reader), (third_name, third) = new_users(cluster, 3)
+    system = example("random", 100)
+    owner.solve(system, id="first")
+    owner.ask("submit", system.b, matrix_of="first", id="case")
+    owner.ask("submit", system.b, matrix_of="first", id="pin", keep="1h")
+    owner.ask("share", lent, reader_name)
+    shared = f"{owner_name}/{lent}"
+
+    reader.ask("submit", system.b, matrix_of=shared, id="mine")
+    reader.ask("submit", system.b, matrix_of="mine", id="next")
+    assert reader.run("submit", system.b, matrix_of=shared, keep="1d").code == NOT_ALLOWED
+    reader.ask("share", "mine", third_name)
+    assert third.run("submit", system.b, matrix_of=f"{reader_name}/mine").code == NOT_ALLOWED
+
+    owner.ask(ending, lent, *[reader_name][:ending == "unshare"])
+    for job in shared, "mine", "next":
+        assert reader.run("submit", system.b, matrix_of=job).code == NOT_ALLOWED
+    reader.ask("submit", system.b, matrix_of="mine", id="next")
+    reader.finish("next", system)

@@ -1,0 +1,180 @@
+// What a matrix's record says is what the disks hold.
+#include <gmock/gmock.h>
+
+#include "control/etcd/keys.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using world::eventually;
+
+class Matrices : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.settings.defer_parity_from_n = 0;
+    cluster.settings.cache_retention_s = 1000;
+  }
+
+  // Unless it pins its matrix, it ends before that has parity.
+  pb::Job solve(const std::string& id, std::optional<double> keep_s = {}, const std::string& matrix_of = {}) {
+    System system{id, 160, 1, "dam"};
+    system.submission.rereadable = true;
+    system.submission.options.set_method(pb::LOW_RANK);
+    if (keep_s) system.submission.options.set_keep_s(*keep_s);
+    if (!matrix_of.empty()) system.parts.clear(), system.submission.matrix_parts.reset();
+    system.submission.matrix_of = matrix_of;
+    const auto send = [&](Worker& w) {
+      return capture([&] {
+        w.uploads().create(id, system.submission.shape, matrix_of, {}, {}, {true}).value();
+        w.uploads().put_rhs_part(system.rhs).value();
+        for (const Part& part : system.parts) w.uploads().put_matrix_part(part).value();
+      });
+    };
+    cluster.at("a1", send).value();
+    bucket = cluster.commit("a1", system)->matrix().bucket();
+    cluster.result("a1", id).value();
+    EXPECT_TRUE(eventually([&] { return status(id).is_acknowledged(); }));
+    return status(id).job;
+  }
+
+  JobView status(const std::string& id) {
+    return cluster.at("a1", [&](Worker& w) { return w.jobs().status(id); }).value();
+  }
+  control::Tenure matrix(const std::string& id = "job") { return status(id).matrix.value(); }
+  std::vector<store::Holding> parts() {
+    const auto look = [&](Worker& w) { return w.store().quorum_inventory(bucket, {}, store::Pin::no); };
+    return cluster.at("a1", look).value();
+  }
+  bool parts_go() {
+    return eventually([&] { return sleep_for(Seconds(1)), parts().empty(); }, Seconds(200));
+  }
+  Bytes charged() {
+    return cluster.at("a1", [](Worker& w) { return w.table().usage("admin"); })->stored_bytes();
+  }
+  void erase(const std::string& id) {
+    cluster.at("a1", [&](Worker& w) { return w.jobs().erase(id); }).value();
+  }
+  void fill_for_a_while(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_taken_by_others(drive.space().free);
+    }
+    sleep_for(Seconds(100));
+    for (const std::string& name : names) cluster.world.node(name).drive().set_taken_by_others(0);
+  }
+  void wipe(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+  }
+
+  static constexpr std::size_t kParts = 32;
+  static constexpr Bytes kX = 160 * kNumberBytes, kA = 160 * kX;
+  Cluster cluster{1};
+  std::string bucket;
+};
+
+TEST_F(Matrices, ACacheIsShownAsStoredUntilItsTimeIsOver) {
+  cluster.run([&] {
+    const pb::Job job = solve("job");
+    EXPECT_TRUE(matrix().stored);
+    EXPECT_FALSE(matrix().pinned);
+    EXPECT_EQ(matrix().kept_until_s, job.timing().ended_at_s() + 1000);
+    EXPECT_EQ(charged(), kX);
+    sleep_for(Seconds(1001));
+    EXPECT_FALSE(matrix().stored);
+    EXPECT_TRUE(parts_go());
+  });
+}
+
+TEST_F(Matrices, OneFullDiskEvictsNoMatrixButASecondDoes) {
+  cluster.run([&] {
+    solve("job");
+    fill_for_a_while({"b1"});
+    EXPECT_TRUE(matrix().stored);
+    EXPECT_EQ(parts().size(), kParts);
+    fill_for_a_while({"c1"});
+    EXPECT_FALSE(matrix().stored);
+    EXPECT_TRUE(parts_go());
+  });
+}
+
+TEST_F(Matrices, TheLossOfACacheIsRecordedOnlyOnceEveryWorkerHasAnswered) {
+  cluster.run([&] {
+    solve("job");
+    const std::vector<std::string> lost{"b1", "b2", "c1", "c2", "d1"};
+    cluster.world.node("d2").crash();
+    wipe(lost);
+    sleep_for(Seconds(100));
+    ASSERT_LT(parts().size(), kParts);
+    EXPECT_TRUE(matrix().stored);
+    wipe({"d2"});
+    EXPECT_TRUE(eventually([&] { return !matrix().stored; }, Seconds(100)));
+  });
+}
+
+TEST_F(Matrices, KeepNoneFreesItOnceTheJobHasEndedAndIsAcknowledged) {
+  cluster.run([&] {
+    solve("job", 0);
+    EXPECT_FALSE(matrix().stored);
+    EXPECT_TRUE(eventually([&] { return parts().empty(); }, Seconds(15)));
+    EXPECT_TRUE(cluster.result("b1", "job"));
+  });
+}
+
+TEST_F(Matrices, APinOutlivesAMinorityAtItsAcknowledgementAndThenFullDisks) {
+  cluster.run([&] {
+    const pb::Job job = solve("job", 3000);
+    wipe({"b1", "c1", "d1"});
+    sleep_for(Seconds(1100));
+    for (const store::Holding& part : parts()) EXPECT_TRUE(part.protected_fully);
+    fill_for_a_while({"a2", "b1", "b2", "c1", "c2", "d1", "d2"});
+    EXPECT_EQ(parts().size(), kParts);
+    EXPECT_TRUE(matrix().pinned);
+    EXPECT_EQ(matrix().kept_until_s, job.timing().ended_at_s() + 3000);
+    EXPECT_EQ(charged(), kA + kX);
+    const auto count = [](Worker& w) { return Result<Index>(w.required_data().protection().blocks); };
+    EXPECT_TRUE(eventually([&] { return cluster.at("a1", count).value() > Index(kParts); }));
+    sleep_for(Seconds(2000));
+    EXPECT_EQ(charged(), kX);
+    EXPECT_FALSE(matrix().stored);
+    EXPECT_TRUE(parts_go());
+  });
+}
+
+TEST_F(Matrices, ALoadCasePinsACacheWithParityAndItCountsOnce) {
+  cluster.run([&] {
+    solve("job");
+    solve("one", 3000, "job");
+    for (const store::Holding& part : parts()) EXPECT_TRUE(part.protected_fully);
+    solve("two", 2000, "job");
+    EXPECT_EQ(charged(), kA + 3 * kX);
+    EXPECT_TRUE(matrix("job").pinned);
+    for (const char* id : {"job", "one"}) erase(id);
+    sleep_for(Seconds(100));
+    EXPECT_EQ(parts().size(), kParts);
+    EXPECT_EQ(charged(), kA + kX);
+    erase("two");
+    EXPECT_EQ(charged(), 0);
+    EXPECT_TRUE(eventually([&] { return parts().empty(); }, Seconds(15)));
+  });
+}
+
+TEST_F(Matrices, RecordsAreMadeToAgreeWithTheJobsBeforeAnyIsCollected) {
+  cluster.run([&] {
+    solve("job", 3000);
+    control::Transaction forget{
+        .erasures = {control::keys_of_matrix("job"), control::KeyRange::only(control::kMatricesAgreeKey)}};
+    control::put_use("other", "a job that is gone", {}, forget);
+    sleep_for(Seconds(10));
+    cluster.at("a1", [&](Worker& w) { return w.etcd().commit(forget); }).value();
+    cluster.at("a1", [&](Worker& w) { return w.store().reconsider(bucket), Status(); }).value();
+    sleep_for(Seconds(1100));
+    EXPECT_EQ(parts().size(), kParts);
+    EXPECT_EQ(control::matrix_in(cluster.etcd.entries(control::keys_of_matrix("job"))).record->durability(),
+              pb::PARITY);
+    EXPECT_THAT(cluster.etcd.entries(control::keys_of_matrix("other")), testing::IsEmpty());
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
