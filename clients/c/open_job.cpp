@@ -7,6 +7,7 @@
 #include "client/rows/rows_in_memory.hpp"
 #include "client/upload/scales.hpp"
 #include "core/api/accuracy.hpp"
+#include "core/api/keep.hpp"
 #include "core/api/label.hpp"
 #include "core/api/run.hpp"
 
@@ -170,6 +171,9 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     if (value != "auto" && value != "low-rank" && value != "dense")
       refuse("method is auto, low-rank or dense, and not '{}'", value);
     submission_.method = value;
+  } else if (option == "keep") {
+    parse_keep(value).value();
+    submission_.keep = value;
   } else if (option == "precision") {
     if (value != "auto" && value != "fp64") refuse("precision is auto or fp64, and not '{}'", value);
     submission_.fp64_only = value == "fp64";
@@ -199,8 +203,8 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     submission_.run = value;
   } else {
     refuse(
-        "there is no option '{}'; there are run, method, precision, panel_width, entry_error, transpose and "
-        "label",
+        "there is no option '{}'; there are run, method, precision, panel_width, entry_error, transpose, "
+        "keep and label",
         option);
   }
 }

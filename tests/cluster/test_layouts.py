@@ -1030,7 +1030,6 @@ def put_own(caller: str, job_id: str, a: Array, rows: int) -> Callable[[Array], 
 @pytest.mark.parametrize("dtype, rival", [(float, (N, c.COMPLEX)), (complex, (N, c.REAL)),
                                           (float, (N + 50, c.REAL)), (float, (N - 50, c.REAL))])
 @pytest.mark.parametrize("caller", ["C", "C in pieces", "Python"])
-@pytest.mark.xfail(reason="a commit from Python names no run")
 def test_a_commit_keeps_its_shape_when_a_rival_has_opened_the_id_with_another(
         caller: str, dtype: type, rival: tuple[int, int]) -> None:
     (a, b), job_id = random_system(dtype), new_id()
@@ -1042,7 +1041,6 @@ def test_a_commit_keeps_its_shape_when_a_rival_has_opened_the_id_with_another(
 
 @pytest.mark.parametrize("dtype, n", [(complex, N), (float, N + 50)])
 @pytest.mark.parametrize("caller", ["C", "Python"])
-@pytest.mark.xfail(reason="a commit from Python names no run")
 def test_the_sender_of_a_piece_does_not_commit_a_rivals_matrix_of_another_shape(
         caller: str, dtype: type, n: int) -> None:
     (other, b), job_id = random_system(dtype, n), new_id()

@@ -103,7 +103,8 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
-                {"rereadable", !is_dense && is_rereadable(submission)},
+                {"rereadable", !is_dense && is_rereadable(submission) &&
+                                   (submission.keep.empty() || submission.keep == "none")},
                 {"run", submission.run},
                 {"user", submission.user},
                 {"label", submission.label}};
@@ -120,6 +121,7 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, bool has_
   document.erase("dense");
   document["rereadable"] = is_rereadable(submission);
   document["rhs_is_vector"] = submission.rhs->is_vector();
+  if (!submission.keep.empty()) document["keep"] = submission.keep;
   document["rhs_float32"] = submission.rhs->is_float32();
   if (submission.entry_error) document["entry_error"] = *submission.entry_error;
   document["method"] = submission.method;

@@ -34,7 +34,6 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
           "a job's input lies in the upload that its commit seals");
   sealed.clear_workers();
   sealed.clear_homes();
-  sealed.set_fingerprint(submission.fingerprint);
   job.set_state(pb::QUEUED);
   job.clear_reason();
   job.clear_progress();
@@ -52,7 +51,10 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.set_input_digest(input_digest(submission, input.matrix.manifest()));
   *job.mutable_options() = submission.options;
   pb::StoredMatrix& matrix = *job.mutable_matrix() = input.matrix;
-  if (submission.matrix_of.empty()) matrix.set_float32(submission.matrix_float32.value_or(sealed.float32()));
+  if (submission.matrix_of.empty()) {
+    matrix.set_float32(submission.matrix_float32.value_or(sealed.float32()));
+    matrix.set_fingerprint(submission.fingerprint);
+  }
   if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());
   matrix.set_with_scales(submission.shape.has_scales);
   *job.mutable_rhs() = input.rhs;
@@ -65,7 +67,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
 // Whether a commit that names no digests means the matrix of a job that has been committed.
 bool means_matrix_of(const pb::Job& job, const Submission& submission) {
   const pb::Upload sealed = upload_for(job, submission.run).value();
-  if (!submission.fingerprint.empty() && submission.fingerprint == sealed.fingerprint()) return true;
+  if (!submission.fingerprint.empty() && submission.fingerprint == job.matrix().fingerprint()) return true;
   return job.assembled() && submission.run == sealed.run() && !job.contested();
 }
 

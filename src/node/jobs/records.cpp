@@ -261,17 +261,17 @@ Status Records::write(const pb::Job& job) {
   if (!stored) return stored;
   if (state == pb::QUEUED) unfinished_.announce_on_record(job);
   // Nobody need wait for the note: without it, the record is only written once more.
-  scope_.spawn(
-      [this, id = job.id(), input = job.input_digest(), state, buckets = control::input_buckets(job)] {
-        std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
-          if (latest.input_digest() == input && stage_of(latest.state()) == stage_of(state))
-            latest.set_recorded_state(state);
-          return {};
-        });
-        if (state == pb::QUEUED) return;
-        for (const std::string& bucket : buckets) store_.reconsider(bucket);
-        store_.reconsider(bucket_name("result", id));
-      });
+  std::vector<std::string> buckets = control::input_buckets(job);
+  buckets.insert(buckets.end(), {bucket_name("result", job.id()), job.matrix().bucket()});
+  scope_.spawn([this, id = job.id(), input = job.input_digest(), buckets, state] {
+    std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
+      if (latest.input_digest() == input && stage_of(latest.state()) == stage_of(state))
+        latest.set_recorded_state(state);
+      return {};
+    });
+    if (state == pb::QUEUED) return;
+    for (const std::string& bucket : buckets) store_.reconsider(bucket);
+  });
   return {};
 }
 
