@@ -245,6 +245,14 @@ int farsolve_set(farsolve_job job, const char* option, const char* value) {
   return as_code([&] { handles()[job]->set(text_or_empty(option), text_or_empty(value)); });
 }
 
+int farsolve_set_scales(farsolve_job job, farsolve_array scales) {
+  return as_code([&] {
+    const ArrayView view = view_of(scales);
+    check(view.size() > 0, "the array of scales is empty");
+    handles()[job]->set_scales(client::ViewedRows(view));
+  });
+}
+
 int farsolve_commit(farsolve_job job, farsolve_array b) {
   return as_code([&] { handles()[job]->commit([&] { return view_of(b); }); });
 }

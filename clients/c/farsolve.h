@@ -89,8 +89,12 @@ int farsolve_flush(farsolve_job job);
  *   precision    auto or fp64
  *   panel_width  columns per step; by default the service chooses
  *   transpose    N for A x = b, T for A^T x = b, or C for A^H x = b
+ *   entry_error  the relative error of the entries of A and b, such as 6e-8 if they were floats
  *   label        your own words for the job */
 int farsolve_set(farsolve_job job, const char* option, const char* value);
+/* States each unknown's typical size, if a refusal blames the units: n real numbers above 0. They are copied.
+ */
+int farsolve_set_scales(farsolve_job job, farsolve_array scales);
 /* Flushes, adds b, which has a column for each right-hand side, and returns once the job is acknowledged.
  * From then on it cannot be lost. A gap in A, or an overlap with different numbers, is named by rows and
  * columns. */

@@ -9,7 +9,7 @@ namespace farsolve::c_library {
 //   {path}                             the bytes of a name, as on the command line
 //   {dtype, shape, address, strides}   float64 or complex128 in the caller's memory. Strides count entries
 //   {dtype, shape, access}             rows that the caller is asked for. `access` is as in RowSource
-// A share of rows has `columns`. Throws Failure.
+// The last two also say whether they were `float32`. A share of rows has `columns`. Throws Failure.
 std::unique_ptr<client::RowSource> open_input(Call& call, const Json& request, const std::string& name,
                                               client::Wanted wanted, Index columns = 0);
 

@@ -56,6 +56,7 @@ Json submit(Call& call, const Json& given) {
   const auto b = open_input(call, request, "b", Wanted::rhs);
   if (request.contains("A")) request["A"].emplace("shape", Json{b->rows(), b->rows()});
   const auto a = request.contains("A") ? open_input(call, request, "A", Wanted::matrix) : nullptr;
+  const auto scales = request.contains("scales") ? open_input(call, request, "scales", Wanted::rhs) : nullptr;
   client::Submission submission{.id = text(request, "id")};
   submission.id_is_generated = request.at("id_is_generated");
   submission.matrix = a.get();
@@ -66,6 +67,9 @@ Json submit(Call& call, const Json& given) {
   submission.panel_width = request.at("panel_width");
   submission.transpose = request.at("transpose");
   submission.conjugate = request.at("conjugate");
+  submission.scales = scales.get();
+  if (const Json& stated = request.at("entry_error"); !stated.is_null())
+    submission.entry_error = stated.get<double>();
   submission.label = text(request, "label");
   submission.first_pass = [&] {
     client::read_through(*b, {0, b->rows()});

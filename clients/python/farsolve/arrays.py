@@ -20,6 +20,11 @@ def travels_as(dtype: np.dtype[Any], name: str) -> np.dtype[Any]:
     return COMPLEX if dtype.kind == "c" else REAL
 
 
+def is_single(dtype: np.dtype[Any]) -> bool:
+    """Whether its numbers have been rounded to single precision, or further."""
+    return dtype.kind in "fc" and bool(np.finfo(dtype).bits <= 32)
+
+
 def as_array(given: ArrayLike, name: str) -> Array:
     if isinstance(given, np.ma.MaskedArray):
         raise InvalidInput(f"{name} is a masked array; fill it first")

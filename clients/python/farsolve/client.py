@@ -13,7 +13,7 @@ from . import library
 from .arrays import Array, travels_as
 from .deadline import Deadline
 from .errors import InvalidInput, concerning
-from .inputs import Matrix, Numbers, open_columns, open_matrix
+from .inputs import Matrix, Numbers, open_loads, open_matrix
 from .job import Job, Method, Precision, acknowledge, job_options
 from .session import Session
 from .sources import PathLike, Source
@@ -22,8 +22,8 @@ from .status import Json, Status, status_of_withheld
 JOBS_PER_PAGE = 1000
 
 
-def _open_system(a: Matrix, b: Numbers, open_files: ExitStack) -> dict[str, Source]:
-    return {"A": open_matrix(a, open_files), "b": open_columns(b, "b", open_files)}
+def _open_system(a: Matrix, b: Numbers, scales: Numbers | None, open_files: ExitStack) -> dict[str, Source]:
+    return {"A": open_matrix(a, open_files), **open_loads(b, scales, open_files)}
 
 
 def _empty_answer(a: Source, b: Source, shape: tuple[int, ...], deadline: Deadline) -> Array:
@@ -44,12 +44,13 @@ class Client:
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
-              conjugate: bool = False, label: str = "", timeout: float | None = None) -> Array:
+              conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
+              label: str = "", timeout: float | None = None) -> Array:
         """As farsolve.solve."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, label)
         with ExitStack() as open_files:
-            system = _open_system(a, b, open_files)
+            system = _open_system(a, b, scales, open_files)
             if 0 in (shape := system["b"].shape or ()):
                 return _empty_answer(system["A"], system["b"], shape, deadline)
             job = acknowledge(self._session, id, system, options, deadline)
@@ -57,12 +58,13 @@ class Client:
 
     def submit(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
-               conjugate: bool = False, label: str = "", timeout: float | None = None) -> Job:
+               conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
+               label: str = "", timeout: float | None = None) -> Job:
         """As farsolve.submit."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, label)
         with ExitStack() as open_files:
-            job = acknowledge(self._session, id, _open_system(a, b, open_files), options, deadline)
+            job = acknowledge(self._session, id, _open_system(a, b, scales, open_files), options, deadline)
         return job
 
     def attach(self, id: str) -> Job:
@@ -103,12 +105,13 @@ class Client:
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
+               scales: Numbers | None = None, entry_error: float | None = None,
                label: str = "", timeout: float | None = None) -> Job:
         """Adds b to the rows that were uploaded, and returns once the job is acknowledged."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, label)
         with ExitStack() as open_files:
-            job = acknowledge(self._session, id, {"b": open_columns(b, "b", open_files)}, options, deadline)
+            job = acknowledge(self._session, id, open_loads(b, scales, open_files), options, deadline)
         return job
 
     def jobs(self) -> list[Status]:
@@ -147,7 +150,8 @@ class Client:
 
 def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
           precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
-          conjugate: bool = False, label: str = "", timeout: float | None = None,
+          conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
+          label: str = "", timeout: float | None = None,
           progress: bool | None = None) -> Array:
     """Solves Ax = b on the cluster, and returns the verified x.
 
@@ -167,6 +171,10 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "aut
         Columns per step, and the side of a low-rank tile. By default the service chooses.
     transpose, conjugate : bool, optional
         Solves A^T x = b, or with both A^H x = b.
+    scales : (n,) array or path, optional
+        Each unknown's typical size. State it if a refusal blames the units.
+    entry_error : float, optional
+        The relative error of the entries of a and b. By default it is that of their dtype.
     label : str, optional
         Your own words for the job, shown wherever it is listed.
     timeout : float, optional
@@ -194,17 +202,20 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "aut
     """
     with Client(progress=progress) as client:
         return client.solve(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
-                            transpose=transpose, conjugate=conjugate, label=label, timeout=timeout)
+                            transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
+                            label=label, timeout=timeout)
 
 
 def submit(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
            precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
-           conjugate: bool = False, label: str = "", timeout: float | None = None,
+           conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
+           label: str = "", timeout: float | None = None,
            progress: bool | None = None) -> Job:
     """Uploads as solve does, and returns once the job is acknowledged. From then on it cannot be lost."""
     with Client(progress=progress) as client:
         return client.submit(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
-                             transpose=transpose, conjugate=conjugate, label=label, timeout=timeout)
+                             transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
+                             label=label, timeout=timeout)
 
 
 def attach(id: str, *, progress: bool | None = None) -> Job:

@@ -15,13 +15,15 @@ from scipy.linalg import LinAlgWarning
 from .arrays import Array
 from .deadline import Deadline
 from .errors import Error, InvalidInput, NoSuchJob, Unavailable, concerning
-from .inputs import Numbers, open_columns
+from .inputs import Numbers, open_loads
 from .session import Session
 from .sources import InMemory, Source
 from .status import Json, Status
 
 Method = Literal["auto", "low-rank", "dense"]
 Precision = Literal["auto", "fp64"]
+
+HALF_ROUNDING = 2.0**-11  # the service knows only single and double precision
 
 
 @dataclass(frozen=True)
@@ -119,27 +121,30 @@ class Job:
 
     def submit(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
-               conjugate: bool = False, label: str = "", timeout: float | None = None) -> Job:
+               conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
+               label: str = "", timeout: float | None = None) -> Job:
         """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again."""
         deadline = Deadline(timeout)
-        options = {**job_options(method, precision, panel_width, transpose, conjugate, label),
+        options = {**job_options(method, precision, panel_width, transpose, conjugate, entry_error, label),
                    "matrix_of": self.id}
         with self._concerned():
             status = self._status(deadline)
         with ExitStack() as open_files:
-            rhs = open_columns(b, "b", open_files)
-            if rhs.shape and rhs.shape[0] != status.n:
-                raise InvalidInput(f"b has the wrong length: it has {rhs.shape[0]} rows, not {status.n}")
-            job = acknowledge(self._session, id, {"b": rhs}, options, deadline)
+            loads = open_loads(b, scales, open_files)
+            if (shape := loads["b"].shape) and shape[0] != status.n:
+                raise InvalidInput(f"b has the wrong length: it has {shape[0]} rows, and A has {status.n}")
+            job = acknowledge(self._session, id, loads, options, deadline)
         return job
 
     def solve(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
-              conjugate: bool = False, label: str = "", timeout: float | None = None) -> Array:
+              conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
+              label: str = "", timeout: float | None = None) -> Array:
         """submit, and then its result."""
         deadline = Deadline(timeout)
         job = self.submit(b, id=id, method=method, precision=precision, panel_width=panel_width,
-                          transpose=transpose, conjugate=conjugate, label=label, timeout=timeout)
+                          transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
+                          label=label, timeout=timeout)
         return job.result(deadline.remaining_s())
 
     def _concerned(self) -> AbstractContextManager[None]:
@@ -176,7 +181,7 @@ class Job:
 
 
 def job_options(method: Method, precision: Precision, panel_width: int | None, transpose: bool,
-                conjugate: bool, label: str) -> Json:
+                conjugate: bool, entry_error: float | None, label: str) -> Json:
     """Checked here, since the service sees them only after the upload."""
     if precision not in ("auto", "fp64"):
         raise InvalidInput(f"precision is 'auto' or 'fp64', and not {precision!r}")
@@ -193,8 +198,11 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
                                "for A^H, give transpose=True and conjugate=True")
     if conjugate and not transpose:
         raise InvalidInput("conjugate needs transpose")
+    if entry_error is not None and not 0 <= entry_error < 1:
+        raise InvalidInput(f"entry_error is relative: from 0 to under 1, such as 1e-6, and not {entry_error}")
     return {"method": method, "precision": precision, "panel_width": int(panel_width or 0),
-            "transpose": bool(transpose), "conjugate": bool(conjugate), "label": label}
+            "transpose": bool(transpose), "conjugate": bool(conjugate), "label": label,
+            "entry_error": None if entry_error is None else float(entry_error)}
 
 
 def acknowledge(session: Session, id: str | None, sources: dict[str, Source], options: Json,
@@ -202,6 +210,8 @@ def acknowledge(session: Session, id: str | None, sources: dict[str, Source], op
     for name, source in reversed(sources.items()):
         if 0 in (source.shape or ()):
             raise InvalidInput(f"{name} is empty: its shape is {source.shape}")
+    if options["entry_error"] is None and any(sources[name].is_half for name in sources.keys() - {"scales"}):
+        options = {**options, "entry_error": HALF_ROUNDING}
     upload = Job(session, session.call("new_id") if id is None else id)
     with concerning(upload.id, f"Repeat the call with id={upload.id!r}, and it sends only what is missing."):
         try:

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from .arrays import COMPLEX, REAL, Array, as_array, travels_as, unmasked
+from .arrays import COMPLEX, REAL, Array, as_array, is_single, travels_as, unmasked
 from .errors import InvalidInput, Unavailable
 
 Blocks = Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike]
@@ -25,6 +25,7 @@ class Source:
     description: dict[str, Any]
     shape: tuple[int, ...] | None = None  # if it is known here
     dtype: np.dtype[Any] = REAL  # in which it travels
+    is_half = False  # in precision
     failed = False  # to give some rows
 
     def serve(self, first_row: int, rows: int, cols: int, address: int) -> None:
@@ -45,7 +46,8 @@ class Source:
 
     def _describe(self, name: str, dtype: np.dtype[Any], shape: Iterable[int] | None, **more: object) -> None:
         self.dtype = travels_as(dtype, name)
-        self.description = {"dtype": self.dtype.name, **more}
+        self.is_half = (dtype.kind, dtype.itemsize) == ("f", 2)
+        self.description = {"dtype": self.dtype.name, "float32": is_single(dtype), **more}
         if shape is not None:
             self.shape = self.description["shape"] = tuple(map(int, shape))
 
@@ -104,7 +106,7 @@ class Sliced(Source):
 
 
 class Yielded(Source):
-    """Rows that arrive in blocks of any heights. Only the first block tells whether they are complex.
+    """Rows that arrive in blocks of any heights. Only the first block tells their kind of numbers.
 
     Without a shape, they make a square that fits b. The library asks for all rows in turn, from the first."""
 
@@ -144,5 +146,7 @@ class Yielded(Source):
                 raise InvalidInput(f"the blocks of A have more than {needed} rows")
             if block.dtype.kind == "c" and self.dtype != COMPLEX:
                 raise InvalidInput(f"{which} is complex, so the first must be complex too")
+            if is_single(block.dtype) and not self.description["float32"]:
+                raise InvalidInput(f"{which} is in single precision, so the first must be too")
             return True
         return False
