@@ -12,9 +12,6 @@ namespace {
 
 using client::Wanted;
 
-// For senders that have stayed to close a gap, or to get on with it.
-constexpr Seconds kTimeoutWithSenders{60}, kTimeToSend{3};
-
 std::string text(const Json& request, const char* key) { return request.value(key, ""); }
 
 Seconds poll_interval(const Json& request) { return Seconds(request.value("watched", false) ? 0.25 : 2); }
@@ -35,21 +32,6 @@ client::UploadObserver reporter(Call& call, const Json& request) {
           .poll_interval = poll_interval(request)};
 }
 
-Json submit_with_senders(Call& call, const client::Submission& submission,
-                         const client::UploadObserver& observer) {
-  std::string gaps;
-  for (Seconds unchanged{0};; std::this_thread::sleep_for(kTimeToSend)) {
-    const auto job = client::submit(call.cluster(), submission, observer);
-    if (job || job.error().code != Code::incomplete) return job.value();
-    unchanged = std::exchange(gaps, job.error().message) == job.error().message ? unchanged + kTimeToSend
-                                                                                : Seconds(0);
-    if (unchanged > kTimeoutWithSenders ||
-        !client::status(call.cluster(), submission.id)->value("rereadable", false))
-      return job.value();
-    observer.on_waiting("for the senders of the rows that are missing");
-  }
-}
-
 // Without A or matrix_of, it commits the rows that were uploaded.
 Json submit(Call& call, const Json& given) {
   Json request = given;
@@ -61,6 +43,7 @@ Json submit(Call& call, const Json& given) {
   submission.id_is_generated = request.at("id_is_generated");
   submission.matrix = a.get();
   submission.matrix_of = text(request, "matrix_of");
+  submission.run = text(request, "run");
   submission.rhs = b.get();
   submission.method = text(request, "method");
   submission.fp64_only = text(request, "precision") == "fp64";
@@ -75,7 +58,7 @@ Json submit(Call& call, const Json& given) {
     client::read_through(*b, {0, b->rows()});
     if (a) read_matrix_through(call, request.at("A"), *a, 0);
   };
-  return submit_with_senders(call, submission, reporter(call, request));
+  return client::submit(call.cluster(), submission, reporter(call, request)).value();
 }
 
 Json upload(Call& call, const Json& request) {
@@ -89,7 +72,8 @@ Json upload(Call& call, const Json& request) {
   share.rows = rows.get();
   share.first_row = first_row;
   share.first_pass = [&] { read_matrix_through(call, request.at("A"), *rows, first_row); };
-  if (request.at("stay")) share.stay = [&]() -> client::Failover& { return call.cluster(); };
+  if (request.at("stay")) share.stay = [] {};
+  share.run = text(request, "run");
   client::upload_rows(call.cluster(), share, reporter(call, request)).value();
   return {};
 }
@@ -118,7 +102,7 @@ Json get(Call& call, const Json& request) {
 }
 
 Json status(Call& call, const Json& request) {
-  return client::status(call.cluster(), text(request, "id")).value();
+  return client::status(call.cluster(), text(request, "id"), {}, text(request, "input")).value();
 }
 
 Json wait(Call& call, const Json& request) {
@@ -126,7 +110,9 @@ Json wait(Call& call, const Json& request) {
     call.report({{"waiting", why}});
   });
   const auto show = [&](const Json& job) { call.report({{"job", job}}); };
-  return client::wait_until_ended(call.cluster(), text(request, "id"), poll_interval(request), show).value();
+  return client::wait_until_ended(call.cluster(), text(request, "id"), poll_interval(request), show,
+                                  Instant::max(), text(request, "input"))
+      .value();
 }
 
 // Writes the x of the solved `job` to the `size` bytes of `x`. No outage is a reason to give up.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations  # or help() would spell out every alias
 
+import secrets
 from collections.abc import Iterator
 from contextlib import ExitStack
 from urllib.parse import urlencode
@@ -12,7 +13,7 @@ from numpy.typing import DTypeLike
 from . import library
 from .arrays import Array, travels_as
 from .deadline import Deadline
-from .errors import InvalidInput, concerning
+from .errors import IdTaken, InvalidInput, concerning
 from .inputs import Matrix, Numbers, open_loads, open_matrix
 from .job import Job, Method, Precision, acknowledge, job_options
 from .session import Session
@@ -20,6 +21,10 @@ from .sources import PathLike, Source
 from .status import Json, Status, status_of_withheld
 
 JOBS_PER_PAGE = 1000
+
+
+def _new_run() -> str:
+    return "unnamed-" + secrets.token_hex(8)
 
 
 def _open_system(a: Matrix, b: Numbers, scales: Numbers | None, open_files: ExitStack) -> dict[str, Source]:
@@ -41,6 +46,7 @@ class Client:
     def __init__(self, config: PathLike | None = None, *, via: str | None = None,
                  progress: bool | None = None) -> None:
         self._session = Session(config, via, progress)
+        self._own_runs: dict[str, str] = {}  # by id, for rows that name no run and do not stay
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
@@ -84,8 +90,11 @@ class Client:
     # the call then returns only after a commit made elsewhere. Turn it on for a large matrix, at all its
     # senders or none, if they can run beside the commit (journal/0513).
     def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range | slice, stay: bool = False,
-               timeout: float | None = None) -> None:
-        """Uploads any run of `rows` of an n x n matrix. Once all have been, one machine commits.
+               run: str | None = None, timeout: float | None = None) -> None:
+        """Uploads consecutive `rows` of an n x n matrix. Once all have been, one machine commits.
+
+        A commit takes only the rows of its own `run`, a name that is the same in all processes, and new
+        whenever A changes. Rows without one can be committed only by this Client, unless they stay.
 
         With `stay` it returns only when the job is acknowledged, and sends again what is lost. If all
         senders stay, a large job starts sooner, and the commit, made elsewhere, waits for their rows."""
@@ -93,25 +102,36 @@ class Client:
         if isinstance(rows, slice):
             rows = range(n)[rows]
         if not isinstance(rows, range) or rows.step != 1 or not 0 <= rows.start <= rows.stop <= n:
-            raise InvalidInput(f"{rows} is not a run of rows of a matrix with n = {n}; give a slice")
+            raise InvalidInput(f"{rows} is not consecutive rows of a matrix with n = {n}; give a slice")
         if not rows:
             return
         if stay and isinstance(a_rows, Iterator):
             raise InvalidInput("to stay, it must be able to read the rows again: give an array or a function")
+        if not run and not stay:
+            run = self._own_runs.setdefault(id, _new_run())
+        elif not run:
+            self._own_runs.pop(id, None)
         with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
-            self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows),
+            self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows), run=run or "",
                                sources={"A": open_matrix(a_rows, open_files, (len(rows), n))},
                                stay=bool(stay), deadline=deadline, progress=self._session.progress)
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
-               scales: Numbers | None = None, entry_error: float | None = None,
+               scales: Numbers | None = None, entry_error: float | None = None, run: str | None = None,
                label: str = "", timeout: float | None = None) -> Job:
-        """Adds b to the rows that were uploaded, and returns once the job is acknowledged."""
+        """Adds b to the rows that were uploaded in `run`, and returns once the job is acknowledged."""
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, label)
-        with ExitStack() as open_files:
-            job = acknowledge(self._session, id, open_loads(b, scales, open_files), options, deadline)
+        options["run"] = run or self._own_runs.get(id, "")
+        try:
+            with ExitStack() as open_files:
+                job = acknowledge(self._session, id, open_loads(b, scales, open_files), options, deadline)
+        except IdTaken:
+            # It may hold two versions of some rows. The next upload begins afresh.
+            if id in self._own_runs and not run:
+                self._own_runs[id] = _new_run()
+            raise
         return job
 
     def jobs(self) -> list[Status]:

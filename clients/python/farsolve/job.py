@@ -37,7 +37,7 @@ class _Origin:
     @staticmethod
     def of(job: Json) -> _Origin:
         name = f"{job['owner']}/{job['id'].rpartition('/')[2]}"
-        return _Origin(name, job["created_at_s"], job.get("input_sha256"))
+        return _Origin(name, job["created_at_s"], job.get("input_sha256") if job["acknowledged"] else None)
 
     def fits(self, job: Json) -> bool:
         if self.input_sha256 and job.get("input_sha256"):
@@ -157,16 +157,19 @@ class Job:
             return self._session.call(operation, id=self.id, **request)
 
     def _status(self, deadline: Deadline) -> Status:
-        return self._recognize(self._session.call("status", id=self.id, deadline=deadline))
+        return self._look("status", deadline, False)
 
     def _wait(self, deadline: Deadline) -> Status:
         if self._unconfirmed:
             with suppress(Unavailable):
                 self._status(deadline)
-        progress = self._session.progress
-        return self._recognize(self._session.call("wait", id=self.id, deadline=deadline, progress=progress))
+        return self._look("wait", deadline, self._session.progress)
 
-    def _recognize(self, job: Json) -> Status:
+    def _look(self, operation: str, deadline: Deadline, progress: bool | None) -> Status:
+        """It names the input that this handle has seen acknowledged, and the service checks it."""
+        meant = self._origin.input_sha256 if self._origin and not self._unconfirmed else None
+        job = self._session.call(operation, id=self.id, input=meant or "", deadline=deadline,
+                                 progress=progress)
         if self._unconfirmed and self._origin and not self._origin.fits(job):
             raise NoSuchJob(f"this cluster's job {self.id} is not the one that was pickled")
         self._origin, self._unconfirmed = _Origin.of(job), False
