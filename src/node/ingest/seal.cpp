@@ -60,7 +60,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   *job.mutable_rhs() = input.rhs;
   job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
   job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
-  if (input.has_parity) return control::acknowledge(job);
+  if (input.has_parity) return control::acknowledge(job, pb::PARITY);
   job.mutable_provisional()->set_committed_at_s(this_runtime().cluster_time_s());
 }
 
@@ -215,7 +215,8 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     }
     enqueue(job, submission, input);
     job.set_too_large_for_dense(too_large_for_dense);
-    const bool parity_first = !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank;
+    const bool parity_first =
+        !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank || control::pins_matrix(job);
     if (job.has_provisional() && parity_first) control::put_parity_first(job);
     return {};
   };
