@@ -23,8 +23,6 @@ from .status import Json, Status
 Method = Literal["auto", "low-rank", "dense"]
 Precision = Literal["auto", "fp64"]
 
-HALF_ROUNDING = 2.0**-11  # the service knows only single and double precision
-
 
 @dataclass(frozen=True)
 class _Origin:
@@ -210,8 +208,6 @@ def acknowledge(session: Session, id: str | None, sources: dict[str, Source], op
     for name, source in reversed(sources.items()):
         if 0 in (source.shape or ()):
             raise InvalidInput(f"{name} is empty: its shape is {source.shape}")
-    if options["entry_error"] is None and any(sources[name].is_half for name in sources.keys() - {"scales"}):
-        options = {**options, "entry_error": HALF_ROUNDING}
     upload = Job(session, session.call("new_id") if id is None else id)
     with concerning(upload.id, f"Repeat the call with id={upload.id!r}, and it sends only what is missing."):
         try:

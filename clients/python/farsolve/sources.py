@@ -25,7 +25,6 @@ class Source:
     description: dict[str, Any]
     shape: tuple[int, ...] | None = None  # if it is known here
     dtype: np.dtype[Any] = REAL  # in which it travels
-    is_half = False  # in precision
     failed = False  # to give some rows
 
     def serve(self, first_row: int, rows: int, cols: int, address: int) -> None:
@@ -46,7 +45,6 @@ class Source:
 
     def _describe(self, name: str, dtype: np.dtype[Any], shape: Iterable[int] | None, **more: object) -> None:
         self.dtype = travels_as(dtype, name)
-        self.is_half = (dtype.kind, dtype.itemsize) == ("f", 2)
         self.description = {"dtype": self.dtype.name, "float32": is_single(dtype), **more}
         if shape is not None:
             self.shape = self.description["shape"] = tuple(map(int, shape))
@@ -147,6 +145,7 @@ class Yielded(Source):
             if block.dtype.kind == "c" and self.dtype != COMPLEX:
                 raise InvalidInput(f"{which} is complex, so the first must be complex too")
             if is_single(block.dtype) and not self.description["float32"]:
-                raise InvalidInput(f"{which} is in single precision, so the first must be too")
+                raise InvalidInput(f"{which} is in single precision, and the first is not; give all in one "
+                                   "dtype, and if that is wider, state entry_error")
             return True
         return False

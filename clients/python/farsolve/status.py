@@ -82,6 +82,8 @@ class Status:
     transpose: bool = False
     conjugate: bool = False
     acknowledged: bool = True  # a large job may start before it is
+    scales: bool = False  # whether they were stated
+    entry_error: float | None = None  # that A's entries are taken to have
 
     @staticmethod
     def of(document: Json) -> "Status":

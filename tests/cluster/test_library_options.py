@@ -1,0 +1,75 @@
+"""Options reach the job from Python and from C as they do from the command line."""
+
+from pathlib import Path
+from typing import Any
+
+import c_library as c
+import h5py
+import numpy as np
+import pytest
+from common import new_id
+
+import farsolve
+from farsolve_lab import Cluster, System
+
+pytestmark = pytest.mark.usefixtures("configured")
+
+N, SINGLE, DOUBLE = 40, 2.0**-23, 2.0**-52
+A = np.random.default_rng(1).standard_normal((N, N)) + 20 * np.eye(N)
+B, SCALES = np.random.default_rng(2).uniform(1, 8, (2, N))
+
+
+def test_scales_and_the_entries_error_make_the_command_lines_job(cluster: Cluster, scratch: Path) -> None:
+    np.save(file := scratch / "scales.npy", SCALES)
+    system = System.of(scratch, A, B)
+    job_id = cluster.ask("submit", system.a, system.b, scales=file, entry_error=1e-9)["id"]
+    for scales in SCALES, list(SCALES), file:
+        assert np.allclose(A @ farsolve.solve(A, B, id=job_id, scales=scales, entry_error=1e-9), B)
+    for scales, error in (2 * SCALES, 1e-9), (None, 1e-9), (SCALES, None):
+        with pytest.raises(farsolve.IdTaken):
+            farsolve.submit(A, B, id=job_id, scales=scales, entry_error=error)
+
+    job, own = c.Job(job_id, N, c.REAL), SCALES.copy()
+    job.set("entry_error", "1e-9")
+    job.set_scales(own)
+    own[:] = 0  # they were copied
+    job.put(0, 0, A)
+    assert np.allclose(A @ job.solve(B), B)
+
+
+def test_a_commit_and_a_load_case_take_them_too() -> None:
+    client, job_id = farsolve.Client(), new_id()
+    client.upload(A, id=job_id, n=N, rows=range(N))
+    job = client.commit(job_id, B, scales=SCALES, entry_error=1e-9)
+    plain = farsolve.submit(A, B)
+    plain.solve(B, id=(later := new_id()), scales=SCALES, entry_error=1e-9)
+    for each in job, job.submit(B), farsolve.attach(later):
+        assert (each.status().scales, each.status().entry_error) == (True, 1e-9)
+    assert (plain.status().scales, plain.status().entry_error) == (False, DOUBLE)
+
+
+@pytest.mark.parametrize("scales", [np.ones(0), np.ones((N, 2)), np.zeros(N), np.nan * SCALES, 1j * SCALES])
+def test_bad_scales_are_refused(scales: Any) -> None:
+    with pytest.raises(farsolve.InvalidInput, match="scale"):
+        farsolve.solve(A, B, scales=scales)
+    with pytest.raises(c.Refusal, match="^2: .*scale"):
+        c.Job(new_id(), N, c.REAL).set_scales(scales)
+
+
+@pytest.mark.parametrize("error", [-1e-6, 1, np.nan])
+def test_a_bad_entry_error_is_refused(error: float) -> None:
+    with pytest.raises(farsolve.InvalidInput, match="entry_error"):
+        farsolve.solve(A, B, entry_error=error)
+
+
+def test_single_precision_is_known_in_every_form(scratch: Path) -> None:
+    single, client, job_id = A.astype("f4"), farsolve.Client(), new_id()
+    np.save(scratch / "A.npy", single)
+    dataset = h5py.File(scratch / "A.h5", "w").create_dataset("A", data=single)
+    forms: list[Any] = [single, single.astype(">c8"), iter(single), scratch / "A.npy", dataset]
+    assert [farsolve.submit(a, B).status().entry_error for a in forms] == [SINGLE] * len(forms)
+    client.upload(single, id=job_id, n=N, rows=range(N))
+    assert client.commit(job_id, B).status().entry_error == SINGLE
+    assert farsolve.submit(A.astype("i4"), B).status().entry_error == DOUBLE
+    with pytest.raises(farsolve.InvalidInput, match="single precision"):
+        farsolve.submit(iter([A[:1], single[1:]]), B)
