@@ -130,14 +130,13 @@ def test_an_overlap_with_different_numbers_is_named(layout: Layout, late: bool) 
 def test_a_callback_fills_the_matrix_as_a_rereadable_sender(cluster: Cluster, dtype: type,
                                                             order: int) -> None:
     (a, b), job_id = random_system(dtype), new_id()
-    shape = {"n": N, "dtype": np.dtype(dtype).name, "rereadable": True}
     job = c.Job(job_id, N, c.COMPLEX if dtype is complex else c.REAL)
     assert job.fill_from(a, order) == list(range(N))
     job.flush()
-    assert cluster.request("PUT", f"/v1/jobs/{job_id}", shape).json["rereadable"]
+    assert cluster.status(job_id)["rereadable"]
     job.put(0, 0, a[:1])
     job.flush()
-    assert not cluster.request("PUT", f"/v1/jobs/{job_id}", shape).json["rereadable"]
+    assert not cluster.status(job_id)["rereadable"]
     assert_solves(job.solve(b, dtype), a, b)
 
 

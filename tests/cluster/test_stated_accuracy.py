@@ -69,5 +69,6 @@ def test_single_precision_is_known_however_the_matrix_comes(cluster, system, scr
     shared = job["id"] + "-shared"
     for first, rows in (0, single[:N // 2]), (N // 2, single[N // 2:].astype("f8")):
         np.save(scratch / "rows.npy", rows)
-        cluster.ask("upload", scratch / "rows.npy", id=shared, n=N, first_row=first)
-    assert cluster.ask("commit", shared, system.b, scales=scratch / "scales.npy")["entry_error"] == SINGLE
+        cluster.ask("upload", scratch / "rows.npy", id=shared, n=N, first_row=first, run="r")
+    assert cluster.ask("commit", shared, system.b, scales=scratch / "scales.npy",
+                       run="r")["entry_error"] == SINGLE

@@ -256,7 +256,6 @@ TEST_F(WaitingPieces, OfAnEarlierShapeMakeWayForTheNewOne) {
   cluster.run([&] {
     leave_pieces();
     begin_run("second");
-    create("ann/job", {kOrder}).value();
     EXPECT_TRUE(is_taken(System("ann/job", kOrder + 1, 1)));
     EXPECT_TRUE(cluster.result("a1", "ann/job"));
   });
