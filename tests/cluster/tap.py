@@ -37,7 +37,7 @@ class TappedRequest(BaseHTTPRequestHandler):
         body = bytearray(reply.body)
         if "/matrix/" in self.path:
             self.server.parts.append(self.path)
-        if self.path.endswith("/result") and self.server.results_to_damage:
+        if "/result?" in self.path and self.server.results_to_damage:
             self.server.results_to_damage -= 1
             body[0] ^= 1
         self.send_response(reply.status)

@@ -73,3 +73,34 @@ def test_single_precision_is_known_in_every_form(scratch: Path) -> None:
     assert farsolve.submit(A.astype("i4"), B).status().entry_error == DOUBLE
     with pytest.raises(farsolve.InvalidInput, match="single precision"):
         farsolve.submit(iter([A[:1], single[1:]]), B)
+
+
+def test_a_commit_takes_only_the_rows_of_its_run_or_of_its_own_client() -> None:
+    job_id, unnamed = new_id(), farsolve.Client()
+    unnamed.upload(2 * A, id=job_id, n=N, rows=range(N))
+    with pytest.raises(farsolve.InvalidInput, match="must name the same run"):
+        farsolve.Client().commit(job_id, B)
+    for rows in range(25), range(25, N):
+        farsolve.Client().upload(A[rows], id=job_id, n=N, rows=rows, run="monday")
+    assert np.allclose(A @ farsolve.Client().commit(job_id, B, run="monday").result(), B)
+    for _ in range(2):
+        with pytest.raises(farsolve.IdTaken):
+            unnamed.commit(job_id, B)
+
+
+def test_a_client_that_has_sent_two_versions_of_its_rows_can_begin_again() -> None:
+    job_id, client = new_id(), farsolve.Client()
+    for a in 2 * A, A:
+        client.upload(a, id=job_id, n=N, rows=range(N))
+    with pytest.raises(farsolve.IdTaken):
+        client.commit(job_id, B)
+    client.upload(A, id=job_id, n=N, rows=range(N))
+    assert np.allclose(A @ client.commit(job_id, B).result(), B)
+
+
+def test_a_job_gets_no_ending_of_another_input_than_its_own() -> None:
+    job = farsolve.submit(A, B)
+    job.id = farsolve.submit(2 * A, B).id  # as if a recovery had given its id to other numbers
+    for call in job.status, job.wait, job.result:
+        with pytest.raises(farsolve.IdTaken):
+            call()

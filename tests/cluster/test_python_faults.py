@@ -164,9 +164,15 @@ def tap(cluster: Cluster, scratch: Path) -> Iterator[Tap]:
 
 
 def test_a_repeated_upload_sends_only_what_is_missing(tap: Tap) -> None:
-    tap.client.upload(A[:400], id="resumed", n=N, rows=range(400))
+    def breaking_off() -> Iterator[Array]:
+        yield A[:400]
+        wait_until(lambda: stored_parts(tap.cluster, "resumed") == 20, "those rows to be stored")
+        raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError):
+        tap.client.solve(breaking_off, B, id="resumed")
     tap.parts.clear()
-    x = tap.client.solve(A, B, id="resumed")
+    x = tap.client.solve(lambda: [A], B, id="resumed")
     assert np.allclose(A @ x, B)
     assert len(set(tap.parts)) == 12
     tap.parts.clear()
