@@ -49,10 +49,10 @@ def _bytes_read() -> int:
     return int(Path("/proc/self/io").read_text().split()[1])
 
 
-def _read(cluster: Cluster, file: Path, b: Path) -> dict[str, str]:
+def _read(cluster: Cluster, file: Path, items: str, b: Path) -> dict[str, str]:
     """Submitting an acknowledged job again reads and hashes all of it, and fails if a bit differs."""
     before, began = _bytes_read(), time.monotonic()
-    client = cluster.start("submit", file, b, id=JOB)
+    client = cluster.start("submit", f"{file}{items}", b, id=JOB)
     pid = client.process.pid
     peaks: dict[int, int] = {}
     while not client.done:
@@ -75,5 +75,6 @@ def benchmark(case: Case) -> list[Table]:
         file = system.folder / "matrix"
         for name, write in _writers(case.n).items():
             write(np.load(system.a, mmap_mode="r"), file)
-            table.add({"format": name} | _read(cluster, file, system.b))
+            items = ":order=C" if name.startswith("HDF5") else ""
+            table.add({"format": name} | _read(cluster, file, items, system.b))
     return [table]

@@ -2,18 +2,21 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <span>
 
+#include "hdf5/choice.hpp"
 #include "hdf5/dataset.hpp"
 
 namespace farsolve::hdf5 {
 namespace {
 
-constexpr std::size_t kMostLinks = 100'000, kMostListed = 12;
+constexpr std::size_t kMostLinks = 100'000;
 
 // Of these attributes, MATLAB writes the first two, and Octave the last on the group around each variable.
 constexpr char kMatlabClass[] = "MATLAB_class", kMatlabSparse[] = "MATLAB_sparse",
                kOctave[] = "OCTAVE_NEW_FORMAT";
+
+// On the coordinates along another dataset's side, such as a dimension of netCDF's.
+constexpr char kUsersOfScale[] = "REFERENCE_LIST";
 
 // A link to another file would let a hostile one read whatever the user can.
 Handle open_object(hid_t file, const std::string& path) {
@@ -30,8 +33,6 @@ Handle open_object(hid_t file, const std::string& path) {
   if (object < 0) refuse("has no dataset '{}'", path);
   return Handle(object);
 }
-
-bool has(hid_t object, const char* attribute) { return H5Aexists(object, attribute) > 0; }
 
 // SciPy's, Octave's and Julia's are known by a member.
 bool is_sparse(hid_t object) {
@@ -83,13 +84,6 @@ hobj_ref_t address_of(hid_t object) {
   return address;
 }
 
-std::string listed(const std::vector<std::string>& paths) {
-  const std::span first(paths.data(), std::min(paths.size(), kMostListed));
-  return paths.empty()
-             ? "nothing"
-             : fmt::format("{}{}", fmt::join(first, ", "), first.size() < paths.size() ? ", ..." : "");
-}
-
 bool is_octaves(hid_t file, const std::filesystem::path& group) {
   return has(open_object(file, group), kOctave);
 }
@@ -122,24 +116,12 @@ std::optional<std::filesystem::path> octaves_group(hid_t file, const std::string
   return std::nullopt;
 }
 
-enum class Kind { scalar_or_text, square, oblong, unreadable };
-
 Kind kind_of(hid_t file, const std::string& path) {
   const Handle dataset = open_dataset(file, path);
+  if (has(dataset, kUsersOfScale)) return Kind::scalar_or_text;
   if (holds_containers(dataset)) return Kind::unreadable;
   if (octaves_type(file, plainly(path).parent_path()).ends_with("string")) return Kind::scalar_or_text;
-  const std::vector<Index> size = size_of(dataset);
-  if (holds_text(dataset) || size.empty() || std::ranges::max(size) <= 1) return Kind::scalar_or_text;
-  if (size.size() > 2) return Kind::unreadable;
-  return size.size() == 2 && size[0] == size[1] ? Kind::square : Kind::oblong;
-}
-
-std::string the_one(const std::vector<std::string>& candidates, const std::vector<std::string>& contents,
-                    std::string_view wanted) {
-  if (candidates.size() == 1) return candidates[0];
-  refuse("has {} that could be {}; name one after a colon, as in FILE:NAME. It holds {}",
-         candidates.empty() ? "no dataset" : "several datasets", wanted,
-         listed(candidates.empty() ? contents : candidates));
+  return holds_text(dataset) ? Kind::scalar_or_text : kind_by_size(size_of(dataset));
 }
 
 }  // namespace
@@ -173,22 +155,12 @@ std::optional<std::string> anything_but(hid_t file, const std::string& path) {
 
 std::string only_candidate(hid_t file, bool matrix) {
   const std::vector<std::string> contents = contents_of(file);
-  if (contents.size() == 1) return contents[0];
   std::vector<Kind> kinds;
   for (const std::string& path : contents) {
     const auto kind = capture([&] { return kind_of(file, path); });
     kinds.push_back(kind ? kind.value() : Kind::unreadable);
   }
-  // One square is A. Of several, one may be b.
-  const bool squares_count = matrix || std::ranges::count(kinds, Kind::square) > 1;
-  std::vector<std::string> candidates;
-  for (std::size_t i = 0; i < contents.size(); ++i) {
-    // What cannot be read may still be what the user means, so it stands in the way of a guess.
-    if (kinds[i] == Kind::unreadable || (kinds[i] == Kind::square && squares_count) ||
-        (kinds[i] == Kind::oblong && !matrix))
-      candidates.push_back(contents[i]);
-  }
-  return the_one(candidates, contents, matrix ? "A" : "b");
+  return only_candidate(contents, kinds, matrix).value();
 }
 
 std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns) {
@@ -208,7 +180,7 @@ std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns)
     });
     if (!fits || fits.value()) candidates.push_back(path);
   }
-  return the_one(candidates, contents, fmt::format("rows of {} entries", columns));
+  return the_one(candidates, contents, fmt::format("rows of {} entries", columns)).value();
 }
 
 std::string existing(hid_t file, const std::string& path) {
@@ -219,12 +191,7 @@ std::string existing(hid_t file, const std::string& path) {
 
 Handle open_dataset(hid_t file, const std::string& path) {
   Handle object = open_object(file, path);
-  if (is_sparse(object)) {
-    refuse(
-        "has '{0}' as a sparse matrix, and farsolve solves dense systems; use a sparse solver, or save "
-        "full({0})",
-        path);
-  }
+  if (is_sparse(object)) refuse_as_sparse(path);
   if (H5Iget_type(object) != H5I_DATASET)
     refuse("has '{}' as a group; name one of its datasets: {}", path, listed(contents_of(object)));
   const Handle creation(H5Dget_create_plist(object));

@@ -48,6 +48,7 @@ std::optional<Element> element_of(hid_t dataset) {
   if (float64_holds(type)) return Element::float64;
   if (complex_parts(type)) return Element::complex128;
   if (H5Tget_class(type) != H5T_INTEGER || H5Tget_size(type) > 8) return std::nullopt;
+  if (Conventions::is_packed(dataset)) return Element::float64;
   return H5Tget_sign(type) == H5T_SGN_NONE ? Element::uint64 : Element::int64;
 }
 
@@ -93,14 +94,18 @@ Pair grain_of(hid_t dataset, const Description& description, const std::string& 
       name, bytes / 1e6);
 }
 
-// Without a fill value, the library leaves the reader's memory as it is where nothing was written.
-bool has_undefined_entries(hid_t dataset, const std::vector<Index>& size) {
+// The library's default of zero does not count as a value, since a writer that was cut short leaves that too.
+// Only MATLAB is known to mean it.
+bool has_undefined_entries(hid_t dataset) {
+  const std::vector<Index> size = size_of(dataset);
   const Handle creation(H5Dget_create_plist(dataset));
   H5D_fill_time_t time{};
   H5D_fill_value_t value{};
   checked(H5Pget_fill_time(creation, &time));
   checked(H5Pfill_value_defined(creation, &value));
-  if (time != H5D_FILL_TIME_NEVER && value != H5D_FILL_VALUE_UNDEFINED) return false;
+  const bool is_meant = value == H5D_FILL_VALUE_USER_DEFINED ||
+                        (value == H5D_FILL_VALUE_DEFAULT && has(dataset, "MATLAB_class"));
+  if (time != H5D_FILL_TIME_NEVER && is_meant) return false;
   if (H5Pget_layout(creation) != H5D_CHUNKED) return H5Dget_storage_size(dataset) == 0;
   Sizes chunk{1, 1};
   checked(H5Pget_chunk(creation, int(size.size()), chunk.data()));
@@ -125,8 +130,6 @@ Description describe(hid_t dataset, const std::string& name, bool by_columns) {
         "compound of r and i, or of real and imag",
         name);
   }
-  if (has_undefined_entries(dataset, size))
-    refuse("has '{}' with entries that were never written, and no fill value for them", name);
   Description description{
       .rank = std::ssize(size), .element = *element_of(dataset), .by_columns = by_columns};
   std::ranges::copy(size, description.size.begin());
@@ -170,7 +173,16 @@ bool holds_containers(hid_t dataset) {
 Dataset::Dataset(Handle dataset, const std::string& name, bool by_columns)
     : dataset_(std::move(dataset)),
       description_(describe(dataset_, name, by_columns)),
-      memory_type_(memory_type_of(dataset_, description_.element)) {}
+      memory_type_(memory_type_of(dataset_, description_.element)),
+      conventions_(dataset_, name) {}
+
+void Dataset::check_is_written(const std::string& name) const {
+  if (!has_undefined_entries(dataset_)) return;
+  refuse(
+      "has '{}' with entries that were never written; write them, or if they are zeros, create it with a "
+      "fill value of 0",
+      name);
+}
 
 Dataset Dataset::create(hid_t file, const std::string& name, const Description& description) {
   const bool for_matlab = description.by_columns != 0;
@@ -199,6 +211,7 @@ Dataset::Spaces Dataset::select(const Selection& selection) const {
 void Dataset::read(const Selection& selection, void* out) const {
   const Spaces spaces = select(selection);
   checked(H5Dread(dataset_, memory_type_, spaces.in_memory, spaces.in_file, H5P_DEFAULT, out));
+  conventions_.apply(description_.element, std::span(static_cast<char*>(out), size_of(selection)));
 }
 
 void Dataset::write(const Selection& selection, const void* elements) const {

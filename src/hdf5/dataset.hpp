@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "hdf5/conventions.hpp"
 #include "hdf5/library.hpp"
 #include "hdf5/protocol.hpp"
 
@@ -21,6 +22,8 @@ class Dataset {
   // With `by_columns`, as MATLAB wants it.
   static Dataset create(hid_t file, const std::string& name, const Description& description);
 
+  // Refuses entries that were never written, unless the writer has said what they are.
+  void check_is_written(const std::string& name) const;
   const Description& description() const { return description_; }
   Bytes size_of(const Selection& selection) const;
   void read(const Selection& selection, void* out) const;
@@ -35,6 +38,7 @@ class Dataset {
   Handle dataset_;
   Description description_;
   Handle memory_type_;
+  Conventions conventions_;
 };
 
 }  // namespace farsolve::hdf5

@@ -15,6 +15,15 @@ template <class... Args>
   throw Failure(error(Code::invalid, sentence, std::forward<Args>(args)...));
 }
 
+[[noreturn]] inline void refuse_as_sparse(const std::string& name) {
+  refuse(
+      "has '{0}' as a sparse matrix, and farsolve solves dense systems; use a sparse solver, or save "
+      "full({0})",
+      name);
+}
+
+inline bool has(hid_t object, const char* attribute) { return H5Aexists(object, attribute) > 0; }
+
 // Refuses with the library's own first cause, if a call has failed.
 template <class Outcome>
 Outcome checked(Outcome outcome) {

@@ -1,10 +1,12 @@
-// farsolve-hdf5 reads and writes HDF5 files for farsolve; protocol.hpp says how. It is a program of its own
-// so that a damaged file can only crash or hang this process, and so that workers do not load the library.
+// farsolve-hdf5 reads and writes HDF5 files for farsolve, and unpacks .npz and MAT-files; protocol.hpp says
+// how. It is a program of its own so that a damaged file can only crash or hang this process, and so that
+// workers do not load the libraries.
 
 #include <sanitizer/asan_interface.h>
 #include <sys/resource.h>
 #include <sys/time.h>
 
+#include "hdf5/archive.hpp"
 #include "hdf5/catalogue.hpp"
 #include "hdf5/dataset.hpp"
 
@@ -12,17 +14,18 @@ namespace farsolve::hdf5 {
 namespace {
 
 constexpr time_t kProcessorSecondsPerReply = 20;
+constexpr time_t kProcessorSecondsPerVariable = 200;  // of a MAT-file
 constexpr rlim_t kMostMemory = 1536 * kMiB;
 constexpr hsize_t kMatlabUserBlock = 512;
 
 // Processor time, so that a slow disk is not taken for an endless loop. Its signal ends the process.
-void rewind_clock() {
-  const itimerval allowance{.it_interval = {}, .it_value = {kProcessorSecondsPerReply, 0}};
+void rewind_clock(time_t seconds = kProcessorSecondsPerReply) {
+  const itimerval allowance{.it_interval = {}, .it_value = {seconds, 0}};
   ::setitimer(ITIMER_PROF, &allowance, nullptr);
 }
 
-void limit_this_process() {
-  const rlimit no_core{0, 0}, memory{kMostMemory, kMostMemory};
+void limit_this_process(rlim_t most_memory) {
+  const rlimit no_core{0, 0}, memory{most_memory, most_memory};
   ::setrlimit(RLIMIT_CORE, &no_core);
   // AddressSanitizer has mapped terabytes by now, and has a limit of its own.
   if (!__has_feature(address_sanitizer)) ::setrlimit(RLIMIT_DATA, &memory);
@@ -66,6 +69,7 @@ std::string guess(hid_t file, const std::string& wanted) {
   name = name.empty() ? guess(file, wanted) : existing(file, name);
   const Dataset dataset(open_dataset(file, name), name, lies_by_columns(file, name));
   check_octaves_numbers(file, name);
+  dataset.check_is_written(name);
   reply(&dataset.description(), sizeof(Description));
   for (std::vector<char> elements;;) {
     const auto selection = receive<Selection>();
@@ -94,6 +98,26 @@ void serve_writes(const std::string& path, const std::string& name) {
   checked(H5Fflush(file, H5F_SCOPE_LOCAL));
 }
 
+void serve_member(const Archive& archive) {
+  const Index count = archive.count();
+  if (count > kMostMembers) refuse("holds more than {} files", kMostMembers);
+  reply(&count, sizeof count);
+  for (Index i = 0; i < count; ++i) {
+    const Member member = archive.describe(i);
+    reply(&member, sizeof member);
+  }
+  const auto chosen = receive<Index>();
+  Bytes left = archive.describe(chosen).size;
+  rewind_clock(kProcessorSecondsPerVariable);
+  const Archive::Reader read = archive.open(chosen);
+  reply();
+  for (std::vector<char> piece; left > 0; left -= std::ssize(piece)) {
+    piece.resize(std::min(left, kUnpackedAtOnce));
+    read(piece);
+    reply(piece.data(), std::ssize(piece));
+  }
+}
+
 void check_holds_only(const std::string& path, const std::string& name) {
   if (path.empty()) return;
   if (const auto other = anything_but(open_file(path), name))
@@ -102,6 +126,7 @@ void check_holds_only(const std::string& path, const std::string& name) {
 
 void serve(const std::vector<std::string>& words) {
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  if (words[0] == "unpack") return serve_member(*(words[2] == "npz" ? open_npz : open_mat_file)(words[1]));
   if (words[0] == "read") serve_reads(words[1], words[2], words.back());
   words[0] == "write" ? serve_writes(words[1], words[2]) : check_holds_only(words[1], words[2]);
   reply();
@@ -113,7 +138,7 @@ void serve(const std::vector<std::string>& words) {
 int main(int argc, char** argv) {
   using namespace farsolve::hdf5;
   if (argc < 4) return fmt::print(stderr, "farsolve runs this program to read and write HDF5 files\n"), 2;
-  limit_this_process();
+  limit_this_process(kMostMemory + (argv[1] == std::string_view("unpack") ? kLargestVariable : 0));
   const auto outcome = farsolve::capture([&] { serve({argv + 1, argv + argc}); });
   if (outcome) return 0;
   const std::string refusal = outcome.error().message.substr(0, kLongestRefusal);

@@ -14,6 +14,8 @@
 //   write FILE DATASET             is sent a Description, then each Selection and its elements; replies with
 //                                  nothing to each, and again once the file is closed
 //   check FILE DATASET             replies with nothing if the file, if any, holds nothing else
+//   unpack FILE npz|mat            replies with the number of its arrays, and with a Member for each; is sent
+//                                  the index of one; replies with nothing, and then with its bytes in pieces
 namespace farsolve::hdf5 {
 
 inline constexpr int kSocket = 0;  // the helper's end
@@ -38,6 +40,14 @@ struct Selection {
   Pair first;
   Pair count;
 };
+
+// An array of an archive, as a .npy file.
+struct Member {
+  std::array<char, 256> name = {};
+  std::array<char, 256> start = {};
+  Bytes size = 0;
+};
+inline constexpr Bytes kUnpackedAtOnce = kMiB;
 
 // These return whether the other end is still there.
 inline bool send_all(int socket, const void* bytes, Bytes size) {

@@ -97,17 +97,20 @@ def test_raw_files_from_numpy_are_read_in_the_order_that_is_stated(cluster: Clus
     assert_solves(cluster, "rows:dtype=float64,order=C", REAL, f"b:dtype=float64,shape={N}x3,order=F")
     assert_solves(cluster, "columns:order=F,dtype=>c8", COMPLEX)
     assert "needs its order" in refusal(cluster, "rows:dtype=float64")
-    assert "dtype=float64,order=F" in refusal(cluster, "rows")
+    assert "dtype=TYPE,order=ORDER" in refusal(cluster, "rows")
     assert "not a square matrix" in refusal(cluster, "rows:dtype=float32,order=C")
 
 
 def test_files_from_a_fortran_program_are_read_by_columns(cluster: Cluster) -> None:
-    subprocess.run(["gfortran", WRITERS / "unformatted.f90", "-o", "write"], check=True)
+    # It splits records as it otherwise does at 2 GB.
+    subprocess.run(["gfortran", "-fmax-subrecord-length=999", WRITERS / "unformatted.f90", "-o", "write"],
+                   check=True)
     subprocess.run("./write", check=True)
     for name in ("stream.dat:dtype=float64,order=F", "record.dat:dtype=float64,order=F",
-                 "big-endian.dat:dtype=>f8,order=F,offset=4", "text.mtx"):
+                 "big-endian.dat:dtype=>f8,order=F,offset=4", "text.mtx", "records.dat:dtype=float64,order=F",
+                 "model.dat:dtype=>f8,order=F,records=2"):
         assert_solves(cluster, name, FORMULA)
-    assert "access='stream'" in refusal(cluster, "records.dat:dtype=float64,order=F")
+    assert "records=K" in refusal(cluster, "model.dat:dtype=>f8,order=F")
 
 
 @pytest.mark.parametrize("a, options", [
@@ -119,7 +122,7 @@ def test_datasets_from_h5py_are_read_as_h5py_shows_them(
     save_hdf5("m.h5", a, **options)
     save_hdf5("m.h5", B, name="loads")
     save_hdf5("m.h5", np.array(3.0), name="frequency")
-    assert_solves(cluster, "m.h5", a, "m.h5")
+    assert_solves(cluster, "m.h5:order=C", a, "m.h5")
     save_hdf5("m.h5", a.T, name="by-columns", **options)
     assert_solves(cluster, "m.h5:by-columns,order=F", a, "m.h5:/loads")
     assert "by-columns, model/K" in refusal(cluster, "m.h5")
@@ -174,11 +177,11 @@ def test_other_software_reads_x_in_each_format(cluster: Cluster, a: Array, b: Ar
 
 def test_x_never_replaces_a_file_that_holds_other_datasets(cluster: Cluster) -> None:
     save_hdf5("m.h5", REAL)
-    assert "holds 'model/K'" in refusal(cluster, "m.h5", x_name="m.h5:x")
-    assert "order=C" in refusal(cluster, "m.h5", x_name="x.bin")
-    assert "choose .npy" in refusal(cluster, "m.h5", x_name="x.npz")
+    assert "holds 'model/K'" in refusal(cluster, "m.h5:order=C", x_name="m.h5:x")
+    assert "order=C" in refusal(cluster, "A.npy", x_name="x.bin")
+    assert "choose .npy" in refusal(cluster, "A.npy", x_name="x.npz")
     for _ in range(2):
-        cluster.ask("solve", "m.h5", "b.npy", "-o", "x.h5", id=job_for(REAL, B))
+        cluster.ask("solve", "m.h5:order=C", "b.npy", "-o", "x.h5", id=job_for(REAL, B))
 
 
 def with_attribute(file: str) -> None:
@@ -255,7 +258,8 @@ def test_a_file_that_is_saved_again_gets_no_job(
 
     save(1)
     os.utime(name, (0, 0))
-    code, said = solve_while(cluster, lambda: save(2), name if is_a else "A.npy", "b.npy", "-o", "x.npy")
+    a_name = name.replace(".h5", ".h5:order=C")
+    code, said = solve_while(cluster, lambda: save(2), a_name if is_a else "A.npy", "b.npy", "-o", "x.npy")
     assert code == 2 and f"{name} changed while it was read" in said and not Path("x.npy").exists()
     assert not said.startswith("job ") or cluster.run("status", said.split()[1]).code == 5
 
@@ -292,7 +296,7 @@ def test_a_stream_that_cannot_be_written_damages_nothing_and_is_no_success(clust
 
     save_hdf5("m.h5", REAL)
     for streams, code in {">&-": 2, "2>&-": 0, "<&- >&- 2>&-": 2, "2>/dev/full": 0, ">/dev/full": 2}.items():
-        assert exit_code(f"solve m.h5 b.npy -o x.bin:order=C {streams}") == code
+        assert exit_code(f"solve m.h5:order=C b.npy -o x.bin:order=C {streams}") == code
         np.testing.assert_allclose(REAL @ np.fromfile("x.bin").reshape(B.shape), B, atol=1e-9)
         os.remove("x.bin")
     assert exit_code("list --json >/dev/full") == exit_code("--help >/dev/full") == 2
@@ -300,15 +304,15 @@ def test_a_stream_that_cannot_be_written_damages_nothing_and_is_no_success(clust
 
 
 def test_what_is_not_supported_is_told_what_to_do(cluster: Cluster) -> None:
-    scipy.io.savemat("old.mat", {"A": REAL})
+    scipy.io.netcdf_file("old.nc", "w").close()
     scipy.io.mmwrite("sparse.mtx", scipy.sparse.eye(N))
-    np.savez("A.npz", REAL)
+    np.savetxt("A.gz", REAL)
     save_hdf5("m.h5", REAL, name="lzf", compression="lzf")
     save_hdf5("m.h5", np.full((N, N), 2**53 + 1), name="long")
     save_hdf5("m.h5", np.ones((2, 2, 2)), name="cube")
     with h5py.File("m.h5", "a") as file:
         file.create_group("S").attrs["MATLAB_sparse"] = N
-    advice = {"old.mat": "-v7.3", "sparse.mtx": "toarray()", "A.npz": "unzip", "m.h5:lzf": "with gzip",
+    advice = {"old.nc": "nccopy", "sparse.mtx": "toarray()", "A.gz": "gunzip", "m.h5:lzf": "with gzip",
               "m.h5:long": "cannot hold exactly", "m.h5:cube": "(2, 2, 2)", "m.h5:S": "full(S)",
               "m.h5:K": "It holds S, cube, long, lzf", "A.npy:order=F": "its own order"}
     for name, sentence in advice.items():
@@ -346,12 +350,14 @@ def test_entries_that_were_never_written_count_only_if_they_have_a_fill_value(
         for name in (b"whole", b"undefined"):
             h5py.h5d.create(file.id, name, h5py.h5t.IEEE_F64LE, h5py.h5s.create_simple(a.shape), creation)
         file["whole"][:] = a
-        filled = file.create_dataset("filled", a.shape, "f8", chunks=(16, 16))
-        for dataset in (filled, file["undefined"]) if chunked else (filled,):
+        filled = file.create_dataset("filled", a.shape, "f8", chunks=(16, 16), fillvalue=0)
+        default = file.create_dataset("default", a.shape, "f8", chunks=(16, 16) if chunked else None)
+        for dataset in (filled, default, file["undefined"]) if chunked else (filled,):
             for row in range(0, N, 16):
                 dataset[row:row + 16, row:] = a[row:row + 16, row:]
-    assert_solves(cluster, "m.h5:whole", a)
-    assert_solves(cluster, "m.h5:filled", a)
+    assert_solves(cluster, "m.h5:whole,order=C", a)
+    assert_solves(cluster, "m.h5:filled,order=C", a)
+    assert "never written" in refusal(cluster, "m.h5:default,order=C")
     assert "never written" in refusal(cluster, "m.h5:undefined")
     with pytest.raises(farsolve.InvalidInput, match="never written"):
         farsolve.Client(cluster.config).submit("m.h5:undefined", B)
@@ -363,7 +369,7 @@ def test_a_damaged_hdf5_file_is_bad_input(cluster: Cluster) -> None:
     Path("cut.h5").write_bytes(whole[:-100])
     Path("spoilt.h5").write_bytes(whole[:-100] + bytes(100))
     assert "truncated" in refusal(cluster, "cut.h5")
-    assert "HDF5 library" in refusal(cluster, "spoilt.h5")
+    assert "HDF5 library" in refusal(cluster, "spoilt.h5:order=C")
 
 
 def test_a_large_file_in_fortran_order_is_read_in_little_memory(cluster: Cluster) -> None:
@@ -389,7 +395,7 @@ def test_only_hdf5_files_need_the_hdf5_library(cluster: Cluster) -> None:
 
 def test_the_death_of_the_hdf5_library_is_reported_as_bad_input(cluster: Cluster) -> None:
     with h5py.File("m.h5", "w") as file:  # a small file that takes long to read, since it is all zeros
-        file.create_dataset("b", (2**21, 2**10), "f8", chunks=(16, 2**10))
+        file.create_dataset("b", (2**21, 2**10), "f8", chunks=(16, 2**10), fillvalue=0)
     client = cluster.start("submit", "m.h5", matrix_of="any")
     children = Path(f"/proc/{client.process.pid}/task/{client.process.pid}/children")
     os.kill(int(wait_until(children.read_text, "the helper", every_s=0.001).split()[0]), signal.SIGSEGV)
@@ -608,7 +614,7 @@ def test_a_scalar_that_numpy_cannot_hold_does_not_count_as_a_dataset(cluster: Cl
         wide = h5py.h5t.STD_I64LE.copy()
         wide.set_size(16)
         h5py.h5d.create(root.id, b"count", wide, h5py.h5s.create(h5py.h5s.SCALAR))
-    np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).solve("m.h5", "b.npy"), B, atol=1e-9)
+    assert_solves(cluster, "m.h5:order=C", REAL)
 
 
 def test_octaves_text_is_not_taken_for_numbers(cluster: Cluster) -> None:
@@ -644,5 +650,4 @@ def test_no_rows_are_guessed_beside_those_that_another_order_would_give(cluster:
 def test_a_looping_link_elsewhere_in_a_file_hinders_no_named_dataset(cluster: Cluster) -> None:
     with h5py.File("loop.h5", "w") as root:
         root["K"], root["other/value"] = REAL, h5py.SoftLink("/other/value")
-    for name in "loop.h5:K,order=C", "loop.h5:K":
-        np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).solve(name, B), B, atol=1e-9)
+    assert_solves(cluster, "loop.h5:K,order=C", REAL)

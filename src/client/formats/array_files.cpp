@@ -1,53 +1,46 @@
 #include "client/formats/array_files.hpp"
 
+#include "client/formats/archive.hpp"
 #include "client/formats/delimited_text.hpp"
 #include "client/formats/flat_array.hpp"
 #include "client/formats/hdf5.hpp"
 #include "client/formats/matrix_market.hpp"
 #include "client/formats/npy_header.hpp"
 #include "client/formats/raw.hpp"
+#include "client/formats/signatures.hpp"
+#include "client/formats/table.hpp"
+#include "client/formats/text.hpp"
 #include "client/rows/steady_rows.hpp"
 
 namespace farsolve::client {
 namespace {
 
-// Formats that are known by their first bytes, and what to do about them.
-constexpr std::pair<std::string_view, std::string_view> kUnsupported[] = {
-    {"MATLAB 5.0",
-     "is a MAT-file of a version before 7.3; in MATLAB, save it with save(file, 'A', '-v7.3'), or "
-     "convert it with scipy.io.loadmat and numpy.save"},
-    {"PK\3\4", "is a zip archive, such as .npz; unzip it, and name the .npy file that it holds"},
-    {"\x1f\x8b", "is compressed with gzip; gunzip it first"}};
-
-// Files that can hold many things, by their first bytes.
-constexpr std::pair<std::string_view, std::string_view> kContainers[] = {
-    {"MATLAB 5.0", "a MAT-file"},
-    {"# Created by Octave", "a file of Octave's"},
-    {"Octave-1-", "a file of Octave's"},
-    {"PK\3\4", "a zip archive"},
-    {"\x1f\x8b\x08", "compressed with gzip"},
-    {"CDF\1", "a netCDF file"},
-    {"CDF\2", "a netCDF file"},
-    {"CDF\5", "a netCDF file"},
-    {"\x0e\3\x13\1", "an HDF4 file"},
-    {"SQLite format 3", "a database"}};
-
-std::string start_of(const ByteSource& file) {
-  std::string start(std::min(file.size(), kMaxNpyHeaderBytes), '\0');
-  file.read(0, std::ssize(start), start.data());
-  return start;
+// numpy can save one array after another into a file.
+bool has_several_arrays(const ByteSource& file, std::string_view start) {
+  const auto header = parse_npy_header(start);
+  if (!header) return false;
+  const auto encoding = Encoding::named(header->dtype);
+  if (!encoding) return true;  // records or objects, and so no earlier x
+  double size = double(encoding->entry_size());
+  for (const Index length : header->shape) size *= double(length);
+  return double(file.size() - header->data_offset) > size;
 }
 
-// Julia stores column after column, and says so only in the text before the HDF5 data.
-bool is_from_julia(const ByteSource& file) {
-  const std::string start = start_of(file);
-  return start.starts_with("Julia data file") || start.starts_with("HDF5-based Julia");
-}
-
-std::unique_ptr<RowSource> open_npy(std::shared_ptr<const ByteSource> file, std::string_view start) {
+std::unique_ptr<RowSource> open_npy(std::shared_ptr<const ByteSource> file) {
+  const std::string start = start_of(*file);
   const NpyHeader header = value_for(*file, parse_npy_header(start));
   const Encoding encoding = value_for(*file, Encoding::named(header.dtype));
+  if (has_several_arrays(*file, start)) {
+    refuse(*file,
+           "goes on after its first array, of the shape ({}); save each array to a file of its own, or all "
+           "with numpy.savez",
+           fmt::join(header.shape, ", "));
+  }
   return open_flat(std::move(file), {encoding, header.shape, header.fortran_order, header.data_offset});
+}
+
+void check_no_order(const ByteSource& file, const ArrayName& name) {
+  if (name.by_columns) refuse(file, "states its own order; leave out order=");
 }
 
 void write_rows(const RowSource& rows, const OutputFile& file) {
@@ -59,22 +52,16 @@ void write_rows(const RowSource& rows, const OutputFile& file) {
 std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile>& file,
                                            const ArrayName& name, Wanted wanted, Index columns) {
   if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted, columns);
-  if (name.is_raw() || start_of(*file).starts_with(kNpyMagic) || !is_hdf5(*file))
-    return open_array(file, name, wanted).value();
-  if (!name.by_columns && is_from_julia(*file))
-    refuse(*file, "was written by Julia; add order=F to its name");
-  return open_hdf5(file, name, wanted, columns);
-}
-
-// numpy can save one array after another into a file.
-bool has_several_arrays(const ByteSource& file, std::string_view start) {
-  const auto header = parse_npy_header(start);
-  if (!header) return false;
-  const auto encoding = Encoding::named(header->dtype);
-  if (!encoding) return true;  // records or objects, and so no earlier x
-  double size = double(encoding->entry_size());
-  for (const Index length : header->shape) size *= double(length);
-  return double(file.size() - header->data_offset) > size;
+  const std::string start = start_of(*file);
+  if (!name.is_raw() && !name.is_table() && !start.starts_with(kNpyMagic)) {
+    if (start.starts_with(kZipMark) || start.starts_with(kMatFileMark)) {
+      check_no_order(*file, name);
+      return open_npy(
+          unpack(*file, start.starts_with(kZipMark) ? Archive::npz : Archive::mat, name, wanted, columns));
+    }
+    if (is_hdf5(*file)) return open_hdf5(file, name, wanted, columns);
+  }
+  return open_array(file, name, wanted).value();
 }
 
 // A name that says nothing of a format may be that of anything, so only an earlier x is replaced.
@@ -114,9 +101,7 @@ void check_holds_one_thing(const InputFile& file) {
     refuse(file, "would be replaced whole, and it is {}; write to a file of its own", what);
   };
   const std::string start = start_of(file);
-  for (const auto& [mark, what] : kContainers) {
-    if (start.starts_with(mark)) keep(what);
-  }
+  if (const Signature* known = signature_of(start)) keep(known->what);
   if (start.starts_with(kNpyMagic) && has_several_arrays(file, start)) keep("more than an array of numbers");
   if (!start.starts_with(kNpyMagic) && is_hdf5(file)) keep("an HDF5 file");
   // MATLAB's first format has no mark.
@@ -138,18 +123,26 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
   return capture([&] {
     if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted);
     const std::string start = start_of(*file);
-    for (const auto& [mark, advice] : kUnsupported) {
-      if (start.starts_with(mark)) refuse(*file, "{}", advice);
-    }
-    if (!name.dataset.empty()) refuse(*file, "is not read as HDF5, so it has no dataset '{}'", name.dataset);
-    if (!start.starts_with(kNpyMagic) && !start.starts_with(kMatrixMarketBanner)) {
+    if (start.empty()) refuse(*file, "is empty");
+    if (const Signature* known = signature_of(start); known && !known->advice.empty())
+      refuse(*file, "is {}; {}", known->what, known->advice);
+    if (!name.dataset.empty())
+      refuse(*file, "is not read as HDF5, .npz or a MAT-file, so it has no dataset '{}'", name.dataset);
+    const auto text = start_of_text(*file);
+    if (text && !is_matrix_market(*text)) return open_table(*file, name, wanted);
+    if (name.is_table()) refuse(*file, "is no table of text; leave out delimiter=, decimal= and columns=");
+    if (text) return open_matrix_market(*file, name, wanted);
+    if (!start.starts_with(kNpyMagic)) {
       refuse(*file,
-             "is not a .npy file, nor HDF5, MATLAB v7.3 or Matrix Market; if it holds raw numbers, say how, "
-             "as in {}:dtype=float64,order=F",
+             "is not a .npy file, nor .npz, HDF5, a MAT-file, Matrix Market or text; convert it to one of "
+             "those. "
+             "Only if it holds nothing but binary numbers, bare or in Fortran's records, look up how its "
+             "program "
+             "wrote them, and name it as {}:dtype=TYPE,order=ORDER",
              file->name());
     }
-    if (name.by_columns) refuse(*file, "states its own order; leave out order=");
-    return start.starts_with(kNpyMagic) ? open_npy(file, start) : open_matrix_market(*file);
+    check_no_order(*file, name);
+    return open_npy(file);
   });
 }
 

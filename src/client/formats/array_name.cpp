@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <span>
 
 namespace farsolve::client {
 namespace {
@@ -23,6 +24,21 @@ Index count_in(std::string_view text, std::string_view item) {
   throw Failure(error(Code::invalid, "'{}' needs whole numbers, as in shape=500x3 or offset=16", item));
 }
 
+Counted counted_in(std::string_view text, std::string_view item) {
+  const bool is_one = text.find('-') == text.npos;
+  const Index first = count_in(take_until(text, '-'), item), last = is_one ? first : count_in(text, item);
+  if (first >= 1 && first <= last) return {first, last};
+  throw Failure(error(Code::invalid, "'{}' needs a number from 1, or a range such as 2-4", item));
+}
+
+char mark_in(std::string_view word, std::span<const Mark> marks, std::string_view item) {
+  std::vector<std::string_view> words;
+  for (const Mark& mark : marks) {
+    if (words.emplace_back(mark.word) == word) return mark.sign;
+  }
+  throw Failure(error(Code::invalid, "'{}' needs one of {}", item, fmt::join(words, ", ")));
+}
+
 void apply(std::string_view item, ArrayName& name) {
   std::string_view value = item;
   const std::string_view key = take_until(value, '=');
@@ -34,13 +50,20 @@ void apply(std::string_view item, ArrayName& name) {
     name.dtype = value;
   } else if (key == "offset") {
     name.offset = count_in(value, item);
+  } else if (key == "records" || key == "columns") {
+    (key == "records" ? name.records : name.columns) = counted_in(value, item);
+  } else if (key == "delimiter") {
+    name.delimiter = mark_in(value, kDelimiters, item);
+  } else if (key == "decimal") {
+    name.decimal = mark_in(value, kDecimalMarks, item);
   } else if (key == "shape") {
     name.shape = {count_in(take_until(value, 'x'), item)};
     if (!value.empty()) name.shape.push_back(count_in(value, item));
   } else {
     throw Failure(error(Code::invalid,
                         "'{}' is not understood; after a file's name and a colon come one dataset's name, "
-                        "order=C or order=F, dtype=, shape= or offset=, with commas between them",
+                        "order=C or order=F, dtype=, shape=, offset=, records=, delimiter=, decimal= or "
+                        "columns=, with commas between them",
                         item));
   }
 }
@@ -80,6 +103,16 @@ Result<ArrayName> ArrayName::parse(const std::string& text) {
     }
   }
   return ArrayName{text};
+}
+
+void ArrayName::check_order(const std::string& file, Wanted wanted, Index rows, Index cols,
+                            std::string_view c_if, std::string_view f_if) const {
+  if (by_columns || rows == 1 || cols == 1 || (wanted == Wanted::rhs && rows != cols)) return;
+  throw Failure(
+      error(Code::invalid,
+            "{0} needs its order, which cannot be told from the numbers: add order=C if {1}, or order=F if "
+            "{2}. It comes after a colon, and after a comma if there is more, as in {0}:{3}{4}order=...",
+            file, c_if, f_if, dataset, dataset.empty() ? "" : ","));
 }
 
 Result<ArrayName> ArrayName::parse_items(std::string_view items) {

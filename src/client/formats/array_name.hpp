@@ -22,6 +22,19 @@ Format format_by_ending(const std::filesystem::path& path);
 // Whether it can be read only once. "-" is standard input.
 bool is_pipe(const std::filesystem::path& path);
 
+// Some of a file's columns or records, counting from 1.
+struct Counted {
+  Index first, last;
+};
+
+// A character in a table of text, and what it is called in a file's name.
+struct Mark {
+  std::string_view word;
+  char sign;
+};
+inline constexpr Mark kDelimiters[] = {{"comma", ','}, {"semicolon", ';'}, {"tab", '\t'}, {"space", ' '}},
+                      kDecimalMarks[] = {{"point", '.'}, {"comma", ','}};
+
 // FILE[:ITEM,...] on the command line. An item is the name of a dataset, or KEY=VALUE.
 struct ArrayName {
   // The path is the longest that names a file, or else that has a format's ending.
@@ -29,7 +42,12 @@ struct ArrayName {
   // What follows the colon.
   static Result<ArrayName> parse_items(std::string_view items);
 
-  bool is_raw() const { return !dtype.empty() || !shape.empty() || offset; }
+  bool is_raw() const { return !dtype.empty() || !shape.empty() || offset || records; }
+  bool is_table() const { return delimiter || decimal || columns; }
+  // For a format that has a shape but no order. Throws Failure if order= is missing for A, or for a square b:
+  // any other b has the wrong length when it is transposed. The last two say when each order is right.
+  void check_order(const std::string& file, Wanted wanted, Index rows, Index cols, std::string_view c_if,
+                   std::string_view f_if) const;
 
   std::filesystem::path path = {};
   std::string dataset = {};
@@ -38,6 +56,10 @@ struct ArrayName {
   std::string dtype = {};
   std::vector<Index> shape = {};
   std::optional<Bytes> offset = {};
+  std::optional<Counted> records = {};
+  // Only of tables of text.
+  std::optional<char> delimiter = {}, decimal = {};
+  std::optional<Counted> columns = {};
 };
 
 }  // namespace farsolve::client

@@ -143,7 +143,15 @@ std::unique_ptr<RowSource> open_hdf5(std::shared_ptr<const InputFile> file, cons
                                      Wanted wanted, Index columns) {
   std::string word = wanted == Wanted::matrix ? "matrix" : "rhs";
   if (columns > 0) word = fmt::format("{}{}", columns, !name.by_columns ? "" : *name.by_columns ? "F" : "C");
-  return rows_of(std::make_unique<Hdf5Array>(std::make_unique<Helpers>(std::move(file), name, word), name));
+  auto helpers = std::make_unique<Helpers>(file, name, word);
+  const hdf5::Description& dataset = helpers->description();
+  if (!dataset.by_columns) {
+    name.check_order(file->name(), wanted, dataset.size[0], dataset.size[1],
+                     "it was written from Python, C or C++", "from Fortran, Julia, R or MATLAB's h5write");
+  } else if (name.by_columns == false) {
+    refuse(*file, "is MATLAB's or Octave's, and states its own order; leave out order=");
+  }
+  return rows_of(std::make_unique<Hdf5Array>(std::move(helpers), name));
 }
 
 void check_helper(const std::string& file) { Hdf5Helper(file, {"check", "", ""}).receive(nullptr, 0); }

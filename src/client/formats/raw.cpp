@@ -2,20 +2,27 @@
 
 #include <cmath>
 
+#include "client/formats/cells.hpp"
 #include "client/formats/flat_array.hpp"
+#include "client/formats/fortran_records.hpp"
+#include "client/formats/hdf5.hpp"
+#include "client/formats/npy_header.hpp"
+#include "client/formats/signatures.hpp"
+#include "client/formats/text.hpp"
 
 namespace farsolve::client {
 namespace {
 
-constexpr Bytes kMarker = sizeof(std::int32_t);
-
-// Fortran's unformatted sequential files have each record's length before and after it.
-bool is_one_fortran_record(const ByteSource& file) {
-  if (file.size() <= 2 * kMarker) return false;
-  std::int32_t before = 0, after = 0;
-  file.read(0, kMarker, &before);
-  file.read(file.size() - kMarker, kMarker, &after);
-  return before == after && before == file.size() - 2 * kMarker;
+// A few raw numbers may well have only printable bytes, but they do not spell numbers.
+bool spells_numbers(std::string_view text) {
+  constexpr std::string_view kBetween = " \t\n,;\"()[]";
+  Index words = 0, numbers = 0;
+  for (std::size_t at = 0; (at = text.find_first_not_of(kBetween, at)) != text.npos; ++words) {
+    const std::string_view word = text.substr(at, text.find_first_of(kBetween, at) - at);
+    numbers += parse_cell(word, '.').has_value();
+    at += word.size();
+  }
+  return numbers > (words > 1);
 }
 
 std::vector<Index> shape_of(Index entries, const ArrayName& name, Wanted wanted, Index columns) {
@@ -33,19 +40,33 @@ std::string expected(const std::vector<Index>& shape, const ArrayName& name, Wan
 
 }  // namespace
 
+void check_is_raw(const ByteSource& file, Bytes offset) {
+  const auto refuse_as = [&](std::string_view what) {
+    refuse(file, "is {}, and not raw numbers; name it without dtype=, shape= and offset=", what);
+  };
+  if (const auto text = start_of_text(file, offset); text && spells_numbers(*text)) refuse_as("text");
+  if (offset > 0) return;  // whoever skips a header knows of it
+  const std::string start = start_of(file);
+  if (const Signature* known = signature_of(start)) refuse_as(known->what);
+  if (start.starts_with(kNpyMagic)) refuse_as("a .npy file");
+  if (is_hdf5(file)) refuse_as("an HDF5 file");
+}
+
 std::unique_ptr<RowSource> open_raw(std::shared_ptr<const ByteSource> file, const ArrayName& name,
                                     Wanted wanted, Index columns) {
   if (name.dtype.empty()) refuse(*file, "needs its dtype, as in {}:dtype=float64,order=F", file->name());
   const Encoding encoding = value_for(*file, Encoding::named(name.dtype));
-  const Bytes marker = !name.offset && is_one_fortran_record(*file) ? kMarker : 0;
-  const Bytes offset = name.offset.value_or(marker),
-              size = std::max<Bytes>(0, file->size() - offset - marker);
+  if (name.offset && name.records) refuse(*file, "takes either offset= or records=");
+  if (const auto records = name.offset ? nullptr : fortran_records(file, encoding.big_endian, name.records))
+    file = records;
+  const Bytes offset = name.offset.value_or(0), size = std::max<Bytes>(0, file->size() - offset);
+  check_is_raw(*file, offset);
   const std::vector<Index> shape = shape_of(size / encoding.entry_size(), name, wanted, columns);
   const Index cols = shape.size() == 2 ? shape[1] : 1;
   if (double(shape[0]) * double(cols) * double(encoding.entry_size()) != double(size)) {
     refuse(*file,
            "has {} bytes of data, which are not {} of {}; check its dtype=, shape=ROWSxCOLUMNS and "
-           "offset=, and from Fortran write it with access='stream'",
+           "offset=",
            size, expected(shape, name, wanted, columns), name.dtype);
   }
   if (!name.by_columns && shape[0] > 1 && cols > 1) {

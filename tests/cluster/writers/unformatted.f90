@@ -16,6 +16,9 @@ program unformatted
   do j = 1, n
     write (4) a(:, j)
   end do
+  open (8, file='model.dat', form='unformatted', convert='big_endian')
+  write (8) n
+  write (8) a
   open (7, file='text.mtx')
   write (7, '(a, /, i0, 1x, i0, /, (sp, d26.17))') '%%MatrixMarket matrix array real general', n, n, a
 end program

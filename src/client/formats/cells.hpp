@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+// The cells in a line of a table, as programs and spreadsheets write them.
+namespace farsolve::client {
+
+// Leaves out the quotes and spaces around each, and the empty cells at the end. A delimiter inside quotes or
+// brackets is none, and several spaces are one.
+void split_into_cells(std::string_view line, char delimiter, std::vector<std::string_view>& cells);
+
+struct CellValue {
+  double real = 0;
+  std::optional<double> imaginary = {};
+};
+
+// A real number, whose digits may be grouped in threes, or a complex one: 1.5-2j, 1.5-2i or (1.5,-2).
+std::optional<CellValue> parse_cell(std::string_view cell, char decimal_mark);
+
+// Whether it is plainly no number, nor part of one, whatever the decimal mark.
+bool is_word(std::string_view cell);
+
+}  // namespace farsolve::client

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/formats/array_name.hpp"
+#include "client/rows/files.hpp"
+
+namespace farsolve::client {
+
+// What the `chosen` records of an unformatted sequential file hold, or all of them, end to end. Null if the
+// file is not made of records. Throws Failure unless they are equally long, since they would then be several
+// things.
+std::shared_ptr<const ByteSource> fortran_records(std::shared_ptr<const ByteSource> file, bool big_endian,
+                                                  std::optional<Counted> chosen);
+
+}  // namespace farsolve::client

@@ -1,0 +1,190 @@
+#include "client/formats/table.hpp"
+
+#include <algorithm>
+
+#include "client/formats/cells.hpp"
+#include "client/formats/flat_array.hpp"
+#include "client/formats/scratch.hpp"
+#include "client/formats/text.hpp"
+
+namespace farsolve::client {
+namespace {
+
+constexpr std::size_t kLongestLine = 16 * kMiB, kMostQuoted = 40, kNumbersAtOnce = 1 << 17;
+
+bool is_comment_or_blank(std::string_view line) {
+  const std::size_t first = line.find_first_not_of(" \t");
+  // A spreadsheet's errors begin as comments do.
+  const bool is_error = line.starts_with("#N/A") || line.starts_with("#DIV/0!") ||
+                        line.starts_with("#VALUE!") || line.starts_with("#REF!");
+  return line.find_first_not_of(" \t,;\"") == line.npos || (line.find_first_of("#%!") == first && !is_error);
+}
+
+// One way to read the file.
+class Reading {
+ public:
+  Reading(const ByteSource& file, std::optional<Counted> columns, Mark delimiter, Mark decimal)
+      : file_(&file), columns_(columns), delimiter_(delimiter), decimal_(decimal) {}
+
+  Reading afresh() const { return {*file_, columns_, delimiter_, decimal_}; }
+
+  // Shows every row to `take`, or throws. Call it once.
+  void read(const std::function<void(std::span<const CellValue>)>& take) {
+    std::string line;
+    std::vector<std::string_view> cells;
+    std::vector<CellValue> row;
+    for (Text text(*file_); !text.at_end();) {
+      line_ = text.line();
+      for (line.clear(); !text.at_end() && text.peek() != '\n'; line += text.take()) {
+        if (line.size() == kLongestLine) refuse(*file_, "has more than 16 MiB on line {}", line_);
+      }
+      if (!text.at_end()) text.take();
+      if (is_comment_or_blank(line)) continue;
+      split_into_cells(line, delimiter_.sign, cells);
+      keep_chosen(cells);
+      if (rows == 0 && is_heading(cells)) continue;
+      if (rows++ == 0)
+        cols = std::ssize(cells),
+        first_line = fmt::format("{:?} on line {}", line.substr(0, kMostQuoted), line_);
+      parse(cells, row);
+      take(row);
+    }
+    if (rows > 0) return;
+    refuse(*file_,
+           "is text without a line of plain numbers; if some columns are empty or hold labels, say which "
+           "hold the numbers, as in {}:columns=2-4",
+           file_->name());
+  }
+
+  // Of two that fail, the one that gets further has the better message.
+  std::pair<Index, Index> progress() const { return {numbers_, cols}; }
+  bool agrees_with(const Reading& other) const {
+    return rows == other.rows && cols == other.cols && hash_ == other.hash_;
+  }
+  std::string options() const {
+    return fmt::format("delimiter={},decimal={}", delimiter_.word, decimal_.word);
+  }
+
+  // A first column that may number the rows is never taken for a load case unasked. It is left out if it has
+  // no heading and counts, as in files from pandas and R.
+  Index columns_of_labels() const {
+    constexpr Index kFewestToTell = 3;
+    if (columns_ || cols == 1) return 0;
+    if (first_counts_ && first_is_unnamed_) return 1;
+    if (!first_is_unnamed_ && !(first_counts_ && rows >= kFewestToTell)) return 0;
+    refuse(*file_,
+           "has a first column that may only number its rows; add columns=2-{0} to its name to leave that "
+           "out, or columns=1-{0} to keep it",
+           cols);
+  }
+
+  Index rows = 0, cols = 0;
+  bool is_complex = false;
+  std::string first_line;
+
+ private:
+  void keep_chosen(std::vector<std::string_view>& cells) const {
+    if (!columns_) return;
+    cells.resize(std::min(std::ssize(cells), columns_->last));
+    cells.erase(cells.begin(), cells.begin() + std::min(std::ssize(cells), columns_->first - 1));
+  }
+
+  // A row that is wrongly taken for a heading leaves too few for A, and so cannot go unnoticed.
+  bool is_heading(const std::vector<std::string_view>& cells) {
+    if (!cells.empty() && !cells[0].empty() && std::ranges::none_of(cells, is_word)) return false;
+    first_is_unnamed_ = !cells.empty() && cells[0].empty();
+    return true;
+  }
+
+  void parse(const std::vector<std::string_view>& cells, std::vector<CellValue>& row) {
+    const double above = row.empty() ? -1 : row[0].real;
+    row.clear();
+    for (const std::string_view cell : cells) {
+      if (cell.empty()) refuse(*file_, "has an empty cell on line {}; write 0 if that is meant", line_);
+      const auto value = parse_cell(cell, decimal_.sign);
+      if (!value)
+        refuse(*file_, "has {:?} on line {}, which is not a number", cell.substr(0, kMostQuoted), line_);
+      row.push_back(*value);
+      is_complex |= value->imaginary.has_value();
+      const double parts[] = {value->real, value->imaginary.value_or(0)};
+      hash_ = 31 * hash_ + std::hash<std::string_view>()(bytes_of(parts));
+      ++numbers_;
+    }
+    if (const Index due = columns_ ? columns_->last - columns_->first + 1 : cols; std::ssize(row) != due)
+      refuse(*file_, "has {} numbers on line {}, where {} are due; write 0 in an empty cell", row.size(),
+             line_, due);
+    first_counts_ &= row[0].real > above && cells[0].find_first_not_of("0123456789") == cells[0].npos;
+  }
+
+  const ByteSource* file_;
+  std::optional<Counted> columns_;
+  Mark delimiter_, decimal_;
+  Index line_ = 0, numbers_ = 0;
+  std::size_t hash_ = 0;
+  bool first_is_unnamed_ = false, first_counts_ = true;  // of the columns
+};
+
+// It has read the file.
+Reading only_reading(const ByteSource& file, const ArrayName& name) {
+  std::vector<Reading> sound;  // no two agree
+  std::pair<Index, Index> furthest{-1, 0};
+  Status failure;
+  for (const Mark delimiter : kDelimiters) {
+    for (const Mark decimal : kDecimalMarks) {
+      if (name.delimiter.value_or(delimiter.sign) != delimiter.sign ||
+          name.decimal.value_or(decimal.sign) != decimal.sign)
+        continue;
+      Reading reading(file, name.columns, delimiter, decimal);
+      const Status outcome = capture([&] { reading.read([](auto) {}); });
+      if (!outcome && reading.progress() > furthest) furthest = reading.progress(), failure = outcome;
+      if (outcome &&
+          std::ranges::none_of(sound, [&](const Reading& other) { return reading.agrees_with(other); }))
+        sound.push_back(reading);
+    }
+  }
+  if (sound.empty()) throw Failure(failure.error());
+  if (sound.size() == 1) return sound[0];
+  std::vector<std::string> names;
+  for (const Reading& each : sound)
+    names.push_back(fmt::format("{}:{} for {} on a line", file.name(), each.options(), each.cols));
+  refuse(file, "has numbers that can be read in several ways, beginning with {}; name it as {}",
+         sound[0].first_line, fmt::join(names, ", or as "));
+}
+
+}  // namespace
+
+std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& name, Wanted wanted) {
+  const Reading table = only_reading(file, name);
+  const Index labels = table.columns_of_labels();
+  const bool is_complex = table.is_complex;
+  FlatArray array{Encoding::named(is_complex ? "complex128" : "float64").value(),
+                  {table.rows, table.cols - labels}};
+  const Index entries = array.shape[0] * array.shape[1];
+  name.check_order(file.name(), wanted, array.shape[0], array.shape[1], "each line is a row",
+                   "each line is a column");
+  if ((array.by_columns = name.by_columns.value_or(false))) std::ranges::reverse(array.shape);
+  if (wanted == Wanted::rhs && !name.by_columns && std::ranges::min(array.shape) == 1)
+    array.shape = {entries};
+
+  const auto scratch = std::make_shared<Scratch>(file.name(), entries * array.encoding.entry_size());
+  std::vector<double> numbers;
+  Bytes written = 0;
+  const auto flush = [&] {
+    scratch->write(written, bytes_of(numbers));
+    written += std::ssize(numbers) * kNumberBytes;
+    numbers.clear();
+  };
+  Reading reading = table.afresh();
+  reading.read([&](std::span<const CellValue> row) {
+    for (const CellValue& value : row.subspan(labels)) {
+      numbers.push_back(value.real);
+      if (is_complex) numbers.push_back(value.imaginary.value_or(0));
+    }
+    if (numbers.size() >= kNumbersAtOnce) flush();
+  });
+  flush();
+  if (!reading.agrees_with(table)) refuse_as_changed(file.name());
+  return open_flat(scratch, array);
+}
+
+}  // namespace farsolve::client

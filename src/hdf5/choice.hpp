@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+// Which of a file's arrays is meant if none is named, whatever the format. An error completes "<the file>
+// ...".
+namespace farsolve::hdf5 {
+
+enum class Kind { scalar_or_text, square, oblong, unreadable };
+
+inline Kind kind_by_size(const std::vector<Index>& size) {
+  if (size.empty() || std::ranges::max(size) <= 1) return Kind::scalar_or_text;
+  if (size.size() > 2) return Kind::unreadable;
+  return size.size() == 2 && size[0] == size[1] ? Kind::square : Kind::oblong;
+}
+
+inline std::string listed(const std::vector<std::string>& names) {
+  constexpr std::size_t kMostListed = 12;
+  const std::span first(names.data(), std::min(names.size(), kMostListed));
+  return names.empty()
+             ? "nothing"
+             : fmt::format("{}{}", fmt::join(first, ", "), first.size() < names.size() ? ", ..." : "");
+}
+
+inline Result<std::string> the_one(const std::vector<std::string>& candidates,
+                                   const std::vector<std::string>& contents, std::string_view wanted) {
+  if (candidates.size() == 1) return candidates[0];
+  return error(Code::invalid, "has {} that could be {}; name one after a colon, as in FILE:NAME. It holds {}",
+               candidates.empty() ? "no dataset" : "several datasets", wanted,
+               listed(candidates.empty() ? contents : candidates));
+}
+
+// The only one that can be the matrix, or else the right-hand sides.
+inline Result<std::string> only_candidate(const std::vector<std::string>& contents,
+                                          const std::vector<Kind>& kinds, bool matrix) {
+  if (contents.size() == 1) return contents[0];
+  // One square is A. Of several, one may be b.
+  const bool squares_count = matrix || std::ranges::count(kinds, Kind::square) > 1;
+  std::vector<std::string> candidates;
+  for (std::size_t i = 0; i < contents.size(); ++i) {
+    // What cannot be read may still be what the user means, so it stands in the way of a guess.
+    if (kinds[i] == Kind::unreadable || (kinds[i] == Kind::square && squares_count) ||
+        (kinds[i] == Kind::oblong && !matrix))
+      candidates.push_back(contents[i]);
+  }
+  return the_one(candidates, contents, matrix ? "A" : "b");
+}
+
+}  // namespace farsolve::hdf5

@@ -1,0 +1,90 @@
+#include "hdf5/conventions.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace farsolve::hdf5 {
+namespace {
+
+bool is_netcdf(hid_t dataset) {
+  return H5Aexists_by_name(dataset, "/", "_NCProperties", H5P_DEFAULT) > 0 || has(dataset, "_Netcdf4Dimid") ||
+         has(dataset, "_Netcdf4Coordinates");
+}
+
+// None if there is no such attribute. `count` is how many it must have, if that is known.
+std::vector<double> numbers_in(hid_t dataset, const std::string& name, const char* key, hssize_t count = 0) {
+  if (!has(dataset, key)) return {};
+  const Handle attribute(H5Aopen(dataset, key, H5P_DEFAULT));
+  std::vector<double> numbers(checked(H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute)))));
+  if ((count > 0 && std::ssize(numbers) != count) ||
+      H5Aread(attribute, H5T_NATIVE_DOUBLE, numbers.data()) < 0)
+    refuse("has '{}' with a {} that is not understood; save the plain numbers without it", name, key);
+  return numbers;
+}
+
+template <class Number>
+std::span<Number> as(std::span<char> elements) {
+  return {reinterpret_cast<Number*>(elements.data()), elements.size() / sizeof(Number)};
+}
+
+}  // namespace
+
+bool Conventions::is_packed(hid_t dataset) {
+  return has(dataset, "scale_factor") || has(dataset, "add_offset");
+}
+
+Conventions::Conventions(hid_t dataset, std::string name)
+    : name_(std::move(name)), is_packed_(is_packed(dataset)) {
+  const bool is_complex = H5Tget_class(Handle(H5Dget_type(dataset))) == H5T_COMPOUND;
+  if (has(dataset, "_Unsigned"))
+    refuse("has '{}' with the attribute _Unsigned; save the plain numbers without it", name_);
+  if (is_packed_ && (is_complex || !is_netcdf(dataset))) {
+    refuse(
+        "has '{}' with a scale_factor or add_offset, whose meaning only netCDF defines, and for real "
+        "numbers; save the plain numbers without it",
+        name_);
+  }
+  if (is_complex) return;
+  const auto numbers = [&](const char* key, hssize_t count) {
+    return numbers_in(dataset, name_, key, count);
+  };
+  for (const double scale : numbers("scale_factor", 1)) scale_ = scale;
+  for (const double offset : numbers("add_offset", 1)) offset_ = offset;
+  for (const double least : numbers("valid_min", 1)) least_ = least;
+  for (const double most : numbers("valid_max", 1)) most_ = most;
+  if (const auto range = numbers("valid_range", 2); !range.empty()) least_ = range[0], most_ = range[1];
+  missing_ = numbers("missing_value", 0);
+  for (const double fill : numbers("_FillValue", 1)) missing_.push_back(fill);
+
+  // Without _FillValue, netCDF fills with a default of its own, which it tells only to HDF5.
+  constexpr double kDefaultForFloats = 0x1.ep122;
+  double fill = 0;
+  if (H5Pget_fill_value(Handle(H5Dget_create_plist(dataset)), H5T_NATIVE_DOUBLE, &fill) >= 0 &&
+      (fill == kDefaultForFloats || (fill != 0 && is_netcdf(dataset))))
+    missing_.push_back(fill);
+}
+
+template <class Number>
+void Conventions::check(std::span<char> elements) const {
+  if (missing_.empty() && std::isinf(least_) && std::isinf(most_)) return;
+  for (const Number stored : as<Number>(elements)) {
+    const double number = double(stored);
+    if (number < least_ || number > most_ || std::ranges::count(missing_, number) > 0) {
+      refuse(
+          "has '{}' with entries that are missing or were never written: its fill value, missing_value or "
+          "valid range says so of {}",
+          name_, stored);
+    }
+  }
+}
+
+void Conventions::apply(Element element, std::span<char> elements) const {
+  element == Element::int64    ? check<std::int64_t>(elements)
+  : element == Element::uint64 ? check<std::uint64_t>(elements)
+                               : check<double>(elements);
+  if (!is_packed_) return;
+  require(element == Element::float64, "packed numbers are read as float64");
+  for (double& number : as<double>(elements)) number = number * scale_ + offset_;
+}
+
+}  // namespace farsolve::hdf5

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "hdf5/library.hpp"
+#include "hdf5/protocol.hpp"
+
+namespace farsolve::hdf5 {
+
+// What netCDF's attributes say of a dataset's stored numbers: which stand for no value, and how the others
+// are unpacked. Problems are thrown as by refuse().
+class Conventions {
+ public:
+  // `name` is for messages.
+  Conventions(hid_t dataset, std::string name);
+
+  static bool is_packed(hid_t dataset);
+  // Turns what was read into what is meant, or refuses an entry that is missing.
+  void apply(Element element, std::span<char> elements) const;
+
+ private:
+  template <class Number>
+  void check(std::span<char> elements) const;
+
+  std::string name_;
+  std::vector<double> missing_;
+  double least_ = -std::numeric_limits<double>::infinity(), most_ = -least_;
+  bool is_packed_;
+  double scale_ = 1, offset_ = 0;
+};
+
+}  // namespace farsolve::hdf5

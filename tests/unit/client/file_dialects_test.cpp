@@ -1,0 +1,149 @@
+#include <gmock/gmock.h>
+
+#include "client/formats/array_files.hpp"
+
+namespace farsolve::client {
+namespace {
+
+using namespace std::string_literals;
+using testing::HasSubstr;
+
+// The rows with semicolons between them, or else the refusal.
+std::string read(const std::string& contents, std::string_view items = "", Wanted wanted = Wanted::rhs) {
+  const auto file = std::make_shared<Scratch>("b", contents.size());
+  file->write(0, contents);
+  const auto array = open_array(file, ArrayName::parse_items(items).value(), wanted);
+  if (!array) return array.error().message;
+  std::vector<std::string> rows;
+  std::vector<double> row(array.value()->numbers_per_row());
+  while (std::ssize(rows) < array.value()->rows()) {
+    array.value()->read(std::ssize(rows), row);
+    rows.push_back(fmt::format("{}", fmt::join(row, array.value()->dtype() == pb::FLOAT64 ? " " : "|")));
+  }
+  return fmt::format("{}", fmt::join(rows, "; "));
+}
+
+std::string in_utf16(std::u16string_view text) {
+  return "\xff\xfe" + std::string(reinterpret_cast<const char*>(text.data()), 2 * text.size());
+}
+
+TEST(Tables, GiveTheSameNumbersHoweverTheyWereSaved) {
+  for (const std::string& text :
+       {"1250.25,-3\n0.5,4000\n"s, "\xef\xbb\xbf"s + "1250.25,-3\r\n0.5,4000\r\n\x1a",
+        "1250.25,-3\r0.5,4000"s, "1250,25;-3\n0,5;4000\n"s, "1.250,25;-3,00\n0,50;4.000,00\n"s,
+        "\"1,250.25\",-3\n0.5,\"4,000\"\n"s, "\"1250,25\",-3\n\"0,5\",4000\n"s,
+        "1\u202f250,25;\u22123\n0,5;4\u00a0000\n"s, "1'250.25\t-3\t\n.5\t+4E3\t\n"s,
+        "  1.25025D+03  -3.0\n  5.0-001   4000.\n"s,
+        "2027 loads,\n,\ndead,wind\n1250.25, -3\n\n0.5, 4000\n,\n"s, "# from numpy\n1250.25 -3\n0.5 4000\n"s,
+        ",0,1\n0,1250.25,-3\n1,0.5,4000\n"s, "\"\",\"V1\",\"V2\"\n\"1\",1250.25,-3\n\"2\",0.5,4000\n"s,
+        in_utf16(u"tot\tB\u00f6e\r\n1250.25\t-3\r\n0.5\t4000\r\n")})
+    EXPECT_EQ(read(text, "order=C"), "1250.25 -3; 0.5 4000") << text;
+}
+
+TEST(Tables, ARowOrAColumnIsAVector) {
+  for (const char* text :
+       {"1250.25\n-3\n", "1250,25\n-3\n", "1,250.25\n-3\n", "1250.25 -3", "kN\n1250.25\n-3"})
+    EXPECT_EQ(read(text), "1250.25; -3") << text;
+}
+
+TEST(Tables, HaveComplexNumbersAsNumpyMatlabAndFortranWriteThem) {
+  for (const char* text : {"1.5-2j\n3e-2j\n4\n", " (1.5e+00+-2e+00j)\n (0+3e-02j)\n (4+0j)\n",
+                           "1.5 - 2i\n0+0.03i\n4\n", " ( 1.5, -2.0)\n (0.0,3.0E-002)\n (4.0,0.0)\n"})
+    EXPECT_EQ(read(text), "1.5|-2; 0|0.03; 4|0") << text;
+}
+
+TEST(Tables, ACharacterThatIsCutBetweenTwoReadsIsJoined) {
+  for (const std::size_t length : {32'764, 32'765, 32'766})
+    EXPECT_EQ(read(in_utf16(u"#" + std::u16string(length, u'x') + u"\U0001F309\r\n1.5\r\n2\r\n")), "1.5; 2");
+}
+
+TEST(Tables, WhatHasTwoMeaningsIsRefusedUntilTheNameTells) {
+  EXPECT_THAT(read("1,5\n2,25\n"), HasSubstr("several ways, beginning with \"1,5\" on line 1"));
+  EXPECT_EQ(read("1,5\n2,25\n", "delimiter=semicolon,decimal=comma"), "1.5; 2.25");
+  EXPECT_EQ(read("1,5\n2,25\n0,0\n", "delimiter=comma,decimal=point"), "1 5; 2 25; 0 0");
+  EXPECT_THAT(read("1.250\n-310\n"), HasSubstr("several ways"));
+  EXPECT_THAT(read("1.250,25\n3.100,50\n"), HasSubstr("decimal=comma for 1 on a line"));
+  EXPECT_EQ(read("1.250\n-310\n", "decimal=comma"), "1250; -310");
+  EXPECT_EQ(read("1.250\n-310\n", "decimal=point"), "1.25; -310");
+  EXPECT_THAT(read("node,f\n101,0.5\n105,2\n106,3\n"), HasSubstr("columns=2-2"));
+  EXPECT_EQ(read("node,f\n101,0.5\n105,2\n106,3\n", "columns=2-2"), "0.5; 2; 3");
+  EXPECT_THAT(read("top,0.5\nfoot,2\n"), HasSubstr("columns="));
+  EXPECT_EQ(read("top,0.5,wet\nfoot,2,dry\n", "columns=2"), "0.5; 2");
+  EXPECT_THAT(read("1.5 2\n3 4\n"), HasSubstr("needs its order"));
+  EXPECT_EQ(read("1.5 2\n3 4\n", "order=F", Wanted::matrix), "1.5 3; 2 4");
+}
+
+TEST(Tables, NoCellIsPassedOver) {
+  for (const char* text : {"1.5,2.5\n,3.5\n", "1.5,2.5\n3.5,\n", "1.5\t\n\t2.5\n", "1.5\n(2.5)\n",
+                           "1.5\n(1,250.5)\n", "1.5\n2%\n", "1.5\n#N/A\n", "1.5\nTotal\n", "1.5\n2-100\n",
+                           "1.5\n1e999\n", "1.5\n0x10\n", "1.5\n--2\n"})
+    EXPECT_THAT(read(text), HasSubstr("on line 2")) << text;
+}
+
+TEST(MatrixMarket, HarmlessDialectsAreRead) {
+  for (const std::string& text :
+       {"\xef\xbb\xbf%%MatrixMarket matrix array real general\r\n3 1\r\n1\r\n0\r\n20\r\n"s,
+        "\n%matrixmarket MATRIX Array Real General\r3 1\r1.0+000\r1e-400\r2D1\r"s,
+        "%%MatrixMarket matrix array integer general\n3 1\n1.0 0 +20\n"s,
+        in_utf16(u"%%MatrixMarket matrix array real general\n3 1\n1\n0\n20\n")})
+    EXPECT_EQ(read(text), "1; 0; 20") << text;
+}
+
+TEST(MatrixMarket, SeveralEntriesOnALineNeedTheirOrder) {
+  for (const char* entries : {"1 2\n3 4\n", "1 2 3 4\n", "1\n2\n3 4\n"}) {
+    const std::string text = "%%MatrixMarket matrix array real general\n2 2\n"s + entries;
+    EXPECT_THAT(read(text), HasSubstr("needs its order"));
+    EXPECT_EQ(read(text, "order=C"), "1 2; 3 4");
+    EXPECT_EQ(read(text, "order=F"), "1 3; 2 4");
+  }
+  const std::string triangle = "%%MatrixMarket matrix array real symmetric\n3 3\n1\n2 3\n4 5 6\n";
+  EXPECT_THAT(read(triangle), HasSubstr("needs its order"));
+  EXPECT_THAT(read(triangle, "order=C"), HasSubstr("only column after column"));
+  EXPECT_THAT(read("%%MatrixMarket matrix array real general\n2 2\n1\n2\n3\n4\n", "order=C"),
+              HasSubstr("its own order"));
+}
+
+TEST(MatrixMarket, SparseLoadsAreFilledWithZeros) {
+  const auto sparse = [](const char* rest) { return read("%%MatrixMarket matrix coordinate "s + rest); };
+  EXPECT_EQ(sparse("real general\n3 2 3\n3 1 5\n1 2 1.5\n3 1 2\n"), "0 1.5; 0 0; 7 0");
+  EXPECT_EQ(sparse("complex hermitian\n2 2 1\n2 1 3 4\n"), "0|0|3|-4; 3|4|0|0");
+  EXPECT_THAT(sparse("real symmetric\n2 2 2\n2 1 3\n1 2 3\n"), HasSubstr("other triangle"));
+  EXPECT_THAT(sparse("real general\n3 1 1\n0 1 5\n"), HasSubstr("from 1 to 3"));
+  EXPECT_THAT(sparse("real general\n3 1 2\n1 1 5\n"), HasSubstr("truncated"));
+}
+
+std::string raw(std::initializer_list<double> numbers) { return std::string(bytes_of(numbers)); }
+
+std::string record(const std::string& bytes, int head_sign = 1, int tail_sign = 1) {
+  const auto marker = [&](int sign) {
+    const std::int32_t size = sign * int(bytes.size());
+    return std::string(reinterpret_cast<const char*>(&size), sizeof size);
+  };
+  return marker(head_sign) + bytes + marker(tail_sign);
+}
+
+TEST(RawFiles, FortransRecordsAreJoinedOnlyIfTheyAreAlike) {
+  const std::string all = raw({1, 2, 3, 4}), items = "dtype=float64,order=F";
+  const std::string split =
+      record(all.substr(0, 13), -1) + record(all.substr(13, 13), -1, -1) + record(all.substr(26), 1, -1);
+  for (const std::string& file : {record(all), record(raw({1, 2})) + record(raw({3, 4})), split})
+    EXPECT_EQ(read(file, items, Wanted::matrix), "1 3; 2 4");
+  const std::string model = record("\2\0\0\0"s) + split + record(raw({5, 6}));
+  EXPECT_THAT(read(model, items), HasSubstr("record 1 has 4 bytes, and record 2 has 32"));
+  EXPECT_EQ(read(model, items + ",records=2", Wanted::matrix), "1 3; 2 4");
+  EXPECT_EQ(read(model, items + ",records=3"), "5; 6");
+  EXPECT_THAT(read(model, items + ",records=3-4"), HasSubstr("no record 4"));
+  EXPECT_THAT(read(record(all), "dtype=>f8"), HasSubstr("little-endian"));
+}
+
+TEST(RawFiles, NoOtherFormatIsTakenForRawNumbers) {
+  for (const std::string& file :
+       {"1250.25\n"s, "1250.25\n-310.75\n"s, "Last\xe4;\n1,5;2,25\n\n"s, in_utf16(u"1.5\n22\n"),
+        "\x93NUMPY\1\0"s, "PK\3\4\0\0\0\0"s, "\x89HDF\r\n\x1a\n"s, "CDF\1\0\0\0\0"s})
+    EXPECT_THAT(read(file, "dtype=float64"), HasSubstr("not raw numbers")) << file;
+  EXPECT_THAT(read("\0\0"s + "1250.25\n-310.75\n", "dtype=float64,offset=2"), HasSubstr("not raw numbers"));
+  EXPECT_EQ(read(raw({19.2, 19.2}), "dtype=float64"), "19.2; 19.2");  // whose bytes are all printable
+}
+
+}  // namespace
+}  // namespace farsolve::client
