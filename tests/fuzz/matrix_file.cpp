@@ -1,5 +1,5 @@
-// A user's matrix in each format that the client reads itself: .npy, raw and Matrix Market. The input's first
-// line is what follows the colon in the file's name.
+// A user's matrix in each format that the client reads itself: .npy, raw, text and Matrix Market. The input's
+// first line is what follows the colon in the file's name.
 #include "client/formats/array_files.hpp"
 #include "tests/fuzz/support/arrays.hpp"
 #include "tests/fuzz/support/input.hpp"
