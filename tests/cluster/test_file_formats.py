@@ -16,6 +16,8 @@ import scipy.sparse
 from test_files import (COMPLEX, REAL, Array, B, N, assert_solves, in_scratch, job_for,  # noqa: F401
                         refusal, save_hdf5, two_arrays)
 
+from farsolve_lab import Cluster
+
 ARCHIVES: dict[str, Callable[[str, dict[str, Array]], object]] = {
     "v6.mat": scipy.io.savemat, "v7.mat": partial(scipy.io.savemat, do_compression=True),
     "stored.npz": lambda file, arrays: np.savez(file, **arrays),

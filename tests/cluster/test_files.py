@@ -313,7 +313,7 @@ def test_what_is_not_supported_is_told_what_to_do(cluster: Cluster) -> None:
     with h5py.File("m.h5", "a") as file:
         file.create_group("S").attrs["MATLAB_sparse"] = N
     advice = {"old.nc": "nccopy", "sparse.mtx": "toarray()", "A.gz": "gunzip", "m.h5:lzf": "with gzip",
-              "m.h5:long": "cannot hold exactly", "m.h5:cube": "(2, 2, 2)", "m.h5:S": "full(S)",
+              "m.h5:long,order=C": "cannot hold exactly", "m.h5:cube": "(2, 2, 2)", "m.h5:S": "full(S)",
               "m.h5:K": "It holds S, cube, long, lzf", "A.npy:order=F": "its own order"}
     for name, sentence in advice.items():
         assert sentence in refusal(cluster, name)
@@ -413,11 +413,11 @@ def test_no_dataset_is_guessed_beside_another_that_may_hold_the_numbers(cluster:
             root.create_dataset("meant", (), [("K", float, (N, N))])
         else:
             root["meant"] = FORMULA[None] if kind == "cube" else FORMULA
-    for a, b in ("m.h5", "b.npy"), ("m.h5:M", "m.h5"):
+    for a, b in ("m.h5", "b.npy"), ("m.h5:M,order=C", "m.h5"):
         assert "several datasets" in refusal(cluster, a, b)
         with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
             farsolve.Client(cluster.config).solve(a, b)
-    assert_solves(cluster, "m.h5:M", REAL, "m.h5:xyz")
+    assert_solves(cluster, "m.h5:M,order=C", REAL, "m.h5:xyz")
 
 
 @pytest.mark.parametrize("order", ["C", "F"])

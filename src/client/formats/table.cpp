@@ -89,9 +89,21 @@ class Reading {
     cells.erase(cells.begin(), cells.begin() + std::min(std::ssize(cells), columns_->first - 1));
   }
 
-  // A row that is wrongly taken for a heading leaves too few for A, and so cannot go unnoticed.
+  // A row that is wrongly taken for a heading leaves too few for A. But if the last heading looks like a row
+  // with a mistake, it is better to name that.
   bool is_heading(const std::vector<std::string_view>& cells) {
-    if (!cells.empty() && !cells[0].empty() && std::ranges::none_of(cells, is_word)) return false;
+    if (!cells.empty() && !cells[0].empty() && cells[0] != "-" && std::ranges::none_of(cells, is_word)) {
+      if (doubtful_heading_.cells != cells.size()) return false;
+      refuse(*file_,
+             "has numbers beside words or empty cells on line {}; mend it, or if it is a heading, put # "
+             "before it",
+             doubtful_heading_.line);
+    }
+    const auto is_fraction = [&](std::string_view cell) {
+      return cell.find(decimal_.sign) != cell.npos && parse_cell(cell, decimal_.sign);
+    };
+    doubtful_heading_ = {line_, std::ranges::any_of(cells, is_fraction) ? cells.size() : 0};
+    numbers_ += doubtful_heading_.cells > 0;
     first_is_unnamed_ = !cells.empty() && cells[0].empty();
     return true;
   }
@@ -121,6 +133,10 @@ class Reading {
   Mark delimiter_, decimal_;
   Index line_ = 0, numbers_ = 0;
   std::size_t hash_ = 0;
+  struct {
+    Index line = 0;
+    std::size_t cells = 0;
+  } doubtful_heading_;
   bool first_is_unnamed_ = false, first_counts_ = true;  // of the columns
 };
 

@@ -34,8 +34,9 @@ TEST(Tables, GiveTheSameNumbersHoweverTheyWereSaved) {
         "\"1,250.25\",-3\n0.5,\"4,000\"\n"s, "\"1250,25\",-3\n\"0,5\",4000\n"s,
         "1\u202f250,25;\u22123\n0,5;4\u00a0000\n"s, "1'250.25\t-3\t\n.5\t+4E3\t\n"s,
         "  1.25025D+03  -3.0\n  5.0-001   4000.\n"s,
-        "2027 loads,\n,\ndead,wind\n1250.25, -3\n\n0.5, 4000\n,\n"s, "# from numpy\n1250.25 -3\n0.5 4000\n"s,
-        ",0,1\n0,1250.25,-3\n1,0.5,4000\n"s, "\"\",\"V1\",\"V2\"\n\"1\",1250.25,-3\n\"2\",0.5,4000\n"s,
+        "2027 loads,\n,\ndead,wind\n-,-\n1250.25, -3\n\n0.5, 4000\n,\n"s,
+        "# from numpy\n1250.25 -3\n0.5 4000\n"s, ",0,1\n0,1250.25,-3\n1,0.5,4000\n"s,
+        "\"\",\"V1\",\"V2\"\n\"1\",1250.25,-3\n\"2\",0.5,4000\n"s,
         in_utf16(u"tot\tB\u00f6e\r\n1250.25\t-3\r\n0.5\t4000\r\n")})
     EXPECT_EQ(read(text, "order=C"), "1250.25 -3; 0.5 4000") << text;
 }
@@ -78,6 +79,8 @@ TEST(Tables, NoCellIsPassedOver) {
                            "1.5\n(1,250.5)\n", "1.5\n2%\n", "1.5\n#N/A\n", "1.5\nTotal\n", "1.5\n2-100\n",
                            "1.5\n1e999\n", "1.5\n0x10\n", "1.5\n--2\n"})
     EXPECT_THAT(read(text), HasSubstr("on line 2")) << text;
+  for (const char* first : {"n/a", "", "about 3"})
+    EXPECT_THAT(read("dead,wind\n"s + first + ",2.5\n3.5,4.5\n"), HasSubstr("on line 2")) << first;
 }
 
 TEST(MatrixMarket, HarmlessDialectsAreRead) {
