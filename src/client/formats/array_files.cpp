@@ -123,7 +123,7 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
   return capture([&] {
     if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted);
     const std::string start = start_of(*file);
-    if (start.empty()) refuse(*file, "is empty");
+    if (start.empty()) refuse(*file, "is empty, and so not a .npy file nor any other array");
     if (const Signature* known = signature_of(start); known && !known->advice.empty())
       refuse(*file, "is {}; {}", known->what, known->advice);
     if (!name.dataset.empty())
