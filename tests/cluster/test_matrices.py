@@ -30,7 +30,7 @@ def test_status_says_whether_the_matrix_is_stored_and_until_when(cluster: Cluste
     assert "no longer stored" in user.run("status", "freed").stdout
     refusal = user.run("submit", system.b, matrix_of="freed")
     assert refusal.code == 5 and "submit it again with A.npy" in refusal.stderr
-    assert {job["id"]: job["matrix"]["stored"] for job in user.ask("list")["jobs"]} == {
+    assert {job["id"]: job["matrix"]["stored"] for job in user.run("list", json=True).json} == {
         "cached": True, "pinned": True, "freed": False}
 
 
@@ -42,7 +42,7 @@ def test_a_bad_time_to_keep_is_refused(cluster: Cluster, example: Example, keep:
 
 
 def test_a_kept_matrix_counts_against_the_quota(cluster: Cluster, example: Example) -> None:
-    (_, user), = new_users(cluster, 1, max_bytes=120_000)
+    (_, user), = new_users(cluster, 1, max_stored_gb=0.00012)
     system = example("random", 100)
     user.solve(system, id="cached")
     user.solve(system, id="pinned", keep="7d")

@@ -128,7 +128,7 @@ void Acknowledger::see_through(const std::string& id) {
       job = stage == Stage::ended ? claims_.obtain_copies(job) : claims_.obtain_parity(job);
       has_room = true;
       if (!control::awaits_acknowledgement(job)) return;
-      failures == 0 ? try_here(job, wan_bytes) : try_anywhere(job, wan_bytes);
+      failures == 0 ? try_here(job, wan_bytes) : try_elsewhere(job, wan_bytes, failures);
     };
     const Instant began = now();
     if (stage == Stage::solving) {
@@ -156,10 +156,12 @@ void Acknowledger::try_here(const pb::Job& job, Bytes& wan_bytes) {
 }
 
 // Behind a broken link, the coordinator may never see the pieces that others do, and nor may its site.
-void Acknowledger::try_anywhere(const pb::Job& job, Bytes wan_bytes) {
-  std::vector<Member> workers = takers(members_);
-  const auto is_near = [&](const Member& worker) { return worker.site == members_.self().site; };
-  if (!std::ranges::all_of(workers, is_near)) std::erase_if(workers, is_near);
+// So the other sites take turns.
+void Acknowledger::try_elsewhere(const pb::Job& job, Bytes wan_bytes, Index turn) {
+  std::map<std::string, std::vector<Member>> sites;
+  for (const Member& worker : takers(members_)) sites[worker.site].push_back(worker);
+  if (sites.size() > 1) sites.erase(members_.self().site);
+  const std::vector<Member>& workers = std::next(sites.begin(), turn % std::ssize(sites))->second;
   pb::TryToAcknowledge request;
   request.set_job_id(job.id());
   request.set_wan_bytes(wan_bytes);

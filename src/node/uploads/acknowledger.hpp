@@ -37,7 +37,7 @@ class Acknowledger {
   void see_through(const std::string& id);
   Stage stage_of(const pb::Job& job, Instant first_seen) const;
   void try_here(const pb::Job& job, Bytes& wan_bytes);
-  void try_anywhere(const pb::Job& job, Bytes wan_bytes);
+  void try_elsewhere(const pb::Job& job, Bytes wan_bytes, Index turn);
   bool hears_most_workers(const pb::Job& job);
   void look_for_room(const pb::Job& job, bool met_full_disk, std::optional<Instant>& short_since);
   void look_for_loss(const pb::Job& job, Loss& loss);

@@ -593,7 +593,7 @@ bool Claims::has_surplus(const pb::Job& job) {
   const Bytes claimed = stored_size(job.claim().matrix_size() + job.claim().rhs_size());
   const Bytes stored = store_.room({bucket_name("matrix", job.id()), bucket_name("rhs", job.id())}).stored;
   const Bytes left = claimed + kSmallBlocksPerWorker * std::ssize(takers(directory_)) - stored;
-  return left < 0 || has_surplus_pieces(job, left);
+  return job.state() == pb::UPLOADING && job.sent_in_pieces() ? has_surplus_pieces(job, left) : left < 0;
 }
 
 // An earlier sender's pieces, which cannot be told from the present ones. Their senders may be unable to

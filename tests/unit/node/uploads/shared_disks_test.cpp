@@ -4,7 +4,6 @@
 #include "control/jobs/provisional.hpp"
 #include "core/api/job_id.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -416,7 +415,7 @@ TEST_F(AbandonedPieces, AndThoseWhosePartsTakeMoreThanWasClaimedOnUnevenDisks) {
     resize_disks(100);
     cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(first.rhs); }).value();
     const auto committed = succeeds_in_time([&] { cluster.at("a1", commit).value(); });
-    EXPECTED_TO_FAIL("bug 954: an upload that outgrows its claim starts afresh", EXPECT_TRUE(committed));
+    EXPECT_TRUE(committed);
   });
 }
 
