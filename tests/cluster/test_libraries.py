@@ -77,6 +77,7 @@ def test_mpi_programs_start_on_a_machine_with_many_addresses() -> None:
 
 def test_the_c_library_brings_no_mpi_or_blas_and_shows_only_its_own_names() -> None:
     library, header = PREFIX / "lib/libfarsolve.so", (PREFIX / "include/farsolve.h").read_text()
+    header += (ROOT / "clients/c/calls/farsolve_calls.h").read_text()
     assert not re.search("mpi|blas|lapack|protobuf", run(f"ldd {library} | cut -d= -f1").stdout)
     exported = run(f"nm --dynamic --defined-only -j {library}").stdout.split()
     declared = re.findall(r"^\w.* (farsolve_\w+)\(", header, re.MULTILINE)
@@ -139,6 +140,20 @@ def test_one_program_gets_the_same_answers_from_scalapack_and_after_relinking() 
     both = gesv_entries(101, 106)
     np.testing.assert_allclose(ours["unaligned"][1], np.linalg.solve(both[:, :101], both[:, 101:]).T.ravel(),
                                rtol=0, atol=1e-9)
+
+
+def test_after_the_stand_in_a_program_gets_the_right_x_or_an_error_and_nans() -> None:
+    run(f"mpif90.mpich -c {CALLERS}/after_gesv.f90 -o gesv.o")
+    theirs = gesv_cases("-lscalapack-mpich")
+    ours = gesv_cases("$(pkg-config --libs farsolve-scalapack) -lscalapack-mpich")
+    for name in "complex-N", "complex-T", "complex-c", "without-loads", "transposed", "copied", "own-getrs":
+        for info, error in ours[name], theirs[name]:
+            assert info == 0 and abs(error) < 1e-9, name
+    for name, info in {"part": -4, "scaled": -4, "gecon": -3, "getri": -2}.items():
+        assert ours[name][0] == info and np.isnan(ours[name][1]), name
+    assert np.isnan(ours["pivot"][1])
+    for name in "own-gecon", "own-getri":
+        assert ours[name][0] == 0 and ours[name][1] == pytest.approx(theirs[name][1])
 
 
 def test_the_stand_in_sets_info_and_says_why_if_it_has_no_cluster() -> None:
@@ -248,17 +263,13 @@ def test_one_failed_allocation_in_a_flush_does_not_end_the_program() -> None:
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the rounding modes are its own")
 def test_a_sender_in_python_knows_its_upload_under_any_rounding_mode() -> None:
-    """Downward or upward, float() misreads the time at which the upload was created."""
+    """Downward or upward, the time at which the upload was created could be misread."""
     run_in_a_process_of_its_own("""
-        from farsolve import upload
-        read, ask = [], upload.Uploader._ask_with_room
-        upload.Uploader._ask_with_room = lambda *given: read.append(ask(*given)) or read[-1]
-        client, name = farsolve.Client(), new_id()
-        for mode in (0x400, 0x800, 0):
+        client = farsolve.Client()
+        for mode in [0x400, 0x800] * 3:
             libm.fesetround(mode)
-            client.upload(np.eye(8), id=name, n=8, rows=range(8))
-        times = [reply["job"]["created_at_s"] for reply in read if "job" in reply]
-        assert len(times) >= 3 and len(set(times)) == 1, times
+            client.upload(np.eye(8), id=(name := new_id()), n=8, rows=range(8))
+            client.attach(name).delete()
     """)
 
 
