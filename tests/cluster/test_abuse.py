@@ -243,7 +243,8 @@ def test_a_huge_panel_width_leaves_the_queue_readable(attack: Attack) -> None:
     user.request("PUT", "/v1/jobs/wide", {"n": 1})
     for array in "matrix", "rhs":
         user.request("PUT", f"/v1/jobs/wide/{array}/0?n=1&sha256={digest}", one)
-    user.request("POST", "/v1/jobs/wide/commit", {"n": 1, "rhs_parts": [digest], "panel_width": 2**62})
+    user.request("POST", "/v1/jobs/wide/commit",
+                 {"n": 1, "matrix_parts": [digest], "rhs_parts": [digest], "panel_width": 2**62})
     assert user.ask("wait", "wide")["attempts"][0]["panel_width"] == 1
     attack.is_survived()
 

@@ -122,7 +122,7 @@ def test_pieces_are_taken_as_the_specification_says(api: Api) -> None:
     digests: Any = wait_until(lambda: api.ok("POST", "/v1/jobs/{id}/assemble", run="r").get("matrix_parts"),
                               "parts")
     assert digests == [digest(a[row:row + 2].tobytes()) for row in range(0, 70, 2)]
-    api.put("rhs", 0, b.tobytes(), 70)
+    api.ok("PUT", "/v1/jobs/{id}/rhs/{part}", b.tobytes(), part=0, run="r", n=70, sha256=digest(b.tobytes()))
     api.ok("POST", "/v1/jobs/{id}/commit", {"run": "r", "n": 70, "rhs_parts": [digest(b.tobytes())]})
     share = {"run": "r", "n": 70, "piece_headers": [odd[0][:88].hex()]}
     assert api.ok("POST", "/v1/jobs/{id}/compare", share)["assembled"]

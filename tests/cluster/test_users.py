@@ -291,18 +291,18 @@ def test_an_upload_cannot_hoard_parts_beyond_its_quota(cluster: Cluster) -> None
     assert user.request("PUT", "/v1/jobs/small", {"n": 1}).status == 200
     assert user.request("PUT", "/v1/jobs/small", {"n": 1000}).status == 429
     part = np.ones(1000).tobytes()
-    path = f"/v1/jobs/small/rhs/0?n=1000&sha256={hashlib.sha256(part).hexdigest()}"
+    path = f"/v1/jobs/small/rhs/0?n=1&rhs_count=1000&sha256={hashlib.sha256(part).hexdigest()}"
     assert user.request("PUT", path, part).status == 429
     assert user.status("small")["state"] == "cancelled"
 
 
 def test_an_upload_cannot_hoard_tiny_parts_either(cluster: Cluster) -> None:
     _, user = new_user(cluster, max_stored_gb=1e-3)
-    assert user.request("PUT", "/v1/jobs/crumbs", {"n": 100}).status == 200
+    assert user.request("PUT", "/v1/jobs/crumbs", {"n": 1, "rhs_count": 5100}).status == 200
 
     def put(number: int) -> int:
         part = np.float64(number).tobytes()
-        path = f"/v1/jobs/crumbs/matrix/0?n=1&sha256={hashlib.sha256(part).hexdigest()}"
+        path = f"/v1/jobs/crumbs/rhs/0?n=1&sha256={hashlib.sha256(part).hexdigest()}"
         return user.request("PUT", path, part).status
 
     with ThreadPoolExecutor(32) as pool:

@@ -271,8 +271,8 @@ void Uploader::compare(const Json& job, const PartDigests& whole) {
     const auto reply = cluster_.call({"POST", target, document});
     if (!reply && reply.error().code == Code::conflict) {
       throw Failure(error(Code::conflict,
-                          "the id {} is taken by a job with other rows than these, or they can no longer be "
-                          "compared; choose another",
+                          "the id {} is taken by a job with different data: it has other rows than these, or "
+                          "they can no longer be compared; choose another",
                           id_));
     }
     reply.value();

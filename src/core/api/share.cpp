@@ -1,7 +1,5 @@
 #include "core/api/share.hpp"
 
-#include <nlohmann/json.hpp>
-
 #include "core/validation.hpp"
 
 namespace farsolve {
@@ -21,23 +19,28 @@ std::map<Index, std::vector<PieceRecord>> pieces_by_part(std::string_view header
 std::vector<std::string> share_documents(const std::string& run, const MatrixParts& parts,
                                          const std::map<Index, std::string>& whole,
                                          std::string_view piece_headers) {
-  const nlohmann::json empty = {{"run", run}, {"n", parts.n}, {"dtype", name_of(parts.dtype)}};
-  std::vector<nlohmann::json> documents(1, empty);
-  RunningDigest all;
-  for (const auto& [part, digest] : whole)
-    documents[0]["parts"].push_back(part), all.add(from_hex(digest).value());
-  if (!whole.empty()) documents[0]["sha256"] = to_hex(all.finish());
-  Index cut_parts = 0, pieces = 0;  // in the last document
+  // Not by the JSON library, which ends the process if it lacks memory. A run's name needs no escaping.
+  const std::string head =
+      fmt::format(R"({{"run":"{}","n":{},"dtype":"{}")", run, parts.n, name_of(parts.dtype));
+  std::vector<std::vector<std::string>> batches(1);
+  Index cut_parts = 0;  // in the last
   for (const auto& [part, headers] : pieces_by_part(piece_headers, parts)) {
     ++cut_parts;
     for (const PieceRecord& header : headers) {
-      if (++pieces > kMostPiecesInShare || cut_parts > kMostCutPartsInShare)
-        documents.push_back(empty), cut_parts = pieces = 1;
-      documents.back()["piece_headers"].push_back(to_hex(header.bytes().view()));
+      if (std::ssize(batches.back()) == kMostPiecesInShare || cut_parts > kMostCutPartsInShare)
+        batches.emplace_back(), cut_parts = 1;
+      batches.back().push_back(fmt::format(R"("{}")", to_hex(header.bytes().view())));
     }
   }
+  std::vector<Index> numbers;
+  std::string digests;
+  for (const auto& [part, digest] : whole) numbers.push_back(part), digests += from_hex(digest).value();
+  std::string of_whole =
+      fmt::format(R"(,"parts":[{}],"sha256":"{}")", fmt::join(numbers, ","), to_hex(sha256(digests)));
   std::vector<std::string> bodies;
-  for (const nlohmann::json& document : documents) bodies.push_back(document.dump());
+  for (const auto& batch : batches)
+    bodies.push_back(fmt::format(R"({}{},"piece_headers":[{}]}})", head, std::exchange(of_whole, {}),
+                                 fmt::join(batch, ",")));
   return bodies;
 }
 
