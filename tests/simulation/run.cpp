@@ -8,6 +8,7 @@
 #include "tests/simulation/auditors/acknowledgement_auditor.hpp"
 #include "tests/simulation/auditors/auditor.hpp"
 #include "tests/simulation/auditors/loss_auditor.hpp"
+#include "tests/simulation/auditors/matrix_auditor.hpp"
 #include "tests/simulation/clients.hpp"
 #include "tests/simulation/expect.hpp"
 #include "tests/simulation/faults/faults.hpp"
@@ -89,6 +90,7 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Faul
   // The job went on in the end, but only because its time for making no progress ran out.
   expect(!scenario.low_rank || !probe_counts().contains("solve.job_stalled"), "a job stalled");
   if (fault_budget.nothing_is_gone()) expect_all_clear(cluster);
+  expect_matrices_to_agree(cluster);
 }
 
 }  // namespace
