@@ -437,13 +437,12 @@ Status JobTable::expire(const Upload& upload) {
   require(upload.touched > 0, "only a listed upload expires");
   // The acknowledgement erases the listing, so it and the expiry cannot both happen.
   const std::string listing = kUploads.key(upload.id);
-  return capture([&] {
-    etcd_
-        .commit({.conditions = {{listing, upload.touched}},
-                 .erasures = {KeyRange::only(listing), KeyRange::only(kJobs.key(upload.id)),
-                              KeyRange::only(charge_key(upload.id))}})
-        .value();
-  });
+  Transaction expiry{.conditions = {{listing, upload.touched}},
+                     .erasures = {KeyRange::only(listing), KeyRange::only(kJobs.key(upload.id)),
+                                  KeyRange::only(charge_key(upload.id))}};
+  if (const auto matrix = parse_bucket_name(upload.claim.shared_bucket()))
+    expiry.erasures.push_back(KeyRange::only(use_key(matrix->job_id, upload.id)));
+  return capture([&] { etcd_.commit(expiry).value(); });
 }
 
 Result<pb::Job> JobTable::restore(const pb::Job& job) {

@@ -159,6 +159,18 @@ TEST_F(Matrices, ALoadCasePinsACacheWithParityAndItCountsOnce) {
   });
 }
 
+TEST_F(Matrices, ALoadCaseThatExpiresLetsGoOfIt) {
+  cluster.settings.upload_expiry_s = 100;
+  cluster.run([&] {
+    solve("job");
+    cluster.at("a1", [](Worker& w) { return w.uploads().create("case", {160}, "job"); }).value();
+    erase("job");
+    sleep_for(Seconds(50));
+    EXPECT_EQ(parts().size(), kParts);
+    EXPECT_TRUE(parts_go());
+  });
+}
+
 TEST_F(Matrices, RecordsAreMadeToAgreeWithTheJobsBeforeAnyIsCollected) {
   cluster.run([&] {
     solve("job", 3000);
