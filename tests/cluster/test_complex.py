@@ -86,7 +86,7 @@ def test_the_service_refuses_dtypes_that_do_not_fit(cluster: Cluster) -> None:
         assert cluster.request("PUT", "/v1/jobs/unfit", {"n": 4, **document}).status == 400
     assert cluster.request("PUT", "/v1/jobs/unfit", {"n": 4, "dtype": "complex128"}).status == 200
     as_real = cluster.request("POST", "/v1/jobs/unfit/commit", {"n": 4, "rhs_parts": ["0" * 64]})
-    assert as_real.status == 400 and "uploaded as complex128" in as_real.json["message"]
+    assert as_real.status == 400 and "for a complex128 one" in as_real.json["message"]
     cluster.ask("delete", "unfit")
 
 
