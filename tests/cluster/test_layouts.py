@@ -313,7 +313,8 @@ def test_a_commit_after_a_refused_upload_is_a_repetition_only_if_the_numbers_are
                           else (f"matrix/0?run=r&n={N}&sha256={hashlib.sha256(part).hexdigest()}", part))
             assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}", body).status == 409
             digest = hashlib.sha256(hashlib.sha256(part).digest()).hexdigest()
-            sent = {"piece_headers": [body[:88].hex()]} if first_row else {"parts": [0], "sha256": digest}
+            sent: dict[str, object] = ({"piece_headers": [body[:88].hex()]} if first_row
+                                       else {"parts": [0], "sha256": digest})
             cluster.request("POST", f"/v1/jobs/{job_id}/compare", {"run": "r", "n": N, **sent})
         else:
             with refused(c.CONFLICT, "takes no more"):

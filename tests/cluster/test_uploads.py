@@ -311,6 +311,7 @@ def test_files_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) 
 
 def test_rows_count_only_for_a_commit_of_their_run(cluster: Cluster, scratch: Path) -> None:
     job_id, system, old = new_id(), System.of(scratch, A, B), System.of(scratch / "old", 2 * A, B)
+    words: list[str]
     for words in [], ["--stay", "--only-missing"], ["--run", ""], ["--run", "~mine"]:
         unnamed = cluster.run("upload", old.a, *words, "--id", job_id, "--n", 80)
         assert unnamed.code == 2 and "--run" in unnamed.stderr
