@@ -311,15 +311,14 @@ def test_files_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) 
 
 def test_rows_count_only_for_a_commit_of_their_run(cluster: Cluster, scratch: Path) -> None:
     job_id, system, old = new_id(), System.of(scratch, A, B), System.of(scratch / "old", 2 * A, B)
-    words: list[str]
-    for words in [], ["--stay", "--only-missing"], ["--run", ""], ["--run", "~mine"]:
-        unnamed = cluster.run("upload", old.a, *words, "--id", job_id, "--n", 80)
+    for words in "", "--stay --only-missing", "--run a/b", "--run ~mine":
+        unnamed = cluster.run("upload", old.a, *words.split(), "--id", job_id, "--n", 80)
         assert unnamed.code == 2 and "--run" in unnamed.stderr
     cluster.ask("upload", old.a, id=job_id, n=80, run="monday")
     cluster.ask("upload", system.a, id=job_id, n=80, share="1/2", run="tuesday")
-    for words, complaint in [([], "no --run"), (["--run", "friday"], "monday, tuesday"),
-                             (["--run", "tuesday"], "missing rows 0-39,")]:
-        reply = cluster.run("commit", job_id, system.b, *words)
+    for words, complaint in [("", "no --run"), ("--run friday", "monday, tuesday"),
+                             ("--run tuesday", "missing rows 0-39,")]:
+        reply = cluster.run("commit", job_id, system.b, *words.split())
         assert reply.code == 2 and complaint in reply.stderr
     cluster.ask("upload", system.a, id=job_id, n=80, only_missing=True, run="tuesday")
     cluster.ask("commit", job_id, system.b, run="tuesday")
