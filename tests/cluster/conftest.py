@@ -5,6 +5,7 @@ import itertools
 import os
 import resource
 import shutil
+import signal
 import subprocess
 import tempfile
 from collections.abc import Generator, Iterator
@@ -26,6 +27,8 @@ def pytest_configure(config: pytest.Config) -> None:
     # On a busy machine, OpenBLAS's threads spend seconds waiting for each other, here and in our children.
     threadpool_limits(1)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    # A shell's background jobs ignore Ctrl-C, and so would the clients that tests interrupt.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     until_the_end = ExitStack()
     until_the_end.enter_context(holds.enabled())
     config.add_cleanup(until_the_end.close)
@@ -38,8 +41,16 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
         definitions = item._fixtureinfo.name2fixturedefs.values()
         if any(versions[-1].scope == "module" for versions in definitions):
             item.add_marker(pytest.mark.xdist_group(item.module.__name__))
-    # The shared cluster takes processor time from its start to the very end, and its tests are short.
-    items.sort(key=lambda item: "cluster" in item.fixturenames)
+    items.sort(key=_place)
+
+
+def _place(item: pytest.Function) -> int:
+    """The longest go first. The shared cluster goes last: it takes processor time until the very end."""
+    if "cluster" in item.fixturenames:
+        return 3 if item.get_closest_marker("xdist_group") else 4
+    if item.get_closest_marker("xdist_group"):
+        return 1
+    return 0 if "new_trial" in item.fixturenames else 2
 
 
 @functools.cache

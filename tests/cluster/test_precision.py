@@ -18,10 +18,12 @@ def attempts(job: Json) -> list[tuple[str, str]]:
 @pytest.mark.parametrize("family", ["dam", "random"])
 def test_products_are_split_only_for_boundary_elements_and_only_if_most_workers_gain(
         cluster: Cluster, example: Example, family: str) -> None:
-    logs = [path.read_text() for path in cluster.folder.glob("logs/worker*.log")]
-    assert logs and all("Products use" in log for log in logs)
+    job = cluster.solve(example(family, N))
+    # Beside another job, it gets only some of the workers.
+    logs = [Path(cluster.node(name).log).read_text() for name in job["berth"] or cluster.workers()]
+    assert len(logs) == job["workers"] and all("Products use" in log for log in logs)
     split = family == "dam" and 2 * sum("which is worth it" in log for log in logs) > len(logs)
-    assert attempts(cluster.solve(example(family, N))) == [("bf16x3" if split else "fp32", "solved")]
+    assert attempts(job) == [("bf16x3" if split else "fp32", "solved")]
 
 
 def test_single_precision_is_given_up_without_refining_once_its_pivots_are_rounding_noise(
