@@ -143,17 +143,28 @@ void Cluster::start_planned_nodes() {
   plan_.write(folder_);
   while (nodes_.size() < plan_.nodes().size()) {
     Node& node = nodes_.emplace_back(Node{.config = plan_.nodes()[nodes_.size()]});
-    if (node.config.role == Role::worker) equip_worker(node);
+    node.config.role == Role::worker ? equip_worker(node) : equip_voter(node);
     start(node);
   }
 }
 
+// None if it is not pinned.
+std::vector<int> Cluster::cores_of_worker(Index number) const {
+  const Index first = number * settings_.threads;
+  if (first >= std::ssize(worker_cores_)) return {};
+  return {worker_cores_.begin() + first, worker_cores_.begin() + first + settings_.threads};
+}
+
+void Cluster::equip_voter(Node& voter) {
+  const auto workers_here = spec_.workers_per_site.begin() + site_number(voter.config.site);
+  if (!spec_.voters_share_cores || *workers_here == 0) return;
+  const Index rank = (std::ssize(nodes_) - 1) % kVotersPerSite;
+  voter.cores =
+      cores_of_worker(std::reduce(spec_.workers_per_site.begin(), workers_here) + rank % *workers_here);
+}
+
 void Cluster::equip_worker(Node& worker) {
-  const Index first_core = (std::ssize(nodes_) - 1 - kVotersPerSite * sites()) * settings_.threads;
-  if (first_core < std::ssize(worker_cores_)) {
-    worker.cores.assign(worker_cores_.begin() + first_core,
-                        worker_cores_.begin() + first_core + settings_.threads);
-  }
+  worker.cores = cores_of_worker(std::ssize(nodes_) - 1 - kVotersPerSite * sites());
   if (spec_.memory_cap_mb == 0) return;
   const Status capped = capture([&] {
     worker.memory_cap = std::make_unique<MemoryCap>(worker.config.name, spec_.memory_cap_mb * kMiB);
@@ -249,6 +260,9 @@ Json Cluster::describe() const {
                      {"to", site_name(link.to)},
                      {"rtt_ms", link.shape.delay.count() * 2000},
                      {"mbit", link.shape.bytes_per_s * 8 / 1e6},
+                     {"queue_ms", link.shape.queue.count() * 1000},
+                     {"loss_percent", link.shape.loss * 100},
+                     {"most_queued_bytes", link.most_queued ? Json(*link.most_queued) : Json()},
                      {"cut", link.shape.cut},
                      {"bytes", link.carried}});
   }

@@ -16,14 +16,15 @@ struct ClusterSpec {
   WanShape wan;
   Words settings;  // KEY=VALUE
   bool pin = false;
+  bool voters_share_cores = false;  // with the first workers of their sites
   bool wan_only = false;
   Index memory_cap_mb = 0;
   pid_t owner = 0;  // the cluster ends when this process does
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WanShape, least_rtt_ms, most_rtt_ms, mbit)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, workers_per_site, wan, settings, pin, wan_only, memory_cap_mb,
-                                   owner)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WanShape, least_rtt_ms, most_rtt_ms, mbit, queue_ms, loss_percent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, workers_per_site, wan, settings, pin, voters_share_cores,
+                                   wan_only, memory_cap_mb, owner)
 
 // Of the site with this number, from zero.
 std::string site_name(int site);
@@ -74,6 +75,8 @@ class Cluster {
   std::string host_for_clients(int site) const;
   void plan_worker(int site);
   void start_planned_nodes();
+  std::vector<int> cores_of_worker(Index number) const;
+  void equip_voter(Node& voter);
   void equip_worker(Node& worker);
   void start(Node& node);
   std::vector<Node*> find(const Words& names);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "core/units.hpp"
 #include "lab/descriptor.hpp"
@@ -9,12 +10,13 @@ namespace farsolve::lab {
 
 // Few, large packets are what lets one machine carry gigabits between its sites.
 inline constexpr Bytes kMtu = 60000;
-// A packet that would wait longer than this for its turn under the cap is dropped, as by a full router.
-inline constexpr Seconds kRouterBuffer{0.25};
 
 struct LinkShape {
   Seconds delay{};
   double bytes_per_s = 1;
+  // A packet that would wait longer than this for its turn under the cap is dropped, as by a full router.
+  Seconds queue{};
+  double loss = 0;  // the fraction of packets that are dropped at random
   bool cut = false;
 };
 
@@ -29,6 +31,8 @@ class Link {
   virtual ~Link() = default;
   virtual void reshape(const LinkShape& shape) = 0;
   virtual Bytes carried() const = 0;
+  // The most that has waited for its turn since the link was last shaped, if the link can tell.
+  virtual std::optional<Bytes> most_queued() const { return {}; }
 };
 
 struct LinkPair {

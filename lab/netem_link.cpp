@@ -14,13 +14,13 @@ class NetemLink : public Link {
 
   void reshape(const LinkShape& shape) override {
     // netem's limit counts packets, those being delayed too. Leave room for many small ones.
-    const double full_packets = (shape.delay + kRouterBuffer).count() * shape.bytes_per_s / kMtu;
+    const double full_packets = (shape.delay + shape.queue).count() * shape.bytes_per_s / kMtu;
     const Visit site(source_.network_namespace);
     run({"tc", "qdisc", "replace", "dev", source_.device, "root", "netem",  //
          "limit", fmt::format("{:.0f}", 10000 + full_packets),              //
          "delay", fmt::format("{:.0f}us", shape.delay.count() * 1e6),       //
          "rate", fmt::format("{:.0f}bit", shape.bytes_per_s * 8),           //
-         "loss", shape.cut ? "100%" : "0%"});
+         "loss", fmt::format("{:f}%", shape.cut ? 100 : 100 * shape.loss)});
   }
 
   Bytes carried() const override {

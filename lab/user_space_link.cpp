@@ -13,6 +13,7 @@
 #include <deque>
 #include <fstream>
 #include <mutex>
+#include <random>
 #include <thread>
 
 #include "lab/link.hpp"
@@ -60,9 +61,11 @@ class UserSpaceLink : public Link {
   void reshape(const LinkShape& shape) override {
     const std::lock_guard lock(mutex_);
     shape_ = shape;
+    most_queued_ = 0;
   }
 
   Bytes carried() const override { return carried_; }
+  std::optional<Bytes> most_queued() const override { return most_queued_; }
 
  private:
   struct Packet {
@@ -93,7 +96,9 @@ class UserSpaceLink : public Link {
     const ssize_t size = read(source_->get(), buffer_.data(), buffer_.size());
     if (size <= 0) return false;
     const Instant now = Clock::now();
-    if (shape.cut || wire_free_at_ - now > kRouterBuffer) return true;
+    const Seconds wait = std::max(wire_free_at_, now) - now;
+    if (shape.cut || wait > shape.queue || std::bernoulli_distribution(shape.loss)(random_)) return true;
+    most_queued_ = std::max<Bytes>(most_queued_, std::lround(wait.count() * shape.bytes_per_s));
     wire_free_at_ = std::max(wire_free_at_, now) + Seconds(size / shape.bytes_per_s);
     in_flight_.push_back({wire_free_at_ + shape.delay, std::string(buffer_.data(), size)});
     return true;
@@ -102,11 +107,12 @@ class UserSpaceLink : public Link {
   const Device source_, destination_;
   std::mutex mutex_;
   LinkShape shape_{.cut = true};
-  std::atomic<Bytes> carried_ = 0;
+  std::atomic<Bytes> carried_ = 0, most_queued_ = 0;
 
   std::array<char, kMtu> buffer_;
-  std::deque<Packet> in_flight_;  // at most (delay + kRouterBuffer) × the cap
+  std::deque<Packet> in_flight_;  // at most (delay + queue) × the cap
   Instant wire_free_at_;
+  std::minstd_rand random_{std::random_device()()};
   std::jthread thread_;
 };
 

@@ -91,13 +91,14 @@ LinkShape Wan::shape_of(Route route) const {
   const int pairs = sites() * (sites() - 1) / 2;
   const int rank = near * (2 * sites() - near - 1) / 2 + (far - near - 1);  // of (0,1), (0,2), ... (1,2), ...
   const double rtt_ms = std::lerp(shape_.least_rtt_ms, shape_.most_rtt_ms, rank / std::max(1.0, pairs - 1.0));
-  return {Seconds(rtt_ms / 2000), shape_.mbit * 1e6 / 8, cut_routes_.contains(route)};
+  return {Seconds(rtt_ms / 2000), shape_.mbit * 1e6 / 8, Seconds(shape_.queue_ms / 1000),
+          shape_.loss_percent / 100, cut_routes_.contains(route)};
 }
 
 std::vector<LinkReport> Wan::links() const {
   std::vector<LinkReport> reports;
   for (const auto& [route, link] : links_) {
-    reports.push_back({route.first, route.second, shape_of(route), link->carried()});
+    reports.push_back({route.first, route.second, shape_of(route), link->carried(), link->most_queued()});
   }
   return reports;
 }

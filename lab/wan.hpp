@@ -14,6 +14,8 @@ struct WanShape {
   double least_rtt_ms = 25;  // the pairs of sites are spread evenly between these two
   double most_rtt_ms = 40;
   double mbit = 2000;  // for each pair, each way
+  double queue_ms = 250;
+  double loss_percent = 0;
 };
 
 struct Cut {
@@ -26,6 +28,7 @@ struct LinkReport {
   int from, to;
   LinkShape shape;
   Bytes carried;
+  std::optional<Bytes> most_queued;
 };
 
 // Each site is a network namespace with a link to every other site, and a direct cable to this machine's

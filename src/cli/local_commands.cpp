@@ -19,7 +19,7 @@ struct Options {
   int sites = 4;
   int workers = 16;
   std::optional<std::string> rtt_ms;
-  std::optional<double> mbit;
+  std::optional<double> mbit, queue_ms, loss_percent;
   lab::ClusterSpec spec;
   bool one_way = false;
   bool keep_clients = false;
@@ -29,6 +29,8 @@ struct Options {
 lab::Json shape_changes(const Options& options) {
   lab::Json changes = lab::Json::object();
   if (options.mbit) changes["mbit"] = *options.mbit;
+  if (options.queue_ms) changes["queue_ms"] = *options.queue_ms;
+  if (options.loss_percent) changes["loss_percent"] = *options.loss_percent;
   if (!options.rtt_ms) return changes;
   std::smatch bounds;
   if (!std::regex_match(*options.rtt_ms, bounds,
@@ -114,6 +116,13 @@ class LocalCommand {
     command->add_option("--rtt-ms", options_.rtt_ms, "Round trips between sites; at first 25-40");
     command->add_option("--mbit", options_.mbit, "The cap on each pair of sites, each way; at first 2000")
         ->check(CLI::Range(1.0, 1e6));
+    command
+        ->add_option("--queue-ms", options_.queue_ms,
+                     "How long a packet may wait for a capped link; at first 250")
+        ->check(CLI::Range(1.0, 60e3));
+    command
+        ->add_option("--loss", options_.loss_percent, "The percentage of packets that are lost; at first 0")
+        ->check(CLI::Range(0.0, 100.0));
   }
 
   void add_lifecycle() {
@@ -135,7 +144,9 @@ class LocalCommand {
         ->allow_extra_args(false);
     // Gains: steadier timings, since busy links take up to 7.7 cores (journal/0070). The gain itself was not
     // measured. Off, since it needs more cores than workers. Turn it on for timings on such a machine.
-    up->add_flag("--pin", spec.pin, "Give each worker cores of its own");
+    auto* pin = up->add_flag("--pin", spec.pin, "Give each worker cores of its own");
+    up->add_flag("--voters-share-cores", spec.voters_share_cores, "Run each voter on a worker's cores")
+        ->needs(pin);
     up->add_option("--memory-cap-mb", spec.memory_cap_mb, "Limit each worker's memory")
         ->check(CLI::Range(1, 1 << 30));
     up->add_flag("--wan-only", spec.wan_only, "Lay out the sites, and start no nodes");
@@ -186,7 +197,7 @@ class LocalCommand {
     cut->add_flag("--one-way", options_.one_way, "Lose only what these sites send");
     cut->add_flag("--keep-clients", options_.keep_clients, "Let clients still reach these sites");
     add_request("heal", "End all cuts");
-    add_shape_options(add_request("shape", "Change the round trips or the caps"));
+    add_shape_options(add_request("shape", "Change the links' round trips, caps, queues or losses"));
   }
 
   void up() const {

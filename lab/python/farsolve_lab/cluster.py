@@ -191,8 +191,9 @@ class Cluster:
     def heal(self) -> None:
         self.local("heal")
 
-    def shape(self, rtt_ms: str | float | None = None, mbit: float | None = None) -> None:
-        self.local("shape", rtt_ms=rtt_ms, mbit=mbit)
+    def shape(self, rtt_ms: str | float | None = None, mbit: float | None = None,
+              queue_ms: float | None = None, loss: float | None = None) -> None:
+        self.local("shape", rtt_ms=rtt_ms, mbit=mbit, queue_ms=queue_ms, loss=loss)
 
     def add_worker(self, site: str) -> str:
         return self.local("add", site).stdout.strip()
