@@ -8,6 +8,7 @@
 
 #include "core/address.hpp"
 #include "core/probe.hpp"
+#include "net/pacing/socket.hpp"
 #include "net/rate_limited_log.hpp"
 
 namespace farsolve::net {
@@ -19,15 +20,21 @@ constexpr int kConnectTries = 2;
 // Asio's default would hand the kernel only 64 KiB at a time.
 std::size_t as_much_as_possible(const ErrorCode& problem, std::size_t) { return problem ? 0 : kGiB; }
 
+Bytes size_of(const FrameWriter::Batch& batch) {
+  Bytes size = 0;
+  for (const std::string_view piece : batch) size += std::ssize(piece);
+  return size;
+}
+
 }  // namespace
 
 Outbound::Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer,
-                   Priority priority, OnEnd on_end)
+                   std::shared_ptr<pacing::Link> link, OnEnd on_end)
     : loop_(loop),
       tls_(std::move(tls)),
       options_(options),
       peer_(std::move(peer)),
-      priority_(priority),
+      link_(std::move(link)),
       on_end_(std::move(on_end)),
       resolver_(loop.context()),
       stream_(loop.context()) {}
@@ -76,7 +83,7 @@ void Outbound::connect(const Tcp::resolver::results_type& endpoints, int tries_l
 void Outbound::shake_hands() {
   watch_for_silence(stream_, options_.silence_limit);
   if (probed_) probe_when_idle(stream_, options_.silence_limit / 2);
-  tune_for_sending(stream_, priority_);
+  tune_for_sending(stream_, link_ ? Priority::bulk : Priority::urgent);
   timer_ = loop_.after(options_.handshakes.handshake,
                        guarded([this] { give_up("it did not finish the handshake"); }));
   stream_.async_handshake_with(split_address(peer_)->host, tls_,
@@ -88,6 +95,10 @@ void Outbound::shake_hands() {
 
 void Outbound::begin_sending() {
   connected_ = true;
+  if (link_) {
+    flow_.emplace(link_, pacing::connection_of(stream_.lowest_layer().native_handle(),
+                                               [this] { write_after(Seconds(0)); }));
+  }
   // A peer answers only at the end, so this read is also how a dead connection shows itself.
   stream_.async_read_some(asio::buffer(&answer_, 1), guarded([this](ErrorCode problem, std::size_t) {
                             problem ? fail(problem) : hear_answer();
@@ -125,15 +136,37 @@ void Outbound::push(Frame frame) {
 }
 
 void Outbound::write() {
-  writing_ = !writer_.empty();
-  if (!writing_) {
-    last_write_ = loop_.now();
-    return writer_.release_batch();
+  if (size_of(unwritten_) == 0) {
+    writing_ = !writer_.empty();
+    if (!writing_) {
+      last_write_ = loop_.now();
+      return writer_.release_batch();
+    }
+    unwritten_ = writer_.next_batch();
   }
-  const auto [staged, slice, trailer] = writer_.next_batch();
-  const std::array pieces{asio::buffer(staged), asio::buffer(slice), asio::buffer(trailer)};
-  asio::async_write(stream_, pieces, as_much_as_possible,
-                    guarded([this](ErrorCode problem, std::size_t) { problem ? fail(problem) : write(); }));
+  if (!flow_) return write_some(size_of(unwritten_));
+  const pacing::Flow::Turn turn = flow_->ask(size_of(unwritten_), loop_.now());
+  loop_.cancel(timer_);  // it may just have been woken
+  turn.granted > 0 ? write_some(turn.granted) : write_after(turn.ask_again_after);
+}
+
+void Outbound::write_some(Bytes count) {
+  std::array<asio::const_buffer, std::tuple_size_v<FrameWriter::Batch>> pieces;
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    pieces[i] = asio::buffer(unwritten_[i].substr(0, count));
+    unwritten_[i].remove_prefix(pieces[i].size());
+    count -= Bytes(pieces[i].size());
+  }
+  asio::async_write(stream_, pieces, as_much_as_possible, guarded([this](ErrorCode problem, std::size_t) {
+                      if (problem) return fail(problem);
+                      if (flow_) flow_->wrote();
+                      write();
+                    }));
+}
+
+void Outbound::write_after(Seconds delay) {
+  loop_.cancel(timer_);
+  timer_ = loop_.after(delay, guarded([this] { write(); }));
 }
 
 void Outbound::fail(const ErrorCode& problem) {
@@ -152,6 +185,7 @@ void Outbound::give_up(std::string_view why) {
 
 void Outbound::close() {
   closed_ = true;
+  flow_.reset();
   loop_.cancel(timer_);
   resolver_.cancel();
   ErrorCode ignored;

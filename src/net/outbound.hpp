@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "net/frame.hpp"
+#include "net/pacing/link.hpp"
 #include "net/stream.hpp"
 #include "net/tcp_network.hpp"
 
@@ -15,8 +16,9 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   // Called once, and never from inside a call to this class.
   using OnEnd = std::function<void(bool lossy)>;
 
-  Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer, Priority priority,
-           OnEnd on_end);
+  // One for bulk packets takes its turns at `link`. One for urgent packets has none.
+  Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer,
+           std::shared_ptr<pacing::Link> link, OnEnd on_end);
 
   // If `probed`, a silent peer is noticed even while there is nothing to send.
   void start(const Address& own_address, Seconds delay, bool probed);
@@ -52,6 +54,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   void hear_answer();
   void push(Frame frame);
   void write();
+  void write_some(Bytes count);
+  void write_after(Seconds delay);
   void fail(const ErrorCode& problem);
   void give_up(std::string_view why);
 
@@ -59,11 +63,13 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   const tls::Context tls_;
   const TcpOptions options_;
   const Address peer_;
-  const Priority priority_;
+  const std::shared_ptr<pacing::Link> link_;
   const OnEnd on_end_;
   Tcp::resolver resolver_;
   Stream stream_;
+  std::optional<pacing::Flow> flow_;
   FrameWriter writer_;
+  FrameWriter::Batch unwritten_;
   Runtime::Timer timer_ = 0;
   Instant last_write_;
   Answer answer_ = {};

@@ -74,8 +74,9 @@ class TcpNetwork final : public Network {
 
   void open(const Address& peer, Priority priority, Route& route) {
     const Id id = next_id_++;
+    const auto link = priority == Priority::bulk ? links_.to(options_.site_of(peer)) : nullptr;
     const auto connection =
-        std::make_shared<Outbound>(loop_, tls_, options_, peer, priority, [=, this](bool lossy) {
+        std::make_shared<Outbound>(loop_, tls_, options_, peer, link, [=, this](bool lossy) {
           Route& current = routes_[priority][peer];
           if (current.connection == outbound_.at(id).get()) current = {nullptr, loop_.now() + kRetryGap};
           if (lossy) report_loss(peer);
@@ -143,6 +144,7 @@ class TcpNetwork final : public Network {
   TlsListener tls_listener_;
   const Address address_;
   Receiver receiver_;
+  pacing::Links links_;
   Id next_id_ = 0;
   std::map<Id, std::shared_ptr<Outbound>> outbound_;  // those saying goodbye too
   std::map<Id, Accepted> inbound_;

@@ -24,6 +24,8 @@ struct TcpOptions {
   Bytes queue_limit = kGiB;  // for each peer and priority
   HandshakeLimits handshakes = {};
   ProtocolVersion version = {};
+  // Bulk connections to one site share a window. It is asked as each is opened.
+  std::function<std::string(const Address& peer)> site_of = [](const Address&) { return ""; };
 };
 
 // The real Network. Each node opens its own connection to a peer, one for each priority, when it first

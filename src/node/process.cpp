@@ -130,12 +130,15 @@ class RealWorker {
  public:
   RealWorker(EventLoop& loop, const NodeConfig& config, scheduler::Speed speed)
       : disk_(config.data_dir, config.settings.disk_mb * kMiB),
-        network_(net::listen_tcp(loop, config.address, net::tls::Context::between_nodes(config.tls)).value()),
+        network_(net::listen_tcp(loop, config.address, net::tls::Context::between_nodes(config.tls),
+                                 {.site_of = [this](const Address& peer) { return site_of(peer); }})
+                     .value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
         worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
+    directory_ = &worker_.members();
     server_.emplace(loop, config.api_address, net::tls::Context::for_api(config.tls),
                     [this](const HttpRequest& request) { return api_.handle(request); });
     memory_is_short = [this] {
@@ -144,6 +147,7 @@ class RealWorker {
   }
   ~RealWorker() {
     memory_is_short = [] { return false; };
+    directory_ = nullptr;
   }
 
   void leave() {
@@ -158,6 +162,14 @@ class RealWorker {
   void wait_until_disk_is_dead() { worker_.wait_until_disk_is_dead(); }
 
  private:
+  std::string site_of(const Address& peer) const {
+    if (!directory_) return "";
+    const std::vector<Member> workers = directory_->workers();
+    const auto found = std::ranges::find(workers, peer, &Member::address);
+    return found == workers.end() ? "" : found->site;
+  }
+
+  const Directory* directory_ = nullptr;  // while the worker is whole
   FolderDisk disk_;
   std::unique_ptr<Network> network_;
   Rpc rpc_;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "core/fork_guard.hpp"
+#include "net/pacing/blocking_flow.hpp"
 #include "net/tls/stream.hpp"
 
 namespace farsolve::client {
@@ -22,6 +23,8 @@ constexpr Bytes kMaxReplyBytes = 128 * kMiB;  // unless it goes to a sink
 // So a body that has been written is all but gone, and a slow link has no more streams than we have bodies.
 constexpr int kUnsentInKernel = kMiB;
 
+constexpr Bytes kLargestUnpaced = 64 * kKiB, kLargestWrite = 512 * kKiB;
+
 struct Broken {
   std::string why;
 };
@@ -34,16 +37,23 @@ class Connection::State {
     incoming_.reserve(64 * kKiB);
   }
 
-  Result<Reply> exchange(const Request& request, const WaitPolicy& policy) {
+  Result<Reply> exchange(const Request& request, const WaitPolicy& policy,
+                         const std::shared_ptr<net::pacing::Link>& link) {
     policy_ = &policy;
     const std::stop_callback on_stop(policy.stop, [this] { asio::post(io_, [] {}); });
     try {
       Buffer lent = request.lend_body ? request.lend_body() : Buffer();
       if (!socket_.lowest_layer().is_open()) connect();
-      const std::optional<Reply> refusal = send(request, lent.empty() ? request.body : lent.view());
+      const std::string_view body = lent.empty() ? request.body : lent.view();
+      if (link && std::ssize(body) > kLargestUnpaced)
+        pacer_.emplace(link, socket_.lowest_layer().native_handle());
+      const std::optional<Reply> refusal = send(request, body);
       lent = {};
-      return refusal ? *refusal : receive(request);
+      Reply reply = refusal ? *refusal : receive(request);
+      pacer_.reset();  // only now, since the body's last bytes were still in flight
+      return reply;
     } catch (const Broken& broken) {
+      pacer_.reset();
       return error(Code::unavailable, "{}: {}", address_, broken.why);
     }
   }
@@ -79,14 +89,37 @@ class Connection::State {
     if (request.is_heavy()) {
       await([&](auto done) { http::async_write_header(socket_, serializer, done); });
       if (Reply refusal = receive(request); refusal.status != int(http::status::continue_)) {
-        ErrorCode ignored;
-        socket_.lowest_layer().close(ignored);
+        close();
         return refusal;
       }
+    }
+    if (pacer_) {
+      if (!serializer.is_header_done())
+        await([&](auto done) { http::async_write_header(socket_, serializer, done); });
+      write_in_turns(body);
+      return std::nullopt;
     }
     while (!serializer.is_done())
       await([&](auto done) { http::async_write_some(socket_, serializer, done); });
     return std::nullopt;
+  }
+
+  void write_in_turns(std::string_view body) {
+    while (!body.empty()) {
+      const Bytes granted =
+          pacer_->await_turn(std::min(std::ssize(body), kLargestWrite), policy_->silence, policy_->stop);
+      if (granted == 0 && (policy_->stop.stop_requested() || !policy_->keep_waiting())) abandon();
+      for (asio::const_buffer rest(body.data(), granted); rest.size() > 0;) {
+        await([&](auto done) {
+          socket_.async_write_some(rest, [&rest, done](ErrorCode problem, std::size_t count) {
+            rest += count;
+            done(problem, count);
+          });
+        });
+      }
+      pacer_->wrote();
+      body.remove_prefix(granted);
+    }
   }
 
   Reply receive(const Request& request) {
@@ -131,21 +164,32 @@ class Connection::State {
     const auto silence = std::chrono::duration_cast<std::chrono::microseconds>(policy_->silence);
     while (!outcome) {
       if (!policy_->stop.stop_requested() && (io_.run_one_for(silence) || policy_->keep_waiting())) continue;
-      // Or the kernel would deliver the request once a cut has healed, long after it was repeated elsewhere.
-      ErrorCode ignored;
-      socket_.lowest_layer().set_option(tcp::socket::linger(true, 0), ignored);
-      socket_.lowest_layer().shutdown(tcp::socket::shutdown_send, ignored);  // a forked child may hold it too
-      socket_.lowest_layer().close(ignored);
-      io_.run();
-      throw Broken{"no answer"};
+      abandon();
     }
     if (*outcome) throw Broken{outcome->message()};
+  }
+
+  // Or the kernel would deliver the request once a cut has healed, long after it was repeated elsewhere.
+  [[noreturn]] void abandon() {
+    ErrorCode ignored;
+    socket_.lowest_layer().set_option(tcp::socket::linger(true, 0), ignored);
+    socket_.lowest_layer().shutdown(tcp::socket::shutdown_send, ignored);  // a forked child may hold it too
+    close();
+    io_.run();
+    throw Broken{"no answer"};
+  }
+
+  void close() {
+    pacer_.reset();
+    ErrorCode ignored;
+    socket_.lowest_layer().close(ignored);
   }
 
   Address address_;
   Login login_;
   asio::io_context io_{1};
   net::tls::Stream socket_{io_};
+  std::optional<net::pacing::BlockingFlow> pacer_;  // during a request with a large body
   boost::beast::flat_buffer incoming_;
   const WaitPolicy* policy_ = nullptr;
 };
@@ -155,10 +199,11 @@ Connection::Connection(Address address, Login login)
 
 Connection::~Connection() = default;
 
-Result<Reply> Connection::exchange(const Request& request, const WaitPolicy& policy) {
+Result<Reply> Connection::exchange(const Request& request, const WaitPolicy& policy,
+                                   std::shared_ptr<net::pacing::Link> link) {
   try {
     if (!state_) state_ = std::make_unique<State>(address_, login_);
-    return state_->exchange(request, policy);
+    return state_->exchange(request, policy, link);
   } catch (const boost::system::system_error& problem) {  // the process is out of files, say
     return error(Code::unavailable, "{}: {}", address_, problem.code().message());
   }

@@ -11,6 +11,10 @@
 #include "core/error.hpp"
 #include "core/units.hpp"
 
+namespace farsolve::net::pacing {
+class Link;
+}
+
 namespace farsolve::client {
 
 struct Request {
@@ -48,8 +52,9 @@ class Connection {
   Connection(Address address, Login login);
   ~Connection();
 
-  // Fails with unavailable. What the sink throws passes through.
-  Result<Reply> exchange(const Request& request, const WaitPolicy& policy);
+  // Fails with unavailable. What the sink throws passes through. A large body takes its turns at `link`.
+  Result<Reply> exchange(const Request& request, const WaitPolicy& policy,
+                         std::shared_ptr<net::pacing::Link> link = {});
 
  private:
   class State;

@@ -25,6 +25,8 @@ constexpr Seconds kPinnedHealthTimeout{20};
 // it starts 4.5 s later, so this outlasts an election. Longer when it would cut short what has begun.
 constexpr Seconds kOutageTimeout{6};
 constexpr Seconds kOutageTimeoutUnderWay{20};
+// It outlasts a restart of all the voters. To begin a large upload again costs more than that.
+constexpr Seconds kOutageTimeoutInUpload{60};
 constexpr Seconds kOutageWorthMentioning{3};
 // For a request that keeps failing although there is a quorum.
 constexpr Seconds kRetryTimeout{45};
@@ -66,6 +68,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     const Instant started = now();
     Choice choice{choose_known(preferred)};
     if (!choice.worker) choice = discover_together();
+    const Instant chosen = now();
     Result<Json> answer = choice.worker
                               ? ask(*choice.worker, request)
                               : error(Code::unavailable, "no worker can be reached; {}", choice.obstacle);
@@ -77,18 +80,25 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     probe("client.failed_over");
     if (!failing_since) failing_since = now();
     if (choice.outage) {
-      outage_since = std::min({outage_since, started, now() - *choice.outage});
+      outage_since = std::min({outage_since, started, chosen - *choice.outage});
       if (on_outage_ && now() - outage_since > kOutageWorthMentioning) on_outage_(answer.error().message);
-      if (now() - outage_since > (under_way_ ? kOutageTimeoutUnderWay : kOutageTimeout)) return answer;
+      // A heavy request may have waited long for its turn, and the quorum may be back since.
+      if ((request.is_heavy() ? chosen : now()) - outage_since > outage_timeout()) return answer;
     } else {
       outage_since = Instant::max();
     }
     const bool tried_enough = !request.is_heavy() || failures >= kLeastHeavyRetries;
-    if (tried_enough && now() - *failing_since > kRetryTimeout) return answer;
+    if (tried_enough &&
+        now() - *failing_since > kRetryTimeout + (uploading_ ? kOutageTimeoutInUpload : Seconds(0)))
+      return answer;
     // Trying the workers that answered before, one by one, is slow when many of them are cut off.
     if (failures > 0 || now() - started > kSilenceBeforeHealthCheck) look_again();
     std::this_thread::sleep_for(Seconds(0.05) * std::min<Index>(failures, 10));
   }
+}
+
+Seconds Failover::outage_timeout() const {
+  return uploading_ ? kOutageTimeoutInUpload : under_way_ ? kOutageTimeoutUnderWay : kOutageTimeout;
 }
 
 std::shared_ptr<void> Failover::on_outage(std::function<void(const std::string& why)> observer) {
@@ -130,6 +140,11 @@ Failover::Choice Failover::discover_together() {
   task();
   lock.lock();
   discovery_ = {};
+  // The workers that failed for want of a quorum are not to blame. Avoiding them would move each part twice.
+  const bool is_outage = own.get().outage.has_value();
+  if (std::exchange(in_outage_, is_outage) && !is_outage) {
+    for (Worker& worker : workers_) worker.failures = 0, worker.avoided_until = {};
+  }
   return own.get();
 }
 
@@ -221,7 +236,8 @@ Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
   for (auto connection = idle_.take(address);; connection = nullptr) {
     const bool reused = connection != nullptr;
     if (!reused) connection = std::make_unique<Connection>(address, login_);
-    auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting});
+    auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting},
+                                      links_.to(worker.endpoint.site));
     if (!reply && reused && !gave_up) continue;  // the worker closes idle connections
     if (reply) idle_.keep(address, std::move(connection));
     return reply;

@@ -16,6 +16,7 @@
 #include "client/http/idle_connections.hpp"
 #include "client/http/liveness.hpp"
 #include "client/http/reply.hpp"
+#include "net/pacing/link.hpp"
 
 namespace farsolve::client {
 
@@ -33,6 +34,8 @@ class Failover {
   // Tries `preferred`, then its site, then the rest. Returns the reply's document, or the service's error.
   // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
   Result<Json> call(const Request& request, const Endpoint& preferred = {});
+  // For an upload, and for whatever adds to one: from now on, calls wait for a minute of an outage.
+  void ride_out_outages() { uploading_ = true; }
   // Makes the next call look afresh for a worker that has a quorum.
   void look_again();
   // While the result lives, a call tells `observer` why it has been kept waiting by an outage for some
@@ -58,6 +61,7 @@ class Failover {
     std::string obstacle = {};  // met at some worker that did not answer
   };
 
+  Seconds outage_timeout() const;
   Worker* choose_known(const Endpoint& preferred);
   Choice discover_together();
   Choice discover();
@@ -70,12 +74,15 @@ class Failover {
   const Reach reach_;
   const RetryObserver on_retry_;
   std::atomic<bool> under_way_ = false;  // some call has succeeded
+  std::atomic<bool> uploading_ = false;
   std::atomic<Index> outages_seen_ = 0;
   std::function<void(const std::string&)> on_outage_;
   std::mutex mutex_;
   std::deque<Worker> workers_;
   std::shared_future<Choice> discovery_;  // the one under way, if any
+  bool in_outage_ = false;                // by the latest one
   IdleConnections idle_;
+  net::pacing::Links links_;
   std::mt19937 random_{std::random_device()()};
 };
 

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "core/units.hpp"
+
+namespace farsolve::net::pacing {
+
+// How many bytes one process may have in flight on one link, over all its connections. With L bytes in
+// flight, and an acknowledgement after s seconds, the link carries L/s for us. So
+//
+//   window = (L/s)·T + α
+//
+// keeps the round trip, queues included, at the target T. If N such windows share a link that carries C, they
+// settle at equal shares of it, and at a round trip of T + N·α/C. This is the rule of FAST TCP, with a fixed
+// target in place of the empty link's round trip, which a sender that joins a busy link cannot know.
+class Window {
+ public:
+  static constexpr Bytes kLeast = 256 * kKiB;  // α
+  static constexpr Bytes kFirst = 2 * kLeast;
+
+  // Acknowledgements are polled, so s is known only within bounds. The window grows by the later one and
+  // shrinks by the earlier, and so a pause of this process does neither.
+  struct Sample {
+    Bytes in_flight;  // L, once the bytes were sent
+    Seconds earliest, latest;
+  };
+
+  Bytes size() const { return Bytes(size_); }
+  Seconds target() const;
+
+  void note_round_trip(Seconds round_trip);
+  void forget_round_trip() { least_round_trip_.reset(); }  // the route may have changed
+  void note(const Sample& sample);
+  // Call it after each poll.
+  void advance(Instant now);
+
+ private:
+  double size_ = kFirst;  // at least kLeast
+  std::optional<Seconds> least_round_trip_;
+  // The most that any sample of this round allows. A queue delays all connections, and a slow peer only one.
+  std::optional<double> allowed_;
+  Instant round_began_;
+};
+
+}  // namespace farsolve::net::pacing
