@@ -35,6 +35,10 @@ class LocalMachine(Machine):
         return self._node.pid
 
     @property
+    def worker_log(self) -> Path:
+        return Path(self._node.log)
+
+    @property
     def worker_config(self) -> dict[str, Any]:
         return asdict(self._node)
 

@@ -49,6 +49,7 @@ def _run(command: list[str], environment: dict[str, str]) -> subprocess.Complete
 class Machine:
     def __init__(self, program: Path, folder: Path, host: str) -> None:
         self.program, self.folder, self.host = program, folder, host
+        self.refusals = 0  # commands that found the cluster unavailable
 
     def ask(self, *words: object) -> Any:
         """Repeats a command whose exit code says that this is safe, as a user would."""
@@ -60,6 +61,7 @@ class Machine:
             print(f"{words}: exit {done.returncode}: {done.stderr.strip()}", file=sys.stderr, flush=True)
             if done.returncode != UNAVAILABLE:
                 break
+            self.refusals += 1
             time.sleep(1)
         raise SystemExit(done.returncode)
 
@@ -149,6 +151,10 @@ class Machine:
     @property
     def worker_pid(self) -> int:
         return int((self.folder / f"{self.worker}.pid").read_text())
+
+    @property
+    def worker_log(self) -> Path:
+        return self.folder / f"{self.worker}.log"
 
     @property
     def worker_config(self) -> dict[str, Any]:

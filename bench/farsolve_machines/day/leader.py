@@ -73,8 +73,10 @@ class DayLeader:
 
     def _see_through(self, job: Arrival) -> dict[str, Any]:
         """A job that is refused or fails is in the record without a status."""
+        acknowledged_s = None
         try:
             self._submit(job)
+            acknowledged_s = self._clock_s()
             self._submitted[job.id].set()
             status = self._machine.ask("wait", job.id)
             self._machine.ask("result", job.id, "-o", self._machine.folder / f"{job.id}.x.npy")
@@ -85,4 +87,4 @@ class DayLeader:
         self._ended[job.id].set()
         print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {status.get('state', 'LOST')} after "
               f"{ended_s - job.at_s:.0f} s", file=sys.stderr, flush=True)
-        return asdict(job) | {"ended_s": ended_s, "status": status}
+        return asdict(job) | {"acknowledged_s": acknowledged_s, "ended_s": ended_s, "status": status}

@@ -22,6 +22,8 @@ SAMPLE_PERIOD_S = 5
 POLL_PERIOD_S = 0.5
 # A small machine has no memory for more clients. A job's time counts from its arrival all the same.
 UPLOADS_AT_ONCE = 3
+# What a worker's log says, each time that one of these happens.
+UPSETS = {"lost quorums": "have no quorum", "changes of coordinator": "takes over as coordinator"}
 
 
 def home_share(machine: Machine) -> str:
@@ -55,6 +57,7 @@ class Participant:
         self._origin = time.monotonic()
 
     def play(self) -> None:
+        before = self._upsets()
         with ThreadPoolExecutor(2) as threads, ThreadPoolExecutor(UPLOADS_AT_ONCE) as uploaders:
             samples, crashes = threads.submit(self._sample), threads.submit(self._disturb)
             try:
@@ -64,7 +67,13 @@ class Participant:
                 self._over.set()
         residuals = {each.id: self._check(each) for each in self._arrivals if each.id in solved}
         self._leader.send({"worker": self._machine.worker, "samples": samples.result(),
-                          "crashes": crashes.result(), "residuals": residuals})
+                          "crashes": crashes.result(), "residuals": residuals,
+                          "upsets": {name: count - before[name] for name, count in self._upsets().items()}})
+
+    def _upsets(self) -> dict[str, int]:
+        log = self._machine.worker_log.read_text(errors="replace")
+        return {"commands repeated": self._machine.refusals,
+                **{name: log.count(words) for name, words in UPSETS.items()}}
 
     def _clock_s(self) -> float:
         return time.monotonic() - self._origin

@@ -59,7 +59,9 @@ def job_rows(record: Record) -> list[dict[str, str]]:
                "n": str(job["n"]), "arrived": f"{job['at_s']:.0f}", "took": f"{_took_s(job):.0f}"}
         if status := job["status"]:
             seconds, verdict = status["seconds"], _verdict(job, record)
-            row |= {"until queued": f"{_took_s(job) - seconds['queued'] - seconds['solve']:.0f}",
+            row |= {"answered": f"{seconds['upload'] + seconds['queued'] + seconds['solve']:.0f}",
+                    "acknowledged": f"{job['acknowledged_s'] - job['at_s']:.0f}",
+                    "until queued": f"{_took_s(job) - seconds['queued'] - seconds['solve']:.0f}",
                     **{phase: f"{seconds[phase]:.0f}" for phase in PHASES},
                     "promise off by": f"{_promise_error(job):+.0%}" if "promised_s" in job else "",
                     "workers": str(status["workers"]), "d": str(status["attempts"][-1]["panel_width"]),
@@ -113,6 +115,8 @@ def summary(record: Record) -> dict[str, str]:
         "factorisations an hour": f"{3600 * factored / max(job['ended_s'] for job in jobs):.0f}",
         "the same, while there was work": f"{3600 * factored / _busy_s(jobs):.0f}",
         "crashes": str(sum(len(machine["crashes"]) for machine in record["machines"])),
+        **{name: str(sum(machine["upsets"][name] for machine in record["machines"]))
+           for name in record["machines"][0]["upsets"]},
         "jobs that recovered": str(sum(bool(job["status"]["recoveries"]) for job in verified)),
         "most of a busy user's jobs ahead of a light user's": str(_most_ahead_of_light_user(record)),
         "a worker's most memory by thirds, GB": _by_thirds(record, 1, max),
