@@ -33,7 +33,8 @@ if(ipsec_mb)
   target_link_libraries(tls PUBLIC ${ipsec_mb})
   set_source_files_properties(src/net/tls/vector_gcm.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_HAS_IPSEC_MB)
 endif()
-add_layer(src/net USES tls)
+add_layer(src/net/pacing USES core)
+add_layer(src/net USES tls pacing)
 add_layer(src/store FOLDERS coding local remote repair . USES core)
 add_layer(src/matrix USES numeric store)
 add_layer(src/control FOLDERS etcd voter membership jobs accounts USES net PkgConfig::grpc)
@@ -46,7 +47,7 @@ add_layer(src/node FOLDERS jobs uploads worker http api/documents api/logs api .
           USES diagnostics net nlohmann_json::nlohmann_json PkgConfig::prometheus)
 set_source_files_properties(src/node/process.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
 include(cmake/embed.cmake)
-add_layer(src/client FOLDERS rows formats http . upload USES examples tls nlohmann_json::nlohmann_json
+add_layer(src/client FOLDERS rows formats http . upload USES examples tls pacing nlohmann_json::nlohmann_json
           ALSO src/hdf5)  # for the protocol that it speaks with that program
 add_layer(lab USES client)
 

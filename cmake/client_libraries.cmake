@@ -3,7 +3,7 @@
 enable_language(Fortran)
 
 # The C library takes only what it needs of the layers, since a caller has a BLAS and much else of its own.
-file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp)
+file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp src/net/pacing/*.cpp)
 set(from_core api/matrix_pieces api/part_assembly api/parts buffer digest error headroom probe)
 set(from_tls context openssl session vector_gcm)
 set(from_client http/connection http/endpoints http/failover http/idle_connections http/reply jobs rows/array_view
