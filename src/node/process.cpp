@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "control/etcd/etcd_client.hpp"
+#include "control/voter/precedence.hpp"
 #include "control/voter/voter.hpp"
 #include "core/data_format.hpp"
 #include "core/disk/folder_disk.hpp"
@@ -239,6 +240,7 @@ std::string release() {
 
 Status run(const NodeConfig& config) {
   start_node_log(config.name, config.site);
+  if (config.role == Role::voter) control::take_precedence();
   const Status outcome = capture([&] {
     check_certificate(config);
     claim_data_folder(config.data_dir).value();

@@ -20,6 +20,9 @@
 
 namespace farsolve::client {
 
+// It is no Failure, so nothing takes it for a reason to try again.
+struct Stopped : std::exception {};
+
 // Gets each request answered by some worker. A slow worker is told from a silent one by asking for its
 // health on the side, so no request needs a long timeout. Any number of threads may use it.
 class Failover {
@@ -36,6 +39,8 @@ class Failover {
   Result<Json> call(const Request& request, const Endpoint& preferred = {});
   // For an upload, and for whatever adds to one: from now on, calls wait for a minute of an outage.
   void ride_out_outages() { uploading_ = true; }
+  // Makes every call throw Stopped: at once those that are under way, and all later ones.
+  void stop() { stop_.request_stop(); }
   // Makes the next call look afresh for a worker that has a quorum.
   void look_again();
   // While the result lives, a call tells `observer` why it has been kept waiting by an outage for some
@@ -77,6 +82,7 @@ class Failover {
   std::atomic<bool> uploading_ = false;
   std::atomic<Index> outages_seen_ = 0;
   std::function<void(const std::string&)> on_outage_;
+  std::stop_source stop_;
   std::mutex mutex_;
   std::deque<Worker> workers_;
   std::shared_future<Choice> discovery_;  // the one under way, if any

@@ -64,7 +64,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
-                {"rereadable", !is_dense},
+                {"rereadable", !is_dense && (submission.keep.empty() || submission.keep == "none")},
                 {"user", submission.user},
                 {"label", submission.label}};
   if (is_dense) shape["dense"] = true;
@@ -80,6 +80,7 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, bool has_
   document.erase("dense");
   document["rereadable"] = true;
   document["rhs_is_vector"] = submission.rhs->is_vector();
+  if (!submission.keep.empty()) document["keep"] = submission.keep;
   document["rhs_float32"] = submission.rhs->is_float32();
   if (submission.entry_error) document["entry_error"] = *submission.entry_error;
   document["method"] = submission.method;

@@ -41,18 +41,20 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
     const std::vector<Digest> digests(job.result().digests().begin(), job.result().digests().end());
     store.for_whole_cluster([&] { store.protect(job.result().bucket(), digests).value(); }).value();
   };
-  const auto redundancy = ended ? store::Redundancy::two_copies : store::Redundancy::full;
+  const pb::Durability durability = control::durability_to_be_saved(job);
+  const auto redundancy = durability == pb::PARITY ? store::Redundancy::full : store::Redundancy::two_copies;
   side_by_side(secure_outcome,
                [&] { secure_again(store, directory, job, {}, redundancy, &wan_bytes).value(); });
   if (!ended) check_room_to_end(shape_of(job), directory, store).value();
 
   const auto acknowledge = [&](pb::Job& latest) -> Status {
     if (!same_binding(latest, job)) return {};
-    control::acknowledge(latest);
+    control::acknowledge(latest, durability);
     latest.set_parity_wan_bytes(wan_bytes);
     return {};
   };
   const pb::Job latest = table.update(job.id(), acknowledge).value();
+  if (ended) store.reconsider(job.matrix().bucket());
   probe(ended ? "node.acknowledged_by_outcome" : "node.acknowledged_by_parity");
   return latest;
 }
@@ -126,7 +128,7 @@ void Acknowledger::see_through(const std::string& id) {
       job = stage == Stage::ended ? claims_.obtain_copies(job) : claims_.obtain_parity(job);
       has_room = true;
       if (!control::awaits_acknowledgement(job)) return;
-      failures == 0 ? try_here(job, wan_bytes) : try_anywhere(job, wan_bytes);
+      failures == 0 ? try_here(job, wan_bytes) : try_elsewhere(job, wan_bytes, failures);
     };
     const Instant began = now();
     if (stage == Stage::solving) {
@@ -154,10 +156,12 @@ void Acknowledger::try_here(const pb::Job& job, Bytes& wan_bytes) {
 }
 
 // Behind a broken link, the coordinator may never see the pieces that others do, and nor may its site.
-void Acknowledger::try_anywhere(const pb::Job& job, Bytes wan_bytes) {
-  std::vector<Member> workers = takers(members_);
-  const auto is_near = [&](const Member& worker) { return worker.site == members_.self().site; };
-  if (!std::ranges::all_of(workers, is_near)) std::erase_if(workers, is_near);
+// So the other sites take turns.
+void Acknowledger::try_elsewhere(const pb::Job& job, Bytes wan_bytes, Index turn) {
+  std::map<std::string, std::vector<Member>> sites;
+  for (const Member& worker : takers(members_)) sites[worker.site].push_back(worker);
+  if (sites.size() > 1) sites.erase(members_.self().site);
+  const std::vector<Member>& workers = std::next(sites.begin(), turn % std::ssize(sites))->second;
   pb::TryToAcknowledge request;
   request.set_job_id(job.id());
   request.set_wan_bytes(wan_bytes);
