@@ -13,19 +13,18 @@ pytestmark = pytest.mark.wan
 MBIT = 40
 
 
-def test_a_job_sent_from_one_site_over_slow_links_never_fills_their_deep_queues(
+def test_an_upload_from_one_site_over_slow_links_never_fills_their_deep_queues(
         new_cluster: NewCluster, example: Example) -> None:
-    """It counts bytes, of which a busy machine has only fewer in flight."""
+    """It counts bytes, of which a busy machine has no more in flight than a quiet one."""
     cluster = new_cluster(workers=16, mbit=MBIT, queue_ms=30_000)
     if cluster.info()["emulation"] == "netem":
         pytest.skip("netem does not say how long its queue has been")
-    system = example("dam", 2500)
-    submit = cluster.inside("site1", [cluster.program, "submit", system.a, system.b, "--id", "job"])
+    system = example("dam", 4500)
+    submit = cluster.inside("site1", [cluster.program, "submit", system.a, system.b])
     Running(*submit, config=cluster.config).wait().checked()
-    cluster.finish("job", system)
 
     longest_queue_s = max(link["most_queued_bytes"] for link in cluster.info()["links"]) * 8 / (MBIT * 1e6)
-    assert 0 < longest_queue_s < 1
+    assert 0 < longest_queue_s < 1.5  # a commit has 4.5 s for three round trips
 
 
 def test_a_voter_and_its_etcd_come_before_the_worker_whose_core_they_share(new_cluster: NewCluster) -> None:
