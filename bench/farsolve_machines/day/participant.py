@@ -66,9 +66,10 @@ class Participant:
             finally:
                 self._over.set()
         residuals = {each.id: self._check(each) for each in self._arrivals if each.id in solved}
+        upsets = {name: count - before[name] for name, count in self._upsets().items()}
         self._leader.send({"worker": self._machine.worker, "samples": samples.result(),
                           "crashes": crashes.result(), "residuals": residuals,
-                          "upsets": {name: count - before[name] for name, count in self._upsets().items()}})
+                           "upsets": upsets})
 
     def _upsets(self) -> dict[str, int]:
         log = self._machine.worker_log.read_text(errors="replace")
