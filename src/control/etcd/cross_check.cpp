@@ -58,7 +58,7 @@ class CrossCheck::Poll {
                              [&] { return !inbox_->replies.empty(); });
     for (const auto& [voter, reply] : std::exchange(inbox_->replies, {})) {
       Ballot& ballot = ballots_[voter];
-      if (const auto theirs = outcome_of(reply)) {
+      if (const auto theirs = outcome_of(reply); theirs && theirs->cluster == answer_.cluster) {
         ballot.stance = theirs->reads == answer_.reads ? Stance::agrees : Stance::differs;
       } else {
         ballot.stance = Stance::refuses;

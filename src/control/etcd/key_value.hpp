@@ -12,8 +12,8 @@ namespace farsolve::control {
 // Rises with each transaction that changes something, and may with any commit. A key that does not exist has
 // revision 0.
 using Revision = std::int64_t;
-// Counts etcd's elections.
-using Term = std::uint64_t;
+// Names one history of the voters. Revisions of two cannot be compared.
+using ClusterId = std::uint64_t;
 
 // The keys from `begin` up to, but without, `end`.
 struct KeyRange {
@@ -66,7 +66,7 @@ struct Outcome {
   bool held = false;  // the conditions, so the writes were made
   Revision revision = 0;
   std::vector<std::vector<Entry>> reads;  // each sorted by key
-  Term term = 0;
+  ClusterId cluster = 0;
 
   // The only entry of a read, or an empty one with revision 0.
   Entry single(std::size_t read) const { return reads.at(read).empty() ? Entry{} : reads[read].front(); }

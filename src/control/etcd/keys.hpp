@@ -35,16 +35,14 @@ inline constexpr Folder kAdmitted{"admitted/"};   // empty; modified when a char
 inline constexpr Folder kExpiries{"expiry/"};     // of a voter's certificate: Unix time, in decimal
 inline constexpr Folder kReceipts{"receipt/"};    // of each node's latest commit; see etcd_wire.hpp
 inline constexpr char kDamagedKey[] = "damaged";  // the voter that last took a turn to be replaced
-inline constexpr Folder kBookmarks{"bookmark/"};  // empty; named at random, and never changed
+inline constexpr Folder kFences{"fence/"};  // empty; see fenced_etcd.hpp
+inline constexpr Folder kRoot{"root/"};  // history.proto's Root, in parts
 inline constexpr char kAccountsKey[] = "accounts";        // Accounts
 inline constexpr char kEpochKey[] = "epoch";              // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's Calibration
 
 // Under "version/" are the marks of node/api/versioned_change.hpp.
-
-// RememberedWorkers, with only the names of those that the latest recovery heard or gave up.
-inline constexpr char kRecoveredWithKey[] = "recovered-with";
 
 // Each of a worker's looks reads these.
 inline constexpr Folder kCluster{"cluster/"};
@@ -53,12 +51,11 @@ inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's
 inline constexpr char kCountedKey[] =
     "cluster/counted";                                // how many of kWorkers a bookmark follows, in decimal
 inline constexpr char kDisksKey[] = "cluster/disks";  // empty; modified with only a disk's figure
-inline constexpr char kEndorsementKey[] = "cluster/endorsement";     // history.proto's Endorsement
-inline constexpr char kLatestBookmarkKey[] = "cluster/bookmark";     // its name; modified with it
-inline constexpr char kLineageKey[] = "cluster/lineage";             // Lineage
+inline constexpr char kGenerationKey[] = "cluster/lineage";  // history.proto's Generation
 inline constexpr char kRegistryKey[] = "cluster/roster";             // empty; modified with kWorkers
 inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
 
+inline std::string root_prefix(std::uint64_t generation) { return kRoot.key(fmt::format("{:016x}/", generation)); }
 inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }
 inline std::string log_key(const std::string& job_id, Index sequence) {
   return fmt::format("{}{:016x}", log_prefix(job_id), sequence);

@@ -16,9 +16,14 @@ std::string seal_of(std::string_view body) { return fmt::format("{:016x}", check
 std::string draft_of(const std::string& path) { return path + ".new"; }
 std::string successor_of(const std::string& path) { return path + ".next"; }
 
-Status save_as(Disk& disk, const std::string& draft, const std::string& path, const std::string& contents) {
+std::string body_of(const std::string& contents) {
   std::string body = to_hex(stamped(contents));
   body.resize(ceil_div(kSealSize + std::ssize(body) + 1, kPageSize) * kPageSize - kSealSize, ' ');
+  return body;
+}
+
+Status save_as(Disk& disk, const std::string& draft, const std::string& path, const std::string& contents) {
+  const std::string body = body_of(contents);
   const Status written = disk.write(draft, 0, {Buffer::copy_of(seal_of(body) + body)}, Reuse::soon);
   if (!written) return written;
   const Status renamed = disk.rename(draft, path);
@@ -49,7 +54,8 @@ Status save_sealed_in_own_room(Disk& disk, const std::string& path, const std::s
       swap_names();
       if (!is_stuck) return;
     }
-    std::ignore = disk.write(draft_of(path), 0, {Buffer::copy_of(std::string(kPageSize, ' '))}, Reuse::soon);
+    const std::string room(kSealSize + body_of(contents).size(), ' ');
+    std::ignore = disk.write(draft_of(path), 0, {Buffer::copy_of(room)}, Reuse::soon);
   });
 }
 

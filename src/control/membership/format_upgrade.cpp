@@ -4,26 +4,26 @@
 
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
-#include "farsolve/control.pb.h"
+#include "farsolve/history.pb.h"
 
 namespace farsolve::control {
 
 // Wherever earlier workers run, their coordinator beats. One that is only paused or cut off falls silent at
 // its next look, as it sees the new stamp.
 std::optional<Error> FormatUpgrade::obstacle() {
-  const Read stamp{KeyRange::only(kLineageKey)};
+  const Read stamp{KeyRange::only(kGenerationKey)};
   const Instant asked_at = now();
-  const Entry lineage = etcd_.peek({stamp}).value().single(0);
-  const Index format = format_of_record(lineage.value);
-  if (lineage.modified == 0 || format >= kDataFormat) return std::nullopt;
+  const Entry generation = etcd_.peek({stamp}).value().single(0);
+  const Index format = format_of_record(generation.value);
+  if (generation.modified == 0 || format >= kDataFormat) return std::nullopt;
 
   Revision latest = 0;
   const Outcome beats = etcd_.commit({.reads = {{kBeats.all()}}}).value();
   for (const Entry& beat : beats.reads[0]) latest = std::max(latest, beat.modified);
   if (std::exchange(last_beat_, latest) != latest) last_beat_at_ = now();
   Transaction raise;
-  raise.conditions.push_back({kLineageKey, lineage.modified});
-  raise.puts.push_back({kLineageKey, encode(decode<pb::Lineage>(lineage))});
+  raise.conditions.push_back({kGenerationKey, generation.modified});
+  raise.puts.push_back({kGenerationKey, encode(decode<pb::Generation>(generation))});
   if (asked_at - last_beat_at_ >= silence_ && etcd_.commit(raise)->held) {
     probe("control.format_raised");
     spdlog::info("The cluster's etcd is now in data format {}", kDataFormat);

@@ -10,8 +10,6 @@
 #include "control/membership/coordinator_role.hpp"
 #include "control/membership/failure_detector.hpp"
 #include "control/membership/format_upgrade.hpp"
-#include "control/membership/history_guard.hpp"
-#include "control/membership/lineage_tracker.hpp"
 #include "control/membership/name_guard.hpp"
 #include "control/membership/voter_monitor.hpp"
 #include "core/probe.hpp"
@@ -30,6 +28,7 @@ constexpr double kBeatsBetweenProbes = 4;
 constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
 constexpr Seconds kCountAgainAfter{3};
+constexpr Seconds kFoundAgainAfter{0.1}, kFoundAgainWithin{1};
 constexpr Seconds kCompareClocksEvery{5};
 // One that took longer was held up by a pause of this worker, which says nothing of the voters.
 constexpr Seconds kLongestBeat{5};
@@ -70,13 +69,12 @@ class Membership::State {
         sites(config.sites()),
         timing(Seconds(config.settings.failure_timeout_s)),
         registry(etcd),
-        lineage_tracker(etcd, disk, registry, self.name, config.settings),
-        history(runtime, rpc, etcd, disk, registry, lineage_tracker, changed,
-                {.in_touch = [this] { return joined && failures_ == 0; },
-                 .may_poll = [this] { return role_.mine() || is_delegate(); }}),
+        history(runtime, rpc, etcd, disk, registry, self, changed),
+        founder(rpc, etcd, history, registry, self.name, std::ssize(sites), config.settings.founding_workers),
         etcd_(etcd),
         disk_(disk),
         planned_workers_(config.settings.planned_workers()),
+        founding_workers_(config.settings.founding_workers),
         upgrade_(etcd, Seconds(config.settings.failure_timeout_s)),
         clock_(runtime),
         role_(etcd, self.name, timing),
@@ -88,10 +86,9 @@ class Membership::State {
     measure_disk();
     self.disk_mark = runtime.random();
     scope_.spawn([this] { look_for_ever(); });
-    scope_.spawn([this] { history.keep_checking(); });
     scope_.spawn([this] { failure_detector_.keep(); });
     scope_.spawn([this] { watch_voters(); });
-    scope_.spawn([this] { remember_registry(); });
+    scope_.spawn([this] { history.keep_saving(timing.beat); });
     scope_.spawn([this] { count_latecomers(); });
     scope_.spawn([this] { compare_clocks(); });
   }
@@ -100,11 +97,14 @@ class Membership::State {
     Quorum quorum{.etcd_answers = joined && failures_ == 0,
                   .needed_sites = std::ssize(sites) / 2 + 1,
                   .coordinator = role_.holder(),
-                  .recovering = lineage_tracker.recovering(),
-                  .founders_missing = lineage_tracker.founders_missing(),
-                  .refusal = refusal_ ? refusal_ : awaited_upgrade_,
-                  .doubt = history.lasting_doubt(),
-                  .founders_unknown = lineage_tracker.founders_unknown()};
+                  .refusal = refusal_ ? refusal_ : awaited_upgrade_};
+    if (history.disk_has_past()) {
+      quorum.recovering = history.awaits_founding() || (quorum.etcd_answers && history.current() == 0);
+    } else {
+      quorum.founders_unknown = founding_workers_ == 0;
+      quorum.founders_missing = std::max<Index>(0, founding_workers_ - std::ranges::count(registry.workers(), true, &Member::live));
+      quorum.recovering = quorum.etcd_answers && !quorum.founders_unknown && quorum.founders_missing == 0;
+    }
     if (!quorum.refusal) quorum.refusal = name_guard_.objection();
     if (!quorum.refusal) quorum.refusal = kept_out_;
     if (!quorum.refusal && voters_.is_half_cut()) quorum.refusal = half_cut();
@@ -140,10 +140,34 @@ class Membership::State {
   }
 
   MemberSnapshot member_snapshot() {
-    const Entry seen = etcd_.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0);
-    if (seen.modified == 0) throw Failure(error(Code::unavailable, "No worker has joined these voters yet."));
     registry.read_all();
-    return {registry.workers(), has_predecessor(seen) || history.lasting_doubt()};
+    return {registry.workers()};
+  }
+
+  [[noreturn]] void keep_founding(const Founder::Restore& restore) {
+    history.take_part_in_foundings([this] { return founder.is_founding(); });
+    const auto is_due = [&] { return joined && role_.mine() && failures_ == 0 && history.awaits_founding(); };
+    for (;;) {
+      changed.wait(is_due);
+      std::string said;
+      for (Seconds rest = kFoundAgainAfter; is_due(); rest = std::min(1.2 * rest, kFoundAgainWithin)) {
+        const Status founded = founder.attempt({}, restore);
+        if (!founded && std::exchange(said, founded.error().message) != founded.error().message)
+          spdlog::warn("The voters have started anew: {}", said);
+        sleep_for(rest + slow_look_interval());
+      }
+    }
+  }
+
+  // The change outlives the voters once the workers have saved it, which they also do by themselves.
+  void edit_member(const std::string& worker, const std::function<void(pb::WorkerRecord&)>& change,
+                   const std::vector<Transaction::Put>& also) {
+    const auto within_generation = [&](pb::WorkerRecord& record) {
+      if (history.awaits_founding()) throw Failure(founding_pending());
+      change(record);
+    };
+    registry.edit(worker, within_generation, also);
+    std::ignore = history.anchor(kRegistryKey, [](const Entry&) { return true; });
   }
 
   void refresh_registry() {
@@ -176,13 +200,13 @@ class Membership::State {
   const std::vector<std::string> sites;
   const HeartbeatTiming timing;
   WorkerRegistry registry;
-  LineageTracker lineage_tracker;
   bool joined = false;
   Instant aside_until{};
   std::string crashed;  // a coordinator, as reported since the last look
   Index accounts_version = 0;
   Signal changed;
-  HistoryGuard history;
+  Generations history;
+  Founder founder;
 
  private:
   // Falls silent in a cluster whose records are too new, so that the others take over its duties.
@@ -257,22 +281,17 @@ class Membership::State {
     const bool asks_for_jobs = !joined;
     if (asks_for_jobs) reads.push_back({kJobs.all(), 1});
     Outcome seen = urgent ? Outcome() : peek_cheaply(reads);
-    const bool hint = seen.revision > seen_to_ && seen.term >= seen_term_;
+    const bool hint = seen.revision > seen_to_ && seen.cluster == seen_cluster_;
     if (!hint) note_confirmed(seen = write_heartbeat(reads));
     seen_to_ = seen.revision;
-    seen_term_ = seen.term;
+    seen_cluster_ = seen.cluster;
 
     const auto& cluster = seen.reads[1];
-    check_format(entry_at(kLineageKey, cluster));
+    check_format(entry_at(kGenerationKey, cluster));
     if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
-    const Entry endorsement = entry_at(kEndorsementKey, cluster),
-                bookmark = entry_at(kLatestBookmarkKey, cluster);
-    history.open();
-    if (!joined && !hint) history.catch_up(entry_at(kLineageKey, cluster), endorsement, bookmark, seen.term);
-    lineage_tracker.observe(entry_at(kLineageKey, cluster), seen.term);
-    history.observe(endorsement, bookmark, seen.term);
+    history.follow(entry_at(kGenerationKey, cluster), seen.cluster);
     accounts_version = std::atoll(entry_at(kAccountsVersionKey, cluster).value.c_str());
     informed_at_ = asked_at;
     failures_ = 0;
@@ -340,32 +359,22 @@ class Membership::State {
     measure_disk();
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
+    if (const Status let_in = history.check_may_join(); !let_in) return wait_outside(let_in.error());
     mark_down_predecessors();
-    if (lineage_tracker.has_yet_to_report()) return ask_for_room();
-    if (const Status let_in = registry.announce(self, saw_jobs, lineage_tracker.founding_workers()); !let_in)
+    if (const Status let_in = registry.announce(self, saw_jobs, founding_workers_); !let_in) {
+      probe("control.site_too_large");
       return wait_outside(let_in.error());
+    }
     kept_out_.reset();
-    lineage_tracker.found_if_certain();
     const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;
     if (!joined) joined_at_ = now();
     joined = joined || (listed && listed->live && listed->address == self.address);
   }
 
-  void ask_for_room() {
-    const Status fits = registry.check_room_for(self);
-    if (fits) return lineage_tracker.note_room_to_join();
-    wait_outside(error(Code::conflict,
-                       "{}. Its disk may hold jobs that the voters do not know until it joins",
-                       fits.error().message));
-  }
-
   void wait_outside(const Error& why) {
     const Error refusal = error(Code::unavailable, "{} cannot join yet: {}", self.name, why.message);
-    if (!std::exchange(kept_out_, refusal)) {
-      probe("control.site_too_large");
-      spdlog::warn("{}", refusal.message);
-    }
+    if (!std::exchange(kept_out_, refusal)) spdlog::warn("{}", refusal.message);
     joined = false;
     // It may be listed at its former site, and its heartbeats would keep that entry live.
     if (const Member* old = registry.find(self.name); !old || !old->live || old->address != self.address)
@@ -398,13 +407,13 @@ class Membership::State {
     throw Failure(*awaited_upgrade_);
   }
 
-  // The lineage's stamp stands for all of etcd: a later format may keep things under other keys.
-  void check_format(const Entry& lineage_entry) {
-    if (lineage_entry.modified > 0 && format_of_record(lineage_entry.value) < kDataFormat) {
+  // The generation's stamp stands for all of etcd: a later format may keep things under other keys.
+  void check_format(const Entry& generation) {
+    if (generation.modified > 0 && format_of_record(generation.value) < kDataFormat) {
       format_is_ours_ = joined = false;
       await_upgrade();
     }
-    const auto known = unstamped(lineage_entry.value, "The cluster's etcd");
+    const auto known = unstamped(generation.value, "The cluster's etcd");
     if (known) return;
     refusal_ = known.error();
     joined = false;
@@ -430,15 +439,9 @@ class Membership::State {
     return write();
   }
 
-  // Apart from the heartbeat, which a slow disk must not delay.
-  void remember_registry() {
-    changed.wait([&] { return joined; });
-    lineage_tracker.remember_registry(timing.beat, [this] { return history.in_doubt(); });
-  }
-
   void count_latecomers() {
     for (;;) {
-      changed.wait([&] { return role_.mine() && !history.in_doubt() && registry.has_latecomers(); });
+      changed.wait([&] { return role_.mine() && history.current() != 0 && registry.has_latecomers(); });
       sleep_for(history.count_latecomers() ? timing.beat / 2 : kCountAgainAfter);
     }
   }
@@ -504,7 +507,7 @@ class Membership::State {
 
   KeyValue& etcd_;
   Disk& disk_;
-  const Index planned_workers_;
+  const Index planned_workers_, founding_workers_;
   FormatUpgrade upgrade_;
   ClusterClock clock_;
   CoordinatorRole role_;
@@ -517,7 +520,7 @@ class Membership::State {
   Revision seen_to_ = 0;
   std::vector<Entry> confirmed_facts_;
   Instant trust_glances_until_;
-  Term seen_term_ = 0;
+  ClusterId seen_cluster_ = 0;
   Instant beaten_at_;
   Instant joined_at_;
   Instant next_look_;
@@ -540,14 +543,13 @@ Membership::~Membership() = default;
 
 const Member& Membership::self() const { return state_->self; }
 const std::vector<std::string>& Membership::sites() const { return state_->sites; }
-const std::string& Membership::lineage() const { return state_->lineage_tracker.lineage(); }
-std::uint64_t Membership::endorsement() const { return state_->history.endorsement(); }
+Ballot Membership::generation() const { return state_->history.current(); }
 bool Membership::is_coordinator() const {
   const Quorum latest = quorum();
   return latest.coordinator == self().name && latest.check();
 }
 
-HistoryGuard& Membership::history() { return state_->history; }
+Generations& Membership::history() { return state_->history; }
 Quorum Membership::quorum() const { return state_->quorum(); }
 std::vector<std::string> Membership::joining() const { return state_->registry.joining(); }
 Index Membership::accounts_version() const { return state_->accounts_version; }
@@ -569,12 +571,10 @@ Status Membership::refresh() const {
 
 bool Membership::wait_until_informed() { return state_->wait_until_informed(); }
 
-bool Membership::wait_while_newcomer() {
-  constexpr Seconds kGlance{0.2};
-  const Seconds left = state_->lineage_tracker.newcomer_until() - now();
-  if (left <= Seconds(0)) return false;
-  sleep_for(std::min(left, kGlance));
-  return true;
+void Membership::keep_founding(const Founder::Restore& restore) { state_->keep_founding(restore); }
+
+Status Membership::found(const Orders& orders, const Founder::Restore& restore) {
+  return state_->founder.attempt(orders, restore);
 }
 
 Status Membership::confirm_sites() { return state_->confirm_sites(); }
@@ -590,7 +590,7 @@ Status Membership::set_draining(const std::string& worker, bool draining, const 
       if (check) check();
       record.set_draining(draining);
     };
-    state_->registry.edit(worker, change, also);
+    state_->edit_member(worker, change, also);
   });
 }
 
@@ -609,7 +609,7 @@ Status Membership::remove(const std::string& worker, const std::function<void()>
       record.set_removed(true);
       record.set_draining(false);
     };
-    state_->registry.edit(worker, change, also);
+    state_->edit_member(worker, change, also);
   });
 }
 

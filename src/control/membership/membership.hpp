@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/etcd/key_value.hpp"
+#include "control/membership/founding.hpp"
 #include "control/membership/quorum.hpp"
 #include "core/config.hpp"
 #include "core/directory.hpp"
@@ -14,12 +15,9 @@
 
 namespace farsolve::control {
 
-class HistoryGuard;
-
 // The registry as a quorum of the voters has it.
 struct MemberSnapshot {
   std::vector<Member> workers;
-  bool rebuilt = false;  // a worker has reported that it knew an earlier etcd, or this one is in doubt
 };
 
 // This worker's place in the cluster: its signs of life, its view of the others, and the coordinator's role.
@@ -39,7 +37,7 @@ class Membership final : public Directory {
   // The sorted names of the newcomers that work already, but do not count towards the minority that may be
   // lost.
   std::vector<std::string> joining() const;
-  HistoryGuard& history();
+  Generations& history();
 
   // Of the users' accounts in etcd, as of the latest look.
   Index accounts_version() const;
@@ -49,10 +47,6 @@ class Membership final : public Directory {
   // These wait in a fiber.
   // Returns true once the latest look at etcd is at most a few seconds old, and false if looks fail.
   bool wait_until_informed();
-  // A worker with an empty disk cannot tell a rebuilt etcd from a new one. This gives the others a failure
-  // timeout, from when it joined, to say which it is. Waits for a little of that, so that the caller can look
-  // again, and returns whether any was left.
-  bool wait_while_newcomer();
   // quorum() is seconds old, and while voters are being replaced, half of the sites can be a majority of the
   // rest. This fails with unavailable unless a majority of the sites answer now.
   Status confirm_sites();
@@ -78,10 +72,12 @@ class Membership final : public Directory {
   // Gives the role up, and stays out of the competition for long enough that another takes it.
   void stand_aside();
 
-  // Names the etcd cluster that accounts for everything on this worker's disk. Empty until it has joined.
-  const std::string& lineage() const;
-  // Names the stretch of etcd's history that is believed. Revisions from two of them cannot be compared.
-  std::uint64_t endorsement() const;
+  // Takes part in foundings from now on, and leads them whenever this worker has the coordinator's role.
+  [[noreturn]] void keep_founding(const Founder::Restore& restore);
+  // One attempt, for an operator.
+  Status found(const Orders& orders, const Founder::Restore& restore);
+  // The one that this worker has joined, or 0.
+  Ballot generation() const;
 
  private:
   class State;

@@ -1,6 +1,6 @@
 #include "control/membership/quorum.hpp"
 
-#include "control/etcd/lineage.hpp"
+#include "control/membership/generations.hpp"
 
 namespace farsolve::control {
 
@@ -26,8 +26,7 @@ Status Quorum::check() const {
                  "The voters are new. Start {} more workers, so that it is clear whether the cluster is too.",
                  founders_missing);
   }
-  if (recovering) return recovery_pending();
-  return doubt ? Status(*doubt) : Status();
+  return recovering ? Status(founding_pending()) : Status();
 }
 
 }  // namespace farsolve::control

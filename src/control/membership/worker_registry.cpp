@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "control/etcd/fenced_etcd.hpp"
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
@@ -38,6 +39,26 @@ bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) 
 
 const Transaction::Put kTellEveryone{kRegistryKey, ""};
 
+// Until etcd has the record that `wanted` makes of each of the roster's and of the listed one, if there is any.
+using Wanted = std::function<pb::WorkerRecord(const std::string& name, const WorkerRow& listed)>;
+void rewrite_rows(KeyValue& etcd, const Roster& roster, const Wanted& wanted) {
+  for (Transaction transaction;;) {
+    transaction.reads = {{kWorkers.all()}};
+    WorkerRows rows = rows_in(etcd.commit(transaction).value().reads[0]);
+    transaction = {.puts = {kTellEveryone}};
+    for (const std::string& name : std::views::keys(roster)) {
+      const WorkerRow& listed = rows[name];
+      const std::string record = wanted(name, listed).SerializeAsString();
+      if (record == listed.record.SerializeAsString()) continue;
+      transaction.conditions.push_back({kWorkers.key(name), listed.modified});
+      transaction.puts.push_back({kWorkers.key(name), record});
+      if (std::ssize(transaction.conditions) == WorkerRegistry::kMarksAtOnce) break;
+    }
+    if (transaction.conditions.empty()) return;
+    probe("control.registry_restored");
+  }
+}
+
 }  // namespace
 
 pb::WorkerRecord record_of(const Member& member) {
@@ -49,6 +70,46 @@ pb::WorkerRecord record_of(const Member& member) {
   record.set_memory(member.memory);
   record.set_disk_total(member.disk_total);
   return record;
+}
+
+WorkerRows rows_in(const std::vector<Entry>& entries) {
+  WorkerRows rows;
+  for (const Entry& entry : entries)
+    rows[kWorkers.name(entry)] = {decode<pb::WorkerRecord>(entry), entry.modified, entry.created};
+  return rows;
+}
+
+std::set<std::string> live_among(const WorkerRows& rows) {
+  std::set<std::string> names;
+  for (const auto& [name, row] : rows) {
+    if (!row.record.down() && !row.record.removed()) names.insert(name);
+  }
+  return names;
+}
+
+Roster roster_of(const WorkerRows& rows, const Entry& counted) {
+  const std::set<std::string> latecomers = latecomers_among(rows, counted);
+  Roster roster;
+  for (const auto& [name, row] : rows) {
+    if (row.modified == 0) continue;
+    pb::WorkerRecord& record = roster[name] = row.record;
+    record.clear_disk_free(), record.clear_disk_mark(), record.clear_half_cut();
+    record.set_down(true);
+    if (latecomers.contains(name)) record.set_joining(true);
+  }
+  return roster;
+}
+
+void impose_roster(KeyValue& etcd, const Roster& roster, const std::set<std::string>& revived) {
+  rewrite_rows(etcd, roster, [&](const std::string& name, const WorkerRow& listed) {
+    const pb::WorkerRecord& wanted = roster.at(name);
+    pb::WorkerRecord record = listed.modified == 0 ? wanted : listed.record;
+    record.set_given_up(wanted.given_up()), record.set_removed(wanted.removed());
+    record.set_draining(wanted.draining()), record.set_joining(wanted.joining());
+    if (wanted.removed() || revived.contains(name)) record.set_down(wanted.removed());
+    return record;
+  });
+  etcd.commit({.puts = {{kCountedKey, std::to_string(roster.size())}}}).value();
 }
 
 Index plan_of(const WorkerRows& rows) {
@@ -98,6 +159,7 @@ void WorkerRegistry::refresh(Revision members, Revision disks) {
   const Index forgotten = times_forgotten_;
   Outcome seen = etcd_.peek(reads).value();
   if (seen.revision < members) seen = etcd_.commit({.reads = reads}).value();
+  follow(seen.cluster);
   if (forgotten != times_forgotten_) return read_all();  // these are changes to rows that are gone
   has_stand_ins_ = false;
   absorb(seen.reads[0]);
@@ -120,20 +182,36 @@ void WorkerRegistry::read_all() {
   absorb(seen.reads[0]);
 }
 
-void WorkerRegistry::restore(const pb::RememberedWorkers& workers) {
-  for (;;) {
-    const Outcome seen = etcd_.commit({.reads = {{kWorkers.all()}}}).value();
-    std::set<std::string> listed;
-    for (const Entry& entry : seen.reads[0]) listed.insert(kWorkers.name(entry));
-    Transaction transaction{.puts = {kTellEveryone}};
-    for (int i = 0; i < workers.names_size() && std::ssize(transaction.conditions) < kMarksAtOnce; ++i) {
-      if (listed.contains(workers.names(i))) continue;
-      transaction.conditions.push_back({kWorkers.key(workers.names(i)), 0});
-      transaction.puts.push_back({kWorkers.key(workers.names(i)), workers.records(i).SerializeAsString()});
-    }
-    if (transaction.conditions.empty()) return;
-    if (etcd_.commit(transaction).value().held) probe("control.registry_restored");
+void WorkerRegistry::follow(ClusterId cluster) {
+  if (const ClusterId earlier = std::exchange(cluster_, cluster); earlier != 0 && earlier != cluster) forget();
+}
+
+std::pair<Roster, Revision> WorkerRegistry::roster(ClusterId cluster, Revision at_least) {
+  const auto is_ahead = [&](const auto& row) { return row.second.modified > complete_to_; };
+  for (bool hint = true; cluster_ == cluster; hint = false) {
+    if (complete_to_ >= at_least && std::ranges::none_of(rows_, is_ahead))
+      return {roster_of(rows_, counted_), complete_to_};
+    const Index forgotten = times_forgotten_;
+    const Outcome seen = ask({.reads = {{.range = kWorkers.all(), .modified_after = complete_to_}}}, hint);
+    if (forgotten != times_forgotten_) continue;
+    has_stand_ins_ = false;
+    absorb(seen.reads[0]);
+    complete_to_ = std::max(complete_to_, seen.revision);
   }
+  throw Failure(generation_ended());
+}
+
+void WorkerRegistry::restore(const Roster& roster) {
+  rewrite_rows(etcd_, roster, [&](const std::string& name, const WorkerRow& listed) {
+    return listed.modified == 0 && !roster.at(name).removed() ? roster.at(name) : listed.record;
+  });
+  read_all();
+}
+
+void list_as_given_up(KeyValue& etcd, const Member& self) {
+  pb::WorkerRecord record = record_of(self);
+  record.set_down(true), record.set_removed(true), record.set_given_up(true);
+  rewrite_rows(etcd, {{self.name, record}}, [&](const std::string&, const WorkerRow&) { return record; });
 }
 
 Status WorkerRegistry::check_room_for(const Member& self) const {
@@ -217,7 +295,9 @@ Outcome WorkerRegistry::ask(const Transaction& transaction, bool hint) {
   for (;;) {
     const Index forgotten = times_forgotten_;
     const Outcome seen = (hint ? etcd_.peek(transaction.reads) : etcd_.commit(transaction)).value();
+    follow(seen.cluster);
     if (forgotten == times_forgotten_) return seen;
+    if (!transaction.puts.empty()) throw Failure(generation_ended());
   }
 }
 

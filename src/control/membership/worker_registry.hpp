@@ -22,9 +22,20 @@ struct WorkerRow {
 };
 using WorkerRows = std::map<std::string, WorkerRow>;  // by name, with the removed ones
 
+WorkerRows rows_in(const std::vector<Entry>& entries);
+std::set<std::string> live_among(const WorkerRows& rows);
+
+// What the workers' disks keep of the rows: not what changes by itself. All are down, and latecomers joining.
+using Roster = std::map<std::string, pb::WorkerRecord>;
+Roster roster_of(const WorkerRows& rows, const Entry& counted);
+// Makes etcd agree with it on who is a member, and lists the `revived` as live. Throws Failure.
+void impose_roster(KeyValue& etcd, const Roster& roster, const std::set<std::string>& revived);
+// With its address, so that it can be imported. Throws Failure.
+void list_as_given_up(KeyValue& etcd, const Member& self);
+
 // That of the first worker. Until the first job, so many count as witnesses as soon as they are listed.
 Index plan_of(const WorkerRows& rows);
-// Those that came before the first job and beyond the plan, and that no bookmark follows yet. `counted` is
+// Those that came before the first job and beyond the plan, and that are not counted yet. `counted` is
 // the entry at kCountedKey.
 std::set<std::string> latecomers_among(const WorkerRows& rows, const Entry& counted);
 
@@ -43,7 +54,8 @@ class WorkerRegistry {
   std::vector<std::string> joining() const;
   bool has_latecomers() const { return !latecomers_among(rows_, counted_).empty(); }
   // The entry at kCountedKey.
-  void observe_counted(const Entry& counted) { counted_ = counted; }
+  void observe_counted(const Entry& counted) { version_ += std::exchange(counted_, counted) != counted; }
+  bool is_given_up(const std::string& name) const { return rows_.contains(name) && rows_.at(name).record.given_up(); }
   // When a worker of this site last said that it is half cut, of those that still do. Zero if none does.
   Revision half_cut_at(const std::string& site) const;
   // Rises whenever workers() may have changed.
@@ -55,8 +67,12 @@ class WorkerRegistry {
   void read_all();
   // Starts afresh, for another etcd. The old workers() stand in until that has been read.
   void forget();
-  // Lists those of `workers` that etcd has never heard of.
-  void restore(const pb::RememberedWorkers& workers);
+  // Does that if the rows are from another.
+  void follow(ClusterId cluster);
+  // As that cluster had it at one revision, which is returned too, and is at least the given one.
+  std::pair<Roster, Revision> roster(ClusterId cluster, Revision at_least);
+  // Lists the members that etcd has never heard of.
+  void restore(const Roster& roster);
   // Whether `self` would leave its site small enough.
   Status check_room_for(const Member& self) const;
   // Makes the record of `self` say that it is live, and what it has. It is listed as joining if it
@@ -77,6 +93,7 @@ class WorkerRegistry {
   void absorb(const std::vector<Entry>& entries);
 
   KeyValue& etcd_;
+  ClusterId cluster_ = 0;
   WorkerRows rows_;
   Entry counted_;
   std::vector<Member> workers_;

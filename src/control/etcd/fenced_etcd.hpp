@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+
+#include "control/etcd/key_value.hpp"
+
+namespace farsolve::control {
+
+// Names an attempt to found a generation, and the generation if it succeeds. The upper half counts the
+// attempts, and the lower half is random.
+using Ballot = std::uint64_t;
+
+constexpr Index number_of(Ballot ballot) { return Index(ballot >> 32); }
+
+// A key that is named for a ballot. Whoever ends the attempt or the generation changes it.
+struct Fence {
+  ClusterId cluster = 0;
+  Ballot ballot = 0;
+  Revision revision = 0;
+
+  std::string key() const;
+  Transaction::Condition condition() const { return {key(), revision}; }
+  // What etcd itself calls a revision that a FencedEtcd has returned. Negative if that was behind another fence.
+  Revision raw(Revision fenced) const;
+};
+
+// etcd for as long as a fence stands. Afterwards its calls fail with unavailable, and write nothing.
+// Its revisions contain the ballot's number. So they rise from one generation to the next, and no condition
+// that was read in one holds in another.
+class FencedEtcd final : public KeyValue {
+ public:
+  // `fence` is asked at each call. It may throw Failure, and may wait if it is told to.
+  FencedEtcd(KeyValue& etcd, std::function<Fence(bool may_wait)> fence) : etcd_(etcd), fence_(std::move(fence)) {}
+  FencedEtcd(KeyValue& etcd, const Fence& fence) : FencedEtcd(etcd, [fence](bool) { return fence; }) {}
+
+  Result<Outcome> commit(const Transaction& transaction) override;
+  Result<Outcome> peek(const std::vector<Read>& reads) override;
+  Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) override;
+  std::vector<std::string> reachable_voters() override { return etcd_.reachable_voters(); }
+  bool reaches_sites(Index count) override { return etcd_.reaches_sites(count); }
+  void set_crowded(bool crowded) override { etcd_.set_crowded(crowded); }
+
+ private:
+  KeyValue& etcd_;
+  const std::function<Fence(bool)> fence_;
+};
+
+Error generation_ended();
+
+}  // namespace farsolve::control

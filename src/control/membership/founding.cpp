@@ -1,0 +1,267 @@
+#include "control/membership/founding.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "control/etcd/keys.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Seconds kTimeToAnswer{1}, kTimeToSave{10};
+// Enough workers know all that a covered fault leaves. The others may only be slow to start, and would make up
+// for more than that, as current hints do.
+constexpr Seconds kPatienceWithHints{2}, kPatienceWithoutHints{30};
+constexpr int kItemsPerKey = 64 * 1024;
+
+Names names_in(const Answers& answers) {
+  const auto names = std::views::keys(answers);
+  return {names.begin(), names.end()};
+}
+
+// Those that have yet to be carried out. A generation that is founded waits for nobody, so nothing is forced.
+Orders remaining(Orders orders, const WorkerRows& listed, bool is_founded) {
+  for (const Names& names : {orders.without, orders.imports}) {
+    for (const std::string& name : names) {
+      if (is_founded && !listed.contains(name)) throw Failure(error(Code::not_found, "There is no worker {}.", name));
+    }
+  }
+  std::erase_if(orders.imports,
+                [&](const auto& name) { return !listed.contains(name) || !listed.at(name).record.given_up(); });
+  if (!is_founded) return orders;
+  orders.force = false;
+  std::erase_if(orders.without, [&](const std::string& name) {
+    return listed.at(name).record.removed() || !listed.at(name).record.down();
+  });
+  return orders;
+}
+
+// All keys but those that say who is there, and how fast.
+std::vector<KeyRange> keys_of_a_history() {
+  std::vector<KeyRange> kept{kBeats.all(),   kCluster.all(), kFences.all(), kWorkers.all(),
+                             kReceipts.all(), kExpiries.all(), KeyRange::under("voter/")};
+  for (const char* key : {kDamagedKey, kEpochKey, kCorrectionsKey, kCalibrationKey}) kept.push_back(KeyRange::only(key));
+  std::ranges::sort(kept, {}, &KeyRange::begin);
+  std::vector<KeyRange> others{KeyRange::only(kAccountsVersionKey)};
+  std::string from = "\x01";
+  for (const KeyRange& range : kept) others.push_back({std::exchange(from, range.end), range.begin});
+  others.push_back({from, "\x7f"});
+  return others;
+}
+
+void write_root(KeyValue& etcd, const pb::Root& root) {
+  for (int first = 0; first < root.items_size(); first += kItemsPerKey) {
+    pb::Root part;
+    part.mutable_items()->Add(root.items().begin() + first,
+                              root.items().begin() + std::min(root.items_size(), first + kItemsPerKey));
+    etcd.commit({.puts = {{fmt::format("{}{:08x}", root_prefix(last_of(root.line())), first), encode(part)}}}).value();
+  }
+}
+
+}  // namespace
+
+bool Inheritance::counts(Ballot written_in, std::uint64_t item) const {
+  const Ballot base = last_of(earlier.line());
+  return written_in == base || (written_in > base && std::ranges::count(line, written_in) > 0) ||
+         std::ranges::binary_search(earlier.items(), item);
+}
+
+struct Founder::Claim {
+  pb::Generation generation;
+  Fence fence;
+};
+
+Founder::Founder(Rpc& rpc, KeyValue& etcd, Generations& generations, WorkerRegistry& registry, std::string self,
+                 Index sites, Index founding_workers)
+    : rpc_(rpc),
+      etcd_(etcd),
+      generations_(generations),
+      registry_(registry),
+      self_(std::move(self)),
+      sites_(sites),
+      founding_workers_(founding_workers) {}
+
+Status Founder::attempt(const Orders& given, const Restore& restore) {
+  return capture([&] {
+    const auto turn = turn_.acquire();
+    const std::vector<Read> reads{{KeyRange::only(kGenerationKey)}, {kFences.all()}, {kWorkers.all()}, {kJobs.all(), 1}};
+    const Outcome seen = etcd_.commit({.reads = reads}).value();
+    const bool is_founded = is_founded_on(seen.cluster, generation_in(seen.single(0)));
+    const Orders orders = remaining(given, rows_in(seen.reads[2]), is_founded);
+    if (is_founded && orders.empty()) return;
+
+    const Survey heard = survey(seen, orders);
+    const FoundingPlan plan = plan_founding(heard, orders, founding_workers_).value();
+    if (orders.empty()) wait_for_the_absent(heard, plan);
+    if (!etcd_.reaches_sites(sites_ / 2 + 1))
+      throw Failure(error(Code::unavailable, "This worker cannot reach voters at most sites."));
+
+    is_founding_ = true;
+    const std::shared_ptr<void> ending(nullptr, [this](void*) { is_founding_ = false; });
+    const Status founded = capture([&] { found(claim(seen, heard), heard, plan, orders, restore); });
+    if (!founded && founded.error().code == Code::corrupt) damaged_ = seen.cluster;
+    founded.value();
+    damaged_ = 0;
+  });
+}
+
+template <class Request>
+Answers Founder::ask(const Roster& roster, const Names& names, const Request& request, Seconds timeout) {
+  timeout += first_contact(std::ssize(roster));
+  const Instant began = now();
+  Answers answers;
+  Scope calls;
+  for (const std::string& name : names) {
+    calls.spawn([&] {
+      auto reply = rpc_.call<pb::StandingShown>(roster.at(name).address(), request, timeout);
+      if (reply && reply->message.name() == name) answers[name] = std::move(reply->message);
+    });
+  }
+  calls.join();
+  // If this worker was frozen, the others' silence means nothing, and must not get them given up.
+  if (now() - began > timeout + kTimeToAnswer) throw Failure(generation_ended());
+  return answers;
+}
+
+Survey Founder::survey(const Outcome& seen, const Orders& orders) {
+  Survey survey;
+  survey.cluster = seen.cluster;
+  survey.generation = generation_in(seen.single(0));
+  survey.listed = rows_in(seen.reads[2]);
+  survey.lists_jobs = !seen.reads[3].empty();
+  const Roster roster = roster_of(survey.listed, {});
+  Names asked = Electorate(roster).all_but({});
+  asked.insert(orders.imports.begin(), orders.imports.end());
+  // A pause of a few seconds gets nobody given up.
+  survey.answers = ask(roster, asked, pb::ShowStanding(), orders.empty() ? kTimeToAnswer : 4 * kTimeToAnswer);
+
+  std::string knows_most;
+  for (const auto& [name, answer] : survey.answers) {
+    if (answer.is_founding() && name == survey.generation.founder() && survey.generation.cluster() == seen.cluster)
+      throw Failure(error(Code::unavailable, "{} is restoring the jobs. Try again.", name));
+    if (!orders.imports.contains(name) && is_later(answer.standing(), survey.latest))
+      knows_most = name, survey.latest = answer.standing();
+  }
+  for (const std::string& name : orders.imports) {
+    if (!survey.answers.contains(name) || survey.answers.at(name).cluster() != seen.cluster)
+      throw Failure(error(Code::unavailable, "{} does not answer. Start it, so that it can be imported.", name));
+  }
+  if (!knows_most.empty()) {
+    pb::ShowStanding request;
+    request.set_whole(true);
+    const pb::Standing whole = ask(roster, {knows_most}, request, kTimeToSave)[knows_most].standing();
+    if (is_later(survey.latest, whole)) throw Failure(error(Code::unavailable, "{} does not answer", knows_most));
+    survey.latest = whole;
+  }
+  survey.hints_are_current = judge_hints(survey);
+  return survey;
+}
+
+bool Founder::judge_hints(const Survey& survey) {
+  const Ballot hinted = last_of(survey.generation.line());
+  if (survey.cluster == damaged_ || hinted < last_of(survey.latest.root().line())) return false;
+  if (hinted != 0) return descends_from(survey.generation.line(), survey.latest.joined());
+  // Data formats 1 and 2 kept shares in etcd alone, so their keys must not lack a decision.
+  if (survey.generation.unreconciled_size() > 0) return false;
+  if (survey.latest.bookmark().empty()) return true;
+  const Read bookmark{KeyRange::only("bookmark/" + survey.latest.bookmark())};
+  return etcd_.commit({.reads = {bookmark}}).value().single(0).modified != 0;
+}
+
+void Founder::wait_for_the_absent(const Survey& survey, const FoundingPlan& plan) {
+  if (enough_since_.first != survey.cluster) enough_since_ = {survey.cluster, now()};
+  const Seconds patience = survey.hints_are_current ? kPatienceWithHints : kPatienceWithoutHints;
+  if (plan.absent.empty() || now() >= enough_since_.second + patience) return;
+  throw Failure(error(Code::unavailable, "recovery waits up to {:.0f} s for {}", patience.count(),
+                      fmt::join(plan.absent, ", ")));
+}
+
+Founder::Claim Founder::claim(const Outcome& seen, const Survey& survey) {
+  Ballot highest = survey.generation.ballot();
+  for (const auto& [name, answer] : survey.answers) highest = std::max(highest, answer.standing().promise());
+  const Ballot ballot = Ballot(number_of(highest) + 1) << 32 | this_runtime().random() >> 32;
+  Claim claim{{}, {survey.cluster, ballot}};
+  claim.generation.set_cluster(survey.cluster);
+  claim.generation.set_ballot(ballot);
+  claim.generation.set_founder(self_);
+  if (survey.hints_are_current) *claim.generation.mutable_line() = survey.generation.line();
+
+  Transaction transaction{.conditions = {{kGenerationKey, seen.single(0).modified}},
+                          .puts = {{kGenerationKey, encode(claim.generation)}, {claim.fence.key(), ""}},
+                          .reads = {{KeyRange::only(claim.fence.key())}}};
+  if (!survey.hints_are_current) transaction.erasures = keys_of_a_history();
+  transaction.erasures.push_back(kRoot.all());
+  for (const Entry& fence : seen.reads[1]) {
+    transaction.conditions.push_back({fence.key, fence.modified});
+    transaction.erasures.push_back(KeyRange::only(fence.key));
+  }
+  const Outcome claimed = etcd_.commit(transaction).value();
+  claim.fence.revision = claimed.single(0).modified;
+  if (claimed.cluster != survey.cluster || claim.fence.revision == 0) throw Failure(generation_ended());
+  probe(survey.hints_are_current ? "control.hints_kept" : "control.hints_dropped");
+  return claim;
+}
+
+void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan, const Orders& orders,
+                    const Restore& restore) {
+  auto& [generation, fence] = claim;
+  FencedEtcd etcd(etcd_, fence);
+
+  pb::Promise promise;
+  promise.set_cluster(fence.cluster);
+  promise.set_ballot(fence.ballot);
+  promise.set_cluster_is_new(plan.cluster_is_new);
+  const Answers promises = ask(plan.roster, plan.witnesses, promise, kTimeToSave);
+  const Names witnesses = names_in(promises);
+  for (const auto& [name, answer] : promises) {
+    const bool has_forgotten = is_later(survey.answers.at(name).standing(), answer.standing());
+    if (has_forgotten || (!orders.imports.contains(name) && is_later(answer.standing(), survey.latest)))
+      throw Failure(generation_ended());
+  }
+  if (!plan.can_promise(witnesses) || !std::ranges::includes(witnesses, orders.imports))
+    throw Failure(error(Code::unavailable, "only {} workers could save a promise", witnesses.size()));
+
+  pb::AcceptRoot proposal;
+  *proposal.mutable_roster() = saved_roster(plan.roster, 0);
+  pb::Root& root = *proposal.mutable_root();
+  Line& line = *root.mutable_line() = survey.hints_are_current ? generation.line() : survey.latest.root().line();
+  require(last_of(line) < fence.ballot, "a line of generations rises");
+  if (!plan.cluster_is_new) {
+    impose_roster(etcd, plan.roster, orders.imports);
+    registry_.read_all();
+    const auto items = restore(
+        {etcd, fence.ballot, {witnesses.begin(), witnesses.end()}, orders.imports, survey.latest.root(), line});
+    root.mutable_items()->Add(items.begin(), items.end());
+  }
+  for (const auto& [name, record] : plan.roster) {
+    if (!record.given_up()) root.add_items(item_of_worker(name));
+  }
+  std::ranges::sort(*root.mutable_items());
+  line.Add(fence.ballot);
+  if (line.size() > kLongestLine) line.erase(line.begin());
+  write_root(etcd, root);
+  // Before any worker has the root, so that the keys are still current hints if this founding stops here.
+  *generation.mutable_line() = line;
+  etcd.commit({.puts = {{kGenerationKey, encode(generation)}}}).value();
+
+  const Names keepers = names_in(ask(plan.roster, witnesses, proposal, kTimeToSave));
+  if (!Electorate(plan.electors).can_found(keepers) || !std::ranges::includes(keepers, orders.imports))
+    throw Failure(error(Code::unavailable, "only {} workers could save the list of the records", keepers.size()));
+
+  generation.set_founded(true);
+  const Transaction declare{.conditions = {fence.condition()},
+                            .puts = {{kGenerationKey, encode(generation)}, {fence.key(), ""}},
+                            .reads = {{KeyRange::only(kGenerationKey)}}};
+  const Outcome declared = etcd_.commit(declare).value();
+  if (declared.cluster != fence.cluster || declared.single(0).value != declare.puts[0].value)
+    throw Failure(generation_ended());
+  probe(plan.cluster_is_new ? "control.cluster_founded" : "control.generation_founded");
+  spdlog::info("Generation {} is founded, with {} workers", number_of(fence.ballot), keepers.size());
+  generations_.announce(fence.ballot);
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "control/membership/electorate.hpp"
+#include "control/membership/standing.hpp"
+
+// Whether a generation can be founded, on what, and with whom. No I/O.
+namespace farsolve::control {
+
+// What the operator allows with `farsolve recover`.
+struct Orders {
+  Names without = {};  // are given up, unless they answer
+  bool force = false;  // so are all that do not answer, and all that nobody remembers
+  Names imports = {};  // were given up, and are taken in with their records
+
+  bool empty() const { return without.empty() && !force && imports.empty(); }
+};
+
+using Answers = std::map<std::string, pb::StandingShown>;
+
+// What a founder has heard before it changes anything.
+struct Survey {
+  ClusterId cluster = 0;
+  pb::Generation generation;  // in etcd
+  WorkerRows listed;
+  bool lists_jobs = false;
+  Answers answers;
+  pb::Standing latest;  // of the answers, but not of an import; whole
+  // etcd's keys are a part of the history of `latest`'s generation, or of a later one.
+  bool hints_are_current = false;
+};
+
+// By its root, and then by its roster.
+bool is_later(const pb::Standing& one, const pb::Standing& other);
+
+struct FoundingPlan {
+  bool can_promise(const Names& some) const;
+
+  bool cluster_is_new = false;
+  Names witnesses;  // are asked for their promises and their records
+  Names intact;     // those of them that can have forgotten nothing, for all that is known
+  Names absent;     // and not given up
+  Roster electors;  // whose promises and acceptances count
+  bool needs_all_intact = false;
+  Roster roster;  // of the new generation
+};
+
+// Fails with unavailable, and says who is missing.
+Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, Index founding_workers);
+
+}  // namespace farsolve::control

@@ -1,0 +1,279 @@
+#include "control/membership/generations.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "control/etcd/keys.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Seconds kPatience{4};  // of a call, without a generation
+constexpr Seconds kTimeoutWithWorker{4};
+
+pb::Root read_root(KeyValue& etcd, const Line& line) {
+  pb::Root root;
+  *root.mutable_line() = line;
+  for (KeyRange rest = KeyRange::under(root_prefix(last_of(line)));;) {
+    const Outcome page = etcd.peek({{rest, 2}}).value();
+    for (const Entry& part : page.reads[0]) root.MergeFrom(decode<pb::Root>(part));
+    if (page.reads[0].size() < 2) return root;
+    rest.begin = KeyRange::only(page.reads[0].back().key).end;
+  }
+}
+
+}  // namespace
+
+pb::Generation generation_in(const Entry& entry) {
+  pb::Generation generation;
+  if (!parse_bounded(unstamped(entry.value, "The cluster's etcd").value(), generation)) generation.Clear();
+  return generation;
+}
+
+Error founding_pending() {
+  return error(Code::unavailable,
+               "The voters have started anew, and do not know all the jobs yet. Work resumes by itself once most "
+               "workers are back with their disks. `farsolve recover` names those that are missing.");
+}
+
+Generations::Generations(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, WorkerRegistry& registry,
+                         const Member& self, Signal& changed)
+    : rpc_(rpc),
+      etcd_(etcd),
+      registry_(registry),
+      self_(self),
+      changed_(changed),
+      file_(disk),
+      believed_(etcd, [this](bool may_wait) { return fence(may_wait); }),
+      calls_(runtime) {
+  services_.push_back(rpc.serve<pb::ConfirmGeneration, pb::StandingShown>(
+      [this](const auto& request, Buffer) { return confirm(request), shown(); }));
+}
+
+void Generations::take_part_in_foundings(std::function<bool()> is_founding) {
+  is_founding_ = std::move(is_founding);
+  services_.push_back(rpc_.serve<pb::ShowStanding, pb::StandingShown>(
+      [this](const auto& request, Buffer) { return shown(request.whole()); }));
+  services_.push_back(rpc_.serve<pb::Promise, pb::StandingShown>(
+      [this](const auto& request, Buffer) { return promise(request), shown(); }));
+  services_.push_back(rpc_.serve<pb::AcceptRoot, pb::StandingShown>(
+      [this](const auto& request, Buffer) { return accept(request), shown(); }));
+}
+
+Fence Generations::fence(bool may_wait) {
+  if (may_wait) changed_.wait_for(kPatience, [&] { return current() != 0; });
+  if (current() != 0) return fence_;
+  if (awaits_founding()) throw Failure(founding_pending());
+  throw Failure(error(Code::unavailable, "The voters have no quorum that this worker can reach. Try again later."));
+}
+
+void Generations::set_fence(const Fence& fence) {
+  if (std::exchange(fence_, fence).ballot != fence.ballot) changed_.notify();
+}
+
+void Generations::follow(const Entry& entry, ClusterId cluster) {
+  const auto turn = following_.acquire();
+  disk_has_past_ = has_past(file_.get());
+  if (cluster == cluster_ && entry.modified < seen_at_) return;
+  const pb::Generation generation = generation_in(entry);
+  cluster_ = cluster, seen_at_ = entry.modified, is_founded_ = is_founded_on(cluster, generation);
+  registry_.follow(cluster);
+  if (is_founded_ && (generation.ballot() == current() || generation.ballot() == refused_by_)) return;
+  set_fence({});
+  refused_by_ = 0;
+  if (is_founded_) return join(generation, {cluster, generation.ballot(), entry.modified});
+  // Before this worker is listed, so that a founder who asks it also knows whom else to ask.
+  if (told_of_roster_ != cluster && disk_has_past_) registry_.restore(roster_in(file_.get().roster()));
+  told_of_roster_ = cluster;
+}
+
+void Generations::join(const pb::Generation& generation, const Fence& fence) {
+  pb::Standing& own = file_.get();
+  if (last_of(own.root().line()) != fence.ballot) {
+    FencedEtcd etcd(etcd_, fence);
+    const pb::Root root = read_root(etcd, generation.line());
+    validate(last_of(root.line()) == fence.ballot, "a generation is the last of its line");
+    if (is_stranger_to(root)) {
+      probe("control.disk_refused");
+      list_as_given_up(etcd, self_);
+      refused_by_ = fence.ballot;
+      return;
+    }
+    const auto [roster, revision] = registry_.roster(fence.cluster, fence.revision);
+    if (own.promise() <= fence.ballot) take_root(root, saved_roster(roster, revision));
+  }
+  if (own.promise() > fence.ballot) {
+    // Its founder has gone, or this changes nothing. Only a still later generation can have this worker again.
+    probe("control.generation_outbid");
+    pb::Generation ended = generation;
+    ended.set_founded(false), ended.set_ballot(own.promise());
+    etcd_.commit({.conditions = {fence.condition()}, .puts = {{kGenerationKey, encode(ended)}, {fence.key(), ""}}})
+        .value();
+    return;
+  }
+  own.set_joined(fence.ballot);
+  calls_.spawn([this] { std::ignore = file_.save(); });  // a slow or full disk must not keep the worker out
+  set_fence(fence);
+}
+
+// A newcomer that no root names has lost nothing by that: what it holds, the others hold without it.
+bool Generations::is_stranger_to(const pb::Root& root) {
+  const pb::Standing& own = file_.get();
+  if (!descends_from(root.line(), own.joined())) return true;
+  const Roster roster = roster_in(own.roster());
+  return roster.contains(self_.name) && !roster.at(self_.name).joining() && !roster.at(self_.name).given_up() &&
+         !std::ranges::binary_search(root.items(), item_of_worker(self_.name));
+}
+
+Status Generations::check_may_join() {
+  if (refused_by_ == 0 && (current() != 0 || !disk_has_past_ || !registry_.is_given_up(self_.name))) return {};
+  return error(Code::conflict,
+               "the cluster has gone on without its disk. Run `farsolve recover --import {}` to take in the jobs "
+               "that it holds, or start it with an empty data folder",
+               self_.name);
+}
+
+void Generations::take_root(const pb::Root& root, const pb::Roster& roster) {
+  pb::Standing& own = file_.get();
+  const Ballot ballot = last_of(root.line());
+  require(ballot >= own.promise(), "a worker takes no root from before its promise");
+  pb::Standing next;
+  next.set_promise(ballot);
+  if (descends_from(root.line(), own.joined())) next.set_joined(own.joined());
+  *next.mutable_root() = root;
+  *next.mutable_roster() = roster;
+  own = std::move(next);
+  disk_has_past_ = true;
+}
+
+void Generations::note_roster(Revision at_least) {
+  const Fence fence = fence_;
+  if (fence.ballot == 0) return;
+  const auto [roster, revision] = registry_.roster(fence.cluster, std::max(at_least, fence.revision));
+  pb::Roster latest = saved_roster(roster, revision);
+  if (current() != fence.ballot) return;
+  pb::Standing& own = file_.get();
+  require(last_of(own.root().line()) == current(), "a worker has the root of the generation that it works in");
+  if (latest.workers().SerializeAsString() != own.roster().workers().SerializeAsString())
+    *own.mutable_roster() = std::move(latest);
+}
+
+void Generations::keep_saving(Seconds interval) {
+  for (Index noted = -1;; sleep_for(interval)) {
+    const Index version = registry_.version();
+    if (current() != 0 && noted != version && capture([&] { note_roster(0); })) noted = version;
+    std::ignore = capture([&] { file_.save().value(); });
+  }
+}
+
+Status Generations::anchor(const std::string& key, const std::function<bool(const Entry&)>& is_decided,
+                           const Store& store) {
+  return capture([&] {
+    const Fence fence = this->fence(true);
+    FencedEtcd etcd(etcd_, fence);
+    const std::vector<Read> reads{
+        {KeyRange::only(key)}, {kWorkers.all()}, {KeyRange::only(kCountedKey)}, {KeyRange::only(kRegistryKey)}};
+    const Outcome seen = etcd.commit({.reads = reads}).value();
+    if (!is_decided(seen.single(0))) throw Failure(generation_ended());
+    if (store) store(fence.ballot, seen.single(0));
+
+    pb::ConfirmGeneration request;
+    request.set_generation(fence.ballot);
+    request.set_roster_revision(fence.raw(seen.single(3).modified));
+    const WorkerRows rows = rows_in(seen.reads[1]);
+    // A disk that was rolled back has forgotten its promise, but voters that have started anew confirm nothing.
+    side_by_side([&] { gather_confirmations(request, roster_of(rows, seen.single(2)), live_among(rows)); },
+                 [&] { etcd.commit({}).value(); });
+  });
+}
+
+void Generations::gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster,
+                                       const Names& live) {
+  const Electorate electorate(roster);
+  Names loyal;
+  std::size_t ended = 0;
+  Signal answered;
+  Scope calls;
+  for (const std::string& name : live) {
+    calls.spawn([&] {
+      const auto reply = rpc_.call<pb::StandingShown>(roster.at(name).address(), request, kTimeoutWithWorker);
+      if (reply) loyal.insert(reply->message.name());
+      ++ended;
+      answered.notify();
+    });
+  }
+  answered.wait([&] {
+    return ended == live.size() || (2 * loyal.size() >= live.size() && electorate.check_can_confirm(loyal));
+  });
+  electorate.check_can_confirm(loyal).value();
+}
+
+void Generations::announce(Ballot generation) {
+  pb::ConfirmGeneration request;
+  request.set_generation(generation);
+  for (const Member& worker : registry_.workers()) {
+    if (!worker.live) continue;
+    calls_.spawn([this, request, address = worker.address] {
+      std::ignore = rpc_.call<pb::StandingShown>(address, request, kTimeoutWithWorker);
+    });
+  }
+}
+
+Status Generations::count_latecomers() {
+  return capture([&] {
+    const Outcome seen = believed_.commit({.reads = {{kWorkers.all()}, {KeyRange::only(kCountedKey)}}}).value();
+    const Index listed = std::ssize(seen.reads[0]);
+    if (listed == 0 || listed <= std::atoll(seen.single(1).value.c_str())) return;
+    const Entry last = std::ranges::max(seen.reads[0], {}, &Entry::created);
+    anchor(last.key, [&](const Entry& entry) { return entry.created == last.created; }).value();
+    const Transaction count{.conditions = {{kCountedKey, seen.single(1).modified}},
+                            .puts = {{kCountedKey, std::to_string(listed)}}};
+    if (believed_.commit(count).value().held) probe("control.latecomers_counted");
+  });
+}
+
+// A worker that has restarted confirms nothing before the voters have shown it the generation.
+void Generations::confirm(const pb::ConfirmGeneration& request) {
+  const std::vector<Read> reads{{KeyRange::only(kGenerationKey)}};
+  for (const bool hint : {true, false}) {
+    if (current() >= request.generation()) break;
+    const Outcome seen = (hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
+    follow(seen.single(0), seen.cluster);
+  }
+  if (current() == request.generation()) note_roster(request.roster_revision());
+  file_.save().value();
+  if (current() == 0 || current() != request.generation()) throw Failure(generation_ended());
+  require(file_.get().promise() == current(), "a worker works only in the generation that has its promise");
+}
+
+void Generations::promise(const pb::Promise& request) {
+  pb::Standing& own = file_.get();
+  if (request.cluster() != cluster_ || request.ballot() < own.promise()) throw Failure(generation_ended());
+  if (request.ballot() > current()) set_fence({});
+  own.set_promise(request.ballot());
+  if (request.cluster_is_new()) own.set_founder(true);
+  file_.save().value();
+}
+
+void Generations::accept(const pb::AcceptRoot& request) {
+  const pb::Standing& own = file_.get();
+  const Ballot ballot = last_of(request.root().line());
+  if (ballot == 0 || ballot != own.promise()) throw Failure(generation_ended());
+  if (ballot != last_of(own.root().line())) take_root(request.root(), request.roster());
+  file_.save().value();
+}
+
+With<pb::StandingShown> Generations::shown(bool whole) {
+  pb::StandingShown reply;
+  pb::Standing& standing = *reply.mutable_standing() = file_.get();
+  if (!whole && standing.has_root()) standing.mutable_root()->clear_items();
+  if (!whole) standing.mutable_roster()->clear_workers();
+  reply.set_name(self_.name);
+  reply.set_cluster(cluster_);
+  reply.set_is_founding(is_founding_ && is_founding_());
+  return {std::move(reply)};
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "control/membership/electorate.hpp"
+#include "control/membership/standing.hpp"
+#include "core/runtime/rpc.hpp"
+
+namespace farsolve::control {
+
+// One etcd cluster is one history, which never goes back. But the voters may start another at any time, with
+// an old copy of the keys or with none. So workers use a cluster only once they have founded a *generation* on
+// it (founding.hpp). The invariants, which generations_model_test.cpp checks:
+//
+// 1. A write of one generation takes effect in no other: believed() is fenced.
+// 2. A client hears of a decision only after it is on the workers' disks, and then more workers than a covered
+//    fault can take have *confirmed* that they have promised nothing to a later generation: anchor().
+// 3. A founding reads the disks only after enough workers have promised. So it finds every such decision.
+// 4. Enough workers have accepted a generation's *root* before it serves. Of earlier generations' records, only
+//    those in the root count, then and ever after. So one that is written late is void.
+// 5. A disk with a past joins only a generation that descends from its own, and whose root names it.
+//
+// This is each worker's part. Calls wait in a fiber.
+class Generations {
+ public:
+  // Notifies `changed` when current() does.
+  Generations(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, WorkerRegistry& registry, const Member& self,
+              Signal& changed);
+
+  // etcd, within the generation that this worker has joined. Without one, calls fail with unavailable.
+  KeyValue& believed() { return believed_; }
+  // Runs `store`, which may throw Failure, if the entry at `key` passes the test. Returns once every later
+  // generation will find what that has put on the workers' disks, and the present roster.
+  using Store = std::function<void(Ballot generation, const Entry& entry)>;
+  Status anchor(const std::string& key, const std::function<bool(const Entry&)>& is_decided,
+                const Store& store = {});
+  // Makes full members of the latecomers, once the earlier workers have saved a roster that has them.
+  Status count_latecomers();
+
+  // Given the entry at kGenerationKey, joins or leaves. Throws Failure.
+  void follow(const Entry& entry, ClusterId cluster);
+  // Fails if this disk was given up. The registry must be up to date.
+  Status check_may_join();
+  // Has the live workers join now, rather than at their next look.
+  void announce(Ballot generation);
+  // Until then this worker is silent in a founding, since its store may not answer.
+  void take_part_in_foundings(std::function<bool()> is_founding);
+  void keep_room_for(Index records) { file_.keep_room_for(records + std::ssize(registry_.workers())); }
+  [[noreturn]] void keep_saving(Seconds interval);
+
+  // These never wait.
+  Ballot current() const { return fence_.ballot; }  // or 0
+  // Whether the latest look found an etcd cluster without a generation.
+  bool awaits_founding() const { return cluster_ != 0 && !is_founded_; }
+  bool disk_has_past() const { return disk_has_past_; }
+
+ private:
+  Fence fence(bool may_wait);
+  void set_fence(const Fence& fence);
+  void join(const pb::Generation& generation, const Fence& fence);
+  bool is_stranger_to(const pb::Root& root);
+  void take_root(const pb::Root& root, const pb::Roster& roster);
+  void note_roster(Revision at_least);
+  void gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster, const Names& live);
+  void confirm(const pb::ConfirmGeneration& request);
+  void promise(const pb::Promise& request);
+  void accept(const pb::AcceptRoot& request);
+  With<pb::StandingShown> shown(bool whole = false);
+
+  Rpc& rpc_;
+  KeyValue& etcd_;
+  WorkerRegistry& registry_;
+  const Member& self_;
+  Signal& changed_;
+  StandingFile file_;
+  FencedEtcd believed_;
+  Fence fence_;  // never of a ballot below this worker's promise
+  // As last seen.
+  ClusterId cluster_ = 0;
+  Revision seen_at_ = 0;
+  bool is_founded_ = false;
+  ClusterId told_of_roster_ = 0;
+  bool disk_has_past_ = false;
+  Ballot refused_by_ = 0;
+  Semaphore following_{1};
+  std::function<bool()> is_founding_;
+  std::vector<Rpc::Registration> services_;
+  Scope calls_;
+};
+
+// The entry at kGenerationKey. One that cannot be read is an empty one. Throws Failure if its format is too new.
+pb::Generation generation_in(const Entry& entry);
+inline bool is_founded_on(ClusterId cluster, const pb::Generation& generation) {
+  return generation.founded() && generation.cluster() == cluster;
+}
+Error founding_pending();
+
+}  // namespace farsolve::control
