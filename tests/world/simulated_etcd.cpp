@@ -120,7 +120,7 @@ void SimulatedEtcd::receive(Node& voter, const Address& sender, const control::E
   if (const Status known = database.check_revisions(transaction, applied_to); !known)
     return reply(known.error());
   pb::etcd::TxnReply seen = database.read(transaction, applied_to);
-  seen.mutable_header()->set_term(term_);
+  seen.mutable_header()->set_cluster_id(cluster_);
   reply(seen.SerializeAsString());
 }
 
@@ -157,7 +157,7 @@ std::string SimulatedEtcd::apply(const Node& voter, const Address& sender, const
     const pb::etcd::TxnReply own = database.apply(transaction, world_.now());
     if (owner == &voter) reply = own;
   }
-  reply.mutable_header()->set_term(term_);
+  reply.mutable_header()->set_cluster_id(cluster_);
   return reply.SerializeAsString();
 }
 

@@ -15,7 +15,7 @@
 namespace farsolve::world {
 
 // etcd as the real client sees it. The voters are nodes of the world, named voter1, voter2, ..., so crashes,
-// pauses and partitions apply to them. There is one history, which only rebuild() and roll_back() lose; it
+// pauses and partitions apply to them. A cluster is one history, and only rebuild() and roll_back() start another. It
 // advances only under a leader that has a majority, and electing one takes seconds. Requests may be applied
 // late or without a reply, and voters lag. Declare it right after the World, and end with World::shut_down().
 class SimulatedEtcd {
@@ -31,17 +31,17 @@ class SimulatedEtcd {
   const std::vector<Node*>& voters() const { return voters_; }
   Node& leader() const { return *leader_; }  // or the last one
   // The disaster: a new, empty cluster.
-  void rebuild() { history_ = {}, damaged_.clear(); }
+  void rebuild() { roll_back({}); }
   // From now on the voter has a database of its own, by which it answers and judges conditions.
   void damage(const Node& voter, const std::string& key,
               const std::function<void(pb::etcd::Entry&)>& change) {
     damaged_.try_emplace(&voter, history_).first->second.damage(key, change);
   }
   void mend(const Node& voter) { damaged_.erase(&voter); }
-  // What a majority makes of old disks: a new leader, whose history goes on from an earlier point.
+  // What voters without a quorum do: a new cluster, with a copy of some earlier keys and revisions.
   using Snapshot = KeyHistory;
   Snapshot snapshot() const { return history_; }
-  void roll_back(Snapshot snapshot) { history_ = std::move(snapshot), damaged_.clear(), ++term_; }
+  void roll_back(Snapshot snapshot) { history_ = std::move(snapshot), damaged_.clear(), ++cluster_; }
   // As while a wiped voter is being replaced: it is down, and a majority of the others will do.
   void remove_member(Node& voter) { voter.crash(), --members_; }
   Index calls() const { return calls_; }
@@ -69,7 +69,7 @@ class SimulatedEtcd {
   std::vector<Node*> voters_;
   Index members_ = 0;
   Node* leader_ = nullptr;
-  control::Term term_ = 1;
+  control::ClusterId cluster_ = 1;
   std::optional<Instant> election_ends_;
   std::map<std::string, Instant> last_led_;  // by voter
   std::map<std::string, Instant> applied_to_;

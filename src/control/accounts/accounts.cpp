@@ -1,14 +1,10 @@
 #include "control/accounts/accounts.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "control/accounts/account_edits.hpp"
-#include "control/accounts/overlooked_accounts.hpp"
 #include "control/etcd/keys.hpp"
-#include "control/etcd/lineage.hpp"
 #include "control/etcd/sealed_file.hpp"
-#include "control/membership/history_guard.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
 #include "core/probe.hpp"
@@ -20,6 +16,7 @@ constexpr char kFile[] = "control/accounts";
 constexpr Seconds kFollowInterval{1};
 constexpr Seconds kTimeoutWithWorker{3};
 constexpr Index kWorkersAtOnce = 64;
+constexpr Index kVersionsPerGeneration = Index{1} << 32;
 // By all workers together, so that strangers' guesses cannot load the voters.
 constexpr double kReadingsPerSecond = 128;
 
@@ -41,12 +38,26 @@ void add_founder(pb::Accounts& accounts, const Digest& token) {
   added.set_founding(true);
 }
 
+std::map<Digest, Caller> callers_in(const pb::Accounts& accounts) {
+  std::map<Digest, Caller> callers;
+  for (const pb::User& user : accounts.users()) {
+    for (const pb::Token& token : user.tokens()) callers[token.sha256()] = {user.name(), user.admin()};
+  }
+  return callers;
+}
+
+// The later copy counts, with the revocations of both.
+void merge(pb::Accounts& accounts, pb::Accounts other) {
+  if (other.version() > accounts.version()) accounts.Swap(&other);
+  retire_too(accounts, other);
+}
+
 }  // namespace
 
-Accounts::Accounts(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, Membership& members,
+Accounts::Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members,
                    const NodeConfig& config)
     : rpc_(rpc),
-      etcd_(etcd),
+      etcd_(members.history().believed()),
       disk_(disk),
       members_(members),
       required_(config.settings.authenticate != 0),
@@ -59,6 +70,7 @@ Accounts::Accounts(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, Membe
   saved_version_ = saved.version();
   unlisted_revocations_ = !saved.retired().empty();
   services_ = {rpc.serve<pb::SaveAccounts, pb::AccountsSaved>([this](const pb::SaveAccounts& news, Buffer) {
+                 if (news.generation() != members_.generation()) throw Failure(generation_ended());
                  adopt(news.accounts());
                  save().value();
                  return With<pb::AccountsSaved>{};
@@ -87,43 +99,46 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
     return error(Code::unauthenticated, "the token is malformed: it is fs_ and 64 hexadecimal digits");
   return capture([&] {
     const bool in_touch = members_.wait_until_informed();
-    if (in_touch && members_.accounts_version() > accounts_.version()) catch_up().value();
-    if (recognise(token)) {
-      const Status current = compare_after_rebuild();
-      if (recognise(token) && purpose != Purpose::recovery) current.value();
+    if (const Quorum quorum = members_.quorum(); quorum.recovering) {
+      const auto caller = purpose == Purpose::recovery ? recognise_without_generation(token) : std::nullopt;
+      return caller ? *caller : throw Failure(quorum.check().error());
     }
+    const Ballot generation = members_.generation();
+    if (in_touch && generation != 0 && (generation != read_in_ || members_.accounts_version() > accounts_.version()))
+      catch_up().value();
     if (const auto caller = recognise(token)) return *caller;
 
     // It may be new, or this worker's disk may be.
     probe("control.token_doubted");
-    do {
-      if (members_.quorum().etcd_answers) catch_up().value();
-      if (recognise(token)) return authenticate(token, purpose).value();
-      members_.quorum().check().value();
-    } while (accounts_.version() == 0 && members_.wait_while_newcomer());
+    if (members_.quorum().etcd_answers && generation != 0) catch_up().value();
+    if (const auto caller = recognise(token)) return *caller;
+    members_.quorum().check().value();
     throw Failure(error(Code::unauthenticated, "the token is unknown, or has been revoked; ask an admin"));
   });
 }
 
-// spread() reaches at least half of the workers, so any majority has a copy with every revocation.
-Status Accounts::compare_after_rebuild() {
-  if (!members_.quorum().recovering) return compared_ = false, Status();
-  const Index too_early = comparisons_begun_;
+std::map<std::string, pb::Accounts> Accounts::copies_of(const std::function<bool(const Member&)>& is_asked) {
+  const std::vector<Member> workers = members_.workers();
+  std::map<std::string, pb::Accounts> copies;
+  for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
+    if (!is_asked(workers[i])) return;
+    const auto copy = rpc_.call<pb::Accounts>(workers[i].address, pb::ShowAccounts(), kTimeoutWithWorker);
+    if (copy) copies[workers[i].name] = copy->message;
+  }).value();
+  return copies;
+}
+
+std::optional<Caller> Accounts::recognise_without_generation(std::string_view token) {
   const auto turn = comparing_.acquire();
-  if (!compared_ && comparisons_ended_ <= too_early) {
-    const Index number = ++comparisons_begun_;
-    const std::vector<Member> workers = members_.workers();
-    Index heard = 0;
-    std::set<std::string> sites;  // this worker may remember too few of the others
-    std::ignore = for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
-      if (!workers[i].live) return;
-      const auto copy = rpc_.call<pb::Accounts>(workers[i].address, pb::ShowAccounts(), kTimeoutWithWorker);
-      if (copy) ++heard, sites.insert(workers[i].site), adopt(copy->message);
-    });
-    compared_ = 2 * heard > std::ssize(workers) && 2 * sites.size() > members_.sites().size();
-    comparisons_ended_ = number;
+  if (!compared_at_ || now() - *compared_at_ > kTimeoutWithWorker) {
+    latest_of_all_ = accounts_;
+    for (const auto& [name, copy] : copies_of(&Member::live)) merge(latest_of_all_, copy);
+    add_founder(latest_of_all_, founding_token_);
+    compared_at_ = now();
   }
-  return compared_ ? Status() : Status(recovery_pending());
+  const std::map<Digest, Caller> callers = callers_in(latest_of_all_);
+  const auto found = callers.find(sha256(token));
+  return found == callers.end() ? std::nullopt : std::optional(found->second);
 }
 
 Status Accounts::catch_up() {
@@ -133,7 +148,7 @@ Status Accounts::catch_up() {
   if (next_reading_ > now()) sleep_for(next_reading_ - now());
   next_reading_ = now() + Seconds(std::ssize(members_.workers()) / kReadingsPerSecond);
   const Index number = ++readings_begun_;
-  last_reading_ = capture([&] { rewrite([](pb::Accounts&) {}, etcd_); });
+  last_reading_ = capture([&] { rewrite([](pb::Accounts&) {}); });
   readings_ended_ = number;
   return last_reading_;
 }
@@ -142,51 +157,44 @@ Status Accounts::change(const std::function<void(pb::Accounts&)>& edit,
                         const std::vector<Transaction::Put>& also) {
   return capture([&] {
     members_.quorum().check().value();
-    const auto edit_and_note = [&](pb::Accounts& accounts) {
-      const pb::Accounts before = accounts;
-      edit(accounts);
-      note_changes(accounts, before);
-    };
-    // A doubtful history may lack the latest version.
-    rewrite(edit_and_note, members_.history().believed(), also);
-    spread();
+    const Ballot generation = members_.generation();
+    rewrite(edit, also);
+    spread(generation);
   });
 }
 
 Status Accounts::secure() {
   return capture([&] {
-    if (spread_version_ != accounts_.version()) spread();
+    if (read_in_ == 0) catch_up().value();
+    if (spread_version_ != accounts_.version()) spread(read_in_);
   });
 }
 
-Status Accounts::recover(const std::vector<std::string>& witnesses, bool are_all) {
-  return capture([&] {
-    std::vector<Member> workers = members_.workers();
-    std::erase_if(workers, [&](const Member& one) { return std::ranges::count(witnesses, one.name) == 0; });
-    for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
-      const auto copy = rpc_.call<pb::Accounts>(workers[i].address, pb::ShowAccounts(), kTimeoutWithWorker);
-      if (!copy) throw Failure(error(Code::unavailable, "{} does not answer", workers[i].name));
-      adopt(copy->message);
-    }).value();
-    rewrite(
-        [&](pb::Accounts& accounts) {
-          begin_lineage(accounts);
-          if (are_all) take_in_overlooked(accounts);
-        },
-        etcd_);
-  });
+void Accounts::restore(const Inheritance& inheritance) {
+  const auto& witnesses = inheritance.witnesses;
+  const auto copies = copies_of([&](const Member& worker) { return std::ranges::binary_search(witnesses, worker.name); });
+  pb::Accounts latest, imported;
+  for (const std::string& name : witnesses) {
+    if (!copies.contains(name)) throw Failure(error(Code::unavailable, "{} does not answer", name));
+    merge(inheritance.imports.contains(name) ? imported : latest, copies.at(name));
+  }
+  const Entry hint = inheritance.etcd.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
+  merge(latest, decode<pb::Accounts>(hint));
+  // An import must undo nothing that an admin has done without it.
+  if (latest.version() > 0) imported.set_version(0);
+  merge(latest, imported);
+  if (latest.version() == 0) return;
+  latest.DiscardUnknownFields();
+  latest.set_version(std::max(latest.version() + 1, number_of(inheritance.generation) * kVersionsPerGeneration));
+  inheritance.etcd
+      .commit({.puts = {{kAccountsKey, encode(latest)}, {kAccountsVersionKey, std::to_string(latest.version())}}})
+      .value();
 }
 
-// A rebuilt etcd is given this copy at once, so that workers with empty disks know who may recover.
 void Accounts::follow() {
   for (;; sleep_for(kFollowInterval)) {
-    if (compared_ && !members_.quorum().recovering) compared_ = false;
-    const Index listed = members_.accounts_version();
-    if (listed != accounts_.version() || unlisted_revocations_) {
-      const Quorum quorum = members_.quorum();
-      if (quorum.etcd_answers && (listed > accounts_.version() || quorum.recovering || unlisted_revocations_))
-        std::ignore = catch_up();
-    }
+    const bool has_news = members_.accounts_version() > accounts_.version() || unlisted_revocations_;
+    if (has_news && members_.generation() != 0 && members_.quorum().etcd_answers) std::ignore = catch_up();
     std::ignore = save();
   }
 }
@@ -196,17 +204,12 @@ void Accounts::adopt(const pb::Accounts& accounts) {
   if (accounts_.users().empty() || accounts.version() > accounts_.version()) {
     const pb::Accounts earlier = std::exchange(accounts_, accounts);
     unlisted_revocations_ = retire_too(accounts_, earlier);
-    keep_if_overlooked(accounts_, earlier);
   } else {
-    keep_if_overlooked(accounts_, accounts);
     if (!retire_too(accounts_, accounts)) return;
     unlisted_revocations_ = true;
   }
   add_founder(accounts_, founding_token_);
-  callers_.clear();
-  for (const pb::User& user : accounts_.users()) {
-    for (const pb::Token& token : user.tokens()) callers_[token.sha256()] = {user.name(), user.admin()};
-  }
+  callers_ = callers_in(accounts_);
 }
 
 Status Accounts::save() {
@@ -219,13 +222,15 @@ Status Accounts::save() {
 }
 
 // Edits the later of etcd's accounts and this copy, and leaves the outcome in both.
-void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue& etcd,
+void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit,
                        const std::vector<Transaction::Put>& also) {
   for (;;) {
     const Index known = accounts_.version();
-    const Entry entry = etcd.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
+    const Ballot generation = members_.generation();
+    const Entry entry = etcd_.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
     const auto listed = decode<pb::Accounts>(entry);
     adopt(listed);
+    read_in_ = generation;
     pb::Accounts draft = accounts_;
     edit(draft);
     pb::Accounts completed = listed;
@@ -242,18 +247,19 @@ void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue&
         .conditions = {{kAccountsKey, entry.modified}},
         .puts = {{kAccountsKey, encode(draft)}, {kAccountsVersionKey, std::to_string(draft.version())}}};
     write.puts.insert(write.puts.end(), also.begin(), also.end());
-    if (etcd.commit(write)->held) return adopt(draft);
+    if (etcd_.commit(write)->held) return adopt(draft);
   }
 }
 
 // Any minority of all the workers may be lost with the voters, whichever are live now.
-void Accounts::spread() {
+void Accounts::spread(Ballot generation) {
   members_.refresh().value();
   std::vector<Member> workers = members_.workers();
   const Index all = std::ssize(workers), needed = (all - 1) / 2 + 1;
   std::erase_if(workers, [](const Member& worker) { return !worker.live; });
   pb::SaveAccounts news;
   *news.mutable_accounts() = accounts_;
+  news.set_generation(generation);
   Index saved = 0;
   for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
     if (rpc_.call<pb::AccountsSaved>(workers[i].address, news, kTimeoutWithWorker)) ++saved;
@@ -264,7 +270,7 @@ void Accounts::spread() {
                         saved, all, needed));
   }
   const auto is_decided = [&](const Entry& entry) {
-    return decode<pb::Accounts>(entry).version() >= news.accounts().version();
+    return members_.generation() == generation && decode<pb::Accounts>(entry).version() >= news.accounts().version();
   };
   members_.history().anchor(kAccountsKey, is_decided).value();
   spread_version_ = news.accounts().version();

@@ -22,7 +22,7 @@ struct Caller {
 // quorum, and outlives the voters. Make it in a fiber.
 class Accounts {
  public:
-  Accounts(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, Membership& members,
+  Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members,
            const NodeConfig& config);
 
   // These never wait, and may be out of date.
@@ -35,8 +35,8 @@ class Accounts {
 
   // Fails with unauthenticated only if a quorum confirms that the token is unknown. Goes by the copy alone
   // only if this worker is out of touch with the voters, or was in touch within a few seconds.
-  // Rebuilt voters may have been given an old copy. Until most workers have shown theirs, a token then serves
-  // only for recovery, which an admin must be able to force without them.
+  // Until a generation is founded, this copy may be old. A token then serves only for recovery, which an admin
+  // must be able to force, and goes by the latest copy among the workers that answer.
   enum class Purpose { any, recovery };
   Result<Caller> authenticate(std::string_view token, Purpose purpose = Purpose::any);
   // Makes the copy hold every change made before the call.
@@ -49,18 +49,19 @@ class Accounts {
   // For a repeated change that finds nothing left to do, since its first try may have failed halfway: makes
   // this copy as safe as change() would. Calls on the workers only if that has not been done here before.
   Status secure();
-  // After the voters were lost: enters the latest copy among the `witnesses`, all of which must answer.
-  // If they `are_all` the workers, it also takes in what an earlier recovery has overlooked.
-  Status recover(const std::vector<std::string>& witnesses, bool are_all);
+  // Enters the latest copy among the witnesses, under a version that no earlier generation has. Throws Failure.
+  void restore(const Inheritance& inheritance);
 
  private:
   void follow();
-  Status compare_after_rebuild();
+  // Of those among them that answer.
+  std::map<std::string, pb::Accounts> copies_of(const std::function<bool(const Member&)>& is_asked);
+  std::optional<Caller> recognise_without_generation(std::string_view token);
   void adopt(const pb::Accounts& accounts);
   Status save();
-  void rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue& etcd,
+  void rewrite(const std::function<void(pb::Accounts&)>& edit,
                const std::vector<Transaction::Put>& also = {});
-  void spread();
+  void spread(Ballot generation);  // in which this copy was read or written
 
   Rpc& rpc_;
   KeyValue& etcd_;
@@ -79,10 +80,10 @@ class Accounts {
   Index readings_begun_ = 0, readings_ended_ = 0;
   Status last_reading_;
   Instant next_reading_;
-  // Comparisons with the other workers' copies, likewise.
+  Ballot read_in_ = 0;  // the generation of the latest that succeeded
   Semaphore comparing_{1};
-  Index comparisons_begun_ = 0, comparisons_ended_ = 0;
-  bool compared_ = false;
+  pb::Accounts latest_of_all_;
+  std::optional<Instant> compared_at_;
   std::vector<Rpc::Registration> services_;
   Scope scope_;
 };

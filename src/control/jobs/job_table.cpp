@@ -5,7 +5,6 @@
 #include <set>
 
 #include "control/etcd/keys.hpp"
-#include "control/etcd/lineage.hpp"
 #include "control/jobs/fair_queue.hpp"
 #include "control/jobs/job_record.hpp"
 #include "control/jobs/quota.hpp"
@@ -22,16 +21,13 @@ namespace {
 constexpr Index kJobsPerPage = 500;
 constexpr Index kLogEntriesPerPage = 32;
 constexpr Index kWritesAtOnce = 16;  // in a recovery
-// A restored record may be older than its job's last epoch, so a rebuilt etcd skips this many.
-constexpr Epoch kEpochsPerLineage = Epoch{1} << 24;
+// A restored record may be older than its job's last epoch, so a new generation skips this many.
+constexpr Epoch kEpochsPerGeneration = Epoch{1} << 24;
 // Longer than a write takes between distant sites.
 constexpr Seconds kLull{0.5};
 constexpr int kMostLulls = 20;
 
 Error no_such_job(const std::string& id) { return error(Code::not_found, "There is no job {}.", id); }
-
-// Until a worker has written the lineage, a rebuilt etcd looks just like a new one.
-bool may_lack_jobs(const Entry& lineage) { return lineage.modified == 0 || awaits_recovery(lineage); }
 
 Result<pb::Job> job_in(const Result<Outcome>& seen, const std::string& id) {
   return capture([&] {
@@ -118,10 +114,10 @@ int finality(const pb::Job& job) {
   return job.state() == pb::UPLOADING || job.has_provisional() ? 0 : 1;
 }
 
-Epoch next_lineages_epoch(Epoch epoch) { return (epoch / kEpochsPerLineage + 1) * kEpochsPerLineage; }
+Epoch next_generations_epoch(Epoch epoch) { return (epoch / kEpochsPerGeneration + 1) * kEpochsPerGeneration; }
 
-// Where a lineage starts to count. Neither the voters nor the records need know of an earlier lineage's
-// epochs, so the clock orders the lineages, and chance keeps them apart if the clock is wrong. It stays below
+// Where a generation starts to count. Neither the voters nor the records need know of an earlier generation's
+// epochs, so the clock orders the generations, and chance keeps them apart if the clock is wrong. It stays below
 // 2^53, which readers of JSON hold exactly.
 Epoch unused_epoch_from(Epoch floor) {
   constexpr double kEpochsPerSecond = 0x1p21, kLatestTimeS = 4e9;
@@ -140,11 +136,6 @@ void raise_epoch_counter(KeyValue& etcd, const std::function<Epoch(Epoch)>& rais
   }
 }
 
-bool overrules(const pb::Job& record, const pb::Job& listed) {
-  return !continues(listed, record) &&
-         (record.recorded_state() == record.state() || finality(listed) < finality(record));
-}
-
 }  // namespace
 
 bool continues(const pb::Job& later, const pb::Job& earlier) {
@@ -160,8 +151,6 @@ bool awaits_more_room(const pb::Job& job) {
   const double since_s = job.claim().outgrown_at_s();
   return since_s != 0 && std::abs(this_runtime().cluster_time_s() - since_s) < kLongestWaitS;
 }
-
-Index era_of(Epoch epoch) { return epoch / kEpochsPerLineage; }
 
 JobTable::Change if_same_input(const pb::Job& job, JobTable::Change change) {
   return [input = job.input_digest(), change = std::move(change)](pb::Job& stored) -> Status {
@@ -180,9 +169,8 @@ Result<pb::Job> JobTable::create(const pb::Job& job) {
   if (job.id().empty() || (job.state() != pb::UPLOADING && job.state() != pb::QUEUED)) {
     return error(Code::invalid, "A new job has an id, and is uploading or queued.");
   }
-  return rewrite_within_quota(etcd_, owner(job.id()), job.id(), {kLineageKey}, [&](Draft& draft) {
+  return rewrite_within_quota(etcd_, owner(job.id()), job.id(), {}, [&](Draft& draft) {
     if (draft.job) return;
-    if (may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
     draft.job = job;
   });
 }
@@ -190,9 +178,9 @@ Result<pb::Job> JobTable::create(const pb::Job& job) {
 Result<pb::Job> JobTable::get(const std::string& id) {
   return capture([&] {
     const auto seen =
-        etcd_.commit({.reads = {{KeyRange::only(kJobs.key(id))}, {KeyRange::only(kLineageKey)}}}).value();
+        etcd_.commit({.reads = {{KeyRange::only(kJobs.key(id))}}}).value();
     if (seen.single(0).modified != 0) return decode<pb::JobRecord>(seen.single(0)).job();
-    throw Failure(may_lack_jobs(seen.single(1)) ? recovery_pending() : no_such_job(id));
+    throw Failure(no_such_job(id));
   });
 }
 
@@ -230,7 +218,10 @@ Result<std::vector<pb::Job>> JobTable::list() {
     auto entries = read_in_pages(etcd_, kJobs.all(), kJobsPerPage);
     std::ranges::stable_sort(entries, {}, &Entry::created);
     std::vector<pb::Job> jobs;
-    for (const Entry& entry : entries) jobs.push_back(decode<pb::JobRecord>(entry).job());
+    for (const Entry& entry : entries) {
+      jobs.push_back(decode<pb::JobRecord>(entry).job());
+      validate(jobs.back().id() == kJobs.name(entry), "a job is listed under its id");
+    }
     return jobs;
   });
 }
@@ -253,8 +244,7 @@ Result<std::vector<pb::Job>> JobTable::list_after(const std::string& after, Inde
 }
 
 Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
-  return rewrite_within_quota(etcd_, owner(id), id, {kLineageKey}, [&](Draft& draft) {
-    if (!draft.job && may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
+  return rewrite_within_quota(etcd_, owner(id), id, {}, [&](Draft& draft) {
     pb::Job& job = existing(draft, id);
     const auto [old_state, old_epoch] = std::pair(job.state(), job.epoch());
     change(job).value();
@@ -271,11 +261,10 @@ Result<pb::Job> JobTable::update_after_a_lull(const std::string& id, const Chang
   Revision left_alone = 0;  // the record's, a lull ago
   for (int lulls = 0; lulls < kMostLulls; ++lulls, sleep_for(kLull)) {
     std::optional<Revision> too_recent;
-    const auto job = rewrite_job(etcd_, id, {kLineageKey, kJobs.key(id)}, [&](Draft& draft) {
-      if (!draft.job && may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
+    const auto job = rewrite_job(etcd_, id, {kJobs.key(id)}, [&](Draft& draft) {
       too_recent.reset();
-      if (existing(draft, id).state() == pb::QUEUED && draft.guards[1].modified != left_alone) {
-        too_recent = draft.guards[1].modified;
+      if (existing(draft, id).state() == pb::QUEUED && draft.guards[0].modified != left_alone) {
+        too_recent = draft.guards[0].modified;
       } else {
         change(*draft.job).value();
         if (draft.job->state() != pb::DELETED) draft.also.puts = also;
@@ -457,7 +446,7 @@ Status JobTable::expire(const Upload& upload) {
 
 Result<pb::Job> JobTable::restore(const pb::Job& job) {
   return rewrite_job(etcd_, job.id(), {kEpochKey}, [&](Draft& draft) {
-    if (draft.job && !overrules(job, *draft.job)) return;
+    if (draft.job && continues(*draft.job, job)) return;
     probe("control.job_restored");
     draft.overrules = true;
     if (draft.job) draft.also.erasures = {KeyRange::under(log_prefix(job.id()))};
@@ -467,7 +456,7 @@ Result<pb::Job> JobTable::restore(const pb::Job& job) {
       draft.job->clear_progress();  // its log went with the old etcd
       draft.job->clear_coordinator();
     }
-    const Epoch floor = next_lineages_epoch(job.epoch());
+    const Epoch floor = next_generations_epoch(job.epoch());
     if (floor > epoch_in(draft.guards[0]))
       draft.also.puts.push_back({kEpochKey, std::to_string(unused_epoch_from(floor))});
   });
@@ -478,11 +467,11 @@ Status JobTable::restore_all(std::vector<pb::Job> jobs) {
     std::map<std::string, pb::Job> listed;
     for (std::vector<pb::Job> all = list().value(); pb::Job & job : all) listed[job.id()].Swap(&job);
     std::erase_if(jobs, [&](const pb::Job& job) {
-      return listed.contains(job.id()) && !overrules(job, listed.at(job.id()));
+      return listed.contains(job.id()) && continues(listed.at(job.id()), job);
     });
     if (jobs.empty()) return;
     // First, or every write would contend for it.
-    const Epoch floor = next_lineages_epoch(std::ranges::max_element(jobs, {}, &pb::Job::epoch)->epoch());
+    const Epoch floor = next_generations_epoch(std::ranges::max_element(jobs, {}, &pb::Job::epoch)->epoch());
     raise_epoch_counter(etcd_, [&](Epoch epoch) { return epoch < floor ? unused_epoch_from(floor) : epoch; });
 
     std::vector<pb::Job> missing;
@@ -506,26 +495,11 @@ Status JobTable::restore_all(std::vector<pb::Job> jobs) {
   });
 }
 
-Result<Index> JobTable::era() {
-  return capture([&] {
-    return era_of(epoch_in(etcd_.commit({.reads = {{KeyRange::only(kEpochKey)}}}).value().single(0)));
-  });
-}
-
-Status JobTable::begin_recovery(Revision lineage, Index latest_era) {
+Status JobTable::begin_generation(Index number) {
   return capture([&] {
     raise_epoch_counter(etcd_, [&](Epoch epoch) {
-      return unused_epoch_from(next_lineages_epoch(std::max(epoch, latest_era * kEpochsPerLineage)));
+      return unused_epoch_from(next_generations_epoch(std::max(epoch, number * kEpochsPerGeneration)));
     });
-    std::vector<pb::Job> jobs = list().value();
-    std::erase_if(jobs, [](const pb::Job& job) { return job.shared_with().empty(); });
-    for_each_index(std::ssize(jobs), kWritesAtOnce, [&](Index i) {
-      const std::string& id = jobs[i].id();
-      rewrite_job(etcd_, id, {kLineageKey}, [&](Draft& draft) {
-        pb::Job& job = existing(draft, id);
-        if (draft.guards[0].modified == lineage) job.clear_shared_with();
-      }).value();
-    }).value();
   });
 }
 

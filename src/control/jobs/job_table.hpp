@@ -107,8 +107,7 @@ class JobTable {
   // With `users`, create() and update() fail with over_quota rather than take a job's owner past the quota.
   explicit JobTable(KeyValue& etcd, Users users = {}, Instant process_start = {});
 
-  // Returns the job that holds the id: this one, or an earlier one. Refuses new ids, with unavailable,
-  // while a rebuilt etcd waits to be reconciled.
+  // Returns the job that holds the id: this one, or an earlier one.
   Result<pb::Job> create(const pb::Job& job);
   // Never stale, and not_found is confirmed by a write.
   Result<pb::Job> get(const std::string& id);
@@ -172,12 +171,8 @@ class JobTable {
   // Frees the id, unless the upload has been touched or acknowledged since it was listed.
   Status expire(const Upload& upload);
 
-  // Disaster recovery. The table may have gone back in time, so this skips the epochs that may have been used
-  // since, and ends the shares, which may have been ended since. It ends none once kLineageKey is no longer
-  // at `lineage`: this recovery cannot finish then, and they may have been given after one that did.
-  // The new era is later than `latest_era`.
-  Status begin_recovery(Revision lineage, Index latest_era = 0);
-  Result<Index> era();
+  // The table may have gone back in time, so this skips the epochs that may have been used since.
+  Status begin_generation(Index number);
   // Enters a record from the store, unless the table's job continues it. Unfinished jobs queue again, in the
   // order of these calls.
   Result<pb::Job> restore(const pb::Job& job);
@@ -196,9 +191,6 @@ class JobTable {
   std::optional<pb::Incarnation> incarnation_;  // from the first epoch that this process begins
   std::map<std::string, Touch> touches_;        // the latest that this worker knows of, by upload
 };
-
-// 0 until the first recovery of the job table. Each recovery begins a later one.
-Index era_of(Epoch epoch);
 
 // For a write in an epoch: fails with fenced unless the stored job has the input of `job`. Voters that were
 // rebuilt may have given its id to another system.

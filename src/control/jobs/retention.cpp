@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
-#include "control/etcd/lineage.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/provisional.hpp"
 #include "core/runtime/fiber.hpp"
@@ -15,7 +14,7 @@ namespace {
 bool is_matrix(const BucketName& bucket) { return bucket.kind == "matrix" || bucket.kind == "manifest"; }
 
 std::vector<Read> reads_for(const BucketName& bucket) {
-  std::vector<Read> reads{{KeyRange::only(kLineageKey)}, {KeyRange::only(kJobs.key(bucket.job_id))}};
+  std::vector<Read> reads{{KeyRange::only(kJobs.key(bucket.job_id))}};
   if (is_matrix(bucket)) reads.insert(reads.end(), {{kUploads.all()}, {kQueue.all()}, {kBorrowers.all()}});
   return reads;
 }
@@ -77,29 +76,26 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   return Retention::keep;
 }
 
-Retention judge(const BucketName& bucket, const Outcome& seen, const std::string& lineage,
+Retention judge(const BucketName& bucket, const Outcome& seen,
                 const Settings& settings) {
-  if (decode<pb::Lineage>(seen.single(0)).id() != lineage || awaits_recovery(seen.single(0)))
-    return Retention::keep;
-  const Retention own = for_owner(bucket, decode<pb::JobRecord>(seen.single(1)), settings);
+  const Retention own = for_owner(bucket, decode<pb::JobRecord>(seen.single(0)), settings);
   if (!is_matrix(bucket)) return own;
-  return std::min({own, for_borrowers(bucket, seen.reads[2]), for_borrowers(bucket, seen.reads[3]),
-                   for_borrowers(bucket, seen.reads[4])});
+  return std::min({own, for_borrowers(bucket, seen.reads[1]), for_borrowers(bucket, seen.reads[2]),
+                   for_borrowers(bucket, seen.reads[3])});
 }
 
 }  // namespace
 
-Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd,
                                const Settings& settings, Retention confirm_from) {
   const auto name = parse_bucket_name(bucket);
   if (!name || name->kind == "record" || name->kind == "recovery") return Retention::keep;
-  if (lineage.empty()) return error(Code::unavailable, "This worker has not joined the cluster yet.");
   return capture([&] {
     // A hint is enough to keep something, but not to lose it.
     const auto reads = reads_for(*name);
-    const Retention hint = judge(*name, etcd.peek(reads).value(), lineage, settings);
+    const Retention hint = judge(*name, etcd.peek(reads).value(), settings);
     if (hint < confirm_from) return hint;
-    return judge(*name, etcd.commit({.reads = reads}).value(), lineage, settings);
+    return judge(*name, etcd.commit({.reads = reads}).value(), settings);
   });
 }
 

@@ -12,7 +12,7 @@ namespace farsolve::control {
 // are kept, for twice as long at most: a part of them could seem to agree.
 inline constexpr double kTimeToCompareS = 24 * 3600;
 
-// The store's policy, from the job table. `lineage` is Membership::lineage(). Waits in a fiber.
+// The store's policy, from the job table. `etcd` is Generations::believed(). Waits in a fiber.
 //
 //   rhs, snapshot      kept until the job ends, but a snapshot is a cache while the job's x lacks room
 //   matrix, manifest   kept while an unfinished job refers to them, then a cache for cache_retention_s
@@ -21,9 +21,9 @@ inline constexpr double kTimeToCompareS = 24 * 3600;
 //   calibration          belongs to no job, and is dropped once it is left alone
 //   record             kept, since a deleted job's is its tombstone
 //
-// Everything is kept while a rebuilt etcd has not been reconciled with the store.
+// Fails, so that everything is kept, until this worker has joined a generation.
 // An answer that asks for more than `confirm_from` does is only a hint, which spares the voters a write.
-Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd,
                                const Settings& settings, Retention confirm_from = Retention::keep_copies);
 
 }  // namespace farsolve::control

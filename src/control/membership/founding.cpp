@@ -262,6 +262,7 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
   probe(plan.cluster_is_new ? "control.cluster_founded" : "control.generation_founded");
   spdlog::info("Generation {} is founded, with {} workers", number_of(fence.ballot), keepers.size());
   generations_.announce(fence.ballot);
+  generations_.follow(declared.single(0), declared.cluster);
 }
 
 }  // namespace farsolve::control

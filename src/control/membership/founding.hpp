@@ -13,7 +13,7 @@ struct Inheritance {
   // Fenced by this founding. It is empty, or holds a part of the latest history, from its beginning.
   KeyValue& etcd;
   Ballot generation;
-  std::vector<std::string> witnesses;  // every one must be heard
+  std::vector<std::string> witnesses;  // sorted; every one must be heard
   Names imports;                       // if there are any, void records count where no other contradicts them
   const pb::Root& earlier;
   const Line& line;

@@ -139,15 +139,11 @@ HttpReply Api::recover(const HttpRequest& request) {
   const control::Quorum quorum = worker_.members().quorum();
   if (!quorum.held()) quorum.check().value();
   const bool forced = parameter(request, "force") == "true";
-  request.remark(fmt::format("force={} without={}", forced, parameter(request, "without")));
-  Waiver waiver{.workers = names_in(request, "without"), .other_sites = forced};
-  const control::MemberSnapshot member_snapshot = worker_.members().member_snapshot().value();
-  for (const Member& worker : member_snapshot.workers) {
-    if (forced && !worker.live) waiver.workers.insert(worker.name);
-  }
+  request.remark(fmt::format("force={} without={} import={}", forced, parameter(request, "without"), parameter(request, "import")));
+  const control::Orders orders{names_in(request, "without"), forced, names_in(request, "import")};
   request.check_client_waits();
   std::vector<Conflict> conflicts;
-  const std::vector<std::string> jobs = worker_.records().recover(waiver, &conflicts).value();
+  const std::vector<std::string> jobs = worker_.records().recover(orders, &conflicts).value();
   const auto summary_of = [](const pb::Job& record) -> Json {
     return {{"input_digest", to_hex(record.input_digest())},
             {"result_sha256", to_hex(record.result_sha256())}};

@@ -14,7 +14,7 @@ using control::KeyRange;
 constexpr std::size_t kVersionLength = 16;
 
 control::Outcome read_mark(control::KeyValue& etcd, const std::string& key) {
-  std::vector<control::Read> reads{{KeyRange::only(key)}, {KeyRange::only(control::kLineageKey)}};
+  std::vector<control::Read> reads{{KeyRange::only(key)}, {KeyRange::only(control::kGenerationKey)}};
   if (const std::string shares = VersionedChange::of_shares(""); key.starts_with(shares))
     reads.push_back({KeyRange::only(control::kJobs.key(key.substr(shares.size())))});
   return etcd.commit({.reads = reads}).value();
@@ -27,7 +27,7 @@ std::string job_suffix(const control::Outcome& seen) {
   return is_of_shares(seen) ? fmt::format(".{}", seen.single(2).created) : "";
 }
 
-// Voters that were rebuilt or have gone back in time have lost marks, but they have another lineage.
+// A new generation may have lost marks, so it changes every version.
 std::string version_in(const control::Outcome& seen) {
   return to_hex(sha256(seen.single(0).value + '/' + seen.single(1).value)).substr(0, kVersionLength) +
          job_suffix(seen);

@@ -16,8 +16,8 @@ JobCache::JobCache(control::JobTable& table, const control::Membership& members,
 
 std::shared_ptr<const JobListing> JobCache::read() {
   members_.quorum().check().value();
-  // An etcd that was rebuilt, or has gone back in time, uses its revisions again.
-  if (std::exchange(endorsement_, members_.endorsement()) != members_.endorsement())
+  // A new generation may lack jobs that were not on record.
+  if (std::exchange(generation_, members_.generation()) != members_.generation())
     jobs_.clear(), complete_to_ = table_size_ = 0, changes_due_ = now();
 
   JobListing listing{.jobs = {}, .read_at = now(), .read_at_s = this_runtime().cluster_time_s()};

@@ -57,7 +57,7 @@ class JobCache {
   const control::Membership& members_;
   scheduler::ClusterProfiler& cluster_profiler_;
   const Settings& settings_;
-  std::uint64_t endorsement_ = 0;
+  std::uint64_t generation_ = 0;
   std::map<std::string, SharedView> jobs_;
   control::Revision complete_to_ = 0;
   Index table_size_ = 0;

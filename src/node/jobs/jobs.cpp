@@ -2,10 +2,7 @@
 
 #include <algorithm>
 
-#include "control/etcd/keys.hpp"
-#include "control/membership/history_guard.hpp"
 #include "core/probe.hpp"
-#include "farsolve/control.pb.h"
 
 namespace farsolve::node {
 namespace {
@@ -84,17 +81,12 @@ Result<pb::Job> Jobs::glance(const std::string& id) {
 }
 
 Result<pb::Job> Jobs::confirmed(const std::string& id) {
-  return doubting_absence([&] { return table_.get(id); });
+  return with_quorum([&] { return table_.get(id); });
 }
 
-// Asks with a quorum, and asks again before a newcomer says that there is no such job.
-Result<pb::Job> Jobs::doubting_absence(const std::function<Result<pb::Job>()>& ask) {
-  for (;;) {
-    if (const Status quorum = members_.quorum().check(); !quorum) return quorum.error();
-    auto job = ask();
-    if (job || job.error().code != Code::not_found || !members_.wait_while_newcomer()) return job;
-    probe("node.absence_doubted");
-  }
+Result<pb::Job> Jobs::with_quorum(const std::function<Result<pb::Job>()>& ask) {
+  const Status quorum = members_.quorum().check();
+  return quorum ? ask() : quorum.error();
 }
 
 Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
@@ -181,7 +173,7 @@ Result<pb::Job> Jobs::cancel(const std::string& id, const Intent& intent) {
   };
   return capture([&] {
     const Semaphore::Permit turn = check_room_for_tombstone(id, pb::CANCELLED);
-    return shown(doubting_absence([&] { return table_.update(id, stop); }).value());
+    return shown(with_quorum([&] { return table_.update(id, stop); }).value());
   });
 }
 
@@ -222,7 +214,7 @@ Status Jobs::erase(const std::string& id, const Intent& intent) {
   };
   return capture([&] {
     const Semaphore::Permit turn = check_room_for_tombstone(id, pb::DELETED);
-    const pb::Job tombstone = doubting_absence([&] { return table_.update(id, leave_tombstone); }).value();
+    const pb::Job tombstone = with_quorum([&] { return table_.update(id, leave_tombstone); }).value();
     records_.secure(tombstone).value();
   });
 }
@@ -237,14 +229,13 @@ Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bo
     job.mutable_shared_with()->Assign(readers.begin(), readers.end());
     return {};
   };
-  const auto is_decided = [&](const control::Entry& entry) {
-    const pb::Job job = control::decode<pb::JobRecord>(entry).job();
+  const auto is_decided = [&](const pb::Job& job) {
     return job.state() == pb::DELETED || (std::ranges::count(job.shared_with(), reader) > 0) == shared;
   };
   return capture([&] {
     const pb::Job job =
-        doubting_absence([&] { return table_.update_after_a_lull(id, edit, intent.also); }).value();
-    members_.history().anchor(control::kJobs.key(id), is_decided).value();
+        with_quorum([&] { return table_.update_after_a_lull(id, edit, intent.also); }).value();
+    records_.secure_shares(id, is_decided).value();
     return shown(job);
   });
 }

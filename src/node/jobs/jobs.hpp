@@ -81,7 +81,7 @@ class Jobs {
   Result<Buffer> result(const pb::Job& solved, Index piece = 0);
 
  private:
-  Result<pb::Job> doubting_absence(const std::function<Result<pb::Job>()>& ask);
+  Result<pb::Job> with_quorum(const std::function<Result<pb::Job>()>& ask);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);
   Semaphore::Permit check_room_for_tombstone(const std::string& id, pb::JobState next);

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -11,34 +10,23 @@
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
 #include "core/runtime/fiber.hpp"
+#include "node/jobs/restoration.hpp"
 #include "node/jobs/unfinished.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
 
-// What the operator lets a recovery do without, at the risk of missing a job.
-struct Waiver {
-  std::set<std::string> workers;  // that are gone for good
-  bool other_sites = false;       // no worker is still to come that the registry does not list
-};
-
-// An id with records that cannot all be true, as after faults beyond the promises.
-struct Conflict {
-  pb::Job kept;
-  std::vector<pb::Job> overruled;
-};
-
 // The bucket and index of the latest record that the job table knows to be in the store.
 std::optional<store::BlockId> record_on_file(const pb::Job& job);
 
-// Copies of the jobs in the store, from which the job table can be rebuilt when the voters are lost.
+// Copies of the jobs in the store, from which each generation's job table is restored.
 //
 // No client is told of an acknowledgement, an ending or a deletion before it is on record. A record is
 // written only after the job table has decided, so the loser of a race for an id never leaves one. Nor does
 // a provisional job before it ends, since its id may yet be bound to other data.
 class Records {
  public:
-  Records(Runtime& runtime, Rpc& rpc, control::KeyValue& etcd, control::Membership& members,
+  Records(Runtime& runtime, Rpc& rpc, control::Membership& members,
           control::Accounts& accounts, control::JobTable& table, store::Store& store,
           UnfinishedJobs& unfinished);
 
@@ -56,9 +44,13 @@ class Records {
   // Secures the jobs that no client has asked about.
   Status secure_all();
 
-  // Enters every record into the job table, declares it whole again, and returns the ids. Fails with
-  // unavailable until every worker has been heard: any one may have the last copy of a record.
-  Result<std::vector<std::string>> recover(const Waiver& waiver = {},
+  // Returns once the shares of a job that passes the test outlive the voters.
+  Status secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided);
+
+  // Founds a generation whenever the voters need one and this worker has the role. The store must be open.
+  [[noreturn]] void keep_founding();
+  // For an operator. Returns the ids that are on record, once a generation is founded under these orders.
+  Result<std::vector<std::string>> recover(const control::Orders& orders = {},
                                            std::vector<Conflict>* conflicts = nullptr);
 
  private:
@@ -68,25 +60,15 @@ class Records {
     Signal ended;
   };
 
-  // What earlier recoveries have put on record.
-  struct Eras {
-    Index latest = 0;
-    std::map<std::uint64_t, Index> of_jobs;  // the latest that has kept each id and input
-  };
-
   // Joins the one that is under way, or has just succeeded.
   std::shared_ptr<Writing> begin_writing(const pb::Job& job);
   Status write(const pb::Job& job);
   // Nothing if that worker does not answer.
   std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
-  std::vector<std::string> summon_witnesses(const Waiver& waiver);
-  Result<std::vector<Conflict>> all_records(const std::vector<std::string>& witnesses, const Eras& eras);
-  Result<Eras> eras_of_recoveries(const std::vector<std::string>& witnesses);
-  void put_recovery_on_record(const std::vector<Conflict>& verdicts);
-  std::vector<pb::Job> records_in(const std::vector<store::Holding>& holdings);
+  control::Founder::Restore restorer(std::vector<Conflict>* conflicts);
+  void erase_shares_before(const std::string& bucket, control::Revision revision);
 
   Rpc& rpc_;
-  control::JobTable doubted_table_;  // whether or not its history is believed
   control::Membership& members_;
   control::Accounts& accounts_;
   control::JobTable& table_;

@@ -55,7 +55,7 @@ store::Protection RequiredData::protection(Reading reading) {
   };
   const auto read = [&] {
     do read_changes(reading);
-    while (endorsement_ != members_.endorsement());
+    while (generation_ != members_.generation());
   };
   if (!race({read, give_up})) return {.wanted_tolerance = store_.wanted_tolerance()};
   std::map<std::string_view, const pb::StoreRequired*> by_bucket;  // jobs share matrices
@@ -73,8 +73,8 @@ store::Protection RequiredData::protection(Reading reading) {
 void RequiredData::read_changes(Reading reading) {
   const auto turn = one_reader_.acquire();
   members_.quorum().check().value();
-  // An etcd that was rebuilt, or has gone back in time, uses its revisions again.
-  if (std::exchange(endorsement_, members_.endorsement()) != members_.endorsement())
+  // A new generation may lack jobs that were not on record.
+  if (std::exchange(generation_, members_.generation()) != members_.generation())
     by_job_.clear(), provisional_.clear(), complete_to_ = table_size_ = 0, recent_until_ = now();
   if (reading == Reading::recent && now() < recent_until_) return;
   Index created = 0;

@@ -30,7 +30,7 @@ class RequiredData {
   control::JobTable& table_;
   const control::Membership& members_;
   store::Store& store_;
-  std::uint64_t endorsement_ = 0;
+  std::uint64_t generation_ = 0;
   std::map<std::string, std::vector<pb::StoreRequired>> by_job_;
   std::set<std::string> provisional_;  // and unfinished
   control::Revision complete_to_ = 0;

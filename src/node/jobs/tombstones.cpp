@@ -43,7 +43,7 @@ void keep_tombstones(const control::Membership& members, control::JobTable& tabl
   for (std::optional<std::pair<std::uint64_t, std::uint64_t>> swept;;) {
     sleep_for(kSweepInterval);
     if (!members.is_coordinator()) continue;
-    const std::pair latest(store::ClusterMap(members.workers()).membership_hash(), members.endorsement());
+    const std::pair latest(store::ClusterMap(members.workers()).membership_hash(), members.generation());
     if (swept != latest && capture([&] { write_lost_tombstones(table, store, records); })) swept = latest;
   }
 }

@@ -3,7 +3,6 @@
 #include "control/etcd/keys.hpp"
 #include "control/jobs/commit_fence.hpp"
 #include "control/jobs/retention.hpp"
-#include "control/membership/history_guard.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
@@ -58,11 +57,11 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       table_(
           members_.history().believed(), [this](const std::string& name) { return accounts_.user(name); },
           seams.runtime.now()),
-      accounts_(seams.runtime, seams.rpc, seams.etcd, disk_, members_, config_),
+      accounts_(seams.runtime, seams.rpc, disk_, members_, config_),
       store_(seams.runtime, seams.rpc, disk_, members_, config_.settings),
       cluster_profiler_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
-      records_(seams.runtime, seams.rpc, seams.etcd, members_, accounts_, table_, store_, unfinished_),
+      records_(seams.runtime, seams.rpc, members_, accounts_, table_, store_, unfinished_),
       uploads_(seams.runtime, seams.rpc, disk_, table_, members_, store_, records_, cluster_profiler_.meter(),
                config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
@@ -75,7 +74,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
     for (;; store_.wait_for_loss()) members_.renew_disk_mark();
   });
   store_.maintain([this](const std::string& bucket, Retention confirm_from) {
-    return control::retention_of(bucket, members_.history().believed(), members_.lineage(), config_.settings,
+    return control::retention_of(bucket, etcd(), config_.settings,
                                  confirm_from);
   });
   solver_.emplace(services());
@@ -98,6 +97,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
     if (control::waits_for_parity(news.job()) && check_shape(shape_of(news.job())))
       solver_->expect(shape_of(news.job()).matrix_size());
   });
+  scope_.spawn([this] { records_.keep_founding(); });
   scope_.spawn([this] { keep_records_while_coordinator(); });
   scope_.spawn([this] { keep_tombstones(members_, table_, store_, records_); });
   scope_.spawn([this] { review_pauses_while_coordinator(); });
@@ -141,6 +141,7 @@ Status Worker::run_job(const control::Admission& admission) {
 // An ended job's input is kept until its ending is on record, and whoever ended it may have crashed.
 void Worker::keep_records_while_coordinator() {
   for (;;) {
+    members_.history().keep_room_for(store_.usage().buckets);
     sleep_for(kRecordSweepInterval);
     if (members_.is_coordinator()) std::ignore = records_.secure_all();
   }
@@ -172,14 +173,14 @@ void Worker::count_newcomers_while_coordinator() {
     if (!due.empty() && members_.is_coordinator()) {
       std::ignore = capture([&] {
         if (std::ranges::any_of(due, [&](const std::string& name) { return !newcomers.at(name).fenced; })) {
-          control::fence_commits(seams_.etcd, table_);
+          control::fence_commits(etcd(), table_);
           for (auto& [name, newcomer] : newcomers) newcomer.fenced = true;
         }
         for (const auto reading : {RequiredData::Reading::recent, RequiredData::Reading::fresh}) {
           const store::Protection protection = required_data_.protection(reading);
           if (!outlives_minority(protection, members_.workers())) return;
         }
-        // Or an etcd that went back to before they came could be endorsed by workers that are a minority now.
+        // Or workers that are a minority now could found a generation, by a roster from before they came.
         members_.history().anchor(control::kRegistryKey, [](const control::Entry&) { return true; }).value();
         for_each_index(std::ssize(due), kNewcomersAtOnce, [&](Index i) {
           std::ignore = members_.end_joining(due[i]);

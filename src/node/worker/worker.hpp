@@ -51,7 +51,7 @@ class Worker {
   Records& records() { return records_; }
   RequiredData& required_data() { return required_data_; }
   control::Membership& members() { return members_; }
-  control::KeyValue& etcd() { return seams_.etcd; }
+  control::KeyValue& etcd() { return members_.history().believed(); }
   control::Accounts& accounts() { return accounts_; }
   control::JobTable& table() { return table_; }
   store::Store& store() { return store_; }

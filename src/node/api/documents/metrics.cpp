@@ -170,7 +170,7 @@ std::string worker_metrics(Worker& worker) {
   const store::Usage usage = worker.store().usage();
   Page page;
   page.add("farsolve_quorum", "Whether this worker can accept and run jobs.", quorum.check().ok());
-  page.add("farsolve_awaiting_recovery", "Whether rebuilt voters wait for farsolve recover.",
+  page.add("farsolve_awaiting_recovery", "Whether new voters wait for the workers to restore the jobs.",
            quorum.recovering);
   page.add("farsolve_coordinator", "Whether this worker is the coordinator.",
            quorum.coordinator == self.name);

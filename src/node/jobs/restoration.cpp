@@ -1,0 +1,198 @@
+#include "node/jobs/restoration.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "node/jobs/shape.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using control::continues;
+
+constexpr Index kWidth = 16;
+constexpr Index kBucketsPerRound = 64, kRoundsAtOnce = 8;
+
+// What a record of the job in that state has told clients.
+std::uint64_t item_of(const pb::Job& job, pb::JobState state) {
+  const std::uint64_t input = checksum(job.input_digest(), checksum(fmt::format("{} {}", int(state), job.id())));
+  return state == pb::SOLVED ? checksum(job.result_sha256(), input) : input;
+}
+
+bool is_of_shares(const StoredRecord& record) { return record.block.id.index == kSharesIndex; }
+
+std::uint64_t item_of(const StoredRecord& record) {
+  return is_of_shares(record) ? checksum(record.block.id.digest) : item_of(record.job, record.job.state());
+}
+
+// Whether the table says that this record, or a later one of the same job, was confirmed.
+bool vouches_for(const pb::Job* listed, const pb::Job& record) {
+  return listed && listed->recorded_state() != pb::UPLOADING && continues(*listed, record) &&
+         stage_of(listed->recorded_state()) >= stage_of(record.state());
+}
+
+// The table is a copy of one voter's database, which has no checksums.
+void check_is_undamaged(const pb::Job& listed, const pb::Job& record) {
+  const auto essence = [&](const pb::Job& job) {
+    return std::tuple(job.n(), job.rhs_count(), job.dtype(), job.options().transpose(), job.options().conjugate(),
+                      job.matrix().manifest().SerializeAsString(), job.rhs().SerializeAsString(),
+                      record.state() == pb::SOLVED ? job.result().SerializeAsString() : "");
+  };
+  validate(listed.state() == pb::DELETED || essence(listed) == essence(record), "a job agrees with its record");
+}
+
+// A job of an impossible shape must neither reach the queue nor keep the others from being restored.
+pb::Job job_of(pb::Job record) {
+  record.clear_recorded_in_era();
+  const Status possible = check_shape(shape_of(record));
+  if (possible || control::has_ended(record.state())) return record;
+  probe("node.impossible_record");
+  record.set_state(pb::FAILED);
+  record.set_reason("its record is damaged: " + possible.error().message);
+  return record;
+}
+
+class Restorer {
+ public:
+  Restorer(store::Store& store, const control::Inheritance& inheritance)
+      : store_(store), inheritance_(inheritance), table_(inheritance.etcd), minority_(store.wanted_tolerance()) {}
+
+  Restoration run() {
+    for (std::vector<pb::Job> all = table_.list().value(); pb::Job & job : all) {
+      // Its record may be on none but absent workers.
+      if (job.recorded_state() != pb::UPLOADING) items_[job.id()] = item_of(job, job.recorded_state());
+      listed_[job.id()].Swap(&job);
+    }
+    read_all_records();
+    std::ranges::sort(jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
+    table_.begin_generation(control::number_of(inheritance_.generation)).value();
+    table_.restore_all(std::move(jobs_)).value();
+    for_each_index(std::ssize(amendments_), kWidth, [&](Index i) {
+      table_.update(amendments_[i].first, amendments_[i].second).value();
+    }).value();
+    for (const auto& [id, item] : items_) outcome_.items.push_back(item);
+    return std::move(outcome_);
+  }
+
+ private:
+  bool counts(const StoredRecord& record) const {
+    return inheritance_.counts(record.stamp.generation(), item_of(record));
+  }
+
+  // A record that is not whole was never finished, so no client has seen it.
+  void read_all_records() {
+    const auto& witnesses = inheritance_.witnesses;
+    const std::vector<std::string> buckets = store_.buckets(bucket_name(kRecordKind, ""), witnesses).value();
+    for_each_index(ceil_div(std::ssize(buckets), kBucketsPerRound), kRoundsAtOnce, [&](Index round) {
+      const auto rest = std::span(buckets).subspan(round * kBucketsPerRound);
+      const auto found =
+          store_.quorum_inventories(rest.first(std::min(kBucketsPerRound, std::ssize(rest))), witnesses).value();
+      for_each_index(std::ssize(found), kWidth, [&](Index i) {
+        if (!found[i].empty()) take(read_records(store_, found[i]));
+      }).value();
+    }).value();
+  }
+
+  // The records of one id.
+  void take(std::vector<StoredRecord> records) {
+    const auto entry = listed_.find(records.front().job.id());
+    const pb::Job* listed = entry == listed_.end() ? nullptr : &entry->second;
+    const auto is_void = [&](const StoredRecord& record) {
+      return !counts(record) && (inheritance_.imports.empty() || is_of_shares(record));
+    };
+    if (std::erase_if(records, is_void) > 0) probe("node.void_record_passed_over");
+    const auto shares = std::ranges::stable_partition(records, std::not_fn(is_of_shares));
+    const pb::Job* job = shares.begin() == records.begin() ? listed : settle({records.begin(), shares.begin()}, listed);
+    if (job && !shares.empty()) settle_shares(shares, *job);
+  }
+
+  // The records that count form one chain, of which the last is kept. Only imports, and data formats 1 and 2,
+  // bring rivals. Of those, the one that is being served wins, then that of the later history, then the first.
+  const pb::Job* settle(std::span<StoredRecord> records, const pb::Job* listed) {
+    std::ranges::stable_sort(records, std::greater(), [&](const StoredRecord& record) {
+      const pb::Job& job = record.job;
+      const double time_s = control::has_ended(job.state()) ? job.timing().ended_at_s() : job.timing().acknowledged_at_s();
+      return std::tuple(counts(record), vouches_for(listed, job), record.stamp.generation(), job.recorded_in_era(),
+                        job.state() != pb::DELETED, -time_s);
+    });
+    const StoredRecord* kept = &records.front();
+    std::vector<pb::Job> overruled;
+    bool is_contested = false;
+    for (const StoredRecord& record : records) {
+      if (!continues(kept->job, record.job))
+        continues(record.job, kept->job) ? void(kept = &record) : overruled.push_back(record.job);
+      is_contested |= record.job.contested() && record.job.input_digest() == kept->job.input_digest();
+    }
+    const std::string& id = kept->job.id();
+    if (is_contested) amendments_.emplace_back(id, [](pb::Job& job) { return job.set_contested(true), Status(); });
+    if (!overruled.empty()) {
+      probe("node.records_conflict");
+      spdlog::error("Job {} has conflicting records, and one is kept", id);
+      outcome_.conflicts.push_back({kept->job, std::move(overruled)});
+    }
+    return enter(*kept, listed);
+  }
+
+  // Returns the job that the table will have.
+  const pb::Job* enter(const StoredRecord& record, const pb::Job* listed) {
+    if (vouches_for(listed, record.job)) return check_is_undamaged(*listed, record.job), listed;
+    items_[record.job.id()] = item_of(record);
+    pb::Job& job = jobs_.emplace_back(job_of(record.job));
+    // Its writer may have stopped halfway. Then it is written again before a client sees it.
+    if (record.block.tolerance < minority_) {
+      probe("node.record_to_be_finished");
+      job.clear_recorded_state();
+    } else if (listed && continues(*listed, job) && stage_of(listed->state()) == stage_of(job.state())) {
+      amendments_.emplace_back(job.id(), [state = job.recorded_state()](pb::Job& stored) {
+        return stored.set_recorded_state(state), Status();
+      });
+    }
+    return listed && continues(*listed, job) ? listed : &record.job;
+  }
+
+  void settle_shares(std::span<const StoredRecord> records, const pb::Job& job) {
+    const StoredRecord& latest =
+        *std::ranges::max_element(records, {}, [](const StoredRecord& record) { return record.stamp.revision(); });
+    if (job.state() == pb::DELETED || latest.job.timing().created_at_s() != job.timing().created_at_s()) return;
+    outcome_.items.push_back(item_of(latest));
+    if (std::ranges::equal(job.shared_with(), latest.job.shared_with())) return;
+    amendments_.emplace_back(job.id(), [readers = latest.job.shared_with()](pb::Job& stored) {
+      return *stored.mutable_shared_with() = readers, Status();
+    });
+  }
+
+  store::Store& store_;
+  const control::Inheritance& inheritance_;
+  control::JobTable table_;
+  const Index minority_;
+  std::map<std::string, pb::Job> listed_;
+  std::map<std::string, std::uint64_t> items_;  // by id
+  std::vector<pb::Job> jobs_;                   // to be entered
+  std::vector<std::pair<std::string, control::JobTable::Change>> amendments_;
+  Restoration outcome_;
+};
+
+}  // namespace
+
+std::vector<StoredRecord> read_records(store::Store& store, const std::vector<store::Holding>& blocks) {
+  std::vector<StoredRecord> records(blocks.size());
+  for_each_index(std::ssize(blocks), kWidth, [&](Index i) {
+    auto& [block, job, stamp] = records[i];
+    block = blocks[i];
+    const auto bytes = store.get(block.id, block.holders);
+    const std::string_view fields = bytes ? unstamped(bytes->view(), block.id.bucket).value() : "";
+    if (!bytes || !parse_bounded(fields, job) || !parse_bounded(fields, stamp))
+      throw Failure(error(Code::unavailable, "the record in {} cannot be read now", block.id.bucket));
+    job.DiscardUnknownFields();
+  }).value();
+  return records;
+}
+
+Restoration restore_jobs(store::Store& store, const control::Inheritance& inheritance) {
+  return Restorer(store, inheritance).run();
+}
+
+}  // namespace farsolve::node
