@@ -131,22 +131,9 @@ void add_token(Invocation& invocation, const Options& options) {
   issue_token(invocation, options, [](Failover&) {});
 }
 
-// Workers that a recovery has overlooked may know a user or a token that the cluster does not. It must hear
-// of the withdrawal all the same, or the next recovery would bring them back.
-void revoke_unknown(Failover& cluster, const std::string& name, const std::string& id) {
-  const auto reply = cluster.call({"DELETE", user_path(name) + "/tokens/" + client::escape(id)});
-  if (!reply && reply.error().code != Code::not_found && reply.error().code != Code::invalid) reply.value();
-}
-
-bool is_unknown(const Result<Json>& user) { return !user && user.error().code == Code::not_found; }
-
 void set_user(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
-  const auto earlier = cluster->call({"GET", user_path(options.name)});
-  // A PUT would add the user. The revocation of a token that nobody has is noted as a demotion is.
-  if (is_unknown(earlier) && options.admin == false)
-    revoke_unknown(*cluster, options.name, token_id(sha256("")));
-  earlier.value();
+  cluster->call({"GET", user_path(options.name)}).value();  // a PUT would add the user
   const Json user = put_user(*cluster, options);
   print_outcome(invocation, user, user_report(user));
 }
@@ -171,7 +158,8 @@ void list_users(Invocation& invocation, const Options&) {
 void remove_user(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
   const auto earlier = cluster->call({"GET", user_path(options.name)});
-  if (earlier || is_unknown(earlier))
+  // If the user is unknown, this finishes a removal that failed halfway.
+  if (earlier || earlier.error().code == Code::not_found)
     client::change(*cluster, "user", options.name, {"DELETE", user_path(options.name)}).value();
   earlier.value();
   print_outcome(invocation, {{"name", options.name}, {"removed", true}},
@@ -182,9 +170,10 @@ void revoke_token(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
   const auto user = cluster->call({"GET", user_path(options.name)});
   const auto is_it = [&](const Json& token) { return token.at("id") == options.id; };
-  if (is_unknown(user) || std::ranges::none_of(user->at("tokens"), is_it)) {
-    revoke_unknown(*cluster, options.name, options.id);
-    user.value();
+  if (std::ranges::none_of(user->at("tokens"), is_it)) {
+    // This finishes a revocation that failed halfway, and the first admin's token may be in another node's file.
+    const auto reply = cluster->call({"DELETE", user_path(options.name) + "/tokens/" + client::escape(options.id)});
+    if (!reply && reply.error().code != Code::not_found && reply.error().code != Code::invalid) reply.value();
     throw Failure(error(Code::not_found, "{} has no token {}", options.name, options.id));
   }
   cluster->call({"DELETE", user_path(options.name) + "/tokens/" + options.id}).value();

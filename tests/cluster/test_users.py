@@ -351,29 +351,6 @@ def test_a_worker_that_is_stopped_right_after_a_request_has_logged_it(new_cluste
     assert "GET /v1/users" in kept
 
 
-def test_a_recovered_cluster_notes_what_is_taken_from_users_that_it_does_not_know(
-        new_cluster: NewCluster) -> None:
-    """Workers that the recovery has overlooked may know them."""
-    cluster = new_cluster(workers=4)
-    cluster.add_user("known-user")
-    token_id = cluster.ask("token", "add", "known-user")["token_id"][::-1]
-    cluster.wipe(*cluster.voters())
-    cluster.restart(*cluster.voters(), *cluster.workers())
-    wait_until(lambda: cluster.run("cluster", json=True).json.get("recovering"), "new voters")
-    assert wait_until(lambda: {cluster.run("recover").code} - {UNAVAILABLE}, "the recovery") == {0}
-
-    def mentions(name: str) -> int:
-        return (cluster.folder / "data/worker1/control/accounts").read_text().count(name.encode().hex())
-
-    for words in [("user", "remove", "removed-user"), ("user", "set", "demoted-user", "--no-admin"),
-                  ("token", "revoke", "unknown-user", token_id), ("token", "revoke", "known-user", token_id)]:
-        earlier = mentions(words[2])
-        assert cluster.run(*words, via="worker1").code == NOT_ALLOWED, words
-        assert mentions(words[2]) > earlier, words
-    users = cluster.run("user", "list", json=True).checked().json
-    assert {user["name"] for user in users} == {"admin", "known-user"}
-
-
 @pytest.mark.wan
 def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: NewCluster,
                                                                  example: Example) -> None:
@@ -398,7 +375,6 @@ def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Ne
     for via in lonely, cluster.workers()[-1]:
         assert ann.run("status", "model", via=via, timeout=3).code == UNAVAILABLE
     cluster.restart(*cluster.voters())
-    wait_until(lambda: cluster.run("cluster", json=True, via=lonely).json.get("recovering"), "new voters")
     assert wait_until(lambda: {boss.run("recover", via=lonely).code} - {UNAVAILABLE}, "the recovery") == {0}
     ann.finish("model", system)
     assert bob.run("status", "model").code == NOT_ALLOWED

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/etcd/sealed_file.hpp"
-#include "control/membership/registry_file.hpp"
+#include "control/membership/standing.hpp"
 #include "control/voter/voter_witness.hpp"
 #include "node/api/logs/audit_log.hpp"
 #include "store/local/segment.hpp"
@@ -81,14 +81,14 @@ void use_sealed_files(world::Node& node, Choices& choices) {
   control::VoterWitness(node.rpc(), node.disk(), "node", voters, false);
   const std::string state = control::load_sealed(node.disk(), "voter-state").value();
   control::save_sealed(node.disk(), "voter-state", tampered_message(state, choices)).value();
-  control::save_sealed(node.disk(), "control/roster", choices.ConsumeRandomLengthString()).value();
+  control::save_sealed(node.disk(), choices.ConsumeBool() ? "control/roster" : control::kStandingFile, choices.ConsumeRandomLengthString()).value();
   damage(node.drive(), choices);
 
   control::VoterWitness witness(node.rpc(), node.disk(), "node", voters, true);
   witness.before_starting(true);
   witness.while_running(true);
   std::ignore = witness.readmit();
-  control::RegistryFile(node.disk()).recall();
+  control::roster_in(control::StandingFile(node.disk()).get().roster());
 }
 
 // Its files are plain text. The API sends the entries on as they are, between the brackets of an array.

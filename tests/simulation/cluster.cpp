@@ -24,6 +24,7 @@ Cluster::Cluster(const Scenario& scenario)
     : started_(std::ssize(scenario.machines) - scenario.newcomers),
       world_(scenario.world_seed, scenario.conditions),
       etcd_(world_, kSites) {
+  etcd_.supervise();
   Settings settings = scenario.settings;
   settings.founding_workers = started_ / 2 + 1;
   for (const Machine& spec : scenario.machines) {

@@ -51,9 +51,7 @@ class Cluster {
   // Of those that have been started.
   bool all_know_each_other() const;
   void start_newcomers() { started_ = std::ssize(workers_); }
-  void rebuild_etcd() { etcd_.rebuild(), ++etcd_rebuilds_; }
-  void rewind_etcd(world::SimulatedEtcd::Snapshot to) { etcd_.roll_back(std::move(to)), ++etcd_rebuilds_; }
-  Index etcd_rebuilds() const { return etcd_rebuilds_; }
+  Index etcd_rebuilds() const { return etcd_.clusters() - 1; }
   // The workers that an operator has asked to drain, or has removed.
   std::set<std::string>& drained() { return drained_; }
   std::set<std::string>& removed() { return removed_; }
@@ -82,7 +80,6 @@ class Cluster {
   std::map<std::string, Process> processes_;
   std::function<void(const Event&)> listener_;
   std::uint64_t trace_ = 0;
-  Index etcd_rebuilds_ = 0;
   Index started_;  // the first so many workers
   std::set<std::string> drained_, removed_;
   world::World world_;

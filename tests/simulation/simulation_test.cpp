@@ -46,7 +46,7 @@ constexpr const char* kImportantPaths[] = {"audit.all_clear",
                                            "lu.stolen_tile",
                                            "node.id_taken",
                                            "node.input_protected_again",
-                                           "node.recovered_from_records",
+                                           "control.generation_founded",
                                            "node.upload_waits_for_disk",
                                            "solve.adopted_steps_past_checkpoint",
                                            "solve.asked_again_after_loss",
@@ -169,7 +169,7 @@ TEST(Simulation, KeepsEveryPromiseForComplexJobs) {
   if (findings.traces.size() < kComplexSeeds || campaign.workers != 0) return;
   for (const char* path :
        {"audit.complex_tile", "client.checked_complex_load_on_real_matrix", "client.saw_FAILED",
-        "lu.stolen_tile", "node.id_taken", "node.recovered_from_records", "solve.attempt_ill_conditioned",
+        "lu.stolen_tile", "node.id_taken", "control.generation_founded", "solve.attempt_ill_conditioned",
         "solve.moved_tile", "solve.restored_tile_from_snapshot", "solve.reused_factors",
         "solve.spilled_tiles", "solve.took_over_job"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
@@ -289,8 +289,8 @@ TEST(Simulation, KeepsEveryPromiseWithRewoundVoters) {
   const Campaign::Findings findings = campaign.run();
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kRewoundVotersSeeds || campaign.workers != 0) return;
-  for (const char* path : {"control.etcd_went_back", "control.history_endorsed", "control.job_restored",
-                           "fault.rewound_past_nothing_that_was_shown"}) {
+  for (const char* path : {"control.hints_kept", "control.generation_founded", "control.job_restored",
+                           "world.voter_replaced", "world.voters_started_anew"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
 }

@@ -81,6 +81,14 @@ Status KeyHistory::check_revisions(const pb::etcd::Txn& transaction, Instant as_
   return {};
 }
 
+void KeyHistory::lose_tail(Seconds length) {
+  if (revisions_.size() == 1) return;
+  const std::int64_t last = revision_at(revisions_.back().first - length);
+  while (revision() > last) revisions_.pop_back();
+  for (auto& [key, versions] : keys_) std::erase_if(versions, [&](const Version& one) { return one.revision > last; });
+  std::erase_if(keys_, [](const auto& key) { return key.second.empty(); });
+}
+
 void KeyHistory::damage(const std::string& key, const std::function<void(pb::etcd::Entry&)>& change) {
   auto versions = keys_.extract(key);
   if (versions.empty()) return;

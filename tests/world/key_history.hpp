@@ -24,6 +24,8 @@ class KeyHistory {
   pb::etcd::TxnReply read(const pb::etcd::Txn& transaction, Instant as_of) const;
   // Refuses to read at a revision that was yet to come at that moment, or that has been forgotten.
   Status check_revisions(const pb::etcd::Txn& transaction, Instant as_of) const;
+  // Forgets what was written within that time, under kMemory, of the latest write.
+  void lose_tail(Seconds length);
   // Changes what is stored for a key, in all its versions. The key itself may change.
   void damage(const std::string& key, const std::function<void(pb::etcd::Entry&)>& change);
 

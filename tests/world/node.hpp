@@ -47,6 +47,7 @@ class Node {
   void set_slowdown(double factor) { runtime_.set_slowdown(factor); }  // of offloaded work
 
   bool up() const { return up_; }
+  Index starts() const { return std::ssize(processes_); }
   bool paused() const { return runtime_.paused(); }
   // Whether no fiber started through this class is left.
   bool idle() const;

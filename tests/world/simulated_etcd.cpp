@@ -4,6 +4,7 @@
 
 #include "control/etcd/etcd_client.hpp"
 #include "control/etcd/keys.hpp"
+#include "core/probe.hpp"
 
 namespace farsolve::world {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr Seconds kElectionTimeout{3};
 constexpr Seconds kRequestLife{8};  // in a voter's queues, whether or not its sender still waits
 constexpr Seconds kLookAgain{0.1};
+constexpr Seconds kTimeToGetASeat{3};
 
 bool awake(const Node& node) { return node.up() && !node.paused(); }
 
@@ -98,12 +100,22 @@ void SimulatedEtcd::receive(Node& voter, const Address& sender, const control::E
     return;
   }
   if (voter.paused()) return hold();
+  if (!seats_.empty()) review_membership(voter);
+  if (!seats_.empty() && seats_.at(&voter).start != voter.starts())
+    return reply(error(Code::unavailable, "connection refused"));
   if (call.method == control::kStatusMethod) return reply(std::string());
 
   pb::etcd::Txn transaction;
   require(call.method == control::kTxnMethod && transaction.ParseFromString(call.request),
           "workers send only transactions");
   if (const Status valid = KeyHistory::check(transaction); !valid) return reply(valid.error());
+  if (!is_member(voter)) {
+    if (!only_reads(transaction) || (call.needs_leader && !can_talk(voter, *leader_)))
+      return reply(error(Code::unavailable, "no leader"));
+    pb::etcd::TxnReply stale = earlier_.at(seats_.at(&voter).cluster).read(transaction, world_.now());
+    stale.mutable_header()->set_cluster_id(seats_.at(&voter).cluster);
+    return reply(stale.SerializeAsString());
+  }
   const bool led = follows_leader(voter);
   // Only a question about a given revision is modelled without a leader.
   const bool names_revision = !transaction.if_held().empty() && transaction.if_held(0).range().revision() > 0;
@@ -137,8 +149,8 @@ void SimulatedEtcd::propose(Node& voter, const Address& sender, const pb::etcd::
   std::ranges::sort(delays);
   const Seconds to_commit =
       world_.links().latency(voter.address(), leader.address()) + 2 * delays[members_ / 2];
-  world_.timeline().after(to_commit, [=, this, &voter, &leader] {
-    if (!has_majority(leader)) return;
+  world_.timeline().after(to_commit, [=, this, &voter, &leader, cluster = cluster_] {
+    if (cluster != cluster_ || !has_majority(leader)) return;
     const Instant applied_at = world_.now();
     travel(leader.address(), voter.address(), [=, this, &voter, bytes = apply(voter, sender, transaction)] {
       applied_to_[voter.name()] = std::max(applied_to_[voter.name()], applied_at);
@@ -173,7 +185,48 @@ std::vector<control::Entry> SimulatedEtcd::entries(const control::KeyRange& keys
   return entries;
 }
 
+void SimulatedEtcd::roll_back(Snapshot snapshot) {
+  if (!seats_.empty()) earlier_[cluster_] = history_;
+  history_ = std::move(snapshot);
+  damaged_.clear();
+  ++cluster_;
+}
+
+void SimulatedEtcd::supervise() {
+  for (const Node* voter : voters_) seats_[voter] = {voter->starts(), cluster_};
+}
+
+bool SimulatedEtcd::is_member(const Node& voter) const {
+  return seats_.empty() || (seats_.at(&voter).start == voter.starts() && seats_.at(&voter).cluster == cluster_);
+}
+
+void SimulatedEtcd::review_membership(Node& voter) {
+  std::vector<const Node*> heard;
+  std::ranges::copy_if(voters_, std::back_inserter(heard), [&](const Node* other) { return can_talk(voter, *other); });
+  const bool has_quorum = std::ranges::any_of(heard, [&](const Node* other) { return has_majority(*other); });
+  Seat& seat = seats_.at(&voter);
+  if (has_quorum ? is_member(voter) : std::ssize(heard) <= members_ / 2) return seat.due.reset();
+  if (!seat.due) seat.due = world_.now() + kTimeToGetASeat;
+  if (world_.now() < *seat.due) return;
+  if (has_quorum) {
+    probe("world.voter_replaced");
+    heard = {&voter};
+  } else {
+    probe("world.voters_started_anew");
+    // The freshest database lacks the last moments, or more if its voter lagged.
+    Snapshot copy = history_;
+    copy.lose_tail(Seconds(world_.timeline().fraction() * (world_.timeline().happens(0.2) ? 8 : 0.2)));
+    roll_back(std::move(copy));
+    leader_ = &voter;
+  }
+  for (const Node* member : heard) seats_[member] = {member->starts(), cluster_};
+}
+
 bool SimulatedEtcd::in_touch(const Node& a, const Node& b) const {
+  return is_member(a) && is_member(b) && can_talk(a, b);
+}
+
+bool SimulatedEtcd::can_talk(const Node& a, const Node& b) const {
   return awake(a) && awake(b) && world_.links().reachable(a.address(), b.address()) &&
          world_.links().reachable(b.address(), a.address());
 }
@@ -190,7 +243,6 @@ bool SimulatedEtcd::follows_leader(Node& voter) {
       election_ends_ = world_.now() + kElectionTimeout * (1 + 0.3 * world_.timeline().fraction());
     if (world_.now() < *election_ends_ || !has_majority(voter)) return false;
     leader_ = &voter;
-    ++term_;
   }
   election_ends_.reset();
   if (!in_touch(*leader_, voter)) return false;

@@ -41,7 +41,11 @@ class SimulatedEtcd {
   // What voters without a quorum do: a new cluster, with a copy of some earlier keys and revisions.
   using Snapshot = KeyHistory;
   Snapshot snapshot() const { return history_; }
-  void roll_back(Snapshot snapshot) { history_ = std::move(snapshot), damaged_.clear(), ++cluster_; }
+  void roll_back(Snapshot snapshot);
+  Index clusters() const { return Index(cluster_); }
+  // From now on the voters act as their supervisors do. A member lives as long as its process, and is replaced
+  // by a quorum. Without one, a majority starts a new cluster, and the others go on answering for the old one.
+  void supervise();
   // As while a wiped voter is being replaced: it is down, and a majority of the others will do.
   void remove_member(Node& voter) { voter.crash(), --members_; }
   Index calls() const { return calls_; }
@@ -61,6 +65,9 @@ class SimulatedEtcd {
                const Reply& reply);
   void propose(Node& voter, const Address& sender, const pb::etcd::Txn& transaction, const Reply& reply);
   std::string apply(const Node& voter, const Address& sender, const pb::etcd::Txn& transaction);
+  bool is_member(const Node& voter) const;
+  void review_membership(Node& voter);
+  bool can_talk(const Node& a, const Node& b) const;
   bool in_touch(const Node& a, const Node& b) const;
   bool has_majority(const Node& voter) const;
   bool follows_leader(Node& voter);
@@ -75,6 +82,13 @@ class SimulatedEtcd {
   std::map<std::string, Instant> applied_to_;
   KeyHistory history_;
   std::map<const Node*, KeyHistory> damaged_;
+  struct Seat {
+    Index start = 0;  // of the node
+    control::ClusterId cluster = 0;
+    std::optional<Instant> due = {};  // for the next
+  };
+  std::map<const Node*, Seat> seats_;                 // if they are supervised
+  std::map<control::ClusterId, KeyHistory> earlier_;  // likewise
   Index calls_ = 0, proposals_ = 0;
   Observer observer_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "control/accounts/overlooked_accounts.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
 
@@ -106,14 +105,12 @@ pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
 void set_admin(pb::Accounts& accounts, const std::string& name, bool admin) {
   existing(accounts, name).set_admin(admin);
   if (admin) return;
-  note_restriction(accounts, name);
   spare_first_admin(name);
   keep_a_way_in(accounts);
 }
 
 void remove_user(pb::Accounts& accounts, const std::string& name) {
   spare_first_admin(name);
-  if (check_user_name(name)) note_restriction(accounts, name);
   if (const auto found = std::ranges::find(accounts.users(), name, &pb::User::name);
       found != accounts.users().end()) {
     const pb::User removed = *found;
@@ -145,7 +142,6 @@ void revoke_token(pb::Accounts& accounts, const std::string& name, const std::st
     return std::ranges::any_of(user.tokens(),
                                [&](const pb::Token& token) { return token_id(token.sha256()) == id; });
   };
-  note_restriction(accounts, name);
   if (!holds_it(existing(accounts, name))) {
     if (const auto holder = std::ranges::find_if(accounts.users(), holds_it);
         holder != accounts.users().end())

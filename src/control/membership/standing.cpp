@@ -9,12 +9,13 @@
 namespace farsolve::control {
 namespace {
 
+constexpr char kLineageFile[] = "control/lineage";
 // The one page that every sealed file takes holds so much, and a little more.
 constexpr Bytes kRoomInAPage = 1536;
 
 // Data formats 1 and 2 have two more files, and may lack the third.
 void add_earlier_files(Disk& disk, pb::Standing& standing) {
-  if (const auto lineage = load_sealed(disk, "control/lineage")) standing.set_lineage(lineage.value());
+  if (const auto lineage = load_sealed(disk, kLineageFile)) standing.set_lineage(lineage.value());
   pb::RememberedWorkers workers;
   if (const auto bytes = load_sealed(disk, "control/roster"); bytes && parse_bounded(bytes.value(), workers)) {
     *standing.mutable_roster()->mutable_workers() = workers;
@@ -63,6 +64,7 @@ pb::Standing& StandingFile::get() {
     add_earlier_files(disk_, standing);
   }
   standing.clear_padding();
+  has_earlier_files_ = !standing.lineage().empty();
   return standing_.emplace(std::move(standing));
 }
 
@@ -70,6 +72,7 @@ Status StandingFile::save() {
   const pb::Standing& standing = get();
   const auto turn = turn_.acquire();
   const std::string bytes = standing.SerializeAsString();
+  const bool has_root = standing.has_root();
   const std::size_t wanted = standing.roster().ByteSizeLong() + 2 * sizeof(std::uint64_t) * items_;
   const Bytes room = Bytes(wanted) > kRoomInAPage ? Bytes(std::bit_ceil(wanted)) : 0;
   if (bytes == on_disk_ && room <= room_on_disk_) return {};
@@ -79,8 +82,11 @@ Status StandingFile::save() {
   padding.mutable_padding()->resize(std::max<Bytes>(0, room_on_disk_ - std::ssize(bytes)));
   Status saved = save_sealed_in_own_room(disk_, kStandingFile, bytes + padding.SerializeAsString());
   if (!saved && !padding.padding().empty()) saved = save_sealed_in_own_room(disk_, kStandingFile, bytes);
-  if (saved) on_disk_ = bytes;
-  return saved;
+  if (!saved) return saved;
+  on_disk_ = bytes;
+  // Or a disk that loses this file would pass for an intact one of an earlier format.
+  if (has_root && has_earlier_files_) has_earlier_files_ = !save_sealed(disk_, kLineageFile, "");
+  return {};
 }
 
 }  // namespace farsolve::control

@@ -44,6 +44,7 @@ class StandingFile {
   std::optional<std::string> on_disk_;  // without the padding
   Bytes room_on_disk_ = 0;
   Index items_ = 0;
+  bool has_earlier_files_ = false;
   Semaphore turn_{1};
 };
 

@@ -1,7 +1,6 @@
 // The routes for users, tokens, sharing and the audit log.
 
 #include "control/accounts/account_edits.hpp"
-#include "control/accounts/overlooked_accounts.hpp"
 #include "control/jobs/quota.hpp"
 #include "core/api/token.hpp"
 #include "node/api/api.hpp"
@@ -138,17 +137,11 @@ HttpReply Api::revoke_token(const HttpRequest& request) {
     if (std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) {
       pb::Accounts draft = worker_.accounts().all();
       control::revoke_token(draft, name, id);  // for its refusals
-      // Once after each recovery, it is noted that the token may be one which that has overlooked.
       if (draft.SerializeAsString() == worker_.accounts().all().SerializeAsString())
         return worker_.accounts().secure().value(), reply_with();
     }
   }
-  const Status revoked =
-      change_accounts(worker_, request, [&](pb::Accounts& all) { control::revoke_token(all, name, id); });
-  // Workers that a recovery has overlooked may know the user.
-  if (!revoked && revoked.error().code == Code::not_found && control::check_user_name(name))
-    worker_.accounts().change([&](pb::Accounts& all) { control::note_restriction(all, name); }).value();
-  revoked.value();
+  change_accounts(worker_, request, [&](pb::Accounts& all) { control::revoke_token(all, name, id); }).value();
   return reply_with();
 }
 

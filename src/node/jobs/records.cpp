@@ -160,9 +160,9 @@ std::shared_ptr<Records::Writing> Records::begin_writing(const pb::Job& job) {
   scope_.spawn([=, this] {
     const Status written = write(job);
     writing->lacked_room = !written && written.error().code == Code::no_space;
-    writing->outcome = written ? written
-                               : error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
-                                       written.error().message);
+    writing->outcome = written;
+    if (!written)
+      writing->outcome = error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(), written.error().message);
     writing->ended.notify();
     if (writing->outcome->ok()) sleep_for(kWritingRemembered);
     writings_.erase(digest);

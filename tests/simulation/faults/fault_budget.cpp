@@ -22,13 +22,6 @@ Index FaultBudget::workers_left() const {
   return spent_ ? 0 : std::max<Index>(0, (std::ssize(cluster_.workers()) - 1) / 2 - workers_among(damaged_));
 }
 
-bool FaultBudget::all_that_remain_are_among(const std::vector<Member>& members) const {
-  return std::ranges::all_of(cluster_.workers(), [&](const world::Node* worker) {
-    const auto member = std::ranges::find(members, worker->name(), &Member::name);
-    return gone_.contains(worker->name()) || (member != members.end() && member->live);
-  });
-}
-
 bool FaultBudget::take(const Nodes& nodes, Loss loss) {
   const Names damaged = joined(damaged_, nodes), gone = loss == Loss::service ? joined(gone_, nodes) : gone_;
   if (spent_ || workers_among(damaged) - workers_among(damaged_) > workers_left() || !can_do_without(gone))

@@ -32,7 +32,6 @@ class FaultBudget {
   const std::set<std::string>& gone() const { return gone_; }
   const std::set<std::string>& damaged() const { return damaged_; }
   bool nothing_is_gone() const { return gone_.empty() && !spent_; }
-  bool all_that_remain_are_among(const std::vector<Member>& members) const;
 
  private:
   using Names = std::set<std::string>;

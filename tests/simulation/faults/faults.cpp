@@ -5,7 +5,7 @@
 #include <array>
 
 #include "control/etcd/keys.hpp"
-#include "control/etcd/lineage.hpp"
+#include "farsolve/history.pb.h"
 #include "farsolve/store.pb.h"
 #include "job/protocol/wire.hpp"
 #include "tests/simulation/expect.hpp"
@@ -132,7 +132,6 @@ void Faults::run() {
     underway.spawn([this, &victim, strike = rng_.pick(kinds)] { (this->*strike)(victim); });
   }
   underway.join();
-  if (scenario_.rewinds_voters) recover_if_asked();
 }
 
 void Faults::on_event(const Event& event) {
@@ -243,7 +242,7 @@ void Faults::damage_voters() {
   for (const Node* voter : voters) etcd.mend(*voter);
 }
 
-// The disaster, and the operator's procedure for it: new voters, then `farsolve recover` until it succeeds.
+// With their disks. The workers need no operator for that.
 void Faults::lose_voters() {
   sleep_for(Seconds(rng_.between(0, 10)));
   await_trigger();
@@ -251,15 +250,13 @@ void Faults::lose_voters() {
   const Nodes& voters = cluster_.etcd().voters();
   for (Node* voter : voters) voter->wipe(), ++down_[voter->name()];
   sleep_for(kTimeToRebuild);
-  cluster_.rebuild_etcd();
+  cluster_.etcd().rebuild();
   for (Node* voter : voters) {
     if (--down_[voter->name()] == 0) restart(*voter);
   }
-  sleep_for(a_while());
-  recover();
 }
 
-// Voters with old disks, and voters that were away, elect a leader that lacks from a moment to many seconds.
+// Voters with old disks, and voters that were away, start a cluster that lacks from a moment to many seconds.
 void Faults::rewind_voters() {
   await_trigger();
   auto old = cluster_.etcd().snapshot();
@@ -272,32 +269,18 @@ void Faults::rewind_voters() {
   Nodes nodes = cluster_.etcd().voters();
   if (rng_.happens(0.5)) nodes.insert(nodes.end(), cluster_.workers().begin(), cluster_.workers().end());
   for (Node* node : nodes) node->lose_power();
-  cluster_.rewind_etcd(std::move(old));
-  keep_down(nodes, false);
+  cluster_.etcd().roll_back(std::move(old));
+  side_by_side([&] { keep_down(nodes, false); }, [&] { restart_voters(); });
 }
 
-void Faults::recover_if_asked() {
-  sleep_for(kTimeToRebuild);
-  if (control::awaits_recovery(
-          cluster_.etcd().entries(control::KeyRange::only(control::kLineageKey)).at(0))) {
-    recover();
-  } else {
-    probe("fault.rewound_past_nothing_that_was_shown");
-  }
-}
-
-void Faults::recover() {
-  for (;; sleep_for(Seconds(1))) {
-    // It is forced only when waiting cannot help: every worker that is not gone for good has joined.
-    const auto recover = [this](node::Worker& worker) -> Result<std::vector<std::string>> {
-      const control::Quorum quorum = worker.members().quorum();
-      if (!quorum.held()) return quorum.check().error();
-      const bool all_there = fault_budget_.all_that_remain_are_among(worker.members().workers());
-      return worker.records().recover(all_there ? node::Waiver{fault_budget_.gone(), true} : node::Waiver{});
-    };
-    const auto recovered = cluster_.ask(*rng_.pick(cluster_.workers()), recover);
-    spdlog::warn("recover: {}", recovered ? "done" : recovered.error().message);
-    if (recovered) return;
+// One after another, or so quickly that they lose their quorum. That can come in the middle of a founding.
+void Faults::restart_voters() {
+  await(rng_.happens(0.5) ? Event::kind_of<pb::Promise>() : Event::kind_of<pb::AcceptRoot>(), rng_.from_to(1, 6), kLongTriggerWait);
+  note("voters_restarted", "");
+  const Seconds gap(rng_.across(0.001, 5));
+  for (Node* voter : rng_.shuffled(cluster_.etcd().voters())) {
+    if (voter->up() && !voter->paused()) restart(*voter);
+    sleep_for(gap);
   }
 }
 

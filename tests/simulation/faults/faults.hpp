@@ -61,8 +61,7 @@ class Faults {
   void damage_voters();
   void lose_voters();
   void rewind_voters();
-  void recover_if_asked();
-  void recover();
+  void restart_voters();
   void cut_all_power(Node& victim);
   void hide_in_move();
   void strike_helpers();

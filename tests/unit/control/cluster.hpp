@@ -68,7 +68,7 @@ class Cluster {
   void run(const std::function<void()>& body) {
     world.run([&] {
       for (const std::string& name : names) boot(world.node(name));
-      EXPECT_TRUE(eventually([&] { return settled() && members(names.front()).joining().empty(); }));
+      EXPECT_TRUE(eventually([&] { return settled() && founded() && members(names.front()).joining().empty(); }));
       const Status outcome = capture(body);
       world.shut_down();
       EXPECT_TRUE(outcome) << outcome.error().message;
@@ -80,16 +80,19 @@ class Cluster {
       NodeConfig config = etcd.config_for(node);
       config.settings = settings;
       const auto connection = etcd.connect(node);
-      JobTable jobs(*connection);
       Membership members(node.runtime(), node.rpc(), *connection, node.disk(), config,
                          {.name = node.name(), .site = node.site(), .address = node.address()});
+      JobTable jobs(members.history().believed());
       std::optional<Dispatcher> dispatcher;
       dispatcher.emplace(
           node.runtime(), jobs, members, settings, one_at_a_time,
           [&](const Admission& admitted) { return solve(jobs, node.name(), admitted.job_id); });
       workers_.emplace(node.name(), Worker{*connection, jobs, members, dispatcher});
       const std::shared_ptr<void> unlist(nullptr, [&](void*) { workers_.erase(node.name()); });
-      world::sleep_forever();
+      members.keep_founding([this](const Inheritance& inheritance) {
+        if (restore) restore(inheritance);
+        return std::vector<std::uint64_t>();
+      });
     });
   }
 
@@ -128,6 +131,9 @@ class Cluster {
   Index live_workers(const std::string& seen_by) {
     return std::ranges::count(members(seen_by).workers(), true, &Member::live);
   }
+  bool founded() {
+    return std::ranges::all_of(names, [&](const std::string& name) { return members(name).generation() != 0; });
+  }
   bool settled() {
     return std::ranges::all_of(names, [&](const std::string& name) {
       if (!booted(name)) return false;
@@ -140,6 +146,7 @@ class Cluster {
   inline static const std::vector<std::string> kSites{"a", "b", "c", "d"};
   Settings settings{.founding_workers = 1};
   std::vector<std::string> names;
+  std::function<void(const Inheritance&)> restore;
   std::deque<Run> runs;
   std::optional<Error> sabotage;  // of every run
 

@@ -30,7 +30,8 @@ struct SolvedJob : testing::Test {
   }
 
   void commit(const control::Transaction& transaction) {
-    cluster.at("a1", [&](Worker& worker) { return worker.etcd().commit(transaction); }).value();
+    world::Node& node = cluster.world.node("a1");
+    node.run([&] { cluster.etcd.connect(node)->commit(transaction).value(); });
   }
 
   Cluster cluster{1, 1};
@@ -56,8 +57,8 @@ TEST_F(SolvedJob, WhoseRecordIsOfALaterFormatIsRefusedAndNeitherOverwrittenNorCo
 TEST_F(SolvedJob, KeepsItsBlocksWhileEtcdIsOfALaterFormatThatHasItsRecordElsewhere) {
   run([&] {
     const std::string key = control::kJobs.key("job"), record = stored(key);
-    const std::string lineage = stored(control::kLineageKey);
-    commit({.puts = {{control::kLineageKey, kLater}}, .erasures = {control::KeyRange::only(key)}});
+    const std::string lineage = stored(control::kGenerationKey);
+    commit({.puts = {{control::kGenerationKey, kLater}}, .erasures = {control::KeyRange::only(key)}});
     cluster.world.node("b1").restart();
     sleep_for(kTimeToCollect);
     for (const char* name : {"a1", "b1"}) {
@@ -67,9 +68,9 @@ TEST_F(SolvedJob, KeepsItsBlocksWhileEtcdIsOfALaterFormatThatHasItsRecordElsewhe
       EXPECT_THAT(working.error().message,
                   HasSubstr(fmt::format("etcd is in data format {}", kDataFormat + 1)));
     }
-    EXPECT_EQ(stored(control::kLineageKey), kLater);
+    EXPECT_EQ(stored(control::kGenerationKey), kLater);
 
-    commit({.puts = {{control::kLineageKey, lineage}, {key, record}}});
+    commit({.puts = {{control::kGenerationKey, lineage}, {key, record}}});
     for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
     EXPECT_EQ(cluster.result("c1", "job").value(), answer);
   });
@@ -79,8 +80,8 @@ TEST_F(SolvedJob, IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWo
   run([&] {
     const auto names = {"a1", "b1", "c1", "d1"};
     for (const char* name : {"b1", "c1", "d1"}) cluster.world.node(name).crash();
-    const std::string earlier = stamped(unstamped(stored(control::kLineageKey), "It").value(), 1);
-    commit({.puts = {{control::kLineageKey, earlier}}});
+    const std::string earlier = stamped(unstamped(stored(control::kGenerationKey), "It").value(), 1);
+    commit({.puts = {{control::kGenerationKey, earlier}}});
     const auto beat = [&] {
       commit({.puts = {{control::kBeats.key("earlier"), ""}}});
       sleep_for(Seconds(1));
@@ -104,7 +105,7 @@ TEST_F(SolvedJob, IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWo
     EXPECT_THAT(working.error().message, HasSubstr("etcd is in data format 1"));
 
     EXPECT_EQ(cluster.result("c1", "job").value(), answer);
-    EXPECT_EQ(format_of_record(stored(control::kLineageKey)), kDataFormat);
+    EXPECT_EQ(format_of_record(stored(control::kGenerationKey)), kDataFormat);
   });
 }
 

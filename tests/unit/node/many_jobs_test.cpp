@@ -70,7 +70,6 @@ TEST(ManyJobs, TheRecordsOfThreeYearsWouldBeRecoveredBeforeTheClientGivesUp) {
         cluster.at("a1", [&](Worker& worker) { return worker.records().secure(record.job()); }).value();
       }).value();
       cluster.etcd.rebuild();
-      sleep_for(Seconds(30));
       const Instant began = now();
       const auto ids = cluster.at("a1", [](Worker& worker) { return worker.records().recover({}); });
       EXPECT_EQ(std::ssize(ids.value()), jobs);

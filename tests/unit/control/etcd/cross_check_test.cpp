@@ -167,16 +167,17 @@ TEST(DamagedVoters, TakeTurnsToLeave) {
 TEST(DamagedVoters, DoNotChangeWhatWorkersKnowOfTheCluster) {
   Cluster cluster;
   cluster.run([&] {
-    const std::string coordinator = cluster.coordinator(), lineage = cluster.members("a1").lineage();
+    const std::string coordinator = cluster.coordinator();
+    const Ballot generation = cluster.members("a1").generation();
     for (Index i = 0; i < 3; ++i) {
       const Node& voter = *cluster.etcd.voters()[i];
-      cluster.etcd.damage(voter, kLineageKey, [](auto& entry) { flip_last(entry.mutable_value()); });
+      cluster.etcd.damage(voter, kGenerationKey, [](auto& entry) { flip_last(entry.mutable_value()); });
       cluster.etcd.damage(voter, kCoordinatorKey, [](auto& entry) { flip_last(entry.mutable_key()); });
     }
     for (const Instant end = now() + Seconds(30); now() < end; sleep_for(Seconds(0.1))) {
       ASSERT_TRUE(cluster.settled());
       ASSERT_EQ(cluster.coordinator(), coordinator);
-      ASSERT_EQ(cluster.members("a1").lineage(), lineage);
+      ASSERT_EQ(cluster.members("a1").generation(), generation);
       ASSERT_TRUE(cluster.members("a1").quorum().check());
     }
   });

@@ -17,7 +17,7 @@ void with_table(const std::function<void(JobTable&, KeyValue&)>& body, double re
   world.run([&] {
     node.run([&] {
       const auto connection = etcd.connect(node);
-      connection->commit({.puts = {{kCoordinatorKey, "me"}, {kLineageKey, ""}}}).value();
+      connection->commit({.puts = {{kCoordinatorKey, "me"}}}).value();
       JobTable jobs(*connection);
       body(jobs, *connection);
     });
@@ -108,15 +108,6 @@ TEST(JobTable, AChangeTakesEffectOnceWhenRepliesAreLostAndWritersRace) {
   };
   with_table(count_up, 0.3);
   EXPECT_GT(probe_counts()["control.found_own_write"], 0);
-}
-
-TEST(JobTable, AnEtcdThatNoWorkerHasJoinedNeitherDeniesAJobNorTakesAnId) {
-  with_table([](JobTable& jobs, KeyValue& etcd) {
-    etcd.commit({.erasures = {KeyRange::only(kLineageKey)}}).value();
-    EXPECT_EQ(refusal(jobs.get("j")), Code::unavailable);
-    EXPECT_EQ(refusal(jobs.update("j", become(pb::CANCELLED))), Code::unavailable);
-    EXPECT_EQ(refusal(jobs.create(job_named("j"))), Code::unavailable);
-  });
 }
 
 TEST(JobTable, AUsersThirdJobJoinsTheBackWhenItsFirstEnds) {
@@ -232,7 +223,7 @@ TEST(JobTable, ListsMoreJobsThanOnePageOldestFirst) {
 
 TEST(JobTable, RestoringKeepsTheLatestRecordInAnyOrder) {
   with_table([](JobTable& jobs, KeyValue&) {
-    for (const auto state : {pb::QUEUED, pb::SOLVED, pb::QUEUED, pb::FAILED})
+    for (const auto state : {pb::QUEUED, pb::SOLVED, pb::QUEUED})
       jobs.restore(job_named("done", state)).value();
     for (const auto state : {pb::DELETED, pb::SOLVED}) jobs.restore(job_named("gone", state)).value();
     pb::Job interrupted = job_named("interrupted", pb::RUNNING);
@@ -246,14 +237,14 @@ TEST(JobTable, RestoringKeepsTheLatestRecordInAnyOrder) {
 }
 
 TEST(JobTable, TwoRecoveriesFromTheSameRecordsShareNoEpoch) {
-  // The last is of a lineage whose clock was far ahead.
+  // The last is of a generation whose clock was far ahead.
   for (const Epoch recorded : {Epoch{0}, Epoch{41}, Epoch{8'500'000'000'000'000}}) {
     with_table([&](JobTable& jobs, KeyValue& etcd) {
       const auto first_epoch_after_rebuild = [&] {
         etcd.commit({.erasures = {KeyRange::only(kEpochKey), kJobs.all(), kQueue.all()}}).value();
         pb::Job record = job_named("done", pb::SOLVED);
         record.set_epoch(recorded);
-        jobs.begin_recovery(0).value();
+        jobs.begin_generation(2).value();
         if (recorded != 0) jobs.restore_all({record}).value();
         return start(jobs, "j");
       };

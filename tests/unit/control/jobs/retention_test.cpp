@@ -1,13 +1,7 @@
-#include "control/membership/history_guard.hpp"
 #include "tests/unit/control/cluster.hpp"
 
 namespace farsolve::control {
 namespace {
-
-Status finish_recovery(Worker& worker) {
-  HistoryGuard& history = worker.members.history();
-  return capture([&] { history.finish_recovery(history.begin_recovery()); });
-}
 
 class RetentionPolicy : public testing::Test {
  protected:
@@ -17,7 +11,7 @@ class RetentionPolicy : public testing::Test {
     return cluster
         .on(at,
             [&](Worker& worker) {
-              return retention_of(bucket_name(kind, id), worker.etcd, worker.members.lineage(),
+              return retention_of(bucket_name(kind, id), worker.members.history().believed(),
                                   cluster.settings);
             })
         .value();
@@ -124,24 +118,31 @@ TEST_F(RetentionPolicy, KeepsABorrowedMatrixUntilTheBorrowersEndingIsOnRecord) {
 
 TEST_F(RetentionPolicy, ARebuiltEtcdIsNotBelievedUntilItIsReconciled) {
   cluster.run([&] {
+    const auto refusal_at = [&](const std::string& name) {
+      return refusal(cluster.on(name, [&](Worker& worker) {
+        return retention_of(bucket_name("matrix", "lost"), worker.members.history().believed(), cluster.settings);
+      }));
+    };
+    bool may_end = false;
+    cluster.restore = [&](const Inheritance& inheritance) {
+      JobTable(inheritance.etcd).restore(job_named("lost")).value();
+      eventually([&] { return may_end; });
+    };
     cluster.world.node("d2").crash();
     cluster.etcd.rebuild();
-    EXPECT_EQ(of("matrix", "lost"), Retention::keep);
+    EXPECT_EQ(refusal_at("b1"), Code::unavailable);
     cluster.world.node("c1").wipe();
     cluster.world.node("c1").restart();
-    ASSERT_TRUE(
-        eventually([&] { return cluster.booted("c1") && cluster.members("c1").quorum().recovering; }));
-    EXPECT_EQ(of("matrix", "lost", "c1"), Retention::keep);
+    sleep_for(Seconds(60));
+    EXPECT_TRUE(cluster.members("c1").quorum().recovering);
+    EXPECT_EQ(refusal_at("c1"), Code::unavailable);
     EXPECT_EQ(refusal(create(job_named("lost"))), Code::unavailable);
     EXPECT_EQ(refusal(cluster.job("a1", "lost")), Code::unavailable);
-
-    cluster.on("a1", [](Worker& worker) { return worker.jobs.restore(job_named("lost")); }).value();
-    sleep_for(Seconds(5));
     EXPECT_TRUE(cluster.runs.empty());
-    cluster.on("a1", finish_recovery).value();
+    may_end = true;
     EXPECT_TRUE(cluster.reaches("a1", "lost", pb::SOLVED));
 
-    cluster.world.node("d2").restart();  // with the old lineage on its disk
+    cluster.world.node("d2").restart();  // with the old generation on its disk
     ASSERT_TRUE(eventually([&] { return cluster.settled(); }));
     EXPECT_TRUE(create(job_named("new")));
     EXPECT_EQ(of("matrix", "an expired upload", "d2"), Retention::drop);
@@ -157,8 +158,12 @@ TEST_F(RetentionPolicy, AJobWhoseEndWasLostWithEtcdRunsAgain) {
     }
     cluster.etcd.rebuild();
     ASSERT_TRUE(eventually([&] { return cluster.members(holder).quorum().recovering; }));
-    cluster.on(holder, [](Worker& worker) { return worker.jobs.restore(job_named("j")); }).value();
-    cluster.on(holder, finish_recovery).value();
+    const auto restore = [](const Inheritance& inheritance) {
+      JobTable(inheritance.etcd).restore(job_named("j")).value();
+      return std::vector<std::uint64_t>();
+    };
+    sleep_for(Seconds(5));
+    cluster.on(holder, [&](Worker& worker) { return worker.members.found({.force = true}, restore); }).value();
     EXPECT_TRUE(cluster.reaches(holder, "j", pb::SOLVED));
   });
 }
@@ -167,7 +172,7 @@ TEST_F(RetentionPolicy, ADamagedLineageFileDoesNotHoldUpTheCluster) {
   cluster.run([&] {
     Node& node = cluster.world.node("b1");
     node.crash();
-    node.drive().flip_bit("control/lineage", 8 * 17);
+    node.drive().flip_bit(kStandingFile, 8 * 17);
     node.restart();
     sleep_for(Seconds(3));
     EXPECT_TRUE(create(job_named("j")));

@@ -70,11 +70,15 @@ TEST_F(Crowd, AwaitsRecoveryWhenTheVotersComeBackEmpty) {
     ASSERT_TRUE(eventually([&] { return std::ranges::all_of(cluster.names, accepts_jobs); }));
     for (Node* voter : cluster.etcd.voters()) voter->pause();
     sleep_for(Seconds(10));
+    bool is_restored = false;
+    cluster.restore = [&](const Inheritance&) { eventually([&] { return is_restored; }); };
     cluster.etcd.rebuild();
     for (Node* voter : cluster.etcd.voters()) voter->resume();
     EXPECT_FALSE(eventually([&] { return std::ranges::any_of(cluster.names, accepts_jobs); }, Seconds(15)));
     EXPECT_TRUE(cluster.settled());
     for (const std::string& name : cluster.names) EXPECT_TRUE(cluster.members(name).quorum().recovering);
+    is_restored = true;
+    EXPECT_TRUE(eventually([&] { return std::ranges::all_of(cluster.names, accepts_jobs); }, Seconds(10)));
   });
 }
 

@@ -78,7 +78,7 @@ class Explorer {
       for (int w = 0; world_.loses_disks && w < world_.workers; ++w) lose_disk(state, w);
     }
     EXPECT_TRUE(last_has_served_) << "the model never gets to its end";
-    std::printf("%zu states\n", seen_.size());
+    std::fprintf(stderr, "%zu states\n", seen_.size());
     return violations_;
   }
 
@@ -102,7 +102,8 @@ class Explorer {
   bool is_minority(Workers some) const { return 2 * std::popcount(some) < world_.workers; }
   bool can_confirm(Workers some) const { return !is_minority(some) && sites_of(some) > 1; }
   bool can_found(Workers some, Byte g) const {
-    return is_minority(all_ & ~some) || (world_.gives_up_half && g == world_.generations && !is_minority(some));
+    const bool lacks_one_site = sites_of(all_ & ~some) == 1 && sites_of(some) < world_.sites;
+    return is_minority(all_ & ~some) || (lacks_one_site && can_confirm(some)) || (world_.gives_up_half && g == world_.generations && !is_minority(some));
   }
   bool voters_answer(const State& state, Byte g) const {
     return world_.old_voters_answer || g == world_.generations || state.generations[g + 1].phase == State::unborn;
@@ -245,16 +246,14 @@ class Explorer {
     reach(state);
   }
 
-  // It keeps no record, and any earlier promise and root.
+  // It keeps no record, and the promise and root of any earlier generation, or none.
   void lose_disk(State state, int w) {
     state.forgetful |= 1 << w;
     for (State::Generation& generation : state.generations) generation.holders &= ~(1 << w);
-    const State::Disk latest = state.disks[w];
-    for (Byte promise = 0; promise <= latest.promise; ++promise) {
-      for (Byte root = 0; root <= std::min(promise, latest.root); ++root) {
-        state.disks[w] = {promise, root};
-        reach(state);
-      }
+    for (Byte earlier = 0, latest = state.disks[w].root; earlier <= latest; ++earlier) {
+      if (earlier != 0 && earlier != latest && state.generations[earlier].phase != State::founded) continue;
+      state.disks[w] = {earlier, earlier};
+      reach(state);
     }
   }
 
@@ -279,10 +278,15 @@ TEST(GenerationsModel, HoldsWhateverIsFrozenOrCut) {
   EXPECT_THAT(violations({}, {.generations = 4}), IsEmpty());
 }
 
-TEST(GenerationsModel, HoldsWithOldAndEmptyDisksAtThreeSitesOrTwo) {
+TEST(GenerationsModel, HoldsAtTwoSitesAndWithoutASiteThatHasHalfOfTheWorkers) {
+  for (const int sites : {2, 3}) EXPECT_THAT(violations({}, {.workers = 4, .sites = sites}), IsEmpty());
+}
+
+// Four workers at two sites can take no step that they could not take at four.
+TEST(GenerationsModel, HoldsWithOldAndEmptyDisks) {
   for (const bool answer : {false, true}) {
     EXPECT_THAT(violations({}, {.loses_disks = true, .old_voters_answer = answer}), IsEmpty());
-    EXPECT_THAT(violations({}, {.workers = 4, .sites = 2, .loses_disks = true, .old_voters_answer = answer}),
+    EXPECT_THAT(violations({}, {.workers = 4, .sites = 4, .loses_disks = true, .old_voters_answer = answer}),
                 IsEmpty());
   }
 }

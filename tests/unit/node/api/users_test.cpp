@@ -43,7 +43,7 @@ class Users : public testing::TestWithParam<int> {
   }
 
   void recover() {
-    cluster.at("a1", [&](Worker& worker) { return worker.records().recover({{"d2"}}); }).value();
+    cluster.at("a1", [&](Worker& worker) { return worker.records().recover(); }).value();
     sleep_for(kUntilAllIsQuiet);
   }
 
@@ -87,7 +87,12 @@ TEST_P(Users, AnOldDiskCannotUndoARevocationAfterTheVotersAreLost) {
     cluster.etcd.rebuild();
     cluster.world.node("a1").restart();
     sleep_for(kUntilAllIsQuiet);
-    EXPECT_EQ(refusal("a1", "ann"), std::nullopt);
+    for (const std::string name : {"ann", "bob"}) {
+      const auto caller = cluster.once_at("a1", [&](Worker& worker) {
+        return worker.accounts().authenticate(token_of(name), control::Accounts::Purpose::recovery);
+      });
+      EXPECT_EQ(caller.ok(), name == "ann");
+    }
     recover();
     cluster.world.node("d2").restart();
     sleep_for(kUntilAllIsQuiet);
@@ -136,6 +141,7 @@ TEST_P(Users, ARecoveryWithoutTheWorkersThatKnowOfARevocationUndoesItOnlyUntilOn
                })
         .value();
     cluster.world.node("c1").restart();
+    cluster.at("a2", [](Worker& worker) { return worker.records().recover({.imports = {"c1"}}); }).value();
     sleep_for(kUntilAllIsQuiet);
     for (const auto via : {"c1", "a2", "d2"}) {
       EXPECT_EQ(refusal(via, "bob"), Code::unauthenticated);

@@ -44,12 +44,10 @@ TEST_F(DeadDisk, ThatIsOnlyEmptiedOrDamagedGetsItsControlFilesBack) {
     solve("a1");
     sleep_for(Seconds(30));
     const auto are_intact = [&] {
-      return std::ranges::all_of(std::array{"lineage", "roster", "bookmark"}, [&](const std::string& name) {
-        return control::load_sealed(cluster.world.node("b1").disk(), "control/" + name).ok();
-      });
+      return control::load_sealed(cluster.world.node("b1").disk(), control::kStandingFile).ok();
     };
     ASSERT_TRUE(are_intact());
-    drive("b1").flip_bit("control/lineage", 200);
+    drive("b1").flip_bit(control::kStandingFile, 200);
     ASSERT_FALSE(are_intact());
     EXPECT_TRUE(world::eventually(are_intact, Seconds(15)));
     drive("b1").wipe();

@@ -58,14 +58,11 @@ TEST_P(HalfCut, ItsWorkersStepBackUntilTheLinksReturnAndEveryOtherWorkerTakesJob
   });
 }
 
-TEST(AHalfCutSite, HasARecoveryRepeatedForItsRemovedWorkerOnlyWhenTheLinksReturn) {
+TEST(AHalfCutSite, HoldsUpNoFoundingAndItsRemovedWorkerRejoinsWhenTheLinksReturn) {
   Cluster cluster(1);
   const auto asks = [&] {
     sleep_for(Seconds(30));
     return cluster.at("a1", [](Worker& w) { return Result<bool>(w.members().quorum().recovering); }).value();
-  };
-  const auto recover = [&](const Waiver& waiver) {
-    cluster.at("a1", [&](Worker& worker) { return worker.records().recover(waiver); }).value();
   };
   cluster.run([&] {
     cluster.world.partition({"d"}, {"b", "c"});
@@ -77,13 +74,10 @@ TEST(AHalfCutSite, HasARecoveryRepeatedForItsRemovedWorkerOnlyWhenTheLinksReturn
     cluster.commit("a1", system).value();
     cluster.result("a1", "job").value();
     cluster.etcd.roll_back(backup);
-    ASSERT_TRUE(asks());
-    recover({{"d2"}});
     EXPECT_FALSE(asks());
     cluster.world.heal();
-    ASSERT_TRUE(asks());
-    recover({});
     EXPECT_FALSE(asks());
+    EXPECT_TRUE(cluster.result("d1", "job"));
     EXPECT_TRUE(cluster.formed());
   });
 }

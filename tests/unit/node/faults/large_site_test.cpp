@@ -51,15 +51,16 @@ TEST_F(ALargeSite, WithHalfOfTheWorkersIsCutOffAndAnAcknowledgedJobIsStillSolved
 
 TEST_F(ALargeSite, ThatKeepsARemovedWorkerOutIsNotRecoveredAgainAndAgain) {
   cluster.run([&] {
-    const auto recover = [&](const Waiver& waiver) {
+    const auto recover = [&](const control::Orders& orders) {
       sleep_for(Seconds(30));
-      cluster.once_at("a1", [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+      cluster.once_at("a1", [&](Worker& worker) { return worker.records().recover(orders); }).value();
       sleep_for(Seconds(30));
     };
     sleep_for(Seconds(30));
     cluster.world.node("a4").crash();
     cluster.etcd.rebuild();
-    recover({{"a4"}});
+    sleep_for(Seconds(30));
+    recover({});
     remove({"a4", "b2", "b3", "b4", "c2", "c3", "c4", "d2", "d3", "d4"});
     cluster.world.node("a4").restart();
     recover({});
@@ -100,8 +101,8 @@ class ALargeSiteWithoutTwoWhoKnowAJob : public ALargeSite {
     sleep_for(Seconds(30));
   }
 
-  void recover(const Waiver& waiver = {}) {
-    cluster.once_at("a3", [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+  void recover(const control::Orders& orders = {}) {
+    cluster.once_at("a3", [&](Worker& worker) { return worker.records().recover(orders); }).value();
     sleep_for(Seconds(30));
   }
 
@@ -118,8 +119,6 @@ class ALargeSiteWithoutTwoWhoKnowAJob : public ALargeSite {
     cluster.etcd.rebuild();
     sleep_for(Seconds(30));
     recover({{five.begin(), five.end()}, true});
-    for (const std::string& name : five)
-      cluster.at("a3", [&](Worker& worker) { return worker.members().remove(name); }).value();
     each(four, &world::Node::crash);
 
     const auto root_disks = cluster.etcd.snapshot();
@@ -137,13 +136,11 @@ class ALargeSiteWithoutTwoWhoKnowAJob : public ALargeSite {
     each({"a1", "a2"}, &world::Node::restart);
   }
 
-  void expect_the_job_once_there_is_room() {
+  void expect_the_job_once_they_are_imported() {
+    each({"b1", "b2"}, &world::Node::restart);
     ASSERT_FALSE(asks_for_recovery());
-    for (const std::string name : {"b1", "b2"}) {
-      each({name}, &world::Node::restart);
-      if (asks_for_recovery()) recover();
-      EXPECT_FALSE(asks_for_recovery()) << "after " << name;
-    }
+    EXPECT_EQ(cluster.result("a3", "job").error().code, Code::not_found);
+    recover({.imports = {"a1", "a2"}});
     EXPECT_EQ(cluster.at("a3", [](Worker& w) { return w.members().member_snapshot(); })->workers.size(), 8);
     const auto result = cluster.result("a3", "job");
     ASSERT_TRUE(result) << result.error().message;
@@ -156,8 +153,7 @@ class ALargeSiteWithoutTwoWhoKnowAJob : public ALargeSite {
 TEST_F(ALargeSiteWithoutTwoWhoKnowAJob, HearsThemWhenTheyAreLetIn) {
   cluster.run([&] {
     keep_them_out();
-    for (int i = 0; i < 2 && asks_for_recovery(); ++i) recover();
-    expect_the_job_once_there_is_room();
+    expect_the_job_once_they_are_imported();
   });
 }
 
@@ -171,11 +167,9 @@ TEST_F(ALargeSiteWithoutTwoWhoKnowAJob, AlsoAfterTheirRestartAndAnotherRecovery)
     cluster.result("a3", "later").value();
     cluster.etcd.roll_back(backup);
     sleep_for(Seconds(30));
-    ASSERT_TRUE(asks_for_recovery());
-    recover();
     each({"a1", "a2"}, &world::Node::crash);
     each({"a1", "a2"}, &world::Node::restart);
-    expect_the_job_once_there_is_room();
+    expect_the_job_once_they_are_imported();
   });
 }
 

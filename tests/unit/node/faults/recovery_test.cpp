@@ -7,7 +7,6 @@
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -36,12 +35,46 @@ class LostVoters : public testing::TestWithParam<int> {
     sleep_for(kUntilAllIsQuiet);
   }
 
-  Result<Names> recover(const Waiver& waiver = {}) {
-    return cluster.once_at("a1", [&](Worker& worker) { return worker.records().recover(waiver); });
+  Status may_work(const std::string& name) {
+    return cluster.once_at(name, [](Worker& worker) { return worker.members().quorum().check(); });
   }
 
-  void expect_to_wait_for(const std::string& names, const Waiver& waiver = {}) {
-    const auto outcome = recover(waiver);
+  Result<pb::Job> listed(const std::string& via = "a1") {
+    return cluster.at(via, [](Worker& worker) { return worker.table().get("job"); });
+  }
+
+  void expect_to_be_kept_out(const Names& names) {
+    for (const std::string& name : names) {
+      const Status working = may_work(name);
+      ASSERT_FALSE(working) << name;
+      EXPECT_THAT(working.error().message, HasSubstr("recover --import " + name));
+    }
+  }
+
+  std::vector<Conflict> take_back(const Names& names, const std::string& via = "a1") {
+    std::vector<Conflict> conflicts;
+    const control::Orders orders{.imports = {names.begin(), names.end()}};
+    cluster.at(via, [&](Worker& worker) { return worker.records().recover(orders, &conflicts); }).value();
+    return conflicts;
+  }
+
+  // Returns the worker that has just made so many more writes to that key.
+  Address await_writes(const std::string& key, Index count) {
+    Address last;
+    cluster.etcd.on_write([&](const Address& writer, const control::Entry& entry) {
+      if (entry.key == key && --count == 0) last = writer;
+    });
+    while (last.empty()) sleep_for(Seconds(0.0001));
+    cluster.etcd.on_write({});
+    return last;
+  }
+
+  Result<Names> recover(const control::Orders& orders = {}) {
+    return cluster.once_at("a1", [&](Worker& worker) { return worker.records().recover(orders); });
+  }
+
+  void expect_to_wait_for(const std::string& names, const control::Orders& orders = {}) {
+    const auto outcome = recover(orders);
     ASSERT_FALSE(outcome);
     EXPECT_EQ(outcome.error().code, Code::unavailable);
     EXPECT_THAT(outcome.error().message, HasSubstr(names));
@@ -50,20 +83,59 @@ class LostVoters : public testing::TestWithParam<int> {
 
   Cluster cluster{std::uint64_t(GetParam())};
   const System system{"job", 24, 1};
+  const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
 };
 
-TEST_P(LostVoters, RecoveryWaitsForEveryWorkerThatIsNotGivenUp) {
+TEST_P(LostVoters, NeedNoOperatorOnceAMajorityIsBack) {
   cluster.run([&] {
     solve();
+    const std::string answer = cluster.result("a1", "job").value();
     each({"c1", "c2", "d1", "d2"}, &world::Node::crash);
     lose_the_voters();
     expect_to_wait_for("c1, c2, d1, d2");
     each({"c1"}, &world::Node::restart);
-    sleep_for(kUntilAllIsQuiet);
-    expect_to_wait_for("c2, d1, d2");
-    expect_to_wait_for("c2", {{"d1", "d2"}, true});
-    EXPECT_THAT(recover({{"c2", "d1", "d2"}}).value(), ElementsAre("job"));
+    EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+    each({"d2"}, &world::Node::restart);
+    EXPECT_EQ(cluster.result("d2", "job").value(), answer);
+  });
+}
+
+TEST_P(LostVoters, WithoutAMajorityRecoveryWaitsForEveryWorkerThatIsNotGivenUp) {
+  cluster.run([&] {
+    solve();
+    each({"c1", "c2", "d1", "d2"}, &world::Node::crash);
+    lose_the_voters();
+    expect_to_wait_for("c1, c2", {{"d1", "d2"}});
+    for (int i = 0; i < 2; ++i) EXPECT_THAT(recover({{"c1", "c2", "d1", "d2"}}).value(), ElementsAre("job"));
     EXPECT_TRUE(cluster.result("a1", "job"));
+
+    each({"d2"}, &world::Node::wipe);
+    each({"d1", "d2"}, &world::Node::restart);
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      sleep_for(kUntilAllIsQuiet);
+      expect_to_be_kept_out({"d1"});
+      EXPECT_TRUE(cluster.result("d2", "job"));
+    }
+    take_back({"d1"});
+    EXPECT_TRUE(cluster.result("d1", "job"));
+  });
+}
+
+TEST_P(LostVoters, AreRestoredOnDisksThatAreWhollyFull) {
+  cluster.run([&] {
+    solve();
+    for_each_index(GetParam() == 1 ? 300 : 0, 16, [&](Index i) {  // more than a page of the root holds
+      const std::string id = std::to_string(i);
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().create(id, system.submission.shape); }).value();
+      cluster.at("a1", [&](Worker& worker) { return worker.jobs().erase(id); }).value();
+    }).value();
+    sleep_for(2 * kUntilAllIsQuiet);
+    for (int i = 0; i < 3; ++i) {
+      each(all, [](world::Node& node) { node.crash(), node.drive().set_taken_by_others(node.drive().space().total); });
+      cluster.etcd.rebuild();
+      each(all, &world::Node::restart);
+      EXPECT_TRUE(cluster.result("a1", "job"));
+    }
   });
 }
 
@@ -81,9 +153,10 @@ TEST_P(LostVoters, TheRegistryOutlivesARestartOfEveryWorker) {
 TEST_P(LostVoters, RecoveryFailsIfAWorkerThatShowsAsLiveDoesNotAnswer) {
   cluster.run([&] {
     solve();
+    each({"c2", "d1", "d2"}, &world::Node::crash);
     lose_the_voters();
-    each({"d2"}, &world::Node::crash);
-    expect_to_wait_for("d2 does not answer", {.other_sites = true});
+    each({"c1"}, &world::Node::crash);
+    expect_to_wait_for("no word from c1", {{"c2", "d1", "d2"}});
   });
 }
 
@@ -92,7 +165,7 @@ TEST_P(LostVoters, WorkersThatHaveNotRejoinedStillCountTowardsTheCapacity) {
     solve();
     each({"c2", "d1", "d2"}, &world::Node::crash);
     lose_the_voters();
-    recover({{"c2", "d1", "d2"}}).value();
+    cluster.result("a1", "job").value();
     const Shape needs_all_eight{22'000};
     ASSERT_GT(scheduler::memory_needed(needs_all_eight.matrix_size(), 5), 5 * kGiB);
     const Status fits = cluster.at("b1", [&](Worker& worker) {
@@ -103,6 +176,7 @@ TEST_P(LostVoters, WorkersThatHaveNotRejoinedStillCountTowardsTheCapacity) {
 }
 
 TEST_P(LostVoters, AWipedWorkerThatJoinsFirstDoesNotDenyAJob) {
+  cluster.settings.founding_workers = 5;
   cluster.run([&] {
     solve();
     const Names intact{"a2", "b1", "b2", "c1", "c2", "d1", "d2"};
@@ -110,8 +184,8 @@ TEST_P(LostVoters, AWipedWorkerThatJoinsFirstDoesNotDenyAJob) {
     each({"a1"}, &world::Node::wipe);
     cluster.etcd.rebuild();
     each({"a1"}, &world::Node::restart);
-    cluster.at("a1", [](Worker& worker) { return worker.members().quorum().check(); }).value();
-    EXPECT_EQ(recover().error().code, Code::invalid);
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(recover().error().code, Code::unavailable);
     Scope latecomers;
     latecomers.spawn([&] {
       sleep_for(Seconds(1));
@@ -137,29 +211,21 @@ TEST_P(LostVoters, WipedWorkersNeitherDenyNorTakeAnIdHoweverLongTheyAreAlone) {
     EXPECT_EQ(cluster.upload("b1", System("job", 24, 2)).error().code, Code::unavailable);
 
     each(intact, &world::Node::restart);
-    EXPECT_THAT(cluster.result("a1", "job").error().message, HasSubstr("farsolve recover"));
-    EXPECT_THAT(recover().value(), ElementsAre("job"));
     EXPECT_EQ(cluster.result("a1", "job").value(), answer);
   });
 }
 
-TEST_P(LostVoters, RecoveryRefusesARegistryOfTooFewSitesUnlessItIsForced) {
+TEST_P(LostVoters, RecoveryRefusesWorkersThatHaveLostTheirRosterUnlessItIsForced) {
+  cluster.settings.founding_workers = 5;
   cluster.run([&] {
     solve();
-    const Names known{"a1", "a2", "b1", "b2"};
-    each(known, [](world::Node& node) {
-      node.run([&] { node.disk().remove("control/roster").value(); });
-      node.crash();
-    });
-    each({"c1", "c2", "d1", "d2"}, &world::Node::crash);
+    each(all, &world::Node::crash);
+    each({"a1", "a2", "b1"}, [](world::Node& node) { node.drive().flip_bit(control::kStandingFile, 200); });
     cluster.etcd.rebuild();
-    each(known, &world::Node::restart);
+    each({"a1", "a2", "b1", "b2", "c1"}, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
-    const auto refusal = recover();
-    EXPECT_EQ(refusal.error().code, Code::invalid);
-    EXPECT_THAT(refusal.error().message, HasSubstr("only 2 of 4 sites"));
-    EXPECT_EQ(cluster.result("a1", "job").error().code, Code::unavailable);
-    EXPECT_THAT(recover({.other_sites = true}).value(), ElementsAre("job"));
+    expect_to_wait_for("c2, d1, d2");
+    EXPECT_THAT(recover({.force = true}).value(), ElementsAre("job"));
     EXPECT_TRUE(cluster.result("a1", "job"));
   });
 }
@@ -184,7 +250,7 @@ TEST_P(LostVoters, WithoutFoundingWorkersNobodyTakesTheClusterForNew) {
   });
 }
 
-TEST_P(LostVoters, RecoveryKeepsTheFirstOfTwoResultsAndReportsTheOther) {
+TEST_P(LostVoters, AnImportKeepsTheResultThatIsBeingServedAndReportsTheOther) {
   cluster.run([&] {
     solve();
     const std::string answer = cluster.result("a1", "job").value();
@@ -201,50 +267,71 @@ TEST_P(LostVoters, RecoveryKeepsTheFirstOfTwoResultsAndReportsTheOther) {
 
     each(intact, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
-    std::vector<Conflict> conflicts;
-    cluster.at("a1", [&](Worker& worker) { return worker.records().recover({}, &conflicts); }).value();
-    EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+    expect_to_be_kept_out(intact);
+    const std::vector<Conflict> conflicts = take_back(intact);
+    EXPECT_EQ(cluster.result("d1", "job").value(), second);
     ASSERT_EQ(conflicts.size(), 1u);
-    EXPECT_EQ(conflicts[0].kept.result_sha256(), sha256(answer));
-    EXPECT_EQ(conflicts[0].overruled.back().result_sha256(), sha256(second));
+    EXPECT_EQ(conflicts[0].kept.result_sha256(), sha256(second));
+    EXPECT_EQ(conflicts[0].overruled.back().result_sha256(), sha256(answer));
   });
 }
 
-// A worker was frozen as it put a job on record, was given up, and wakes when other data has taken the id.
+// A worker was frozen as it put a job on record, and wakes in a later generation.
 class ALateRecord : public LostVoters {
  protected:
-  void take_the_id_after_a_recovery() {
-    sleep_for(kUntilAllIsQuiet);
+  void end_its_generation() {
+    written_in = cluster.at("a1", [](Worker& worker) { return Result(worker.members().generation()); }).value();
     lose_the_voters();
-    EXPECT_THAT(recover().value(), ElementsAre());
+  }
+
+  void take_the_id_after_a_recovery() {
+    end_its_generation();
     solve();
-    taken = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); }).value();
+    taken = listed().value();
     answer = cluster.result("a1", "job").value();
   }
 
-  void write_it(pb::JobState state, Index era = 0) {
+  void write_it(pb::JobState state) {
     pb::Job late = taken;
-    late.set_recorded_in_era(era);
-    late.set_state(state), late.set_recorded_state(state);
-    late.set_input_digest(sha256("another system")), late.set_result_sha256(sha256("its x"));
+    late.set_id("job"), late.set_state(state), late.set_recorded_state(state);
+    late.set_input_digest(input), late.set_result_sha256(sha256("its x"));
     late.mutable_timing()->set_acknowledged_at_s(taken.timing().created_at_s() - 40);
     late.mutable_timing()->set_ended_at_s(taken.timing().created_at_s() - 30);
-    const std::string bytes = stamped(late.SerializeAsString());
+    const std::string bytes = record_bytes(late, written_in);
     store::BlockId block = record_on_file(late).value();
     block.digest = sha256(bytes);
-    cluster.at("b1", [&](Worker& worker) { return worker.store().put(block, Buffer::copy_of(bytes)); })
-        .value();
+    cluster.at("b1", [&](Worker& worker) { return worker.store().put(block, Buffer::copy_of(bytes)); }).value();
   }
 
-  void write_it_and_recover(pb::JobState state, Index era = 0) {
-    write_it(state, era);
+  void write_it_and_recover(pb::JobState state) {
+    write_it(state);
     lose_the_voters();
-    recover().value();
   }
 
+  control::Ballot written_in = 0;
+  Digest input = sha256("another system");
   pb::Job taken;
   std::string answer;
 };
+
+TEST_P(ALateRecord, OfTheSameInputNeitherReplacesXNorDeletesIt) {
+  cluster.run([&] {
+    take_the_id_after_a_recovery();
+    input = taken.input_digest();
+    for (const pb::JobState state : {pb::SOLVED, pb::DELETED}) {
+      write_it_and_recover(state);
+      EXPECT_EQ(listed()->result_sha256(), sha256(answer));
+    }
+  });
+}
+
+TEST_P(ALateRecord, DoesNotTakeAnIdThatIsFree) {
+  cluster.run([&] {
+    end_its_generation();
+    write_it_and_recover(pb::SOLVED);
+    EXPECT_EQ(listed().error().code, Code::not_found);
+  });
+}
 
 TEST_P(ALateRecord, DoesNotReplaceTheJobThatHasTakenItsId) {
   cluster.run([&] {
@@ -268,23 +355,9 @@ TEST_P(ALateRecord, DoesNotUndoThatJobsDeletion) {
   });
 }
 
-// Of a lineage between two recoveries.
-TEST_P(ALateRecord, OfAHigherEraDoesNotReplaceAJobThatWasServedSince) {
-  cluster.run([&] {
-    take_the_id_after_a_recovery();
-    lose_the_voters();
-    recover().value();
-    ASSERT_EQ(cluster.result("a1", "job").value(), answer);
-    write_it_and_recover(pb::SOLVED, control::era_of(taken.epoch()) + 1);
-    const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
-    EXPECT_EQ(job->input_digest(), taken.input_digest());
-  });
-}
-
-TEST_P(ALateRecord, OfALineageWhoseClockWasAheadDoesNotEither) {
+TEST_P(ALateRecord, OfAGenerationWhoseClockWasAheadDoesNotEither) {
   cluster.run([&] {
     const auto set_clocks = [&](Seconds skew) {
-      const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
       each(all, &world::Node::crash);
       each(all, [&](world::Node& node) { node.skew_clock(skew); });
       cluster.etcd.rebuild();
@@ -293,11 +366,11 @@ TEST_P(ALateRecord, OfALineageWhoseClockWasAheadDoesNotEither) {
     };
     sleep_for(kUntilAllIsQuiet);
     set_clocks(Seconds(3600));
-    recover().value();
-    const Index era = cluster.at("a1", [](Worker& worker) { return worker.table().era(); }).value();
+    written_in = cluster.at("a1", [](Worker& worker) { return Result(worker.members().generation()); }).value();
     set_clocks(Seconds(-3600));
-    take_the_id_after_a_recovery();
-    write_it_and_recover(pb::SOLVED, era);
+    solve();
+    taken = listed().value();
+    write_it_and_recover(pb::SOLVED);
     const auto job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); });
     EXPECT_EQ(job->input_digest(), taken.input_digest());
   });
@@ -307,9 +380,7 @@ TEST_P(ALateRecord, DoesNotWinBecauseAForcedRecoverySawNoOther) {
   cluster.run([&] {
     const Names half{"a1", "b1", "c1", "d1"}, others{"a2", "b2", "c2", "d2"};
     sleep_for(kUntilAllIsQuiet);
-    lose_the_voters();
-    recover().value();
-    taken.set_id("job");
+    end_its_generation();
     write_it(pb::SOLVED);
     each(others, &world::Node::crash);
     sleep_for(kUntilAllIsQuiet);
@@ -319,15 +390,13 @@ TEST_P(ALateRecord, DoesNotWinBecauseAForcedRecoverySawNoOther) {
     cluster.etcd.rebuild();
     each(others, &world::Node::restart);
     sleep_for(3 * kUntilAllIsQuiet);
-    const Waiver forced{{half.begin(), half.end()}, true};
+    const control::Orders forced{{half.begin(), half.end()}, true};
     cluster.once_at("a2", [&](Worker& worker) { return worker.records().recover(forced); }).value();
+    EXPECT_EQ(listed("a2").error().code, Code::not_found);
     each(half, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
-    recover().value();
-    sleep_for(kUntilAllIsQuiet);
-    const pb::Job job = cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); }).value();
-    EXPECTED_TO_FAIL("bug 946: a recovery vouches for a job whose rival it could not see",
-                     EXPECT_EQ(job.input_digest(), taken.input_digest()));
+    take_back(half, "a2");
+    for (int i = 0; i < 2; ++i, lose_the_voters()) EXPECT_EQ(listed()->result_sha256(), taken.result_sha256());
   });
 }
 
@@ -411,11 +480,9 @@ class LostVotersAfterGrowth : public LostVoters {
   }
 
   void expect_all_back_with_the_newcomers() {
-    each({"d1"}, &world::Node::restart);
-    sleep_for(kUntilAllIsQuiet);
-    expect_to_wait_for("d2");
     each(newcomers, &world::Node::restart);
     sleep_for(10 * kUntilAllIsQuiet);  // for the collectors
+    if (was_forced) expect_to_be_kept_out(newcomers), take_back(newcomers);
     EXPECT_THAT(recover().value(), ElementsAre("job"));
     EXPECT_TRUE(cluster.result("a1", "job"));
     sleep_for(kUntilAllIsQuiet);
@@ -462,10 +529,12 @@ class LostVotersAfterGrowth : public LostVoters {
 
   void grow_lose_and_force() {
     grow_and_lose({"b1", "c1"});
-    recover({.other_sites = true}).value();
+    EXPECT_THAT(recover({.force = true}).value(), testing::IsEmpty());
+    was_forced = true;
     sleep_for(kUntilAllIsQuiet);
   }
 
+  bool was_forced = false;
   std::function<void()> before_growth = [] {}, after_growth = [] {};
   const Names founders{"a1", "b1", "c1"}, newcomers{"a2", "b2", "c2", "d1", "d2"};
   const std::string token = "fs_" + to_hex(sha256("ann"));
@@ -487,35 +556,21 @@ TEST_P(LostVotersAfterGrowth, EmptyDisksDoNotMakeUpForThoseThatNobodyRemembers) 
   });
 }
 
-TEST_P(LostVotersAfterGrowth, AWorkerThatAForcedRecoveryNeverKnewOfHasItRepeated) {
+TEST_P(LostVotersAfterGrowth, WorkersThatAForcedRecoveryNeverKnewOfKeepTheirJobsForAnImport) {
+  before_growth = [&] { give_token("bob", "bob's first"); };
   cluster.run([&] {
-    grow_and_lose({"b1", "c1"});
-    EXPECT_THAT(recover({.other_sites = true}).value(), testing::IsEmpty());
-    sleep_for(kUntilAllIsQuiet);
+    grow_lose_and_force();
+    give_token("bob", "bob's second");
+    expect_all_back_with_the_newcomers();
+    for (const char* label : {"bob's first", "bob's second"}) EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
+  });
+}
+
+TEST_P(LostVotersAfterGrowth, AnImportBringsItsUsersToAClusterThatHasNone) {
+  cluster.run([&] {
+    grow_lose_and_force();
     expect_all_back_with_the_newcomers();
     expect_ann_to_be_known();
-  });
-}
-
-TEST_P(LostVotersAfterGrowth, AlsoIfItsLineageIsDamaged) {
-  cluster.run([&] {
-    grow_lose_and_force();
-    each(newcomers, [](world::Node& node) { node.drive().flip_bit("control/lineage", 200); });
-    expect_all_back_with_the_newcomers();
-  });
-}
-
-TEST_P(LostVotersAfterGrowth, TheSecondRecoveryKeepsWhatWasGivenBeforeAndAfterTheFirst) {
-  before_growth = [&] { give_token("bob", "bob's first"); };
-  after_growth = [&] { give_token("bob", "bob's second"); };
-  cluster.run([&] {
-    grow_lose_and_force();
-    give_token("bob", "bob's third"), give_token("cy", "cy's");
-    expect_all_back_with_the_newcomers();
-    for (const char* label : {"bob's first", "bob's second", "bob's third"})
-      EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
-    EXPECT_THAT(callers("cy's"), ElementsAre("cy"));
-    EXPECT_THAT(callers("ann"), ElementsAre("ann"));
   });
 }
 
@@ -546,65 +601,13 @@ TEST_P(LostVotersAfterGrowth, NothingThatWasTakenAwayBetweenTheRecoveriesComesBa
   });
 }
 
-TEST_P(LostVotersAfterGrowth, AnOverlookedDemotionOutlastsEveryLaterChangeButAPromotion) {
-  before_growth = [&] {
-    for (const char* user : {"admin", "bob", "cy", "eve"}) give_token(user, user, true);
-    give_token("dan", "dan");
-  };
-  after_growth = [&] {
-    for (const char* user : {"bob", "cy"})
-      change([&](pb::Accounts& all) { control::set_admin(all, user, false); });
-    change([](pb::Accounts& all) { control::remove_user(all, "eve"); });
-  };
+TEST_P(LostVotersAfterGrowth, WhatOnlyTheImportedKnewToBeRevokedIsRevoked) {
+  before_growth = [&] { give_token("admin", "admin's", true), give_token("bob", "bob's", true); };
+  after_growth = [&] { change([](pb::Accounts& all) { control::remove_user(all, "bob"); }); };
   cluster.run([&] {
     grow_lose_and_force();
-    change([](pb::Accounts& all) { control::enrol(all, "bob").set_max_unfinished_jobs(3); });
-    revoke("cy", "a guess");
-    change([](pb::Accounts& all) { control::set_admin(all, "dan", true); });
-    give_token("eve", "eve 2", true), give_token("fay", "fay", true);
     expect_all_back_with_the_newcomers();
-    for (const char* user : {"bob", "cy"}) EXPECT_THAT(callers(user), ElementsAre(user));
-    EXPECT_THAT(callers("eve 2"), ElementsAre("eve"));
-    for (const std::string user : {"admin", "dan", "fay"})
-      EXPECT_THAT(callers(user), ElementsAre(user + ", an admin"));
-  });
-}
-
-TEST_P(LostVotersAfterGrowth, AnAdminWhoIsFoundToBeDemotedKeepsTheOverlookedTokens) {
-  before_growth = [&] { give_token("admin", "admin's", true), give_token("bob", "bob 1", true); };
-  after_growth = [&] { give_token("bob", "bob 2", false); };
-  cluster.run([&] {
-    grow_lose_and_force();
-    change([](pb::Accounts& all) { control::enrol(all, "bob").set_max_unfinished_jobs(3); });
-    expect_all_back_with_the_newcomers();
-    for (const char* label : {"bob 1", "bob 2"}) EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
-  });
-}
-
-// As 0cc5034 did, this removes a user without listing the token as revoked. Worker d1 misses that.
-TEST_P(LostVotersAfterGrowth, NorDoesWhatOnlyAnOutdatedCopyHas) {
-  before_growth = [&] { give_token("admin", "admin's", true), give_token("cy", "cy's", true); };
-  after_growth = [&] {
-    give_token("bob", "bob's", true);
-    each({"d1"}, &world::Node::crash);
-    change([](pb::Accounts& all) { all.mutable_users()->RemoveLast(); });
-    change([](pb::Accounts& all) { control::set_admin(all, "cy", false); });
-  };
-  cluster.run([&] {
-    grow_lose_and_force();
-    each({"d1"}, &world::Node::restart);
-    sleep_for(kUntilAllIsQuiet);
     EXPECT_THAT(callers("bob's"), ElementsAre("nobody"));
-    recover({{"a2", "b2", "c2", "d2"}}).value();
-    sleep_for(kUntilAllIsQuiet);
-    EXPECT_THAT(callers("bob's"), ElementsAre("nobody"));
-    each(newcomers, &world::Node::restart);
-    sleep_for(kUntilAllIsQuiet);
-    recover().value();
-    sleep_for(kUntilAllIsQuiet);
-    EXPECT_THAT(callers("bob's"), ElementsAre("nobody"));
-    EXPECT_THAT(callers("cy's"), ElementsAre("cy"));
-    EXPECT_THAT(callers("ann"), ElementsAre("ann"));
   });
 }
 
@@ -634,6 +637,16 @@ class RewoundVoters : public LostVoters {
     }
   }
 
+  // But for what a worker without a quorum remembers.
+  void expect_never(const std::function<bool(const Result<JobView>&)>& is_wrong) {
+    for (const Instant end = now() + kUntilAllIsQuiet; now() < end; sleep_for(Seconds(0.05))) {
+      for (const std::string& name : all) {
+        const auto view = status(name);
+        ASSERT_TRUE((view && view->paused) || !is_wrong(view)) << name;
+      }
+    }
+  }
+
   // Returns the history before the acknowledgement. Nobody has had time for a look after it.
   Snapshot acknowledge_and_lose_power() {
     cluster.upload("a1", system).value();
@@ -644,8 +657,7 @@ class RewoundVoters : public LostVoters {
   }
 
   void expect_recovery() {
-    expect_no_service({"a1", "d1"}, "do not know all the jobs");
-    EXPECT_THAT(recover().value(), ElementsAre("job"));
+    expect_never([](const Result<JobView>& view) { return view ? view->job.state() == pb::UPLOADING : view.error().code != Code::unavailable; });
     EXPECT_TRUE(cluster.result("d1", "job"));
     EXPECT_EQ(cluster.commit("d1", System("job", 24, 2)).error().code, Code::conflict);
   }
@@ -685,7 +697,6 @@ class RewoundVoters : public LostVoters {
   }
 
   const Names absent_founders{"b1", "c1", "d1"};
-  const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
 };
 
 TEST_P(RewoundVoters, DoNotForgetThatASenderWasRefused) {
@@ -741,9 +752,9 @@ TEST_P(RewoundVoters, WaitWhileAllWhoKnowBetterAreDownOrWiped) {
     cluster.etcd.roll_back(acknowledge_and_lose_power());
     each({"a1", "b1", "c1"}, &world::Node::wipe);
     each({"a1", "b1", "c1", "c2", "d1", "d2"}, &world::Node::restart);
-    expect_no_service({"a1", "d1"}, "may have gone back in time");
+    expect_no_service({"a1", "d1"}, "do not know all the jobs");
     each({"a1", "b1", "c1"}, &world::Node::restart);  // which must not make their disks look old
-    expect_no_service({"a1", "d1"}, "may have gone back in time");
+    expect_no_service({"a1", "d1"}, "do not know all the jobs");
     each({"a2", "b2"}, &world::Node::restart);
     expect_recovery();
   });
@@ -755,8 +766,7 @@ TEST_P(RewoundVoters, DoNotReviveADeletedJob) {
     const Snapshot old = cluster.etcd.snapshot();
     cluster.at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }).value();
     cluster.etcd.roll_back(old);
-    expect_no_service(all, "do not know all the jobs");
-    recover().value();
+    expect_never([](const Result<JobView>& view) { return view.ok(); });
     EXPECT_EQ(cluster.result("d1", "job").error().code, Code::not_found);
   });
 }
@@ -789,18 +799,10 @@ class SwappedVoters : public RewoundVoters {
     const Names& present = absent == ones ? twos : ones;
     each(present, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
-    const Waiver waiver{{absent.begin(), absent.end()}, true};
-    cluster.once_at(present[0], [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+    const control::Orders orders{{absent.begin(), absent.end()}, true};
+    cluster.once_at(present[0], [&](Worker& worker) { return worker.records().recover(orders); }).value();
     sleep_for(kUntilAllIsQuiet);
     return replaced;
-  }
-
-  void expect_recovery_after_a_restart_on(const Snapshot& other) {
-    each(all, &world::Node::crash);
-    swap_for(other);
-    each(all, &world::Node::restart);
-    sleep_for(kUntilAllIsQuiet);
-    expect_recovery();
   }
 
   const Names ones{"a1", "b1", "c1", "d1"}, twos{"a2", "b2", "c2", "d2"};
@@ -835,15 +837,9 @@ TEST_P(SwappedVoters, AlsoIfTheOthersWereCopiedWhileTheyAwaitedRecovery) {
 TEST_P(SwappedVoters, AlsoIfNoWorkerSawThatRecoveryEnd) {
   cluster.run([&] {
     sleep_for(kUntilAllIsQuiet);
-    const Snapshot volumes = swap_for(empty);
-    bool has_ended = false;
-    cluster.etcd.on_write([&](const Address&, const control::Entry& entry) {
-      has_ended |= entry.key == control::kRecoveredWithKey;
-    });
-    Scope recovery;
-    recovery.spawn([&] { std::ignore = capture([&] { recover().value(); }); });
-    while (!has_ended) sleep_for(Seconds(0.0001));
-    cluster.etcd.on_write({});
+    const Snapshot volumes = cluster.etcd.snapshot();
+    cluster.etcd.rebuild();
+    await_writes(control::kGenerationKey, 3);
     each(all, [](world::Node& node) { node.lose_power(); });
     const Snapshot root_disks = swap_for(volumes);
     each(all, &world::Node::restart);
@@ -858,7 +854,14 @@ TEST_P(SwappedVoters, AlsoIfEachRecoveryWasSeenByAnotherHalfOfTheWorkers) {
     const Snapshot volumes = swap_and_recover_without(ones, empty);
     const Snapshot root_disks = swap_and_recover_without(twos, volumes);
     solve();
-    expect_recovery_after_a_restart_on(root_disks);
+    each(all, &world::Node::crash);
+    swap_for(root_disks);
+    each(all, &world::Node::restart);
+    sleep_for(3 * kUntilAllIsQuiet);
+    const bool ones_go_on = may_work("a1").ok();
+    expect_to_be_kept_out(ones_go_on ? twos : ones);
+    ones_go_on ? take_back(twos) : take_back(ones, "a2");
+    expect_recovery();
   });
 }
 
@@ -868,11 +871,9 @@ TEST_P(SwappedVoters, AreFoundOutByRemovedWorkersThatWentOnWithTheOthers) {
     sleep_for(kUntilAllIsQuiet);
     each(five, &world::Node::crash);
     const Snapshot volumes = swap_for(empty);
-    const Waiver waiver{{five.begin(), five.end()}, true};
-    cluster.once_at("a2", [&](Worker& worker) { return worker.records().recover(waiver); }).value();
+    const control::Orders orders{{five.begin(), five.end()}, true};
+    cluster.once_at("a2", [&](Worker& worker) { return worker.records().recover(orders); }).value();
     sleep_for(kUntilAllIsQuiet);
-    for (const std::string& name : five)
-      cluster.at("a2", [&](Worker& worker) { return worker.members().remove(name); }).value();
     each(three, &world::Node::crash);
     const Snapshot root_disks = swap_for(volumes);
     each(five, &world::Node::restart);
@@ -884,6 +885,8 @@ TEST_P(SwappedVoters, AreFoundOutByRemovedWorkersThatWentOnWithTheOthers) {
     sleep_for(kUntilAllIsQuiet);
     each(five, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
+    expect_to_be_kept_out(five);
+    take_back(five, "a2");
     expect_recovery();
     sleep_for(kUntilAllIsQuiet);
     EXPECT_TRUE(cluster.result("a1", "job"));
@@ -900,27 +903,39 @@ TEST_P(SwappedVoters, AreFoundOutByWorkersThatWereGivenUpAndKnowBetter) {
     swap_and_recover_without(ones, old);
     each(ones, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
+    expect_to_be_kept_out(ones);
+    take_back(ones, "a2");
     expect_recovery();
   });
 }
 
-TEST_P(SwappedVoters, BlameOnlyTheAbsentAfterARecoveryThatNoWorkerSawEnd) {
+// The parameter is also the step: the claim, the end of the restoring, or the declaration.
+TEST_P(SwappedVoters, NeedNoOperatorIfThePowerFailsDuringAFounding) {
   cluster.run([&] {
-    sleep_for(kUntilAllIsQuiet);
-    swap_for(empty);
-    bool has_ended = false;
-    cluster.etcd.on_write([&](const Address&, const control::Entry& entry) {
-      has_ended |= entry.key == control::kRecoveredWithKey;
-    });
-    Scope recovery;
-    recovery.spawn([&] { std::ignore = capture([&] { recover().value(); }); });
-    while (!has_ended) sleep_for(Seconds(0.0001));
-    cluster.etcd.on_write({});
+    solve();
+    cluster.etcd.rebuild();
+    await_writes(control::kGenerationKey, GetParam());
     each(all, [](world::Node& node) { node.lose_power(); });
     swap_for(cluster.etcd.snapshot());
-    each({"a1", "a2", "b1", "b2", "c1", "c2", "d1"}, &world::Node::restart);
-    sleep_for(kUntilAllIsQuiet);
-    expect_no_service({"a1"}, "(not d2)");
+    each({"a1", "a2", "b1", "c2", "d1"}, &world::Node::restart);
+    expect_recovery();
+  });
+}
+
+TEST_P(SwappedVoters, LoseNothingToAFounderThatWakesInALaterGeneration) {
+  cluster.run([&] {
+    solve();
+    cluster.etcd.rebuild();
+    world::Node& frozen = cluster.world.node(
+        GetParam() == 3 ? await_writes(control::kEpochKey, 1) : await_writes(control::kGenerationKey, GetParam()));
+    frozen.pause();
+    const std::string via = frozen.site() == "a" ? "b1" : "a1";
+    cluster.at(via, [](Worker& worker) { return worker.jobs().erase("job"); }).value();
+    const auto generation = cluster.etcd.entries(control::KeyRange::only(control::kGenerationKey));
+    frozen.resume();
+    expect_never([](const Result<JobView>& view) { return view.ok(); });
+    EXPECT_EQ(listed(frozen.name())->state(), pb::DELETED);
+    EXPECT_EQ(cluster.etcd.entries(control::KeyRange::only(control::kGenerationKey)), generation);
   });
 }
 
@@ -945,10 +960,22 @@ TEST_P(RewoundVoters, DoNotReviveAShare) {
     const Snapshot old = cluster.etcd.snapshot();
     cluster.at("a1", [](Worker& worker) { return worker.jobs().share("job", "bob", false); }).value();
     cluster.etcd.roll_back(old);
-    expect_no_service({"d1"}, "do not know all the jobs");
-    recover().value();
-    sleep_for(kUntilAllIsQuiet);
+    expect_never([](const Result<JobView>& view) { return view && !view->job.shared_with().empty(); });
     EXPECT_TRUE(status("d1")->job.shared_with().empty());
+  });
+}
+
+TEST_P(RewoundVoters, KeepSharesAndDrainsThatTheyNeverKnew) {
+  cluster.run([&] {
+    solve();
+    for (const char* reader : {"ann", "bob"})
+      cluster.at("a1", [&](Worker& worker) { return worker.jobs().share("job", reader, true); }).value();
+    cluster.at("a1", [](Worker& worker) { return worker.members().set_draining("d2", true); }).value();
+    for (int i = 0; i < 2; ++i) {
+      lose_the_voters();
+      EXPECT_THAT(listed()->shared_with(), ElementsAre("ann", "bob"));
+      EXPECT_TRUE(cluster.at("d2", [](Worker& worker) { return Result(worker.members().self()); })->draining);
+    }
   });
 }
 
@@ -956,24 +983,36 @@ TEST_P(RewoundVoters, KeepAShareThatIsGivenWhileASecondRecoveryIsHeldUp) {
   cluster.run([&] {
     const Snapshot old = cluster.etcd.snapshot();
     solve();
+    each({"b2", "c1", "c2", "d1"}, &world::Node::crash);
     cluster.etcd.roll_back(old);
     sleep_for(kUntilAllIsQuiet);
-    // The second has begun when it writes the accounts.
-    bool has_begun = false;
-    cluster.etcd.on_write([&](const Address& writer, const control::Entry& entry) {
-      has_begun |= writer == "d2" && entry.key == control::kAccountsKey;
-    });
     Scope second;
-    second.spawn(
-        [&] { EXPECT_TRUE(cluster.once_at("d2", [](Worker& w) { return w.records().recover(); })); });
-    while (!has_begun) sleep_for(Seconds(0.001));
-    cluster.etcd.on_write({});
+    second.spawn([&] { EXPECT_FALSE(cluster.at("d2", [](Worker& w) { return w.records().recover({.force = true}); })); });
+    ASSERT_EQ(await_writes(control::kEpochKey, 1), "d2");
     cluster.world.node("d2").pause();
-    recover({{"d2"}}).value();
+    recover({.force = true}).value();
     cluster.at("a1", [](Worker& worker) { return worker.jobs().share("job", "bob", true); }).value();
     cluster.world.node("d2").resume();
     second.join();
     EXPECT_THAT(status("a1")->job.shared_with(), ElementsAre("bob"));
+    expect_to_be_kept_out({"d2"});
+  });
+}
+
+TEST_P(RewoundVoters, LetAJobResumeFromItsCheckpointAfterAPowerCut) {
+  System slow("job", 64, 1);
+  slow.submission.options.set_panel_width(2);
+  cluster.run([&] {
+    cluster.upload("a1", slow).value();
+    cluster.world.conditions().work_time = Seconds(0.05);
+    cluster.commit("a1", slow).value();
+    ASSERT_TRUE(world::eventually([&] { return listed()->progress().checkpoint_step() >= 4; }));
+    each(all, [](world::Node& node) { node.lose_power(); });
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
+    cluster.world.conditions().work_time = Seconds(0.001);
+    each(all, &world::Node::restart);
+    cluster.result("a1", "job").value();
+    EXPECT_GE(listed()->recoveries().rbegin()->resumed_from_step(), 4);
   });
 }
 
@@ -996,7 +1035,8 @@ TEST_P(RewoundVoters, ThatNobodyCanVouchForAreAcceptedByAForcedRecovery) {
     const Names gone{"b2", "c2", "d1", "d2"};
     each(gone, &world::Node::crash);
     cluster.etcd.roll_back(cluster.etcd.snapshot());
-    expect_no_service({"a1"}, "not b2, c2, d1, d2");
+    expect_no_service({"a1"}, "do not know all the jobs");
+    expect_to_wait_for("b2, c2, d1, d2");
     EXPECT_THAT(recover({{gone.begin(), gone.end()}}).value(), ElementsAre("job"));
     EXPECT_TRUE(cluster.result("a1", "job"));
   });
@@ -1014,7 +1054,7 @@ TEST_P(RewoundVoters, WaitForDrainingWorkersToo) {
     each(draining, &world::Node::crash);
     cluster.etcd.roll_back(old);
     each(others, &world::Node::restart);
-    expect_no_service({"d1"}, "may have gone back in time");
+    expect_no_service({"d1"}, "do not know all the jobs");
   });
 }
 
@@ -1055,7 +1095,7 @@ TEST_P(RewoundVoters, AreNotBelievedByTheFewWhoWereThereBeforeTheClusterWasCompl
     const Snapshot old = grow_while_most_founders_are_away(5);
     solve();
     go_back_to(old);
-    expect_no_service({"d1"}, "may have gone back in time");
+    expect_no_service({"d1"}, "do not know all the jobs");
     each({"a1", "a2", "b2", "c2", "d2"}, &world::Node::restart);
     expect_recovery();
   });

@@ -86,7 +86,7 @@ TEST_F(Provisional, OnTightWorkersAJobThatGoesDenseLaterWaitsForItsParity) {
   });
 }
 
-// No bookmark follows such an acknowledgement, so nobody notices that it is undone.
+// No record follows such an acknowledgement, so nobody notices that it is undone.
 TEST_F(Provisional, AJobThatWasAcknowledgedAfterItsEndKeepsItsIdAndItsResultIfTheVotersForgetThat) {
   cluster.run([&] {
     ASSERT_TRUE(submit(system)->has_provisional());

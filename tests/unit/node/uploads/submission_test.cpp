@@ -9,11 +9,6 @@ class Submissions : public testing::TestWithParam<int> {
   // The voters are replaced by empty ones, and the job table is rebuilt from the store.
   void lose_the_voters() {
     cluster.etcd.rebuild();
-    ASSERT_TRUE(world::eventually([&] {
-      return cluster.formed() &&
-             cluster.once_at("b2", [](Worker& w) -> Result<bool> { return w.members().quorum().recovering; })
-                 .value();
-    }));
     const auto recovered = cluster.at("b2", [](Worker& worker) { return worker.records().recover(); });
     ASSERT_TRUE(recovered) << recovered.error().message;
   }
