@@ -66,7 +66,8 @@ void remove(Invocation& invocation, const Options& options) {
 
 void recover(Invocation& invocation, const Options& options) {
   const std::string path = fmt::format("/v1/recovery?force={}&without={}&import={}", options.force,
-                                       client::escape(fmt::to_string(fmt::join(options.without, ","))), client::escape(fmt::to_string(fmt::join(options.imports, ","))));
+                                       client::escape(fmt::to_string(fmt::join(options.without, ","))),
+                                       client::escape(fmt::to_string(fmt::join(options.imports, ","))));
   const Json outcome = connect(invocation)->call({"POST", path}).value();
   std::string report =
       fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size());
@@ -102,7 +103,8 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   CLI::App* recovery =
       add("recover", "Give up workers that new voters wait for, or take such workers back", recover);
   recovery->add_option("--without", options->without, "Give up these workers, which are gone for good");
-  recovery->add_option("--import", options->imports, "Take back these workers, which were given up, with their jobs");
+  recovery->add_option("--import", options->imports,
+                       "Take back these workers, which were given up, with their jobs");
   // Gains: recovery ends without the workers that are down; the wait saved was not measured. Off, since they
   // may hold the only record of a job (journal/0152). Turn it on only if they will never return and --without
   // cannot name them.

@@ -171,8 +171,10 @@ void revoke_token(Invocation& invocation, const Options& options) {
   const auto user = cluster->call({"GET", user_path(options.name)});
   const auto is_it = [&](const Json& token) { return token.at("id") == options.id; };
   if (std::ranges::none_of(user->at("tokens"), is_it)) {
-    // This finishes a revocation that failed halfway, and the first admin's token may be in another node's file.
-    const auto reply = cluster->call({"DELETE", user_path(options.name) + "/tokens/" + client::escape(options.id)});
+    // This finishes a revocation that failed halfway, and the first admin's token may be in another node's
+    // file.
+    const auto reply =
+        cluster->call({"DELETE", user_path(options.name) + "/tokens/" + client::escape(options.id)});
     if (!reply && reply.error().code != Code::not_found && reply.error().code != Code::invalid) reply.value();
     throw Failure(error(Code::not_found, "{} has no token {}", options.name, options.id));
   }

@@ -81,7 +81,9 @@ void use_sealed_files(world::Node& node, Choices& choices) {
   control::VoterWitness(node.rpc(), node.disk(), "node", voters, false);
   const std::string state = control::load_sealed(node.disk(), "voter-state").value();
   control::save_sealed(node.disk(), "voter-state", tampered_message(state, choices)).value();
-  control::save_sealed(node.disk(), choices.ConsumeBool() ? "control/roster" : control::kStandingFile, choices.ConsumeRandomLengthString()).value();
+  control::save_sealed(node.disk(), choices.ConsumeBool() ? "control/roster" : control::kStandingFile,
+                       choices.ConsumeRandomLengthString())
+      .value();
   damage(node.drive(), choices);
 
   control::VoterWitness witness(node.rpc(), node.disk(), "node", voters, true);

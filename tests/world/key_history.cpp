@@ -85,7 +85,8 @@ void KeyHistory::lose_tail(Seconds length) {
   if (revisions_.size() == 1) return;
   const std::int64_t last = revision_at(revisions_.back().first - length);
   while (revision() > last) revisions_.pop_back();
-  for (auto& [key, versions] : keys_) std::erase_if(versions, [&](const Version& one) { return one.revision > last; });
+  for (auto& [key, versions] : keys_)
+    std::erase_if(versions, [&](const Version& one) { return one.revision > last; });
   std::erase_if(keys_, [](const auto& key) { return key.second.empty(); });
 }
 

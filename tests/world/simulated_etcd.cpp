@@ -197,12 +197,14 @@ void SimulatedEtcd::supervise() {
 }
 
 bool SimulatedEtcd::is_member(const Node& voter) const {
-  return seats_.empty() || (seats_.at(&voter).start == voter.starts() && seats_.at(&voter).cluster == cluster_);
+  return seats_.empty() ||
+         (seats_.at(&voter).start == voter.starts() && seats_.at(&voter).cluster == cluster_);
 }
 
 void SimulatedEtcd::review_membership(Node& voter) {
   std::vector<const Node*> heard;
-  std::ranges::copy_if(voters_, std::back_inserter(heard), [&](const Node* other) { return can_talk(voter, *other); });
+  std::ranges::copy_if(voters_, std::back_inserter(heard),
+                       [&](const Node* other) { return can_talk(voter, *other); });
   const bool has_quorum = std::ranges::any_of(heard, [&](const Node* other) { return has_majority(*other); });
   Seat& seat = seats_.at(&voter);
   if (has_quorum ? is_member(voter) : std::ssize(heard) <= members_ / 2) return seat.due.reset();

@@ -15,9 +15,10 @@
 namespace farsolve::world {
 
 // etcd as the real client sees it. The voters are nodes of the world, named voter1, voter2, ..., so crashes,
-// pauses and partitions apply to them. A cluster is one history, and only rebuild() and roll_back() start another. It
-// advances only under a leader that has a majority, and electing one takes seconds. Requests may be applied
-// late or without a reply, and voters lag. Declare it right after the World, and end with World::shut_down().
+// pauses and partitions apply to them. A cluster is one history, and only rebuild() and roll_back() start
+// another. It advances only under a leader that has a majority, and electing one takes seconds. Requests may
+// be applied late or without a reply, and voters lag. Declare it right after the World, and end with
+// World::shut_down().
 class SimulatedEtcd {
  public:
   SimulatedEtcd(World& world, const std::vector<std::string>& sites, Index voters_per_site = 2);
@@ -43,8 +44,9 @@ class SimulatedEtcd {
   Snapshot snapshot() const { return history_; }
   void roll_back(Snapshot snapshot);
   Index clusters() const { return Index(cluster_); }
-  // From now on the voters act as their supervisors do. A member lives as long as its process, and is replaced
-  // by a quorum. Without one, a majority starts a new cluster, and the others go on answering for the old one.
+  // From now on the voters act as their supervisors do. A member lives as long as its process, and is
+  // replaced by a quorum. Without one, a majority starts a new cluster, and the others go on answering for
+  // the old one.
   void supervise();
   // As while a wiped voter is being replaced: it is down, and a majority of the others will do.
   void remove_member(Node& voter) { voter.crash(), --members_; }

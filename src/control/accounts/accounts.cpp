@@ -54,8 +54,7 @@ void merge(pb::Accounts& accounts, pb::Accounts other) {
 
 }  // namespace
 
-Accounts::Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members,
-                   const NodeConfig& config)
+Accounts::Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members, const NodeConfig& config)
     : rpc_(rpc),
       etcd_(members.history().believed()),
       disk_(disk),
@@ -104,7 +103,8 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
       return caller ? *caller : throw Failure(quorum.check().error());
     }
     const Ballot generation = members_.generation();
-    if (in_touch && generation != 0 && (generation != read_in_ || members_.accounts_version() > accounts_.version()))
+    if (in_touch && generation != 0 &&
+        (generation != read_in_ || members_.accounts_version() > accounts_.version()))
       catch_up().value();
     if (const auto caller = recognise(token)) return *caller;
 
@@ -172,7 +172,8 @@ Status Accounts::secure() {
 
 void Accounts::restore(const Inheritance& inheritance) {
   const auto& witnesses = inheritance.witnesses;
-  const auto copies = copies_of([&](const Member& worker) { return std::ranges::binary_search(witnesses, worker.name); });
+  const auto copies =
+      copies_of([&](const Member& worker) { return std::ranges::binary_search(witnesses, worker.name); });
   pb::Accounts latest, imported;
   for (const std::string& name : witnesses) {
     if (!copies.contains(name)) throw Failure(error(Code::unavailable, "{} does not answer", name));
@@ -185,9 +186,11 @@ void Accounts::restore(const Inheritance& inheritance) {
   merge(latest, imported);
   if (latest.version() == 0) return;
   latest.DiscardUnknownFields();
-  latest.set_version(std::max(latest.version() + 1, number_of(inheritance.generation) * kVersionsPerGeneration));
+  latest.set_version(
+      std::max(latest.version() + 1, number_of(inheritance.generation) * kVersionsPerGeneration));
   inheritance.etcd
-      .commit({.puts = {{kAccountsKey, encode(latest)}, {kAccountsVersionKey, std::to_string(latest.version())}}})
+      .commit(
+          {.puts = {{kAccountsKey, encode(latest)}, {kAccountsVersionKey, std::to_string(latest.version())}}})
       .value();
 }
 
@@ -270,7 +273,8 @@ void Accounts::spread(Ballot generation) {
                         saved, all, needed));
   }
   const auto is_decided = [&](const Entry& entry) {
-    return members_.generation() == generation && decode<pb::Accounts>(entry).version() >= news.accounts().version();
+    return members_.generation() == generation &&
+           decode<pb::Accounts>(entry).version() >= news.accounts().version();
   };
   members_.history().anchor(kAccountsKey, is_decided).value();
   spread_version_ = news.accounts().version();

@@ -22,8 +22,7 @@ struct Caller {
 // quorum, and outlives the voters. Make it in a fiber.
 class Accounts {
  public:
-  Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members,
-           const NodeConfig& config);
+  Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members, const NodeConfig& config);
 
   // These never wait, and may be out of date.
   std::optional<Caller> recognise(std::string_view token) const;
@@ -35,8 +34,8 @@ class Accounts {
 
   // Fails with unauthenticated only if a quorum confirms that the token is unknown. Goes by the copy alone
   // only if this worker is out of touch with the voters, or was in touch within a few seconds.
-  // Until a generation is founded, this copy may be old. A token then serves only for recovery, which an admin
-  // must be able to force, and goes by the latest copy among the workers that answer.
+  // Until a generation is founded, this copy may be old. A token then serves only for recovery, which an
+  // admin must be able to force, and goes by the latest copy among the workers that answer.
   enum class Purpose { any, recovery };
   Result<Caller> authenticate(std::string_view token, Purpose purpose = Purpose::any);
   // Makes the copy hold every change made before the call.
@@ -49,7 +48,8 @@ class Accounts {
   // For a repeated change that finds nothing left to do, since its first try may have failed halfway: makes
   // this copy as safe as change() would. Calls on the workers only if that has not been done here before.
   Status secure();
-  // Enters the latest copy among the witnesses, under a version that no earlier generation has. Throws Failure.
+  // Enters the latest copy among the witnesses, under a version that no earlier generation has. Throws
+  // Failure.
   void restore(const Inheritance& inheritance);
 
  private:

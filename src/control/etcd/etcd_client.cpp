@@ -100,7 +100,9 @@ class EtcdClient final : public KeyValue {
     std::vector<Outcome> answers;
     std::size_t replies = 0;
     const auto backers = [&](const Outcome& answer) {
-      return std::ranges::count_if(answers, [&](const Outcome& other) { return other.cluster == answer.cluster && other.reads == answer.reads; });
+      return std::ranges::count_if(answers, [&](const Outcome& other) {
+        return other.cluster == answer.cluster && other.reads == answer.reads;
+      });
     };
     const auto is_backed = [&](const Outcome& answer) { return backers(answer) >= cross_check_.needed(); };
     const auto settled = [&] {

@@ -10,7 +10,8 @@ constexpr Revision kRevisionsPerBallot = Revision{1} << 40;
 
 Transaction behind(const Fence& fence, Transaction transaction) {
   for (auto& condition : transaction.conditions) condition.modified = fence.raw(condition.modified);
-  for (Read& read : transaction.reads) read.modified_after = std::max<Revision>(0, fence.raw(read.modified_after));
+  for (Read& read : transaction.reads)
+    read.modified_after = std::max<Revision>(0, fence.raw(read.modified_after));
   transaction.conditions.push_back(fence.condition());
   transaction.reads.push_back({KeyRange::only(fence.key())});
   return transaction;

@@ -20,7 +20,8 @@ struct Fence {
 
   std::string key() const;
   Transaction::Condition condition() const { return {key(), revision}; }
-  // What etcd itself calls a revision that a FencedEtcd has returned. Negative if that was behind another fence.
+  // What etcd itself calls a revision that a FencedEtcd has returned. Negative if that was behind another
+  // fence.
   Revision raw(Revision fenced) const;
 };
 
@@ -30,7 +31,8 @@ struct Fence {
 class FencedEtcd final : public KeyValue {
  public:
   // `fence` is asked at each call. It may throw Failure, and may wait if it is told to.
-  FencedEtcd(KeyValue& etcd, std::function<Fence(bool may_wait)> fence) : etcd_(etcd), fence_(std::move(fence)) {}
+  FencedEtcd(KeyValue& etcd, std::function<Fence(bool may_wait)> fence)
+      : etcd_(etcd), fence_(std::move(fence)) {}
   FencedEtcd(KeyValue& etcd, const Fence& fence) : FencedEtcd(etcd, [fence](bool) { return fence; }) {}
 
   Result<Outcome> commit(const Transaction& transaction) override;

@@ -35,8 +35,9 @@ inline constexpr Folder kAdmitted{"admitted/"};   // empty; modified when a char
 inline constexpr Folder kExpiries{"expiry/"};     // of a voter's certificate: Unix time, in decimal
 inline constexpr Folder kReceipts{"receipt/"};    // of each node's latest commit; see etcd_wire.hpp
 inline constexpr char kDamagedKey[] = "damaged";  // the voter that last took a turn to be replaced
-inline constexpr Folder kFences{"fence/"};  // empty; see fenced_etcd.hpp
-inline constexpr Folder kRoot{"root/"};  // history.proto's Root, in parts
+inline constexpr Folder kFences{"fence/"};        // empty; see fenced_etcd.hpp
+inline constexpr Folder kRoot{"root/"};           // history.proto's Root, in parts
+inline constexpr char kPulseKey[] = "root/pulse";         // empty; modified while a founder is at work
 inline constexpr char kAccountsKey[] = "accounts";        // Accounts
 inline constexpr char kEpochKey[] = "epoch";              // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
@@ -51,11 +52,13 @@ inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's
 inline constexpr char kCountedKey[] =
     "cluster/counted";                                // how many of kWorkers a bookmark follows, in decimal
 inline constexpr char kDisksKey[] = "cluster/disks";  // empty; modified with only a disk's figure
-inline constexpr char kGenerationKey[] = "cluster/lineage";  // history.proto's Generation
+inline constexpr char kGenerationKey[] = "cluster/lineage";          // history.proto's Generation
 inline constexpr char kRegistryKey[] = "cluster/roster";             // empty; modified with kWorkers
 inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
 
-inline std::string root_prefix(std::uint64_t generation) { return kRoot.key(fmt::format("{:016x}/", generation)); }
+inline std::string root_prefix(std::uint64_t generation) {
+  return kRoot.key(fmt::format("{:016x}/", generation));
+}
 inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }
 inline std::string log_key(const std::string& job_id, Index sequence) {
   return fmt::format("{}{:016x}", log_prefix(job_id), sequence);

@@ -55,7 +55,8 @@ Status save_sealed_in_own_room(Disk& disk, const std::string& path, const std::s
       if (!is_stuck) return;
     }
     const std::string room(kSealSize + body_of(contents).size(), ' ');
-    std::ignore = disk.write(draft_of(path), 0, {Buffer::copy_of(room)}, Reuse::soon);
+    if (disk.write(draft_of(path), 0, {Buffer::copy_of(room)}, Reuse::soon) && !disk.sync(draft_of(path)))
+      std::ignore = disk.remove(draft_of(path));
   });
 }
 

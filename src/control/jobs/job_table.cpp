@@ -114,11 +114,13 @@ int finality(const pb::Job& job) {
   return job.state() == pb::UPLOADING || job.has_provisional() ? 0 : 1;
 }
 
-Epoch next_generations_epoch(Epoch epoch) { return (epoch / kEpochsPerGeneration + 1) * kEpochsPerGeneration; }
+Epoch next_generations_epoch(Epoch epoch) {
+  return (epoch / kEpochsPerGeneration + 1) * kEpochsPerGeneration;
+}
 
 // Where a generation starts to count. Neither the voters nor the records need know of an earlier generation's
-// epochs, so the clock orders the generations, and chance keeps them apart if the clock is wrong. It stays below
-// 2^53, which readers of JSON hold exactly.
+// epochs, so the clock orders the generations, and chance keeps them apart if the clock is wrong. It stays
+// below 2^53, which readers of JSON hold exactly.
 Epoch unused_epoch_from(Epoch floor) {
   constexpr double kEpochsPerSecond = 0x1p21, kLatestTimeS = 4e9;
   const auto by_clock =
@@ -177,8 +179,7 @@ Result<pb::Job> JobTable::create(const pb::Job& job) {
 
 Result<pb::Job> JobTable::get(const std::string& id) {
   return capture([&] {
-    const auto seen =
-        etcd_.commit({.reads = {{KeyRange::only(kJobs.key(id))}}}).value();
+    const auto seen = etcd_.commit({.reads = {{KeyRange::only(kJobs.key(id))}}}).value();
     if (seen.single(0).modified != 0) return decode<pb::JobRecord>(seen.single(0)).job();
     throw Failure(no_such_job(id));
   });

@@ -76,8 +76,7 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   return Retention::keep;
 }
 
-Retention judge(const BucketName& bucket, const Outcome& seen,
-                const Settings& settings) {
+Retention judge(const BucketName& bucket, const Outcome& seen, const Settings& settings) {
   const Retention own = for_owner(bucket, decode<pb::JobRecord>(seen.single(0)), settings);
   if (!is_matrix(bucket)) return own;
   return std::min({own, for_borrowers(bucket, seen.reads[1]), for_borrowers(bucket, seen.reads[2]),
@@ -86,8 +85,8 @@ Retention judge(const BucketName& bucket, const Outcome& seen,
 
 }  // namespace
 
-Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd,
-                               const Settings& settings, Retention confirm_from) {
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,
+                               Retention confirm_from) {
   const auto name = parse_bucket_name(bucket);
   if (!name || name->kind == "record" || name->kind == "recovery") return Retention::keep;
   return capture([&] {

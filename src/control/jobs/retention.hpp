@@ -23,7 +23,7 @@ inline constexpr double kTimeToCompareS = 24 * 3600;
 //
 // Fails, so that everything is kept, until this worker has joined a generation.
 // An answer that asks for more than `confirm_from` does is only a hint, which spares the voters a write.
-Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd,
-                               const Settings& settings, Retention confirm_from = Retention::keep_copies);
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,
+                               Retention confirm_from = Retention::keep_copies);
 
 }  // namespace farsolve::control

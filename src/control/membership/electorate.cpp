@@ -1,5 +1,7 @@
 #include "control/membership/electorate.hpp"
 
+#include <algorithm>
+
 namespace farsolve::control {
 namespace {
 
@@ -12,7 +14,9 @@ struct Split {
     }
   }
 
-  bool can_confirm() const { return ours > 0 && ours >= others && (our_sites.size() > 1 || sites.size() == 1); }
+  bool can_confirm() const {
+    return ours > 0 && ours >= others && (our_sites.size() > 1 || sites.size() == 1);
+  }
   bool can_found() const {
     return ours > others || (can_confirm() && other_sites.size() == 1 && our_sites.size() < sites.size());
   }
@@ -39,13 +43,21 @@ bool Electorate::can_found(const Names& some) const {
 Status Electorate::check_can_confirm(const Names& some) const {
   for (const Sites* workers : {&all_, &settled_}) {
     if (const Split split(*workers, some); !split.can_confirm()) {
-      return error(Code::unavailable,
-                   "only {} of the {} workers{} have confirmed the voters' decision, and it takes more than a "
-                   "minority, at two sites",
-                   split.ours, workers->size(), workers == &all_ ? "" : " that are not joining");
+      return error(
+          Code::unavailable,
+          "only {} of the {} workers{} have confirmed the voters' decision, and it takes more than a "
+          "minority, at two sites",
+          split.ours, workers->size(), workers == &all_ ? "" : " that are not joining");
     }
   }
   return {};
+}
+
+Index Electorate::most_absent() const {
+  std::map<std::string, Index> sizes;
+  for (const auto& [name, site] : all_) ++sizes[site];
+  const auto is_half = [&](const auto& site) { return 2 * site.second == std::ssize(all_); };
+  return (std::ssize(all_) - (sizes.size() > 2 && std::ranges::any_of(sizes, is_half) ? 0 : 1)) / 2;
 }
 
 Names Electorate::all_but(const Names& some) const {

@@ -20,6 +20,8 @@ class Electorate {
   bool can_found(const Names& some) const;
   // More than a covered fault can take: no minority, and not one site of several. Otherwise says why not.
   Status check_can_confirm(const Names& some) const;
+  // From a set that can found.
+  Index most_absent() const;
   Names all_but(const Names& some) const;
 
  private:

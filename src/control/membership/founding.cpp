@@ -13,9 +13,10 @@ namespace farsolve::control {
 namespace {
 
 constexpr Seconds kTimeToAnswer{1}, kTimeToSave{10};
-// Enough workers know all that a covered fault leaves. The others may only be slow to start, and would make up
-// for more than that, as current hints do.
+// Enough workers know all that a covered fault leaves. The others may only be slow to start, and would make
+// up for more than that, as current hints do.
 constexpr Seconds kPatienceWithHints{2}, kPatienceWithoutHints{30};
+constexpr Seconds kPulse{1}, kPatienceWithRival{4}, kFirstRest{0.25}, kLongestRest{16};
 constexpr int kItemsPerKey = 64 * 1024;
 
 Names names_in(const Answers& answers) {
@@ -27,11 +28,13 @@ Names names_in(const Answers& answers) {
 Orders remaining(Orders orders, const WorkerRows& listed, bool is_founded) {
   for (const Names& names : {orders.without, orders.imports}) {
     for (const std::string& name : names) {
-      if (is_founded && !listed.contains(name)) throw Failure(error(Code::not_found, "There is no worker {}.", name));
+      if (is_founded && !listed.contains(name))
+        throw Failure(error(Code::not_found, "There is no worker {}.", name));
     }
   }
-  std::erase_if(orders.imports,
-                [&](const auto& name) { return !listed.contains(name) || !listed.at(name).record.given_up(); });
+  std::erase_if(orders.imports, [&](const auto& name) {
+    return !listed.contains(name) || !listed.at(name).record.given_up();
+  });
   if (!is_founded) return orders;
   orders.force = false;
   std::erase_if(orders.without, [&](const std::string& name) {
@@ -42,9 +45,11 @@ Orders remaining(Orders orders, const WorkerRows& listed, bool is_founded) {
 
 // All keys but those that say who is there, and how fast.
 std::vector<KeyRange> keys_of_a_history() {
-  std::vector<KeyRange> kept{kBeats.all(),   kCluster.all(), kFences.all(), kWorkers.all(),
-                             kReceipts.all(), kExpiries.all(), KeyRange::under("voter/")};
-  for (const char* key : {kDamagedKey, kEpochKey, kCorrectionsKey, kCalibrationKey}) kept.push_back(KeyRange::only(key));
+  std::vector<KeyRange> kept{
+      kBeats.all(),    kCluster.all(),           kFences.all(), kWorkers.all(), kReceipts.all(),
+      kExpiries.all(), KeyRange::under("voter/")};
+  for (const char* key : {kDamagedKey, kEpochKey, kCorrectionsKey, kCalibrationKey})
+    kept.push_back(KeyRange::only(key));
   std::ranges::sort(kept, {}, &KeyRange::begin);
   std::vector<KeyRange> others{KeyRange::only(kAccountsVersionKey)};
   std::string from = "\x01";
@@ -58,7 +63,8 @@ void write_root(KeyValue& etcd, const pb::Root& root) {
     pb::Root part;
     part.mutable_items()->Add(root.items().begin() + first,
                               root.items().begin() + std::min(root.items_size(), first + kItemsPerKey));
-    etcd.commit({.puts = {{fmt::format("{}{:08x}", root_prefix(last_of(root.line())), first), encode(part)}}}).value();
+    etcd.commit({.puts = {{fmt::format("{}{:08x}", root_prefix(last_of(root.line())), first), encode(part)}}})
+        .value();
   }
 }
 
@@ -75,8 +81,8 @@ struct Founder::Claim {
   Fence fence;
 };
 
-Founder::Founder(Rpc& rpc, KeyValue& etcd, Generations& generations, WorkerRegistry& registry, std::string self,
-                 Index sites, Index founding_workers)
+Founder::Founder(Rpc& rpc, KeyValue& etcd, Generations& generations, WorkerRegistry& registry,
+                 std::string self, Index sites, Index founding_workers)
     : rpc_(rpc),
       etcd_(etcd),
       generations_(generations),
@@ -88,25 +94,45 @@ Founder::Founder(Rpc& rpc, KeyValue& etcd, Generations& generations, WorkerRegis
 Status Founder::attempt(const Orders& given, const Restore& restore) {
   return capture([&] {
     const auto turn = turn_.acquire();
-    const std::vector<Read> reads{{KeyRange::only(kGenerationKey)}, {kFences.all()}, {kWorkers.all()}, {kJobs.all(), 1}};
+    const std::vector<Read> reads{{KeyRange::only(kGenerationKey)},
+                                  {kFences.all()},
+                                  {kWorkers.all()},
+                                  {kJobs.all(), 1},
+                                  {KeyRange::only(kPulseKey)}};
     const Outcome seen = etcd_.commit({.reads = reads}).value();
     const bool is_founded = is_founded_on(seen.cluster, generation_in(seen.single(0)));
     const Orders orders = remaining(given, rows_in(seen.reads[2]), is_founded);
     if (is_founded && orders.empty()) return;
 
+    give_way(seen);
     const Survey heard = survey(seen, orders);
     const FoundingPlan plan = plan_founding(heard, orders, founding_workers_).value();
     if (orders.empty()) wait_for_the_absent(heard, plan);
     if (!etcd_.reaches_sites(sites_ / 2 + 1))
       throw Failure(error(Code::unavailable, "This worker cannot reach voters at most sites."));
 
-    is_founding_ = true;
-    const std::shared_ptr<void> ending(nullptr, [this](void*) { is_founding_ = false; });
-    const Status founded = capture([&] { found(claim(seen, heard), heard, plan, orders, restore); });
-    if (!founded && founded.error().code == Code::corrupt) damaged_ = seen.cluster;
+    const Claim claimed = claim(seen, heard);
+    const auto keep_pulsing = [&] {
+      for (FencedEtcd etcd(etcd_, claimed.fence);;)
+        sleep_for(kPulse), std::ignore = etcd.commit({.puts = {{kPulseKey, ""}}});
+    };
+    const Status founded = race({[&] { found(claimed, heard, plan, orders, restore); }, keep_pulsing});
+    damaged_ = !founded && founded.error().code == Code::corrupt ? seen.cluster : 0;
+    rest_ = founded ? Seconds(0) : std::clamp(2 * rest_, kFirstRest, kLongestRest);
+    rests_until_ = now() + rest_;
     founded.value();
-    damaged_ = 0;
   });
+}
+
+// Only so that founders do not keep interrupting each other.
+void Founder::give_way(const Outcome& seen) {
+  const pb::Generation generation = generation_in(seen.single(0));
+  const std::pair pulse(generation.ballot(), seen.single(4).modified);
+  if (std::exchange(rivals_pulse_, pulse) != pulse) rival_heard_at_ = now();
+  const bool has_rival = generation.cluster() == seen.cluster && !generation.founded() &&
+                         !generation.founder().empty() && generation.founder() != self_;
+  if (now() < rests_until_ || (has_rival && now() - rival_heard_at_ < kPatienceWithRival))
+    throw Failure(error(Code::unavailable, "the jobs are being restored; try again"));
 }
 
 template <class Request>
@@ -141,20 +167,20 @@ Survey Founder::survey(const Outcome& seen, const Orders& orders) {
 
   std::string knows_most;
   for (const auto& [name, answer] : survey.answers) {
-    if (answer.is_founding() && name == survey.generation.founder() && survey.generation.cluster() == seen.cluster)
-      throw Failure(error(Code::unavailable, "{} is restoring the jobs. Try again.", name));
     if (!orders.imports.contains(name) && is_later(answer.standing(), survey.latest))
       knows_most = name, survey.latest = answer.standing();
   }
   for (const std::string& name : orders.imports) {
     if (!survey.answers.contains(name) || survey.answers.at(name).cluster() != seen.cluster)
-      throw Failure(error(Code::unavailable, "{} does not answer. Start it, so that it can be imported.", name));
+      throw Failure(
+          error(Code::unavailable, "{} does not answer. Start it, so that it can be imported.", name));
   }
   if (!knows_most.empty()) {
     pb::ShowStanding request;
     request.set_whole(true);
     const pb::Standing whole = ask(roster, {knows_most}, request, kTimeToSave)[knows_most].standing();
-    if (is_later(survey.latest, whole)) throw Failure(error(Code::unavailable, "{} does not answer", knows_most));
+    if (is_later(survey.latest, whole))
+      throw Failure(error(Code::unavailable, "{} does not answer", knows_most));
     survey.latest = whole;
   }
   survey.hints_are_current = judge_hints(survey);
@@ -175,9 +201,14 @@ bool Founder::judge_hints(const Survey& survey) {
 void Founder::wait_for_the_absent(const Survey& survey, const FoundingPlan& plan) {
   if (enough_since_.first != survey.cluster) enough_since_ = {survey.cluster, now()};
   const Seconds patience = survey.hints_are_current ? kPatienceWithHints : kPatienceWithoutHints;
-  if (plan.absent.empty() || now() >= enough_since_.second + patience) return;
-  throw Failure(error(Code::unavailable, "recovery waits up to {:.0f} s for {}", patience.count(),
-                      fmt::join(plan.absent, ", ")));
+  // One site can store nothing, so it loses nothing by waiting for workers that know the cluster's past.
+  const auto is_elsewhere = [&](const auto& elector) {
+    return elector.second.site() != plan.electors.begin()->second.site();
+  };
+  const bool is_whole =
+      plan.cluster_is_new ? std::ranges::any_of(plan.electors, is_elsewhere) : plan.absent.empty();
+  if (is_whole || now() >= enough_since_.second + patience) return;
+  throw Failure(error(Code::unavailable, "recovery waits {:.0f} s for more workers", patience.count()));
 }
 
 Founder::Claim Founder::claim(const Outcome& seen, const Survey& survey) {
@@ -228,13 +259,19 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
   pb::AcceptRoot proposal;
   *proposal.mutable_roster() = saved_roster(plan.roster, 0);
   pb::Root& root = *proposal.mutable_root();
-  Line& line = *root.mutable_line() = survey.hints_are_current ? generation.line() : survey.latest.root().line();
+  Line& line = *root.mutable_line() =
+      survey.hints_are_current ? generation.line() : survey.latest.root().line();
   require(last_of(line) < fence.ballot, "a line of generations rises");
   if (!plan.cluster_is_new) {
     impose_roster(etcd, plan.roster, orders.imports);
     registry_.read_all();
-    const auto items = restore(
-        {etcd, fence.ballot, {witnesses.begin(), witnesses.end()}, orders.imports, survey.latest.root(), line});
+    const auto items = restore({etcd,
+                                fence.ballot,
+                                {witnesses.begin(), witnesses.end()},
+                                orders.imports,
+                                Electorate(plan.roster).most_absent(),
+                                survey.latest.root(),
+                                line});
     root.mutable_items()->Add(items.begin(), items.end());
   }
   for (const auto& [name, record] : plan.roster) {
@@ -250,7 +287,8 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
 
   const Names keepers = names_in(ask(plan.roster, witnesses, proposal, kTimeToSave));
   if (!Electorate(plan.electors).can_found(keepers) || !std::ranges::includes(keepers, orders.imports))
-    throw Failure(error(Code::unavailable, "only {} workers could save the list of the records", keepers.size()));
+    throw Failure(
+        error(Code::unavailable, "only {} workers could save the list of the records", keepers.size()));
 
   generation.set_founded(true);
   const Transaction declare{.conditions = {fence.condition()},

@@ -15,11 +15,13 @@ struct Inheritance {
   Ballot generation;
   std::vector<std::string> witnesses;  // sorted; every one must be heard
   Names imports;                       // if there are any, void records count where no other contradicts them
+  Index most_lost;                     // the workers that one covered fault can take
   const pb::Root& earlier;
   const Line& line;
 };
 
-// Founds generations (generations.hpp). Any number of workers may try at once, and any may freeze at any step.
+// Founds generations (generations.hpp). Any number of workers may try at once, and any may freeze at any
+// step.
 //
 // 1. Survey the workers' standings, and stop unless enough answer (founding_plan.hpp).
 // 2. Claim etcd with a higher ballot. That ends all earlier fences, and erases the keys if they are outdated.
@@ -35,16 +37,16 @@ class Founder {
   Founder(Rpc& rpc, KeyValue& etcd, Generations& generations, WorkerRegistry& registry, std::string self,
           Index sites, Index founding_workers);
 
-  // Waits in a fiber until a generation is founded and the orders are carried out. Fails with unavailable if that
-  // cannot be yet.
+  // Waits in a fiber until a generation is founded and the orders are carried out. Fails with unavailable if
+  // that cannot be yet.
   Status attempt(const Orders& orders, const Restore& restore);
-  bool is_founding() const { return is_founding_; }
 
  private:
   struct Claim;
 
   template <class Request>
   Answers ask(const Roster& roster, const Names& names, const Request& request, Seconds timeout);
+  void give_way(const Outcome& seen);
   Survey survey(const Outcome& seen, const Orders& orders);
   bool judge_hints(const Survey& survey);
   void wait_for_the_absent(const Survey& survey, const FoundingPlan& plan);
@@ -59,7 +61,10 @@ class Founder {
   const std::string self_;
   const Index sites_, founding_workers_;
   Semaphore turn_{1};
-  bool is_founding_ = false;
+  std::pair<Ballot, Revision> rivals_pulse_;
+  Instant rival_heard_at_;
+  Seconds rest_{};  // after a claim that has failed, in which others can try
+  Instant rests_until_;
   std::pair<ClusterId, Instant> enough_since_;
   ClusterId damaged_ = 0;  // whose keys cannot serve as hints
 };

@@ -58,13 +58,15 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
 
 // Before the first job, the planned workers count as soon as they are listed. So a roster from that time may
 // lack some, and all that they have confirmed. A majority of the plan would know of them.
-Status check_none_forgotten(const Survey& survey, const FoundingPlan& plan, const Roster& earlier, Index founders) {
+Status check_none_forgotten(const Survey& survey, const FoundingPlan& plan, const Roster& earlier,
+                            Index founders) {
   if (survey.hints_are_current && survey.lists_jobs) return {};
   founders = std::max(founders, plan_of(survey.listed) / 2 + 1);
   const Index heard = std::ssize(survey.hints_are_current ? plan.witnesses : plan.intact);
   if (std::ssize(earlier) >= 2 * (founders - 1) || heard >= founders) return {};
-  return must_wait(fmt::format("only {} workers are known, {} of them with their disks, and founding_workers is {}",
-                               plan.roster.size(), plan.intact.size(), founders));
+  return must_wait(
+      fmt::format("only {} workers are known, {} of them with their disks, and founding_workers is {}",
+                  plan.roster.size(), plan.intact.size(), founders));
 }
 
 }  // namespace
@@ -95,7 +97,6 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
       return must_wait("no worker that answers has a past, and fewer than founding_workers do");
     for (const std::string& name : plan.witnesses) plan.electors[name] = plan.roster.at(name);
     plan.intact = plan.witnesses;
-    plan.absent.clear();
     return plan;
   }
 

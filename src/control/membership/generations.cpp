@@ -33,9 +33,10 @@ pb::Generation generation_in(const Entry& entry) {
 }
 
 Error founding_pending() {
-  return error(Code::unavailable,
-               "The voters have started anew, and do not know all the jobs yet. Work resumes by itself once most "
-               "workers are back with their disks. `farsolve recover` names those that are missing.");
+  return error(
+      Code::unavailable,
+      "The voters have started anew, and do not know all the jobs yet. Work resumes by itself once most "
+      "workers are back with their disks. `farsolve recover` names those that are missing.");
 }
 
 Generations::Generations(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, WorkerRegistry& registry,
@@ -52,8 +53,7 @@ Generations::Generations(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk,
       [this](const auto& request, Buffer) { return confirm(request), shown(); }));
 }
 
-void Generations::take_part_in_foundings(std::function<bool()> is_founding) {
-  is_founding_ = std::move(is_founding);
+void Generations::take_part_in_foundings() {
   services_.push_back(rpc_.serve<pb::ShowStanding, pb::StandingShown>(
       [this](const auto& request, Buffer) { return shown(request.whole()); }));
   services_.push_back(rpc_.serve<pb::Promise, pb::StandingShown>(
@@ -66,7 +66,8 @@ Fence Generations::fence(bool may_wait) {
   if (may_wait) changed_.wait_for(kPatience, [&] { return current() != 0; });
   if (current() != 0) return fence_;
   if (awaits_founding()) throw Failure(founding_pending());
-  throw Failure(error(Code::unavailable, "The voters have no quorum that this worker can reach. Try again later."));
+  throw Failure(
+      error(Code::unavailable, "The voters have no quorum that this worker can reach. Try again later."));
 }
 
 void Generations::set_fence(const Fence& fence) {
@@ -83,13 +84,21 @@ void Generations::follow(const Entry& entry, ClusterId cluster) {
   if (is_founded_ && (generation.ballot() == current() || generation.ballot() == refused_by_)) return;
   set_fence({});
   refused_by_ = 0;
-  if (is_founded_) return join(generation, {cluster, generation.ballot(), entry.modified});
+  if (is_founded_) return join(entry, cluster);
   // Before this worker is listed, so that a founder who asks it also knows whom else to ask.
   if (told_of_roster_ != cluster && disk_has_past_) registry_.restore(roster_in(file_.get().roster()));
   told_of_roster_ = cluster;
 }
 
-void Generations::join(const pb::Generation& generation, const Fence& fence) {
+void Generations::join(const Entry& entry, ClusterId cluster) {
+  const pb::Generation generation = generation_in(entry);
+  Fence fence{cluster, generation.ballot()};
+  const std::vector<Read> reads{{KeyRange::only(kGenerationKey)}, {KeyRange::only(fence.key())}};
+  Outcome seen = etcd_.peek(reads).value();
+  if (seen.single(0) != entry) seen = etcd_.commit({.reads = reads}).value();
+  if (seen.single(0) != entry || seen.cluster != cluster) return;
+  fence.revision = seen.single(1).modified;
+
   pb::Standing& own = file_.get();
   if (last_of(own.root().line()) != fence.ballot) {
     FencedEtcd etcd(etcd_, fence);
@@ -105,11 +114,14 @@ void Generations::join(const pb::Generation& generation, const Fence& fence) {
     if (own.promise() <= fence.ballot) take_root(root, saved_roster(roster, revision));
   }
   if (own.promise() > fence.ballot) {
-    // Its founder has gone, or this changes nothing. Only a still later generation can have this worker again.
+    // Its founder has gone, or this changes nothing. Only a still later generation can have this worker
+    // again.
     probe("control.generation_outbid");
     pb::Generation ended = generation;
-    ended.set_founded(false), ended.set_ballot(own.promise());
-    etcd_.commit({.conditions = {fence.condition()}, .puts = {{kGenerationKey, encode(ended)}, {fence.key(), ""}}})
+    ended.set_founded(false), ended.clear_founder(), ended.set_ballot(own.promise());
+    etcd_
+        .commit(
+            {.conditions = {fence.condition()}, .puts = {{kGenerationKey, encode(ended)}, {fence.key(), ""}}})
         .value();
     return;
   }
@@ -123,16 +135,19 @@ bool Generations::is_stranger_to(const pb::Root& root) {
   const pb::Standing& own = file_.get();
   if (!descends_from(root.line(), own.joined())) return true;
   const Roster roster = roster_in(own.roster());
-  return roster.contains(self_.name) && !roster.at(self_.name).joining() && !roster.at(self_.name).given_up() &&
+  return roster.contains(self_.name) && !roster.at(self_.name).joining() &&
+         !roster.at(self_.name).given_up() &&
          !std::ranges::binary_search(root.items(), item_of_worker(self_.name));
 }
 
 Status Generations::check_may_join() {
-  if (refused_by_ == 0 && (current() != 0 || !disk_has_past_ || !registry_.is_given_up(self_.name))) return {};
-  return error(Code::conflict,
-               "the cluster has gone on without its disk. Run `farsolve recover --import {}` to take in the jobs "
-               "that it holds, or start it with an empty data folder",
-               self_.name);
+  if (refused_by_ == 0 && (current() != 0 || !disk_has_past_ || !registry_.is_given_up(self_.name)))
+    return {};
+  return error(
+      Code::conflict,
+      "the cluster has gone on without its disk. Run `farsolve recover --import {}` to take in the jobs "
+      "that it holds, or start it with an empty data folder",
+      self_.name);
 }
 
 void Generations::take_root(const pb::Root& root, const pb::Roster& roster) {
@@ -155,7 +170,8 @@ void Generations::note_roster(Revision at_least) {
   pb::Roster latest = saved_roster(roster, revision);
   if (current() != fence.ballot) return;
   pb::Standing& own = file_.get();
-  require(last_of(own.root().line()) == current(), "a worker has the root of the generation that it works in");
+  require(last_of(own.root().line()) == current(),
+          "a worker has the root of the generation that it works in");
   if (latest.workers().SerializeAsString() != own.roster().workers().SerializeAsString())
     *own.mutable_roster() = std::move(latest);
 }
@@ -173,8 +189,10 @@ Status Generations::anchor(const std::string& key, const std::function<bool(cons
   return capture([&] {
     const Fence fence = this->fence(true);
     FencedEtcd etcd(etcd_, fence);
-    const std::vector<Read> reads{
-        {KeyRange::only(key)}, {kWorkers.all()}, {KeyRange::only(kCountedKey)}, {KeyRange::only(kRegistryKey)}};
+    const std::vector<Read> reads{{KeyRange::only(key)},
+                                  {kWorkers.all()},
+                                  {KeyRange::only(kCountedKey)},
+                                  {KeyRange::only(kRegistryKey)}};
     const Outcome seen = etcd.commit({.reads = reads}).value();
     if (!is_decided(seen.single(0))) throw Failure(generation_ended());
     if (store) store(fence.ballot, seen.single(0));
@@ -183,7 +201,8 @@ Status Generations::anchor(const std::string& key, const std::function<bool(cons
     request.set_generation(fence.ballot);
     request.set_roster_revision(fence.raw(seen.single(3).modified));
     const WorkerRows rows = rows_in(seen.reads[1]);
-    // A disk that was rolled back has forgotten its promise, but voters that have started anew confirm nothing.
+    // A disk that was rolled back has forgotten its promise, but voters that have started anew confirm
+    // nothing.
     side_by_side([&] { gather_confirmations(request, roster_of(rows, seen.single(2)), live_among(rows)); },
                  [&] { etcd.commit({}).value(); });
   });
@@ -223,7 +242,8 @@ void Generations::announce(Ballot generation) {
 
 Status Generations::count_latecomers() {
   return capture([&] {
-    const Outcome seen = believed_.commit({.reads = {{kWorkers.all()}, {KeyRange::only(kCountedKey)}}}).value();
+    const Outcome seen =
+        believed_.commit({.reads = {{kWorkers.all()}, {KeyRange::only(kCountedKey)}}}).value();
     const Index listed = std::ssize(seen.reads[0]);
     if (listed == 0 || listed <= std::atoll(seen.single(1).value.c_str())) return;
     const Entry last = std::ranges::max(seen.reads[0], {}, &Entry::created);
@@ -272,7 +292,6 @@ With<pb::StandingShown> Generations::shown(bool whole) {
   if (!whole) standing.mutable_roster()->clear_workers();
   reply.set_name(self_.name);
   reply.set_cluster(cluster_);
-  reply.set_is_founding(is_founding_ && is_founding_());
   return {std::move(reply)};
 }
 

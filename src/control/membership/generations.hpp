@@ -10,14 +10,16 @@
 namespace farsolve::control {
 
 // One etcd cluster is one history, which never goes back. But the voters may start another at any time, with
-// an old copy of the keys or with none. So workers use a cluster only once they have founded a *generation* on
-// it (founding.hpp). The invariants, which generations_model_test.cpp checks:
+// an old copy of the keys or with none. So workers use a cluster only once they have founded a *generation*
+// on it (founding.hpp). The invariants, which generations_model_test.cpp checks:
 //
 // 1. A write of one generation takes effect in no other: believed() is fenced.
-// 2. A client hears of a decision only after it is on the workers' disks, and then more workers than a covered
+// 2. A client hears of a decision only after it is on the workers' disks, and then more workers than a
+// covered
 //    fault can take have *confirmed* that they have promised nothing to a later generation: anchor().
 // 3. A founding reads the disks only after enough workers have promised. So it finds every such decision.
-// 4. Enough workers have accepted a generation's *root* before it serves. Of earlier generations' records, only
+// 4. Enough workers have accepted a generation's *root* before it serves. Of earlier generations' records,
+// only
 //    those in the root count, then and ever after. So one that is written late is void.
 // 5. A disk with a past joins only a generation that descends from its own, and whose root names it.
 //
@@ -25,8 +27,8 @@ namespace farsolve::control {
 class Generations {
  public:
   // Notifies `changed` when current() does.
-  Generations(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, WorkerRegistry& registry, const Member& self,
-              Signal& changed);
+  Generations(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, WorkerRegistry& registry,
+              const Member& self, Signal& changed);
 
   // etcd, within the generation that this worker has joined. Without one, calls fail with unavailable.
   KeyValue& believed() { return believed_; }
@@ -45,7 +47,7 @@ class Generations {
   // Has the live workers join now, rather than at their next look.
   void announce(Ballot generation);
   // Until then this worker is silent in a founding, since its store may not answer.
-  void take_part_in_foundings(std::function<bool()> is_founding);
+  void take_part_in_foundings();
   void keep_room_for(Index records) { file_.keep_room_for(records + std::ssize(registry_.workers())); }
   [[noreturn]] void keep_saving(Seconds interval);
 
@@ -58,7 +60,7 @@ class Generations {
  private:
   Fence fence(bool may_wait);
   void set_fence(const Fence& fence);
-  void join(const pb::Generation& generation, const Fence& fence);
+  void join(const Entry& entry, ClusterId cluster);
   bool is_stranger_to(const pb::Root& root);
   void take_root(const pb::Root& root, const pb::Roster& roster);
   void note_roster(Revision at_least);
@@ -84,12 +86,12 @@ class Generations {
   bool disk_has_past_ = false;
   Ballot refused_by_ = 0;
   Semaphore following_{1};
-  std::function<bool()> is_founding_;
   std::vector<Rpc::Registration> services_;
   Scope calls_;
 };
 
-// The entry at kGenerationKey. One that cannot be read is an empty one. Throws Failure if its format is too new.
+// The entry at kGenerationKey. One that cannot be read is an empty one. Throws Failure if its format is too
+// new.
 pb::Generation generation_in(const Entry& entry);
 inline bool is_founded_on(ClusterId cluster, const pb::Generation& generation) {
   return generation.founded() && generation.cluster() == cluster;

@@ -28,7 +28,7 @@ constexpr double kBeatsBetweenProbes = 4;
 constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
 constexpr Seconds kCountAgainAfter{3};
-constexpr Seconds kFoundAgainAfter{0.1}, kFoundAgainWithin{1};
+constexpr Seconds kFoundAgainAfter{0.1}, kFoundAgainWithin{1}, kLeftToCoordinator{8};
 constexpr Seconds kCompareClocksEvery{5};
 // One that took longer was held up by a pause of this worker, which says nothing of the voters.
 constexpr Seconds kLongestBeat{5};
@@ -102,7 +102,8 @@ class Membership::State {
       quorum.recovering = history.awaits_founding() || (quorum.etcd_answers && history.current() == 0);
     } else {
       quorum.founders_unknown = founding_workers_ == 0;
-      quorum.founders_missing = std::max<Index>(0, founding_workers_ - std::ranges::count(registry.workers(), true, &Member::live));
+      quorum.founders_missing =
+          std::max<Index>(0, founding_workers_ - std::ranges::count(registry.workers(), true, &Member::live));
       quorum.recovering = quorum.etcd_answers && !quorum.founders_unknown && quorum.founders_missing == 0;
     }
     if (!quorum.refusal) quorum.refusal = name_guard_.objection();
@@ -145,12 +146,20 @@ class Membership::State {
   }
 
   [[noreturn]] void keep_founding(const Founder::Restore& restore) {
-    history.take_part_in_foundings([this] { return founder.is_founding(); });
-    const auto is_due = [&] { return joined && role_.mine() && failures_ == 0 && history.awaits_founding(); };
+    history.take_part_in_foundings();
+    const auto is_due = [&] { return joined && failures_ == 0 && history.awaits_founding(); };
     for (;;) {
       changed.wait(is_due);
+      const Instant began = now();
+      // The coordinator may reach the voters, and no workers.
+      const auto has_turn = [&] {
+        return (role_.mine() || (now() - began > kLeftToCoordinator && is_delegate())) &&
+               quorum().founders_missing == 0;
+      };
       std::string said;
-      for (Seconds rest = kFoundAgainAfter; is_due(); rest = std::min(1.2 * rest, kFoundAgainWithin)) {
+      for (Seconds rest = kFoundAgainAfter;; rest = std::min(1.2 * rest, kFoundAgainWithin)) {
+        changed.wait([&] { return !is_due() || has_turn(); });
+        if (!is_due()) break;
         const Status founded = founder.attempt({}, restore);
         if (!founded && std::exchange(said, founded.error().message) != founded.error().message)
           spdlog::warn("The voters have started anew: {}", said);

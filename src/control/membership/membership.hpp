@@ -72,7 +72,7 @@ class Membership final : public Directory {
   // Gives the role up, and stays out of the competition for long enough that another takes it.
   void stand_aside();
 
-  // Takes part in foundings from now on, and leads them whenever this worker has the coordinator's role.
+  // Takes part in foundings from now on, and leads them when it is this worker's turn.
   [[noreturn]] void keep_founding(const Founder::Restore& restore);
   // One attempt, for an operator.
   Status found(const Orders& orders, const Founder::Restore& restore);

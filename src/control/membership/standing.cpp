@@ -17,7 +17,8 @@ constexpr Bytes kRoomInAPage = 1536;
 void add_earlier_files(Disk& disk, pb::Standing& standing) {
   if (const auto lineage = load_sealed(disk, kLineageFile)) standing.set_lineage(lineage.value());
   pb::RememberedWorkers workers;
-  if (const auto bytes = load_sealed(disk, "control/roster"); bytes && parse_bounded(bytes.value(), workers)) {
+  if (const auto bytes = load_sealed(disk, "control/roster");
+      bytes && parse_bounded(bytes.value(), workers)) {
     *standing.mutable_roster()->mutable_workers() = workers;
     standing.mutable_roster()->set_revision(standing.bookmark_revision());
   }
@@ -64,6 +65,9 @@ pb::Standing& StandingFile::get() {
     add_earlier_files(disk_, standing);
   }
   standing.clear_padding();
+  if (standing.has_root()) on_disk_ = standing.SerializeAsString();
+  if (standing.has_root() && std::ssize(bytes.value()) > kRoomInAPage)
+    room_on_disk_ = Bytes(std::bit_floor(bytes->size()));
   has_earlier_files_ = !standing.lineage().empty();
   return standing_.emplace(std::move(standing));
 }

@@ -39,7 +39,8 @@ bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) 
 
 const Transaction::Put kTellEveryone{kRegistryKey, ""};
 
-// Until etcd has the record that `wanted` makes of each of the roster's and of the listed one, if there is any.
+// Until etcd has the record that `wanted` makes of each of the roster's and of the listed one, if there is
+// any.
 using Wanted = std::function<pb::WorkerRecord(const std::string& name, const WorkerRow& listed)>;
 void rewrite_rows(KeyValue& etcd, const Roster& roster, const Wanted& wanted) {
   for (Transaction transaction;;) {
@@ -183,7 +184,8 @@ void WorkerRegistry::read_all() {
 }
 
 void WorkerRegistry::follow(ClusterId cluster) {
-  if (const ClusterId earlier = std::exchange(cluster_, cluster); earlier != 0 && earlier != cluster) forget();
+  if (const ClusterId earlier = std::exchange(cluster_, cluster); earlier != 0 && earlier != cluster)
+    forget();
 }
 
 std::pair<Roster, Revision> WorkerRegistry::roster(ClusterId cluster, Revision at_least) {

@@ -55,7 +55,9 @@ class WorkerRegistry {
   bool has_latecomers() const { return !latecomers_among(rows_, counted_).empty(); }
   // The entry at kCountedKey.
   void observe_counted(const Entry& counted) { version_ += std::exchange(counted_, counted) != counted; }
-  bool is_given_up(const std::string& name) const { return rows_.contains(name) && rows_.at(name).record.given_up(); }
+  bool is_given_up(const std::string& name) const {
+    return rows_.contains(name) && rows_.at(name).record.given_up();
+  }
   // When a worker of this site last said that it is half cut, of those that still do. Zero if none does.
   Revision half_cut_at(const std::string& site) const;
   // Rises whenever workers() may have changed.

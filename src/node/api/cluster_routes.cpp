@@ -139,7 +139,8 @@ HttpReply Api::recover(const HttpRequest& request) {
   const control::Quorum quorum = worker_.members().quorum();
   if (!quorum.held()) quorum.check().value();
   const bool forced = parameter(request, "force") == "true";
-  request.remark(fmt::format("force={} without={} import={}", forced, parameter(request, "without"), parameter(request, "import")));
+  request.remark(fmt::format("force={} without={} import={}", forced, parameter(request, "without"),
+                             parameter(request, "import")));
   const control::Orders orders{names_in(request, "without"), forced, names_in(request, "import")};
   request.check_client_waits();
   std::vector<Conflict> conflicts;

@@ -12,11 +12,14 @@ namespace farsolve::node {
 inline constexpr std::string_view kRecordKind = "record";
 
 // A record's index in its bucket.
-inline Index stage_of(pb::JobState state) { return state == pb::DELETED ? 2 : control::has_ended(state) ? 1 : 0; }
+inline Index stage_of(pb::JobState state) {
+  return state == pb::DELETED ? 2 : control::has_ended(state) ? 1 : 0;
+}
 // That of the records that have only the job's id, its time of creation and its shares.
 inline constexpr Index kSharesIndex = 3;
 
-inline std::string record_bytes(const pb::Job& job, std::uint64_t generation, control::Revision revision = 0) {
+inline std::string record_bytes(const pb::Job& job, std::uint64_t generation,
+                                control::Revision revision = 0) {
   pb::RecordStamp stamp;
   stamp.set_generation(generation);
   stamp.set_revision(revision);

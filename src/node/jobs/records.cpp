@@ -1,6 +1,5 @@
 #include "node/jobs/records.hpp"
 
-
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
@@ -74,9 +73,8 @@ std::optional<store::BlockId> record_on_file(const pb::Job& job) {
   return store::BlockId{bucket_name(kRecordKind, job.id()), stage_of(job.recorded_state())};
 }
 
-Records::Records(Runtime& runtime, Rpc& rpc, control::Membership& members,
-                 control::Accounts& accounts, control::JobTable& table, store::Store& store,
-                 UnfinishedJobs& unfinished)
+Records::Records(Runtime& runtime, Rpc& rpc, control::Membership& members, control::Accounts& accounts,
+                 control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished)
     : rpc_(rpc),
       members_(members),
       accounts_(accounts),
@@ -162,7 +160,8 @@ std::shared_ptr<Records::Writing> Records::begin_writing(const pb::Job& job) {
     writing->lacked_room = !written && written.error().code == Code::no_space;
     writing->outcome = written;
     if (!written)
-      writing->outcome = error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(), written.error().message);
+      writing->outcome = error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
+                               written.error().message);
     writing->ended.notify();
     if (writing->outcome->ok()) sleep_for(kWritingRemembered);
     writings_.erase(digest);
@@ -231,15 +230,20 @@ Status Records::secure_shares(const std::string& id, const std::function<bool(co
     shares.mutable_timing()->set_created_at_s(job.timing().created_at_s());
     *shares.mutable_shared_with() = job.shared_with();
     const std::string bytes = record_bytes(shares, generation, revision = entry.modified);
-    store_.for_whole_cluster([&] {
-      store_.put({bucket, kSharesIndex, sha256(bytes)}, Buffer::copy_of(bytes), {}, {}, store::Redundancy::full,
-                 store::Precedence::may_free_nothing).value();
-    }).value();
+    store_
+        .for_whole_cluster([&] {
+          store_
+              .put({bucket, kSharesIndex, sha256(bytes)}, Buffer::copy_of(bytes), {}, {},
+                   store::Redundancy::full, store::Precedence::may_free_nothing)
+              .value();
+        })
+        .value();
   };
   const Status stored = members_.history().anchor(
       control::kJobs.key(id), [&](const control::Entry& entry) { return is_decided(job_in(entry)); }, put);
   if (!stored)
-    return error(Code::unavailable, "the change is made, but cannot be put on record yet: {}", stored.error().message);
+    return error(Code::unavailable, "the change is made, but cannot be put on record yet: {}",
+                 stored.error().message);
   scope_.spawn([=, this] { std::ignore = capture([&] { erase_shares_before(bucket, revision); }); });
   return {};
 }
@@ -264,7 +268,8 @@ control::Founder::Restore Records::restorer(std::vector<Conflict>* conflicts) {
 
 void Records::keep_founding() { members_.keep_founding(restorer(nullptr)); }
 
-Result<std::vector<std::string>> Records::recover(const control::Orders& orders, std::vector<Conflict>* conflicts) {
+Result<std::vector<std::string>> Records::recover(const control::Orders& orders,
+                                                  std::vector<Conflict>* conflicts) {
   return capture([&] {
     members_.found(orders, restorer(conflicts)).value();
     std::vector<std::string> ids;

@@ -26,9 +26,8 @@ std::optional<store::BlockId> record_on_file(const pb::Job& job);
 // a provisional job before it ends, since its id may yet be bound to other data.
 class Records {
  public:
-  Records(Runtime& runtime, Rpc& rpc, control::Membership& members,
-          control::Accounts& accounts, control::JobTable& table, store::Store& store,
-          UnfinishedJobs& unfinished);
+  Records(Runtime& runtime, Rpc& rpc, control::Membership& members, control::Accounts& accounts,
+          control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished);
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
@@ -47,7 +46,7 @@ class Records {
   // Returns once the shares of a job that passes the test outlive the voters.
   Status secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided);
 
-  // Founds a generation whenever the voters need one and this worker has the role. The store must be open.
+  // Founds a generation whenever the voters need one and it is this worker's turn. The store must be open.
   [[noreturn]] void keep_founding();
   // For an operator. Returns the ids that are on record, once a generation is founded under these orders.
   Result<std::vector<std::string>> recover(const control::Orders& orders = {},

@@ -18,7 +18,8 @@ constexpr Index kBucketsPerRound = 64, kRoundsAtOnce = 8;
 
 // What a record of the job in that state has told clients.
 std::uint64_t item_of(const pb::Job& job, pb::JobState state) {
-  const std::uint64_t input = checksum(job.input_digest(), checksum(fmt::format("{} {}", int(state), job.id())));
+  const std::uint64_t input =
+      checksum(job.input_digest(), checksum(fmt::format("{} {}", int(state), job.id())));
   return state == pb::SOLVED ? checksum(job.result_sha256(), input) : input;
 }
 
@@ -37,11 +38,13 @@ bool vouches_for(const pb::Job* listed, const pb::Job& record) {
 // The table is a copy of one voter's database, which has no checksums.
 void check_is_undamaged(const pb::Job& listed, const pb::Job& record) {
   const auto essence = [&](const pb::Job& job) {
-    return std::tuple(job.n(), job.rhs_count(), job.dtype(), job.options().transpose(), job.options().conjugate(),
-                      job.matrix().manifest().SerializeAsString(), job.rhs().SerializeAsString(),
+    return std::tuple(job.n(), job.rhs_count(), job.dtype(), job.options().transpose(),
+                      job.options().conjugate(), job.matrix().manifest().SerializeAsString(),
+                      job.rhs().SerializeAsString(),
                       record.state() == pb::SOLVED ? job.result().SerializeAsString() : "");
   };
-  validate(listed.state() == pb::DELETED || essence(listed) == essence(record), "a job agrees with its record");
+  validate(listed.state() == pb::DELETED || essence(listed) == essence(record),
+           "a job agrees with its record");
 }
 
 // A job of an impossible shape must neither reach the queue nor keep the others from being restored.
@@ -58,7 +61,7 @@ pb::Job job_of(pb::Job record) {
 class Restorer {
  public:
   Restorer(store::Store& store, const control::Inheritance& inheritance)
-      : store_(store), inheritance_(inheritance), table_(inheritance.etcd), minority_(store.wanted_tolerance()) {}
+      : store_(store), inheritance_(inheritance), table_(inheritance.etcd) {}
 
   Restoration run() {
     for (std::vector<pb::Job> all = table_.list().value(); pb::Job & job : all) {
@@ -67,7 +70,8 @@ class Restorer {
       listed_[job.id()].Swap(&job);
     }
     read_all_records();
-    std::ranges::sort(jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
+    std::ranges::sort(
+        jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
     table_.begin_generation(control::number_of(inheritance_.generation)).value();
     table_.restore_all(std::move(jobs_)).value();
     for_each_index(std::ssize(amendments_), kWidth, [&](Index i) {
@@ -89,7 +93,8 @@ class Restorer {
     for_each_index(ceil_div(std::ssize(buckets), kBucketsPerRound), kRoundsAtOnce, [&](Index round) {
       const auto rest = std::span(buckets).subspan(round * kBucketsPerRound);
       const auto found =
-          store_.quorum_inventories(rest.first(std::min(kBucketsPerRound, std::ssize(rest))), witnesses).value();
+          store_.quorum_inventories(rest.first(std::min(kBucketsPerRound, std::ssize(rest))), witnesses)
+              .value();
       for_each_index(std::ssize(found), kWidth, [&](Index i) {
         if (!found[i].empty()) take(read_records(store_, found[i]));
       }).value();
@@ -105,18 +110,21 @@ class Restorer {
     };
     if (std::erase_if(records, is_void) > 0) probe("node.void_record_passed_over");
     const auto shares = std::ranges::stable_partition(records, std::not_fn(is_of_shares));
-    const pb::Job* job = shares.begin() == records.begin() ? listed : settle({records.begin(), shares.begin()}, listed);
+    const pb::Job* job =
+        shares.begin() == records.begin() ? listed : settle({records.begin(), shares.begin()}, listed);
     if (job && !shares.empty()) settle_shares(shares, *job);
   }
 
   // The records that count form one chain, of which the last is kept. Only imports, and data formats 1 and 2,
-  // bring rivals. Of those, the one that is being served wins, then that of the later history, then the first.
+  // bring rivals. Of those, the one that is being served wins, then that of the later history, then the
+  // first.
   const pb::Job* settle(std::span<StoredRecord> records, const pb::Job* listed) {
     std::ranges::stable_sort(records, std::greater(), [&](const StoredRecord& record) {
       const pb::Job& job = record.job;
-      const double time_s = control::has_ended(job.state()) ? job.timing().ended_at_s() : job.timing().acknowledged_at_s();
-      return std::tuple(counts(record), vouches_for(listed, job), record.stamp.generation(), job.recorded_in_era(),
-                        job.state() != pb::DELETED, -time_s);
+      const double time_s =
+          control::has_ended(job.state()) ? job.timing().ended_at_s() : job.timing().acknowledged_at_s();
+      return std::tuple(counts(record), vouches_for(listed, job), record.stamp.generation(),
+                        job.recorded_in_era(), job.state() != pb::DELETED, -time_s);
     });
     const StoredRecord* kept = &records.front();
     std::vector<pb::Job> overruled;
@@ -127,7 +135,8 @@ class Restorer {
       is_contested |= record.job.contested() && record.job.input_digest() == kept->job.input_digest();
     }
     const std::string& id = kept->job.id();
-    if (is_contested) amendments_.emplace_back(id, [](pb::Job& job) { return job.set_contested(true), Status(); });
+    if (is_contested)
+      amendments_.emplace_back(id, [](pb::Job& job) { return job.set_contested(true), Status(); });
     if (!overruled.empty()) {
       probe("node.records_conflict");
       spdlog::error("Job {} has conflicting records, and one is kept", id);
@@ -142,7 +151,7 @@ class Restorer {
     items_[record.job.id()] = item_of(record);
     pb::Job& job = jobs_.emplace_back(job_of(record.job));
     // Its writer may have stopped halfway. Then it is written again before a client sees it.
-    if (record.block.tolerance < minority_) {
+    if (record.block.tolerance < inheritance_.most_lost) {
       probe("node.record_to_be_finished");
       job.clear_recorded_state();
     } else if (listed && continues(*listed, job) && stage_of(listed->state()) == stage_of(job.state())) {
@@ -154,9 +163,10 @@ class Restorer {
   }
 
   void settle_shares(std::span<const StoredRecord> records, const pb::Job& job) {
-    const StoredRecord& latest =
-        *std::ranges::max_element(records, {}, [](const StoredRecord& record) { return record.stamp.revision(); });
-    if (job.state() == pb::DELETED || latest.job.timing().created_at_s() != job.timing().created_at_s()) return;
+    const StoredRecord& latest = *std::ranges::max_element(
+        records, {}, [](const StoredRecord& record) { return record.stamp.revision(); });
+    if (job.state() == pb::DELETED || latest.job.timing().created_at_s() != job.timing().created_at_s())
+      return;
     outcome_.items.push_back(item_of(latest));
     if (std::ranges::equal(job.shared_with(), latest.job.shared_with())) return;
     amendments_.emplace_back(job.id(), [readers = latest.job.shared_with()](pb::Job& stored) {
@@ -167,7 +177,6 @@ class Restorer {
   store::Store& store_;
   const control::Inheritance& inheritance_;
   control::JobTable table_;
-  const Index minority_;
   std::map<std::string, pb::Job> listed_;
   std::map<std::string, std::uint64_t> items_;  // by id
   std::vector<pb::Job> jobs_;                   // to be entered

@@ -74,8 +74,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
     for (;; store_.wait_for_loss()) members_.renew_disk_mark();
   });
   store_.maintain([this](const std::string& bucket, Retention confirm_from) {
-    return control::retention_of(bucket, etcd(), config_.settings,
-                                 confirm_from);
+    return control::retention_of(bucket, etcd(), config_.settings, confirm_from);
   });
   solver_.emplace(services());
   delegation_.emplace(services(), members_);

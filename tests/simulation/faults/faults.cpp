@@ -275,7 +275,8 @@ void Faults::rewind_voters() {
 
 // One after another, or so quickly that they lose their quorum. That can come in the middle of a founding.
 void Faults::restart_voters() {
-  await(rng_.happens(0.5) ? Event::kind_of<pb::Promise>() : Event::kind_of<pb::AcceptRoot>(), rng_.from_to(1, 6), kLongTriggerWait);
+  await(rng_.happens(0.5) ? Event::kind_of<pb::Promise>() : Event::kind_of<pb::AcceptRoot>(),
+        rng_.from_to(1, 6), kLongTriggerWait);
   note("voters_restarted", "");
   const Seconds gap(rng_.across(0.001, 5));
   for (Node* voter : rng_.shuffled(cluster_.etcd().voters())) {

@@ -68,7 +68,8 @@ class Cluster {
   void run(const std::function<void()>& body) {
     world.run([&] {
       for (const std::string& name : names) boot(world.node(name));
-      EXPECT_TRUE(eventually([&] { return settled() && founded() && members(names.front()).joining().empty(); }));
+      EXPECT_TRUE(
+          eventually([&] { return settled() && founded() && members(names.front()).joining().empty(); }));
       const Status outcome = capture(body);
       world.shut_down();
       EXPECT_TRUE(outcome) << outcome.error().message;
@@ -132,7 +133,9 @@ class Cluster {
     return std::ranges::count(members(seen_by).workers(), true, &Member::live);
   }
   bool founded() {
-    return std::ranges::all_of(names, [&](const std::string& name) { return members(name).generation() != 0; });
+    return std::ranges::all_of(names, [&](const std::string& name) {
+      return members(name).generation() != 0 || members(name).quorum().founders_missing > 0;
+    });
   }
   bool settled() {
     return std::ranges::all_of(names, [&](const std::string& name) {

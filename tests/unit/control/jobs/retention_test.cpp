@@ -120,7 +120,8 @@ TEST_F(RetentionPolicy, ARebuiltEtcdIsNotBelievedUntilItIsReconciled) {
   cluster.run([&] {
     const auto refusal_at = [&](const std::string& name) {
       return refusal(cluster.on(name, [&](Worker& worker) {
-        return retention_of(bucket_name("matrix", "lost"), worker.members.history().believed(), cluster.settings);
+        return retention_of(bucket_name("matrix", "lost"), worker.members.history().believed(),
+                            cluster.settings);
       }));
     };
     bool may_end = false;
@@ -163,7 +164,8 @@ TEST_F(RetentionPolicy, AJobWhoseEndWasLostWithEtcdRunsAgain) {
       return std::vector<std::uint64_t>();
     };
     sleep_for(Seconds(5));
-    cluster.on(holder, [&](Worker& worker) { return worker.members.found({.force = true}, restore); }).value();
+    cluster.on(holder, [&](Worker& worker) { return worker.members.found({.force = true}, restore); })
+        .value();
     EXPECT_TRUE(cluster.reaches(holder, "j", pb::SOLVED));
   });
 }

@@ -3,8 +3,8 @@
 // There is one write-once slot, which stands for an id's input or for its ending. Each generation that finds
 // it free fills it with a value of its own. Any step may be delayed for ever, which covers frozen nodes and
 // cuts, and foundings overlap freely. A round of promises, acceptances or confirmations reaches any subset of
-// the workers in one step; a record reaches them one by one. The set of workers does not change, and a history
-// of the voters is one variable: Raft itself is not modelled.
+// the workers in one step; a record reaches them one by one. The set of workers does not change, and a
+// history of the voters is one variable: Raft itself is not modelled.
 #include <gmock/gmock.h>
 
 #include <array>
@@ -24,7 +24,8 @@ constexpr int kMostWorkers = 4, kMostGenerations = 4;
 constexpr char kOnce[] = "two clients saw different values";
 constexpr char kSaved[] = "a generation lacks a value that a client saw";
 constexpr char kVoid[] = "a record that a generation had left out came back";
-constexpr char kWrongJob[] = "a record that had been left out was served in place of a value that a client saw";
+constexpr char kWrongJob[] =
+    "a record that had been left out was served in place of a value that a client saw";
 
 struct Design {
   bool promises = true;      // workers confirm nothing for a generation once they have promised a later one
@@ -37,7 +38,8 @@ constexpr Design kEarlierDesign{.promises = true, .roots = false, .cluster_ids =
 struct World {
   int workers = 3, sites = 3, generations = 3;
   bool loses_disks = false;  // a minority are wiped, or rolled back
-  // Half of the voters still answer for an earlier etcd cluster. They should not, since a majority has left it.
+  // Half of the voters still answer for an earlier etcd cluster. They should not, since a majority has left
+  // it.
   bool old_voters_answer = true;
   bool gives_up_half = false;  // the last founding is forced
 };
@@ -85,7 +87,9 @@ class Explorer {
  private:
   using Key = std::array<char, sizeof(State)>;
   struct Hash {
-    std::size_t operator()(const Key& key) const { return std::hash<std::string_view>()({key.data(), key.size()}); }
+    std::size_t operator()(const Key& key) const {
+      return std::hash<std::string_view>()({key.data(), key.size()});
+    }
   };
 
   template <class Test>
@@ -103,10 +107,12 @@ class Explorer {
   bool can_confirm(Workers some) const { return !is_minority(some) && sites_of(some) > 1; }
   bool can_found(Workers some, Byte g) const {
     const bool lacks_one_site = sites_of(all_ & ~some) == 1 && sites_of(some) < world_.sites;
-    return is_minority(all_ & ~some) || (lacks_one_site && can_confirm(some)) || (world_.gives_up_half && g == world_.generations && !is_minority(some));
+    return is_minority(all_ & ~some) || (lacks_one_site && can_confirm(some)) ||
+           (world_.gives_up_half && g == world_.generations && !is_minority(some));
   }
   bool voters_answer(const State& state, Byte g) const {
-    return world_.old_voters_answer || g == world_.generations || state.generations[g + 1].phase == State::unborn;
+    return world_.old_voters_answer || g == world_.generations ||
+           state.generations[g + 1].phase == State::unborn;
   }
   // Faults add up: a lost disk and a silent worker are two.
   bool is_covered(const State& state, Workers silent = 0) const {
@@ -192,7 +198,7 @@ class Explorer {
       if (!holders || rank < best || (design_.roots && rank != own.base)) continue;
       best = rank;
       found.root = value;
-      found.is_on_record = !is_minority(holders);
+      found.is_on_record = can_confirm(holders);
     }
     const auto with_hint = [&](Value hint) {
       State next = state;
@@ -231,8 +237,9 @@ class Explorer {
       if (state.disks[w].promise <= g) change([&](State& next) { next.disks[w] = {g, g}; });
     }
     if (!own.table) return change([&](State& next) { next.generations[g].table = g; });
-    const Workers loyal = those([&](int w) { return state.disks[w].promise == g && state.disks[w].root == g; });
-    if (own.is_on_record || (!is_minority(own.holders) && (can_confirm(loyal) || !design_.promises)))
+    const Workers loyal =
+        those([&](int w) { return state.disks[w].promise == g && state.disks[w].root == g; });
+    if (own.is_on_record || (can_confirm(own.holders) && (can_confirm(loyal) || !design_.promises)))
       show(state, g);
   }
 

@@ -124,14 +124,21 @@ TEST_P(LostVoters, WithoutAMajorityRecoveryWaitsForEveryWorkerThatIsNotGivenUp) 
 TEST_P(LostVoters, AreRestoredOnDisksThatAreWhollyFull) {
   cluster.run([&] {
     solve();
-    for_each_index(GetParam() == 1 ? 300 : 0, 16, [&](Index i) {  // more than a page of the root holds
-      const std::string id = std::to_string(i);
-      cluster.at("a1", [&](Worker& worker) { return worker.uploads().create(id, system.submission.shape); }).value();
-      cluster.at("a1", [&](Worker& worker) { return worker.jobs().erase(id); }).value();
-    }).value();
+    for_each_index(
+        GetParam() == 1 ? 300 : 0, 16,
+        [&](Index i) {  // more than a page of the root holds
+          const std::string id = std::to_string(i);
+          cluster
+              .at("a1", [&](Worker& worker) { return worker.uploads().create(id, system.submission.shape); })
+              .value();
+          cluster.at("a1", [&](Worker& worker) { return worker.jobs().erase(id); }).value();
+        })
+        .value();
     sleep_for(2 * kUntilAllIsQuiet);
     for (int i = 0; i < 3; ++i) {
-      each(all, [](world::Node& node) { node.crash(), node.drive().set_taken_by_others(node.drive().space().total); });
+      each(all, [](world::Node& node) {
+        node.crash(), node.drive().set_taken_by_others(node.drive().space().total);
+      });
       cluster.etcd.rebuild();
       each(all, &world::Node::restart);
       EXPECT_TRUE(cluster.result("a1", "job"));
@@ -280,7 +287,8 @@ TEST_P(LostVoters, AnImportKeepsTheResultThatIsBeingServedAndReportsTheOther) {
 class ALateRecord : public LostVoters {
  protected:
   void end_its_generation() {
-    written_in = cluster.at("a1", [](Worker& worker) { return Result(worker.members().generation()); }).value();
+    written_in =
+        cluster.at("a1", [](Worker& worker) { return Result(worker.members().generation()); }).value();
     lose_the_voters();
   }
 
@@ -300,7 +308,8 @@ class ALateRecord : public LostVoters {
     const std::string bytes = record_bytes(late, written_in);
     store::BlockId block = record_on_file(late).value();
     block.digest = sha256(bytes);
-    cluster.at("b1", [&](Worker& worker) { return worker.store().put(block, Buffer::copy_of(bytes)); }).value();
+    cluster.at("b1", [&](Worker& worker) { return worker.store().put(block, Buffer::copy_of(bytes)); })
+        .value();
   }
 
   void write_it_and_recover(pb::JobState state) {
@@ -366,7 +375,8 @@ TEST_P(ALateRecord, OfAGenerationWhoseClockWasAheadDoesNotEither) {
     };
     sleep_for(kUntilAllIsQuiet);
     set_clocks(Seconds(3600));
-    written_in = cluster.at("a1", [](Worker& worker) { return Result(worker.members().generation()); }).value();
+    written_in =
+        cluster.at("a1", [](Worker& worker) { return Result(worker.members().generation()); }).value();
     set_clocks(Seconds(-3600));
     solve();
     taken = listed().value();
@@ -396,7 +406,8 @@ TEST_P(ALateRecord, DoesNotWinBecauseAForcedRecoverySawNoOther) {
     each(half, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
     take_back(half, "a2");
-    for (int i = 0; i < 2; ++i, lose_the_voters()) EXPECT_EQ(listed()->result_sha256(), taken.result_sha256());
+    for (int i = 0; i < 2; ++i, lose_the_voters())
+      EXPECT_EQ(listed()->result_sha256(), taken.result_sha256());
   });
 }
 
@@ -562,7 +573,8 @@ TEST_P(LostVotersAfterGrowth, WorkersThatAForcedRecoveryNeverKnewOfKeepTheirJobs
     grow_lose_and_force();
     give_token("bob", "bob's second");
     expect_all_back_with_the_newcomers();
-    for (const char* label : {"bob's first", "bob's second"}) EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
+    for (const char* label : {"bob's first", "bob's second"})
+      EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
   });
 }
 
@@ -657,7 +669,9 @@ class RewoundVoters : public LostVoters {
   }
 
   void expect_recovery() {
-    expect_never([](const Result<JobView>& view) { return view ? view->job.state() == pb::UPLOADING : view.error().code != Code::unavailable; });
+    expect_never([](const Result<JobView>& view) {
+      return view ? view->job.state() == pb::UPLOADING : view.error().code != Code::unavailable;
+    });
     EXPECT_TRUE(cluster.result("d1", "job"));
     EXPECT_EQ(cluster.commit("d1", System("job", 24, 2)).error().code, Code::conflict);
   }
@@ -926,8 +940,9 @@ TEST_P(SwappedVoters, LoseNothingToAFounderThatWakesInALaterGeneration) {
   cluster.run([&] {
     solve();
     cluster.etcd.rebuild();
-    world::Node& frozen = cluster.world.node(
-        GetParam() == 3 ? await_writes(control::kEpochKey, 1) : await_writes(control::kGenerationKey, GetParam()));
+    world::Node& frozen =
+        cluster.world.node(GetParam() == 3 ? await_writes(control::kEpochKey, 1)
+                                           : await_writes(control::kGenerationKey, GetParam()));
     frozen.pause();
     const std::string via = frozen.site() == "a" ? "b1" : "a1";
     cluster.at(via, [](Worker& worker) { return worker.jobs().erase("job"); }).value();
@@ -987,10 +1002,12 @@ TEST_P(RewoundVoters, KeepAShareThatIsGivenWhileASecondRecoveryIsHeldUp) {
     cluster.etcd.roll_back(old);
     sleep_for(kUntilAllIsQuiet);
     Scope second;
-    second.spawn([&] { EXPECT_FALSE(cluster.at("d2", [](Worker& w) { return w.records().recover({.force = true}); })); });
+    second.spawn([&] {
+      EXPECT_FALSE(cluster.at("d2", [](Worker& w) { return w.records().recover({.force = true}); }));
+    });
     ASSERT_EQ(await_writes(control::kEpochKey, 1), "d2");
     cluster.world.node("d2").pause();
-    recover({.force = true}).value();
+    cluster.at("a1", [](Worker& worker) { return worker.records().recover({.force = true}); }).value();
     cluster.at("a1", [](Worker& worker) { return worker.jobs().share("job", "bob", true); }).value();
     cluster.world.node("d2").resume();
     second.join();
