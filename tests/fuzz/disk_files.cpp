@@ -6,7 +6,6 @@
 
 #include "control/etcd/sealed_file.hpp"
 #include "control/membership/registry_file.hpp"
-#include "control/voter/voter_witness.hpp"
 #include "node/api/logs/audit_log.hpp"
 #include "store/local/segment.hpp"
 #include "store/store.hpp"
@@ -77,17 +76,8 @@ void use_store(world::Node& node) {
 }
 
 void use_sealed_files(world::Node& node, Choices& choices) {
-  const std::vector<control::VoterWitness::Peer> voters{{"node", "node"}, {"other", "other"}};
-  control::VoterWitness(node.rpc(), node.disk(), "node", voters, false);
-  const std::string state = control::load_sealed(node.disk(), "voter-state").value();
-  control::save_sealed(node.disk(), "voter-state", tampered_message(state, choices)).value();
   control::save_sealed(node.disk(), "control/roster", choices.ConsumeRandomLengthString()).value();
   damage(node.drive(), choices);
-
-  control::VoterWitness witness(node.rpc(), node.disk(), "node", voters, true);
-  witness.before_starting(true);
-  witness.while_running(true);
-  std::ignore = witness.readmit();
   control::RegistryFile(node.disk()).recall();
 }
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "control/etcd/etcd_wire.hpp"
 #include "control/etcd/keys.hpp"
+#include "control/voter/own_etcd.hpp"
 #include "core/runtime/fiber.hpp"
 
 namespace farsolve::control {
@@ -27,13 +27,10 @@ constexpr Seconds kTimeToLeave{20};
 
 constexpr char kMoveLeaderMethod[] = "/etcdserverpb.Maintenance/MoveLeader";
 
-// To etcd, the lowest key, and as the end of a range no end at all.
-const std::string kZero(1, '\0');
-
 }  // namespace
 
 DatabaseCheck::DatabaseCheck(EtcdTransport& transport, const NodeConfig& config)
-    : transport_(transport), first_key_(kZero), page_size_(kLargestPage) {
+    : transport_(transport), first_key_(kLowestKey), page_size_(kLargestPage) {
   for (const VoterConfig& voter : config.voters)
     (voter.name == config.name ? self_ : others_.emplace_back()) = voter.client_address;
 }
@@ -42,7 +39,7 @@ void DatabaseCheck::wait_for_damage() {
   do {
     const Seconds rest = std::max(kRest, Seconds(double(std::exchange(bytes_read_, 0)) / kBytesPerSecond));
     sleep_for(std::exchange(hurries_, false) ? rest / kHasteOfFirstRound : rest);
-    if (std::exchange(starts_over_, false)) first_key_ = kZero, is_first_round_ = true;
+    if (std::exchange(starts_over_, false)) first_key_ = kLowestKey, is_first_round_ = true;
   } while (others_.empty() || !page_is_damaged());
 }
 
@@ -81,7 +78,7 @@ Result<Outcome> DatabaseCheck::read_page(const Address& voter, Revision at) {
   const auto reply = call_voter(
       transport_, {.to = voter,
                    .method = kTxnMethod,
-                   .request = peek_request({{{first_key_, kZero}, page_size_}}, at).SerializeAsString(),
+                   .request = peek_request({{{first_key_, kLowestKey}, page_size_}}, at).SerializeAsString(),
                    .timeout = kTimeout,
                    .needs_leader = true});
   if (reply && voter != self_) bytes_read_ += std::ssize(reply.value());
@@ -140,8 +137,8 @@ bool DatabaseCheck::has_long_refused() {
 }
 
 void DatabaseCheck::turn_page(const std::vector<Entry>& page) {
-  first_key_ = std::ssize(page) < page_size_ ? kZero : KeyRange::only(page.back().key).end;
-  is_first_round_ = is_first_round_ && first_key_ != kZero;
+  first_key_ = std::ssize(page) < page_size_ ? kLowestKey : KeyRange::only(page.back().key).end;
+  is_first_round_ = is_first_round_ && first_key_ != kLowestKey;
   hurries_ = is_first_round_;
   Bytes bytes = 0;
   for (const Entry& entry : page) bytes += std::ssize(entry.key) + std::ssize(entry.value);

@@ -2,14 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <csignal>
-#include <cstring>
-#include <sstream>
 
 #include "core/disk/posix_file.hpp"
 #include "core/runtime/fiber.hpp"
@@ -19,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Seconds kTimeToHandOver{1.5};
+constexpr Seconds kTimeToHandOver{1.5}, kTimeToRestore{300};
 
 // In the run folder. etcd wants a socket's name to look like host:port.
 constexpr char kClientSocket[] = "client:0", kPeerSocket[] = "peer:0";
@@ -49,25 +42,47 @@ std::shared_ptr<const fs::path> make_run_folder(const EtcdLaunch& launch) {
           }};
 }
 
+// What both etcd and etcdctl need to know of a new member.
+std::vector<std::string> with_identity(std::vector<std::string> words, const EtcdLaunch& launch) {
+  const std::string own_url =
+      launch.is_alone() ? fmt::format("unix://{}", kPeerSocket) : peer_url(launch.self, launch.credentials);
+  std::vector<std::string> members{launch.self.name + "=" + own_url};
+  for (const VoterConfig& member : launch.members) {
+    if (member.name != launch.self.name)
+      members.push_back(member.name + "=" + peer_url(member, launch.credentials));
+  }
+  for (const std::string& url : launch.retired_urls)
+    members.push_back(fmt::format("(retired-{})={}", members.size(), url));
+  words.insert(words.end(), {"--name=" + launch.self.name, "--data-dir=" + launch.folder.string(),
+                             "--initial-advertise-peer-urls=" + own_url,
+                             fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+                             fmt::format("--initial-cluster-token={:x}", launch.token)});
+  return words;
+}
+
+void plant_seed(const EtcdLaunch& launch) {
+  ChildProcess restore(
+      with_identity({"etcdctl", "snapshot", "restore", launch.seed, "--skip-hash-check"}, launch),
+      launch.run_folder);
+  if (!restore.succeeds_within(kTimeToRestore))
+    throw Failure(error(Code::unavailable, "etcdctl could not restore {}.", launch.seed.string()));
+}
+
 std::vector<std::string> command_line(const EtcdLaunch& launch) {
   const Credentials& own = launch.credentials;
-  std::vector<std::string> members;
-  for (const VoterConfig& member : launch.members)
-    members.push_back(member.name + "=" + peer_url(member, own));
+  // Each heartbeat wakes every voter, and ten ride out a 2 s pause of the leader. Even a lone member waits
+  // some before it elects itself.
+  const int heartbeat_ms = launch.is_alone() ? 5 : 300;
   std::vector<std::string> words{
-      absolute(EtcdProcess::locate().value()),
-      "--name=" + launch.self.name,
-      "--data-dir=" + launch.folder.string(),
+      "etcd",
       fmt::format("--listen-client-urls=unix://{}", kClientSocket),
       "--advertise-client-urls=" + url(launch.self.client_address, own),
       fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),
-      "--initial-advertise-peer-urls=" + peer_url(launch.self, own),
-      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", launch.joining ? "existing" : "new"),
       "--pre-vote",
-      "--heartbeat-interval=300",  // each wakes every voter
-      "--election-timeout=3000",   // rides out a 2 s pause of the leader
-      // The check refuses any new member while another is unreachable, so two wiped voters would block
+      fmt::format("--heartbeat-interval={}", heartbeat_ms),
+      fmt::format("--election-timeout={}", 10 * heartbeat_ms),
+      // The check refuses any new member while another is unreachable, so two restarted voters would block
       // each other. We add only learners, which do not count towards the quorum that it protects.
       "--strict-reconfig-check=false",
       "--auto-compaction-mode=periodic",
@@ -85,86 +100,32 @@ std::vector<std::string> command_line(const EtcdLaunch& launch) {
   return words;
 }
 
-// Proxies and ETCD_ settings meant for other programs must not reach it.
-std::vector<std::string> environment() {
-  // More threads only spin: etcd has little to do.
-  std::vector<std::string> variables{"GOMAXPROCS=1"};
-  for (const char* name : {"PATH", "LD_LIBRARY_PATH", "ETCD_UNSUPPORTED_ARCH"}) {
-    if (const char* value = std::getenv(name)) variables.push_back(fmt::format("{}={}", name, value));
-  }
-  return variables;
-}
-
-std::vector<char*> pointers_to(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  for (std::string& string : strings) pointers.push_back(string.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-// Runs between fork and exec, where only system calls are safe.
-[[noreturn]] void become_etcd(pid_t parent, const char* folder, char* const* arguments,
-                              char* const* variables) {
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent || chdir(folder) != 0) _exit(1);
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  closefrom(STDERR_FILENO + 1);
-  execve(arguments[0], arguments, variables);
-  _exit(1);
-}
-
 }  // namespace
 
 std::string peer_url(const VoterConfig& voter, const Credentials& own) {
   return url(voter.peer_address, own);
 }
 
-Result<std::filesystem::path> EtcdProcess::locate() {
+EtcdProcess::EtcdProcess(EventLoop& loop, const EtcdLaunch& launch) : run_folder_(make_run_folder(launch)) {
   std::error_code ignored;
-  std::vector<std::filesystem::path> folders{
-      std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path()};
-  std::istringstream path(std::getenv("PATH") ? std::getenv("PATH") : "/usr/bin");
-  for (std::string folder; std::getline(path, folder, ':');) folders.emplace_back(folder);
-  for (const auto& folder : folders) {
-    if (access((folder / "etcd").c_str(), X_OK) == 0) return folder / "etcd";
-  }
-  return error(Code::invalid,
-               "A voter needs etcd, beside farsolve or on PATH. Install the package etcd-server.");
-}
-
-EtcdProcess::EtcdProcess(EventLoop& loop, const EtcdLaunch& launch)
-    : run_folder_(make_run_folder(launch)),
-      client_proxy_(loop, launch.self.client_address, net::tls::Context::for_etcd(launch.credentials),
-                    *run_folder_ / kClientSocket),
-      peer_proxy_(loop, launch.self.peer_address, net::tls::Context::for_etcd(launch.credentials),
-                  *run_folder_ / kPeerSocket, launch.gate) {
-  auto arguments = command_line(launch);
-  auto variables = environment();
-  const auto argument_pointers = pointers_to(arguments);
-  const auto variable_pointers = pointers_to(variables);
-  const pid_t parent = getpid();
-  id_ = _Fork();  // without the libraries' fork handlers: the child only calls exec
-  if (id_ == 0) become_etcd(parent, run_folder_->c_str(), argument_pointers.data(), variable_pointers.data());
-  if (id_ < 0)
-    throw Failure(error(Code::unavailable, "etcd could not be started: {}.", std::strerror(errno)));
-}
-
-EtcdProcess::~EtcdProcess() {
-  if (!running()) return;
-  kill(id_, SIGKILL);
-  waitpid(id_, nullptr, 0);
-}
-
-bool EtcdProcess::running() {
-  reaped_ = reaped_ || waitpid(id_, nullptr, WNOHANG) != 0;
-  return !reaped_;
+  require(!exists(launch.folder / kEtcdLog, ignored), "etcd never resumes from a disk");
+  if (!launch.seed.empty()) plant_seed(launch);
+  child_.emplace(with_identity(command_line(launch), launch), *run_folder_);
+  // A new member asks the others whether it has run before, and would lose a second on each that is still
+  // asking too. That is over when it has a log.
+  while (running() &&
+         !(exists(launch.folder / kEtcdLog, ignored) && exists(*run_folder_ / kClientSocket, ignored)))
+    sleep_for(Seconds(0.01));
+  const auto tls = [&] { return net::tls::Context::for_etcd(launch.credentials); };
+  client_proxy_.emplace(loop, launch.self.client_address, tls(), *run_folder_ / kClientSocket);
+  if (launch.is_alone()) return;
+  peer_proxy_.emplace(loop, launch.self.peer_address, tls(), *run_folder_ / kPeerSocket,
+                      launch.knows_members);
 }
 
 void EtcdProcess::stop() {
-  if (running()) kill(id_, SIGTERM);
-  for (const Instant deadline = now() + kTimeToHandOver; running() && now() < deadline;)
-    sleep_for(Seconds(0.02));
+  child_->ask_to_end();
+  child_->succeeds_within(kTimeToHandOver);
 }
 
 }  // namespace farsolve::control

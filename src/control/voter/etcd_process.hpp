@@ -1,54 +1,53 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
 #include <string>
 #include <vector>
 
+#include "control/voter/child_process.hpp"
 #include "control/voter/etcd_proxy.hpp"
 #include "core/config.hpp"
 
 namespace farsolve::control {
 
 inline constexpr Bytes kEtcdQuota = 8 * kGiB;
+// In a member's folder.
+inline constexpr char kEtcdDatabase[] = "member/snap/db", kEtcdLog[] = "member/wal";
 
 std::string peer_url(const VoterConfig& voter, const Credentials& own);
 
-// How etcd starts if its folder holds no log. If it does, the log decides.
+// How a new member starts.
 struct EtcdLaunch {
   VoterConfig self;
-  std::filesystem::path folder;      // absolute
+  std::filesystem::path folder;      // absolute, and not there yet
   std::filesystem::path run_folder;  // for its sockets and a copy of the key, while it runs
-  std::vector<VoterConfig> members;
-  bool joining = false;  // a running cluster, which has added this member
+  std::vector<VoterConfig> members;  // without any, it has no peer port
+  bool joining = false;              // a running cluster, which has added this member
   Credentials credentials = {};
-  EtcdProxy::Gate gate = {};  // at its peer port
+  // A joining etcd asks any peer for its id, and refuses a list with other URLs than it was given. One of
+  // these has its predecessor's id, so no earlier list will do, and none of another cluster.
+  std::vector<std::string> retired_urls = {};
+  std::uint64_t token = 0;          // of a new cluster
+  std::filesystem::path seed = {};  // a database whose keys a new cluster begins with
   Bytes quota = kEtcdQuota;
+  EtcdProxy::KnowsMembers knows_members = {};
+
+  bool is_alone() const { return members.empty(); }
 };
 
-// A child process that runs etcd, and the proxies to it. It stays in our process group, and dies with the
-// thread that started it.
+// A child process that runs etcd, and the proxies to it. Destroying it kills etcd.
 class EtcdProcess {
  public:
-  // Beside our own executable, else on PATH.
-  static Result<std::filesystem::path> locate();
+  EtcdProcess(EventLoop& loop, const EtcdLaunch& launch);  // waits in a fiber, and throws Failure
 
-  EtcdProcess(EventLoop& loop, const EtcdLaunch& launch);  // throws Failure
-  EtcdProcess(const EtcdProcess&) = delete;
-  ~EtcdProcess();  // kills it
-
-  pid_t id() const { return id_; }
-  bool running();
+  bool running() { return child_->running(); }
   // Lets a leader hand over first. Waits in a fiber.
   void stop();
-  void hang_up_on(const std::string& url) { peer_proxy_.hang_up_on(url); }
 
  private:
   const std::shared_ptr<const std::filesystem::path> run_folder_;  // removed with it
-  EtcdProxy client_proxy_, peer_proxy_;
-  pid_t id_ = 0;
-  bool reaped_ = false;
+  std::optional<EtcdProxy> client_proxy_, peer_proxy_;
+  std::optional<ChildProcess> child_;
 };
 
 }  // namespace farsolve::control

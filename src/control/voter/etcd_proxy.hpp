@@ -14,17 +14,14 @@ namespace farsolve::control {
 // listens. etcd's own ports would wait for any number of strangers, for ever. Lives on the loop.
 class EtcdProxy {
  public:
-  // Decides, on the loop and perhaps later, whether a connection may carry the raft messages of the member
-  // with that peer URL.
-  using Gate = std::function<void(const std::string& url, std::function<void(bool admitted)> decide)>;
+  // A joining etcd believes the first list of members that it gets. While this says no, it is left to ask the
+  // next peer.
+  using KnowsMembers = std::function<bool()>;
 
   // The socket need not exist yet, but its folder must. Throws Failure.
   EtcdProxy(EventLoop& loop, const Address& address, net::tls::Context tls,
-            const std::filesystem::path& socket, Gate gate = {});
+            const std::filesystem::path& socket, KnowsMembers knows_members = {});
   ~EtcdProxy();  // and the connections through it
-
-  // Closes the connections on which the member with that peer URL has named itself to the gate.
-  void hang_up_on(const std::string& url);
 
  private:
   class State;

@@ -4,6 +4,9 @@
 
 namespace farsolve::control {
 
+// As the end of a range, it means no end at all.
+inline const std::string kLowestKey(1, '\0');
+
 // A supervisor's line to the etcd that it runs.
 struct OwnEtcd {
   EtcdTransport& transport;

@@ -4,14 +4,11 @@
 
 #include <csignal>
 
-#include "control/etcd/etcd_client.hpp"
-#include "control/voter/voter_certificates.hpp"
+#include "control/voter/etcd_host.hpp"
 #include "control/voter/voter_supervisor.hpp"
-#include "core/disk/folder_disk.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "core/runtime/watchdog.hpp"
 #include "net/tcp_network.hpp"
-#include "net/tls/authority.hpp"
 #include "net/tls/expiry.hpp"
 
 namespace farsolve::control {
@@ -23,23 +20,16 @@ void wait_for_one_of(const sigset_t& signals) {
 }
 
 void supervise(EventLoop& loop, const NodeConfig& config, const sigset_t& stop_signals) {
-  EtcdProcess::locate().value();
-  const auto network = net::listen_tcp(loop, supervisor_address(own_voter(config).value()),
-                                       net::tls::Context::between_nodes(config.tls))
-                           .value();
+  for (const char* program : {"etcd", "etcdctl"}) ChildProcess::locate(program).value();
+  const VoterList voters(config);
+  const auto network =
+      net::listen_tcp(loop, supervisor_address(voters.self()), net::tls::Context::between_nodes(config.tls))
+          .value();
   Rpc rpc(loop, *network);
-  FolderDisk disk(config.data_dir, 0);
-  const auto transport = make_grpc_transport(loop, config.tls);
-  VoterSupervisor supervisor(loop, config, rpc, disk, *transport);
-  Scope beside(loop);
-  if (!config.tls.certificate.empty()) {
-    beside.spawn([&] {
-      publish_expiry(*connect_to_etcd(loop, config), config.name,
-                     net::tls::expiry_of(config.tls.certificate));
-    });
-  }
+  EtcdHost host(loop, config, voters);
+  VoterSupervisor supervisor(rpc, voters, host);
   race({[&] { supervisor.run(); }, [&] { wait_for_one_of(stop_signals); }}).value();
-  supervisor.stop();
+  host.stop();
 }
 
 }  // namespace

@@ -1,59 +1,39 @@
 #pragma once
 
-#include <optional>
-
-#include "control/voter/etcd_members.hpp"
-#include "control/voter/etcd_process.hpp"
-#include "control/voter/log_mark.hpp"
-#include "control/voter/voter_witness.hpp"
+#include "control/voter/seed_exchange.hpp"
+#include "control/voter/voter_rules.hpp"
 
 namespace farsolve::control {
 
-// Keeps one voter's etcd running, on a disk that is fit to vote. Lives in a fiber.
+// Keeps one voter in an etcd cluster, by carrying out voter_rules.hpp and seat_rules.hpp. Lives in a fiber.
 class VoterSupervisor {
  public:
-  // `disk` is the configuration's data folder. Throws Failure.
-  VoterSupervisor(EventLoop& loop, const NodeConfig& config, Rpc& rpc, Disk& disk, EtcdTransport& transport);
+  VoterSupervisor(Rpc& rpc, const VoterList& voters, MemberHost& host);
 
   [[noreturn]] void run();
-  // After run() has been cancelled.
-  void stop();
 
  private:
-  void take_turn();
-  void watch_etcd();
-  [[noreturn]] void report_status();
-  std::optional<std::uint64_t> commit_through_others();
-  void give_up_on_disk();
-  bool outlives_objection();
-  bool is_stuck_at_start();
-  void wait_for_damage_and_turn();
-  void set_database_aside();
-  void replace();
-  void leave_cluster();
-  pb::etcd::AddMemberReply become_learner();
-  bool supervisor_answers(const pb::etcd::Member& member);
-  void win_vote(std::uint64_t id);
-  void launch(std::vector<VoterConfig> members, bool joining);
-  bool admits(const std::string& url);
-  bool is(const pb::etcd::Member& member, const VoterConfig& voter) const;
-  bool has_etcd_log();
+  VoterTimes times_of(const VoterView& view);
+  void take(const VoterStep& step, const VoterView& view);
+  void leave();
+  void enter(pb::VoterNews::Phase phase, const pb::Charter& charter);
+  void close_charter(const VoterView& view);
+  void start_member(const pb::Charter& charter, const std::optional<pb::SeatOffer>& offer);
+  void note(const MemberHost::Report& report);
+  void rest();
+  [[noreturn]] void tend_seats();
+  bool change_a_seat();
+  void complain(const VoterView& view);
 
-  EventLoop& loop_;
-  const NodeConfig& config_;
-  VoterConfig self_;
-  Rpc& rpc_;
-  Disk& disk_;
-  EtcdTransport& transport_;
-  EtcdMembers members_;
-  VoterWitness witness_;
-  LogMark log_mark_;
-  Scope admissions_;  // of the connections that wait at etcd's peer port
-  std::optional<EtcdProcess> etcd_;
-  Index early_exits_ = 0;  // of etcd, in a row
+  const VoterList& voters_;
+  MemberHost& host_;
+  VoterGossip gossip_;
+  SeedExchange seeds_;
+  pb::VoterNews own_;
+  std::uint64_t used_ticket_ = 0;
+  Index failures_ = 0;  // of members in a row, before they voted
+  Instant entered_at_, not_adrift_at_, not_behind_at_, looked_at_, next_complaint_;
+  Scope activity_;  // closes the charter, or runs the member and then rests
 };
-
-// This node's entry among the voters.
-Result<VoterConfig> own_voter(const NodeConfig& config);
 
 }  // namespace farsolve::control

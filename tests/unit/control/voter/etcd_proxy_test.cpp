@@ -11,7 +11,7 @@
 namespace farsolve::control {
 namespace {
 
-// One connection through a proxy, with a bare socket in the place of etcd.
+// One connection through a proxy, with a bare socket in the place of an etcd that has no leader.
 class ProxyGates : public testing::Test {
  protected:
   ~ProxyGates() override {
@@ -27,20 +27,15 @@ class ProxyGates : public testing::Test {
     ASSERT_EQ(listen(listener, 1), 0);
     EventLoop loop(1);
     block_on(loop, [&] {
-      EtcdProxy proxy(loop, host + ":23801", net::tls::Context::for_etcd({}), folder / "peer",
-                      [&](const std::string& url, std::function<void(bool)> answer) {
-                        asked.push_back(url);
-                        decide = std::move(answer);
-                      });
+      const EtcdProxy proxy(loop, host + ":23801", net::tls::Context::for_etcd({}), folder / "peer",
+                            [] { return false; });
       sockaddr_in port{.sin_family = AF_INET,
                        .sin_port = htons(23801),
                        .sin_addr = {inet_addr(host.c_str())},
                        .sin_zero = {}};
       ASSERT_EQ(connect(caller, reinterpret_cast<sockaddr*>(&port), sizeof port), 0);
       until([&] { return (etcd = accept(listener, nullptr, nullptr)) >= 0; });
-      hang_up_on = [&](const std::string& url) { proxy.hang_up_on(url); };
       body();
-      decide = nullptr;
     });
   }
 
@@ -64,56 +59,24 @@ class ProxyGates : public testing::Test {
   const std::filesystem::path folder = std::filesystem::temp_directory_path() / ("farsolve-gate-" + host);
   int listener = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0), caller = socket(AF_INET, SOCK_STREAM, 0),
       etcd = -1;
-  std::vector<std::string> asked;
-  std::function<void(bool)> decide;
-  std::function<void(const std::string&)> hang_up_on;
   std::string heard;
   bool closed = false;
 };
 
-TEST_F(ProxyGates, StopARefusedCallerThatNamesItselfLateAndInPieces) {
+TEST_F(ProxyGates, KeepAJoiningMemberFromAListThatMayBeStale) {
   with_connection([&] {
-    std::string said;
-    for (const char* piece :
-         {"GET /raft/probing HTTP/1.1\r\n\r\n", "POST /raft HTTP/1.1\r\nX-Pee", "rurls: http://a"}) {
-      say(piece);
-      said += piece;
-      until([&] { return heard == said; });
-    }
-    say(":1\r\n\r\nvote for me");
-    until([&] { return !asked.empty(); });
-    ASSERT_EQ(asked, std::vector<std::string>{"http://a:1"});
-    decide(false);
+    say("GET /members HTTP/1.1\r\n\r\n");
     until([&] { return closed; });
-    EXPECT_EQ(heard, said);
+    EXPECT_EQ(heard, "");
   });
 }
 
-TEST_F(ProxyGates, AreAskedOnceForAConnection) {
+TEST_F(ProxyGates, LetRaftThroughToAMemberWithoutALeader) {
   with_connection([&] {
-    const std::string request = "POST /raft HTTP/1.1\r\nX-Peerurls: http://a:1\r\n\r\nvote for me";
+    const std::string request = "GET /raft/stream/message/1 HTTP/1.1\r\n\r\n";
     say(request);
-    until([&] { return !asked.empty(); });
-    ASSERT_TRUE(decide);
-    say(request);
-    decide(true);
-    until([&] { return heard == request + request; });
-    EXPECT_EQ(asked.size(), 1u);
-  });
-}
-
-TEST_F(ProxyGates, HangUpOnAnAdmittedCallerAndOnNoOther) {
-  with_connection([&] {
-    const std::string request = "POST /raft HTTP/1.1\r\nX-Peerurls: http://a:1\r\n\r\nvote for me";
-    say(request);
-    until([&] { return !asked.empty(); });
-    ASSERT_TRUE(decide);
-    decide(true);
-    hang_up_on("http://b:1");
-    say(request);
-    until([&] { return heard == request + request; });
-    hang_up_on("http://a:1");
-    until([&] { return closed; });
+    until([&] { return heard == request; });
+    EXPECT_FALSE(closed);
   });
 }
 

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "control/etcd/etcd_transport.hpp"
+#include "control/voter/voter_files.hpp"
+#include "core/runtime/event_loop.hpp"
+
+namespace farsolve::control {
+
+// Reads a copy of the old database through an etcd that is a cluster by itself, and that no worker can find.
+// Waits in a fiber.
+std::unique_ptr<MemberHost::OldDatabase> open_in_private(EventLoop& loop, VoterFiles& files,
+                                                         const VoterConfig& self, const Credentials& own);
+
+}  // namespace farsolve::control

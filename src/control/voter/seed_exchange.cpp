@@ -1,0 +1,106 @@
+#include "control/voter/seed_exchange.hpp"
+
+#include "core/validation.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Seconds kTimeout{300};           // for reading gigabytes
+constexpr Seconds kTimeForStragglers{20};  // whose disks may hang
+constexpr Seconds kLookEvery{0.5};
+
+}  // namespace
+
+SeedExchange::SeedExchange(Rpc& rpc, const VoterList& voters, const VoterGossip& gossip, MemberHost& host)
+    : rpc_(rpc),
+      voters_(voters),
+      gossip_(gossip),
+      host_(host),
+      examiner_(rpc.serve<pb::ExamineDatabase, pb::DatabaseFacts>(
+          [this](const pb::ExamineDatabase& request, Buffer) { return With{examine_own(request)}; })),
+      reader_(rpc.serve<pb::ReadSeed, pb::SeedPiece>([this](const pb::ReadSeed& request, Buffer) {
+        return With<pb::SeedPiece>{{}, read(request)};
+      })) {}
+
+// It gives up as soon as the voter falls silent.
+template <class Reply, class Request>
+Result<With<Reply>> SeedExchange::ask(int voter, const Request& request) {
+  validate(is_below(voter, std::ssize(voters_.all)), "a voter is on the list");
+  const VoterConfig& other = voters_.all[voter];
+  Result<With<Reply>> reply = error(Code::unavailable, "{} has fallen silent.", other.name);
+  const auto await_silence = [&] {
+    while (gossip_.is_in_touch_with(voter)) sleep_for(kLookEvery);
+  };
+  race({[&] { reply = rpc_.call<Reply>(supervisor_address(other), request, kTimeout); }, await_silence})
+      .value();
+  return reply;
+}
+
+void SeedExchange::set_enlisted(bool enlisted) {
+  is_enlisted_ = enlisted;
+  if (!enlisted) open_.reset();
+}
+
+void SeedExchange::complete(pb::Charter& charter) {
+  Databases databases;
+  for (int voter = 0; voter < charter.founders_size(); ++voter) {
+    if (charter.founders(voter) != 0) databases[voter] = {};
+  }
+  examine(databases);
+  for (const auto& [voter, facts] : databases)
+    charter.set_number(std::max(charter.number(), facts.charter().number() + 1));
+
+  databases = candidates_among(databases);
+  examine(databases);
+  const auto chosen = choose_seed(candidates_among(databases));
+  if (!chosen) return;
+  charter.mutable_seed()->set_voter(*chosen);
+  charter.mutable_seed()->set_size(databases[*chosen].size());
+  charter.mutable_seed()->set_checksum(databases[*chosen].checksum());
+}
+
+// Asks each about the revisions that any of them is known to end at.
+void SeedExchange::examine(Databases& databases) {
+  pb::ExamineDatabase request;
+  for (auto& [voter, facts] : databases) request.add_revisions(std::exchange(facts, {}).revision());
+  const Instant began = now();
+  std::size_t ended = 0;
+  Signal one_ended;
+  Scope calls;
+  for (auto& each : databases) {
+    calls.spawn([&] {
+      if (const auto reply = ask<pb::DatabaseFacts>(each.first, request)) each.second = reply->message;
+      ++ended;
+      one_ended.notify();
+    });
+  }
+  one_ended.wait([&] { return 2 * ended >= databases.size(); });
+  one_ended.wait_for(kTimeForStragglers + (now() - began), [&] { return ended == databases.size(); });
+}
+
+pb::DatabaseFacts SeedExchange::examine_own(const pb::ExamineDatabase& request) {
+  const auto turn = one_examination_.acquire();
+  if (!is_enlisted_) throw Failure(error(Code::unavailable, "This voter is no longer enlisted."));
+  auto database = open_ ? std::move(open_) : host_.open_old_database();
+  const pb::DatabaseFacts facts = database->examine(request);
+  if (is_enlisted_) open_ = std::move(database);
+  return facts;
+}
+
+// Every founder is in touch with the caller, but perhaps not with every other.
+Buffer SeedExchange::read_seed(const pb::Charter& charter, Bytes offset, Bytes size) {
+  pb::ReadSeed request;
+  request.set_voter(charter.seed().voter());
+  request.set_offset(offset);
+  request.set_size(size);
+  if (gossip_.is_in_touch_with(request.voter())) return read(request);
+  return ask<pb::SeedPiece>(charter.caller(), request)->payload;
+}
+
+Buffer SeedExchange::read(const pb::ReadSeed& request) {
+  validate(request.offset() >= 0 && is_below(request.size() - 1, kSeedPiece), "a piece of a seed is small");
+  if (request.voter() == voters_.me) return host_.read_old_database(request.offset(), request.size());
+  return ask<pb::SeedPiece>(request.voter(), request)->payload;
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,110 @@
+#include "control/voter/voter_files.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "control/etcd/sealed_file.hpp"
+#include "control/voter/etcd_process.hpp"
+#include "core/digest.hpp"
+#include "core/runtime/fiber.hpp"
+#include "core/validation.hpp"
+
+namespace farsolve::control {
+namespace {
+
+namespace fs = std::filesystem;
+
+const fs::path kMember = "etcd", kOld = "old-etcd", kScratch = "scratch", kDamaged = "damaged-etcd";
+const fs::path kCharter = "charter";
+constexpr Index kDamagedFoldersKept = 3;
+
+void rearrange(const std::function<void()>& body) {
+  try {
+    body();
+  } catch (const fs::filesystem_error& problem) {
+    throw Failure(Error{Code::unavailable, problem.what()});
+  }
+}
+
+std::uint64_t checksum_of_pieces(Bytes size, const std::function<Buffer(Bytes offset, Bytes size)>& read) {
+  std::uint64_t sum = 0;
+  for (Bytes offset = 0; offset < size; offset += kSeedPiece)
+    sum = checksum(read(offset, std::min(kSeedPiece, size - offset)).view(), sum);
+  return sum;
+}
+
+}  // namespace
+
+VoterFiles::VoterFiles(const fs::path& data_dir)
+    : root_(absolute(data_dir / kMember).lexically_normal().parent_path()), disk_(data_dir, 0) {}
+
+fs::path VoterFiles::member_folder() const { return root_ / kMember; }
+fs::path VoterFiles::run_folder() const { return fs::path(root_) += ".run"; }
+fs::path VoterFiles::old_database() const { return root_ / kOld / kEtcdDatabase; }
+
+fs::path VoterFiles::new_scratch() const {
+  rearrange([&] { create_directories(root_ / kScratch); });
+  return root_ / kScratch / fmt::format("{:x}", this_runtime().random());
+}
+
+// A member that never voted may hold next to nothing. Each step may be the last before a crash.
+void VoterFiles::clear_member_folder() const {
+  rearrange([&] {
+    const fs::path member = member_folder();
+    if (exists(member / kEtcdDatabase) && (exists(member / kCharter) || !exists(old_database()))) {
+      remove_all(root_ / kOld);
+      rename(member, root_ / kOld);
+    }
+    remove_all(root_ / kOld / kEtcdLog);
+    remove_all(member);
+  });
+}
+
+void VoterFiles::set_damaged_member_aside() const {
+  rearrange([&] {
+    create_directories(root_ / kDamaged);
+    Index number = 1;
+    for (const auto& kept : fs::directory_iterator(root_ / kDamaged))
+      number = std::max<Index>(number, std::atoll(kept.path().filename().c_str()) + 1);
+    const fs::path folder = root_ / kDamaged / std::to_string(number);
+    rename(member_folder(), folder);
+    spdlog::warn("This voter will be replaced. Its damaged files are kept in {}", folder.string());
+    remove_all(root_ / kDamaged / std::to_string(number - kDamagedFoldersKept));
+  });
+}
+
+void VoterFiles::note_vote(const pb::Charter& charter) {
+  save_sealed(disk_, kMember / kCharter, charter.SerializeAsString()).value();
+}
+
+fs::path VoterFiles::fetch_seed(const MemberHost::Start& start) {
+  const fs::path file = new_scratch();
+  const auto copy = [&](Bytes offset, Bytes size) {
+    const Buffer piece = start.read_seed(offset, size);
+    disk_.write(kScratch / file.filename(), offset, {piece}, Reuse::soon).value();
+    return piece;
+  };
+  const pb::Charter::Seed& seed = start.charter.seed();
+  validate(checksum_of_pieces(seed.size(), copy) == seed.checksum(),
+           "all founders start from the same bytes");
+  return file;
+}
+
+void VoterFiles::clear_scratch() { std::ignore = disk_.remove(kScratch); }
+
+pb::DatabaseFacts VoterFiles::facts_of_old_database() {
+  pb::DatabaseFacts facts;
+  const auto charter = load_sealed(disk_, kOld / kCharter);
+  if (charter && !parse_bounded(charter.value(), *facts.mutable_charter())) facts.clear_charter();
+  std::error_code missing;
+  if (const auto size = file_size(old_database(), missing); !missing) facts.set_size(Bytes(size));
+  facts.set_checksum(checksum_of_pieces(facts.size(), std::bind_front(&VoterFiles::read_old_database, this)));
+  return facts;
+}
+
+Buffer VoterFiles::read_old_database(Bytes offset, Bytes size) {
+  return disk_.read(kOld / kEtcdDatabase, offset, size).value();
+}
+
+void VoterFiles::drop_old_database() { std::ignore = disk_.remove(kOld); }
+
+}  // namespace farsolve::control

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+
+#include "control/voter/member_host.hpp"
+#include "core/disk/folder_disk.hpp"
+
+namespace farsolve::control {
+
+// A voter's data folder. etcd never starts again on what it has left there. Calls may wait in a fiber, and
+// throw Failure.
+//
+//   etcd/          the running member's files, and its charter once it has voted
+//   old-etcd/      the database of the last member that voted, which may seed the next cluster
+//   scratch/       a seed that is being fetched, and a copy of the old database that is being examined
+//   damaged-etcd/  the last few databases that were found damaged
+class VoterFiles {
+ public:
+  explicit VoterFiles(const std::filesystem::path& data_dir);
+
+  std::filesystem::path member_folder() const;
+  // For one etcd's sockets. Beside the data folder, since tools that copy a folder trip over them.
+  std::filesystem::path run_folder() const;
+  // A path that does not exist yet.
+  std::filesystem::path new_scratch() const;
+
+  // While no member runs: makes room for the next, and keeps the best database. Never waits.
+  void clear_member_folder() const;
+  void set_damaged_member_aside() const;
+  void note_vote(const pb::Charter& charter);
+  // Returns the file.
+  std::filesystem::path fetch_seed(const MemberHost::Start& start);
+  void clear_scratch();
+
+  std::filesystem::path old_database() const;
+  // Those that take no etcd to find. The size is 0 if there is no database.
+  pb::DatabaseFacts facts_of_old_database();
+  Buffer read_old_database(Bytes offset, Bytes size);
+  void drop_old_database();
+
+ private:
+  const std::filesystem::path root_;
+  FolderDisk disk_;
+};
+
+}  // namespace farsolve::control
