@@ -1,21 +1,25 @@
 #include "control/voter/seed_choice.hpp"
 
 #include <algorithm>
+#include <set>
+#include <vector>
 
 namespace farsolve::control {
 namespace {
 
-bool is_outvoted(const pb::DatabaseFacts& database, const Databases& all) {
-  for (const auto& [revision, own] : database.contents()) {
-    std::map<std::uint64_t, int> backers;
-    for (const auto& [voter, other] : all) {
-      if (other.contents().contains(revision)) ++backers[other.contents().at(revision)];
-    }
-    for (const auto& [contents, count] : backers) {
-      if (count > backers.at(own)) return true;
-    }
+void drop_outvoted(Databases& databases, std::int64_t revision) {
+  std::map<std::uint64_t, std::vector<int>> backers;
+  std::size_t most = 0;
+  for (const auto& [voter, facts] : databases) {
+    if (!facts.contents().contains(revision)) continue;
+    std::vector<int>& alike = backers[facts.contents().at(revision)];
+    alike.push_back(voter);
+    most = std::max(most, alike.size());
   }
-  return false;
+  for (const auto& [contents, alike] : backers) {
+    if (alike.size() == most) continue;
+    for (const int voter : alike) databases.erase(voter);
+  }
 }
 
 auto freshness(const Databases::value_type& each) {
@@ -35,7 +39,10 @@ Databases candidates_among(const Databases& databases) {
 
 std::optional<int> choose_seed(const Databases& candidates) {
   Databases sound = candidates;
-  std::erase_if(sound, [&](const auto& each) { return is_outvoted(each.second, candidates); });
+  std::set<std::int64_t> revisions;
+  for (const auto& [voter, facts] : candidates) revisions.insert(facts.revision());
+  // Fewer have the later revisions, so the unsound must be out of the vote by then.
+  for (const std::int64_t revision : revisions) drop_outvoted(sound, revision);
   if (sound.empty()) return std::nullopt;
   return std::ranges::max_element(sound, {}, freshness)->first;
 }

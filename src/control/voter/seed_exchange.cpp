@@ -8,6 +8,7 @@ namespace {
 constexpr Seconds kTimeout{300};           // for reading gigabytes
 constexpr Seconds kTimeForStragglers{20};  // whose disks may hang
 constexpr Seconds kLookEvery{0.5};
+constexpr int kTries = 5;  // connections break just when voters have restarted
 
 }  // namespace
 
@@ -31,8 +32,13 @@ Result<With<Reply>> SeedExchange::ask(int voter, const Request& request) {
   const auto await_silence = [&] {
     while (gossip_.is_in_touch_with(voter)) sleep_for(kLookEvery);
   };
-  race({[&] { reply = rpc_.call<Reply>(supervisor_address(other), request, kTimeout); }, await_silence})
-      .value();
+  const auto call = [&] {
+    for (int tries = 1;; ++tries, sleep_for(kLookEvery)) {
+      reply = rpc_.call<Reply>(supervisor_address(other), request, kTimeout);
+      if (reply || reply.error().code != Code::unavailable || tries == kTries) return;
+    }
+  };
+  race({call, await_silence}).value();
   return reply;
 }
 

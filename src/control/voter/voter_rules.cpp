@@ -17,6 +17,7 @@ constexpr Seconds kTimeForAllToEnlist{1}, kTimeForMostToEnlist{4};
 constexpr Seconds kTimeToSettle{4};
 
 bool has_ticket(const News& news) { return news.ticket() != 0; }
+bool is_enlisted(const News& news) { return news.phase() == News::ENLISTED; }
 bool is_closed(const pb::Charter& charter) { return !charter.founders().empty(); }
 
 VoterView::Test is_with(const News& one) {
@@ -43,13 +44,17 @@ bool has_hope(const VoterView& view, const VoterTimes& times) {
   });
 }
 
+// Whoever has the complete form of the charter that this one has enlisted under.
+const News* holder_of_closed_charter(const VoterView& view, const News& enlisted) {
+  return view.find([&](const News& other) { return is_with(enlisted)(other) && is_closed(other.charter()); });
+}
+
 // Of rival calls, everybody prefers the one with the greatest token.
 const News* best_caller(const VoterView& view) {
   const News* best = nullptr;
   for (const auto& [voter, news] : view.heard) {
-    const bool calls = news.phase() == News::ENLISTED && news.charter().caller() == voter;
-    if (calls && !is_closed(news.charter()) && (!best || news.charter().token() > best->charter().token()))
-      best = &news;
+    if (!is_enlisted(news) || news.charter().caller() != voter || holder_of_closed_charter(view, news)) continue;
+    if (!best || news.charter().token() > best->charter().token()) best = &news;
   }
   return best;
 }
@@ -57,8 +62,9 @@ const News* best_caller(const VoterView& view) {
 VoterStep without_leader(const VoterView& view, const VoterTimes& times) {
   if (has_hope(view, times)) return {};
   if (const News* caller = best_caller(view)) return {VoterStep::enlist, caller->voter()};
-  const bool has_waited = view.heard.size() == view.sites.size() || times.adrift >= kPatience;
-  return {has_waited && view.is_quorum(has_ticket) ? VoterStep::call : VoterStep::stay};
+  const bool awaits_nobody = view.heard.size() == view.sites.size() && !view.find(is_enlisted);
+  const bool may_call = view.is_quorum(has_ticket) && (awaits_nobody || times.adrift >= kPatience);
+  return {may_call ? VoterStep::call : VoterStep::stay};
 }
 
 VoterStep when_idle(const VoterView& view, const VoterTimes& times) {
@@ -70,10 +76,7 @@ VoterStep when_idle(const VoterView& view, const VoterTimes& times) {
 
 VoterStep when_enlisted(const VoterView& view, const VoterTimes& times) {
   const News& own = view.own();
-  const auto has_charter = [&](const News& other) {
-    return is_with(own)(other) && is_closed(other.charter());
-  };
-  if (const News* founder = view.find(has_charter)) {
+  if (const News* founder = holder_of_closed_charter(view, own)) {
     if (std::ranges::count(founder->charter().founders(), own.ticket()) == 0) return {VoterStep::leave};
     return {VoterStep::found, founder->voter()};
   }
