@@ -1,5 +1,6 @@
 #include "control/voter/child_process.hpp"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -31,12 +32,14 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 }
 
 // Runs between fork and exec, where only system calls are safe.
-[[noreturn]] void become_child(pid_t parent, const char* folder, char* const* arguments,
-                               char* const* variables) {
+[[noreturn]] void become_child(pid_t parent, const char* folder, ChildProcess::Output output,
+                               char* const* arguments, char* const* variables) {
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent || chdir(folder) != 0) _exit(1);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
+  if (output == ChildProcess::Output::dropped)
+    dup2(dup2(open("/dev/null", O_WRONLY), STDOUT_FILENO), STDERR_FILENO);
   closefrom(STDERR_FILENO + 1);
   execve(arguments[0], arguments, variables);
   _exit(1);
@@ -59,14 +62,16 @@ Result<std::filesystem::path> ChildProcess::locate(const std::string& program) {
       program);
 }
 
-ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesystem::path& folder) {
+ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesystem::path& folder,
+                           Output output) {
   command[0] = absolute(locate(command[0]).value());
   auto variables = environment();
   const auto argument_pointers = pointers_to(command);
   const auto variable_pointers = pointers_to(variables);
   const pid_t parent = getpid();
   id_ = _Fork();  // without the libraries' fork handlers: the child only calls exec
-  if (id_ == 0) become_child(parent, folder.c_str(), argument_pointers.data(), variable_pointers.data());
+  if (id_ == 0)
+    become_child(parent, folder.c_str(), output, argument_pointers.data(), variable_pointers.data());
   if (id_ < 0)
     throw Failure(error(Code::unavailable, "{} could not be started: {}.", command[0], std::strerror(errno)));
 }

@@ -15,11 +15,13 @@ namespace farsolve::control {
 // One of etcd's programs. It stays in our process group, and dies with the thread that started it.
 class ChildProcess {
  public:
+  enum class Output { logged, dropped };
+
   // Beside our own executable, else on PATH.
   static Result<std::filesystem::path> locate(const std::string& program);
 
   // Throws Failure.
-  ChildProcess(std::vector<std::string> command, const std::filesystem::path& folder);
+  ChildProcess(std::vector<std::string> command, const std::filesystem::path& folder, Output output);
   ChildProcess(const ChildProcess&) = delete;
   ~ChildProcess();  // kills it
 

@@ -63,9 +63,11 @@ std::vector<std::string> with_identity(std::vector<std::string> words, const Etc
 void plant_seed(const EtcdLaunch& launch) {
   ChildProcess restore(
       with_identity({"etcdctl", "snapshot", "restore", launch.seed, "--skip-hash-check"}, launch),
-      launch.run_folder);
+      launch.run_folder, ChildProcess::Output::dropped);
   if (!restore.succeeds_within(kTimeToRestore))
-    throw Failure(error(Code::unavailable, "etcdctl could not restore {}.", launch.seed.string()));
+    throw Failure(error(Code::unavailable,
+                        "etcdctl could not restore {}. It is damaged, or the disk is full or failing.",
+                        launch.seed.string()));
 }
 
 std::vector<std::string> command_line(const EtcdLaunch& launch) {
@@ -110,7 +112,7 @@ EtcdProcess::EtcdProcess(EventLoop& loop, const EtcdLaunch& launch) : run_folder
   std::error_code ignored;
   require(!exists(launch.folder / kEtcdLog, ignored), "etcd never resumes from a disk");
   if (!launch.seed.empty()) plant_seed(launch);
-  child_.emplace(with_identity(command_line(launch), launch), *run_folder_);
+  child_.emplace(with_identity(command_line(launch), launch), *run_folder_, ChildProcess::Output::logged);
   // A new member asks the others whether it has run before, and would lose a second on each that is still
   // asking too. That is over when it has a log.
   while (running() &&

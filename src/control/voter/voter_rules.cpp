@@ -53,7 +53,8 @@ const News* holder_of_closed_charter(const VoterView& view, const News& enlisted
 const News* best_caller(const VoterView& view) {
   const News* best = nullptr;
   for (const auto& [voter, news] : view.heard) {
-    if (!is_enlisted(news) || news.charter().caller() != voter || holder_of_closed_charter(view, news)) continue;
+    if (!is_enlisted(news) || news.charter().caller() != voter || holder_of_closed_charter(view, news))
+      continue;
     if (!best || news.charter().token() > best->charter().token()) best = &news;
   }
   return best;

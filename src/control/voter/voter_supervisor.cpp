@@ -175,7 +175,7 @@ void VoterSupervisor::complain(const VoterView& view) {
   }
   const std::string reason =
       view.is_quorum([](const News&) { return true; })
-          ? "It is catching up, or waits for its turn to."
+          ? "It is catching up, or waits for its turn or for a founding."
           : fmt::format(
                 "It needs a majority of the voters and of the sites, with this release and this "
                 "list of voters, and has no word from {}.",
