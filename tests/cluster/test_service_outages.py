@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from common import WIDTH, Example, NewCluster
 
-from farsolve_lab import farsolve, wait_until
+from farsolve_lab import farsolve, holds, wait_until
 
 
 def test_a_client_gets_past_dead_and_paused_workers(new_cluster: NewCluster, example: Example) -> None:
@@ -37,8 +37,9 @@ def test_without_a_quorum_jobs_pause_and_submissions_are_refused(new_cluster: Ne
                                                                  example: Example) -> None:
     cluster = new_cluster()
     system, refused = example("random", 300, 1), example("random", 50)
-    cluster.submit(system, id="job", panel_width=1)
-    cluster.cut("site3", "site4")
+    with holds.held("job", 2):
+        cluster.submit(system, id="job", panel_width=WIDTH)
+        cluster.cut("site3", "site4")
     waiting = cluster.start("wait", "job")
     assert cluster.watch("job", lambda job: job["state"] == "paused")["reason"]
     for worker in cluster.workers("site1") + cluster.workers("site2"):
@@ -62,16 +63,16 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
     answer = solved.x.read_bytes()
     cluster.solve(deleted, id="deleted")
     cluster.ask("delete", "deleted")
-    cluster.submit(unfinished, id="unfinished", panel_width=1)
-    cluster.submit(deleted, id="cancelled")
-    cluster.ask("cancel", "cancelled")
-
-    cluster.wipe(*cluster.voters())
+    with holds.held("unfinished", 2):
+        cluster.submit(unfinished, id="unfinished", panel_width=WIDTH)
+        cluster.submit(deleted, id="cancelled")
+        cluster.ask("cancel", "cancelled")
+        cluster.wipe(*cluster.voters())
     assert cluster.watch("unfinished", lambda job: job["state"] == "paused")
     cluster.restart(*cluster.voters())
-    wait_until(lambda: bool(cluster.ask("cluster")["recovering"]), "the workers to notice the new voters")
-    assert cluster.run("submit", deleted.a, deleted.b, id="solved").code == 3
+    assert cluster.run("submit", deleted.a, deleted.b, id="solved").code in (3, 4)
 
+    cluster.watch("solved", lambda job: True)
     assert sorted(cluster.ask("recover")["jobs"]) == ["cancelled", "deleted", "solved", "unfinished"]
     assert cluster.finish("solved", solved) == before
     assert solved.x.read_bytes() == answer

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 import subprocess
 import threading
@@ -84,6 +85,29 @@ def leader(cluster: Cluster) -> str:
 def wait_for_revisions(cluster: Cluster, voter: str, count: int) -> None:
     goal = voting(cluster, voter)["header"]["revision"] + count
     wait_until(lambda: voting(cluster, voter)["header"]["revision"] >= goal, f"{count} more writes")
+
+
+def database(cluster: Cluster, voter: str) -> Path:
+    return Path(cluster.node(voter).data_dir, "etcd/member/snap/db")
+
+
+def overwrite(file: Path, old: bytes, new: bytes) -> None:
+    """In place, so that a running etcd sees it too."""
+    places = [found.start() for found in re.finditer(re.escape(old), file.read_bytes())]
+    assert places
+    with file.open("r+b") as opened:
+        for place in places:
+            opened.seek(place)
+            opened.write(new)
+
+
+def etcdctl(cluster: Cluster, voter: str, *words: str) -> bytes:
+    node = cluster.node(voter)
+    return subprocess.run(cluster.inside(node.site, node.etcdctl(*words)), capture_output=True).stdout
+
+
+def has_sample(cluster: Cluster, voter: str, word: bytes) -> bool:
+    return word in etcdctl(cluster, voter, "get", "--consistency=s", "sample")
 
 
 class Clients:

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/etcd/sealed_file.hpp"
-#include "control/membership/registry_file.hpp"
+#include "control/membership/standing.hpp"
 #include "node/api/logs/audit_log.hpp"
 #include "store/local/segment.hpp"
 #include "store/store.hpp"
@@ -76,9 +76,11 @@ void use_store(world::Node& node) {
 }
 
 void use_sealed_files(world::Node& node, Choices& choices) {
-  control::save_sealed(node.disk(), "control/roster", choices.ConsumeRandomLengthString()).value();
+  control::save_sealed(node.disk(), choices.ConsumeBool() ? "control/roster" : control::kStandingFile,
+                       choices.ConsumeRandomLengthString())
+      .value();
   damage(node.drive(), choices);
-  control::RegistryFile(node.disk()).recall();
+  control::roster_in(control::StandingFile(node.disk()).get().roster());
 }
 
 // Its files are plain text. The API sends the entries on as they are, between the brackets of an array.
