@@ -71,7 +71,6 @@ def test_after_all_nodes_are_killed_a_job_resumes_from_its_checkpoint(new_cluste
     with holds.held("job", 4):
         cluster.submit(system, id="job", panel_width=WIDTH)
         reached = cluster.watch("job", lambda job: job["checkpoint_step"] > 1)["checkpoint_step"]
-        wait_for_revisions(cluster, "voter1", 5)
         everybody = cluster.voters() + cluster.workers()
         cluster.kill(*everybody)
         holds.hold("job", 0)
@@ -97,21 +96,20 @@ def test_voters_that_were_cut_off_move_to_the_cluster_that_was_founded_without_t
 
 def test_a_new_cluster_begins_with_the_freshest_sound_database(new_cluster: NewCluster,
                                                                scratch: Path) -> None:
-    """Three are sound. Two that are fresher have the same damage, and one each is old, empty and noise."""
+    """Four are sound. Two that are fresher have the same damage, one is old, and one is noise."""
     cluster = new_cluster(workers=4)
     copy_disks(cluster, ["voter3"], scratch)
     wait_until(lambda: etcdctl(cluster, "voter1", "put", "sample", "all-is-sound"), "the sample")
     for voter in cluster.voters():
         wait_until(lambda: b"all-is-sound" in database(cluster, voter).read_bytes(), "it to be on disk")
     wait_for_revisions(cluster, "voter1", 3)
-    cluster.kill("voter6", "voter7", "voter8")
+    cluster.kill(*cluster.voters()[4:])
     wait_for_revisions(cluster, "voter1", 3)
     cluster.kill(*cluster.voters())
     for voter in ("voter1", "voter2"):
         overwrite(database(cluster, voter), b"all-is-sound", b"all-is-round")
     put_disks_back(cluster, ["voter3"], scratch)
-    cluster.wipe("voter4")
-    database(cluster, "voter5").write_bytes(b"\xff" * 65536)
+    database(cluster, "voter4").write_bytes(b"\xff" * 65536)
     cluster.kill(*cluster.workers())  # which may erase keys that they do not know
     cluster.restart(*cluster.voters())
     member_ids(cluster)

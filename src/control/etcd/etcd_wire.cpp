@@ -73,7 +73,6 @@ pb::etcd::Txn peek_request(const std::vector<Read>& reads, Revision at) {
 
 Outcome outcome_of(const pb::etcd::TxnReply& reply) {
   Outcome outcome{.held = reply.held(), .revision = reply.header().revision()};
-  outcome.term = reply.header().term();
   outcome.cluster = reply.header().cluster_id();
   for (const auto& operation : reply.replies()) {
     if (!operation.has_range()) continue;

@@ -67,7 +67,6 @@ struct Outcome {
   Revision revision = 0;
   std::vector<std::vector<Entry>> reads;  // each sorted by key
   ClusterId cluster = 0;
-  std::uint64_t term = 0;  // counts its elections
 
   // The only entry of a read, or an empty one with revision 0.
   Entry single(std::size_t read) const { return reads.at(read).empty() ? Entry{} : reads[read].front(); }

@@ -95,6 +95,7 @@ std::vector<std::string> command_line(const EtcdLaunch& launch) {
       "--logger=zap",
       "--log-level=error",
   };
+  if (launch.is_alone()) words.push_back("--backend-batch-limit=1");
   if (own.ca.empty()) return words;
   // With which it calls at other voters' proxies.
   words.insert(words.end(), {"--peer-trusted-ca-file", kCaFile, "--peer-cert-file", kIdentityFile,

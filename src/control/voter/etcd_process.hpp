@@ -21,7 +21,7 @@ struct EtcdLaunch {
   VoterConfig self;
   std::filesystem::path folder;      // absolute, and not there yet
   std::filesystem::path run_folder;  // for its sockets and a copy of the key, while it runs
-  std::vector<VoterConfig> members;  // without any, it has no peer port
+  std::vector<VoterConfig> members;  // without any, it has no peer port, and saves each write at once
   bool joining = false;              // a running cluster, which has added this member
   Credentials credentials = {};
   // A joining etcd asks any peer for its id, and refuses a list with other URLs than it was given. One of

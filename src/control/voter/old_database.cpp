@@ -13,22 +13,49 @@ namespace {
 constexpr Seconds kTimeout{120};
 constexpr Index kEntriesPerPage = 2048;
 
+// It answers at the voter's peer address, which workers never call.
+struct PrivateEtcd {
+  PrivateEtcd(EventLoop& loop, VoterFiles& files, const VoterConfig& self, const Credentials& own)
+      : folder(files.new_scratch()),
+        process(loop, {.self = {self.name, self.site, self.peer_address, ""},
+                       .folder = folder,
+                       .run_folder = files.run_folder(),
+                       .members = {},
+                       .credentials = own,
+                       .token = this_runtime().random(),
+                       .seed = files.old_database()}),
+        transport(make_grpc_transport(loop, own)),
+        line{*transport, self.peer_address} {}
+
+  Outcome run(const pb::etcd::Txn& request) const {
+    return outcome_of(line.call<pb::etcd::TxnReply>(kTxnMethod, request, kTimeout));
+  }
+
+  const std::filesystem::path folder;
+  const EtcdProcess process;
+  const std::unique_ptr<EtcdTransport> transport;
+  const OwnEtcd line;
+};
+
 class PrivateCopy final : public MemberHost::OldDatabase {
  public:
-  PrivateCopy(EventLoop& loop, VoterFiles& files, const VoterConfig& self, const Credentials& own)
-      : address_(self.peer_address) {
+  PrivateCopy(EventLoop& loop, VoterFiles& files, const VoterConfig& self, const Credentials& own) {
+    files.clear_scratch();
+    const Status replayed = capture([&] {
+      const auto tail = files.tail_of_old_log();
+      if (tail.empty()) return;
+      const std::filesystem::path copy = etcd_.emplace(loop, files, self, own).folder / kEtcdDatabase;
+      for (const pb::etcd::Txn& request : tail) etcd_->run(request);
+      etcd_.reset();
+      files.replace_old_database(copy);
+    });
+    if (!replayed) spdlog::warn("This voter's old log cannot be replayed: {}", replayed.error().message);
+    etcd_.reset();
+    files.clear_scratch();
     const Status opened = capture([&] {
-      files.clear_scratch();
       facts_ = files.facts_of_old_database();
       if (facts_.size() == 0) return;
-      process_.emplace(loop, EtcdLaunch{.self = {self.name, self.site, address_, ""},
-                                        .folder = files.new_scratch(),
-                                        .run_folder = files.run_folder(),
-                                        .members = {},
-                                        .credentials = own,
-                                        .token = this_runtime().random(),
-                                        .seed = files.old_database()});
-      transport_ = make_grpc_transport(loop, own);
+      etcd_.emplace(loop, files, self, own);
       facts_.set_revision(note_contents(0));
     });
     if (!opened) spdlog::warn("This voter's old database cannot be read: {}", opened.error().message);
@@ -45,11 +72,10 @@ class PrivateCopy final : public MemberHost::OldDatabase {
  private:
   // 0 is the latest revision. Returns which it was.
   Revision note_contents(Revision revision) {
-    const OwnEtcd etcd{*transport_, address_};
     std::uint64_t sum = 0;
     for (std::string first = kLowestKey;;) {
       const auto request = peek_request({{{first, kLowestKey}, kEntriesPerPage}}, revision);
-      const Outcome page = outcome_of(etcd.call<pb::etcd::TxnReply>(kTxnMethod, request, kTimeout));
+      const Outcome page = etcd_->run(request);
       if (revision == 0) revision = page.revision;
       for (const Entry& entry : page.reads.at(0)) {
         sum = checksum(fmt::format("{} {} {} ", entry.key, entry.created, entry.modified), sum);
@@ -62,10 +88,8 @@ class PrivateCopy final : public MemberHost::OldDatabase {
     return revision;
   }
 
-  const Address address_;
   pb::DatabaseFacts facts_;
-  std::optional<EtcdProcess> process_;
-  std::unique_ptr<EtcdTransport> transport_;
+  std::optional<PrivateEtcd> etcd_;
 };
 
 }  // namespace

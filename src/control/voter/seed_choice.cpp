@@ -7,17 +7,14 @@
 namespace farsolve::control {
 namespace {
 
-void drop_outvoted(Databases& databases, std::int64_t revision) {
+void drop_outvoted(Databases& databases, std::int64_t revision, std::size_t voters) {
   std::map<std::uint64_t, std::vector<int>> backers;
-  std::size_t most = 0;
+  std::size_t all = 0;
   for (const auto& [voter, facts] : databases) {
-    if (!facts.contents().contains(revision)) continue;
-    std::vector<int>& alike = backers[facts.contents().at(revision)];
-    alike.push_back(voter);
-    most = std::max(most, alike.size());
+    if (facts.contents().contains(revision)) backers[facts.contents().at(revision)].push_back(voter), ++all;
   }
   for (const auto& [contents, alike] : backers) {
-    if (alike.size() == most) continue;
+    if (alike.size() == all || (2 * alike.size() >= voters && 2 * alike.size() > all)) continue;
     for (const int voter : alike) databases.erase(voter);
   }
 }
@@ -37,12 +34,12 @@ Databases candidates_among(const Databases& databases) {
   return candidates;
 }
 
-std::optional<int> choose_seed(const Databases& candidates) {
+std::optional<int> choose_seed(const Databases& candidates, std::size_t voters) {
   Databases sound = candidates;
   std::set<std::int64_t> revisions;
   for (const auto& [voter, facts] : candidates) revisions.insert(facts.revision());
   // Fewer have the later revisions, so the unsound must be out of the vote by then.
-  for (const std::int64_t revision : revisions) drop_outvoted(sound, revision);
+  for (const std::int64_t revision : revisions) drop_outvoted(sound, revision, voters);
   if (sound.empty()) return std::nullopt;
   return std::ranges::max_element(sound, {}, freshness)->first;
 }

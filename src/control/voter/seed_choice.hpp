@@ -14,7 +14,8 @@ using Databases = std::map<int, pb::DatabaseFacts>;  // by voter
 Databases candidates_among(const Databases& databases);
 
 // The freshest candidate that is sound. etcd has no checksums on its database, and damage in a seed would
-// be every voter's. So one is unsound if, at some revision, more agree against it than with it.
-std::optional<int> choose_seed(const Databases& candidates);
+// be every voter's. So where databases differ at one revision, only those are sound that outnumber the rest,
+// and are more than a minority of all the configured voters.
+std::optional<int> choose_seed(const Databases& candidates, std::size_t voters);
 
 }  // namespace farsolve::control

@@ -58,7 +58,7 @@ void SeedExchange::complete(pb::Charter& charter) {
 
   databases = candidates_among(databases);
   examine(databases);
-  const auto chosen = choose_seed(candidates_among(databases));
+  const auto chosen = choose_seed(candidates_among(databases), voters_.all.size());
   if (!chosen) return;
   charter.mutable_seed()->set_voter(*chosen);
   charter.mutable_seed()->set_size(databases[*chosen].size());

@@ -4,6 +4,7 @@
 
 #include "control/etcd/sealed_file.hpp"
 #include "control/voter/etcd_process.hpp"
+#include "control/voter/log_tail.hpp"
 #include "core/digest.hpp"
 #include "core/runtime/fiber.hpp"
 #include "core/validation.hpp"
@@ -54,7 +55,6 @@ void VoterFiles::clear_member_folder() const {
       remove_all(root_ / kOld);
       rename(member, root_ / kOld);
     }
-    remove_all(root_ / kOld / kEtcdLog);
     remove_all(member);
   });
 }
@@ -90,6 +90,14 @@ fs::path VoterFiles::fetch_seed(const MemberHost::Start& start) {
 }
 
 void VoterFiles::clear_scratch() { std::ignore = disk_.remove(kScratch); }
+
+std::vector<pb::etcd::Txn> VoterFiles::tail_of_old_log() { return log_tail(disk_, kOld); }
+
+// The log goes first, since its indices mean nothing to the new file.
+void VoterFiles::replace_old_database(const fs::path& scratch) {
+  disk_.remove(kOld / kEtcdLog).value();
+  disk_.rename(scratch.lexically_relative(root_), kOld / kEtcdDatabase).value();
+}
 
 pb::DatabaseFacts VoterFiles::facts_of_old_database() {
   pb::DatabaseFacts facts;

@@ -4,6 +4,7 @@
 
 #include "control/voter/member_host.hpp"
 #include "core/disk/folder_disk.hpp"
+#include "farsolve/etcd.pb.h"
 
 namespace farsolve::control {
 
@@ -11,7 +12,7 @@ namespace farsolve::control {
 // throw Failure.
 //
 //   etcd/          the running member's files, and its charter once it has voted
-//   old-etcd/      the database of the last member that voted, which may seed the next cluster
+//   old-etcd/      the files of the last member that voted, which may seed the next cluster
 //   scratch/       a seed that is being fetched, and a copy of the old database that is being examined
 //   damaged-etcd/  the last few databases that were found damaged
 class VoterFiles {
@@ -33,6 +34,9 @@ class VoterFiles {
   void clear_scratch();
 
   std::filesystem::path old_database() const;
+  std::vector<pb::etcd::Txn> tail_of_old_log();
+  // With a copy that has been given that tail.
+  void replace_old_database(const std::filesystem::path& scratch);
   // Those that take no etcd to find. The size is 0 if there is no database.
   pb::DatabaseFacts facts_of_old_database();
   Buffer read_old_database(Bytes offset, Bytes size);

@@ -42,7 +42,6 @@ def counts(run: Run) -> Json:
         faults=Counter(fault["name"] for fault in run.faults if "skipped" not in fault),
         skipped=Counter(fault["name"] for fault in run.faults if "skipped" in fault),
         all_clears=Counter(f"{f['name']} {f['all_clear']}" for f in run.faults if "all_clear" in f),
-        asked_for_recover=Counter(entry["after"] for entry in run.of_kind("recover")),
         minutes_of_faults=round(max((fault["t1"] for fault in run.faults), default=0) / 60, 1),
         aimed=sum("aimed_at" in fault for fault in run.faults), calls=len(run.calls),
         acknowledged=sum(any(map(acknowledges, job.calls)) for job in jobs),

@@ -126,25 +126,17 @@ class Means:
         return figures["tolerance"] if figures.get("complete") and not figures["unreadable"] else 0
 
     def serves(self) -> bool:
-        """If the cluster has stopped and asks for `recover`, it gets that."""
         view = self.cluster()
-        if view.get("recovering") or "farsolve recover" in (view.get("reason") or ""):
-            began, reply = self.record.now(), self.lab.run("recover", timeout=90)
-            self.record.add(kind="recover", t0=began, t1=self.record.now(), code=reply.code,
-                            after=self.note.get("name"), reason=view.get("reason"), error=reply.stderr[-300:])
-            return False
-        return bool(view.get("quorum"))
+        return bool(view.get("quorum")) and not view.get("recovering")
 
     def settle(self) -> None:
-        """After a fault that may leave the voters' history in doubt."""
+        """After a fault that may have made the voters start anew. That must take no operator."""
         self.heal()
         time.sleep(5)
         self.within(90, lambda: all(self.serves() for _ in range(6)))
 
     def repaired(self) -> bool:
         view = self.cluster()
-        if view.get("recovering"):
-            self.serves()
         return (self.tolerance(view) >= (len(self.workers) - 1) // 2
                 and all(node["live"] for node in view["nodes"])
                 and all(self.lab.run("may-stop", voter, timeout=5).code == 0 for voter in self.voters[:2]))

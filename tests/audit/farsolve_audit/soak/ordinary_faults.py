@@ -131,7 +131,7 @@ class OrdinaryFaults(Means):
             self.wipe(self.random.choice(["ack", "x"]))
 
     def rebuild_voters(self) -> None:
-        """The procedure of docs/control.md, after every voter is lost."""
+        """Every voter's disk is lost, and every worker restarts."""
         self.victims()
         self.aim(self.random.choice(["ack", "x"]), self.voters)
         self.strike("wipe", self.voters)
@@ -139,7 +139,7 @@ class OrdinaryFaults(Means):
         self.strike("kill", self.workers)
         self.heal()
         self.note["rebuilt"] = True
-        self.note["recovered"] = self.within(120, lambda: self.lab.run("recover", timeout=90).code == 0)
+        self.settle()
 
     def cut_submit_heal_wipe(self) -> None:
         site = self.note["site"] = self.unhurt_site()
@@ -179,6 +179,7 @@ class OrdinaryFaults(Means):
         self.destroyed(nodes)
         self.note["rolled_back"] = nodes
         if everything:  # The stale disks come back first, with two sound voters that make them a majority.
+            self.note["rebuilt"] = bool(site)  # None of those five has the latest checkpoints.
             self.lab.heal()
             sound = sorted(set(self.voters) - set(nodes),
                            key=lambda name: (self.nodes[name].site != site, self.random.random()))

@@ -132,7 +132,7 @@ def checkpoint(job: Job, run: Run) -> Alarms:
     for a, b in zip(views, views[1:]):
         back = a["doc"]["checkpoint_step"] > b["doc"]["checkpoint_step"]
         if back and a["t1"] < b["t0"] and a["doc"]["attempts"] == b["doc"]["attempts"]:
-            restarts = [f for f in run.faults if f.get("rebuilt")] + run.of_kind("recover")
+            restarts = [f for f in run.faults if f.get("rebuilt")]
             if not any(f["t0"] < b["t1"] and a["t0"] < f["t1"] for f in restarts):
                 yield "C1", "the checkpoint went back", [a, b]
 

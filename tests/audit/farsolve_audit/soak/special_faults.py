@@ -235,6 +235,7 @@ class SpecialFaults(OrdinaryFaults):
         self.strike("kill", self.nodes)
         self.put_back(copies)
         self.destroyed(short)
+        self.note["rebuilt"] = True
         self.lab.heal()
         self.restart([name for name in self.nodes if name not in late])
         time.sleep(20)
@@ -256,9 +257,6 @@ class SpecialFaults(OrdinaryFaults):
             self.restart(self.voters + empty)
             time.sleep(15)
             self.admin.ask("solve", job, self._system("plain:100:2"), pinned=0, timeout=20)
-        self.heal()
-        self.within(30, lambda: self.cluster().get("recovering"))
-        self.note["recovered"] = self.within(120, lambda: self.lab.run("recover", timeout=90).code == 0)
         self.settle()
 
     # Workers that come and go

@@ -17,7 +17,7 @@ pb::DatabaseFacts database(int cluster, const std::map<std::int64_t, std::uint64
 std::optional<int> seed_among(const std::vector<pb::DatabaseFacts>& all) {
   Databases databases;
   for (const auto& each : all) databases.emplace(int(databases.size()), each);
-  return choose_seed(candidates_among(databases));
+  return choose_seed(candidates_among(databases), 8);
 }
 
 TEST(SeedChoice, IsNoneIfNoDatabaseCanBeRead) { EXPECT_FALSE(seed_among({{}, database(3, {})})); }
@@ -30,7 +30,8 @@ TEST(SeedChoice, PrefersALaterClusterToALongerHistory) {
 
 TEST(SeedChoice, PassesOverTheFreshestIfMoreAgreeAgainstIt) {
   const auto sound = database(1, {{5, 1}}), damaged = database(1, {{5, 8}, {6, 9}, {7, 10}});
-  EXPECT_EQ(seed_among({damaged, damaged, sound, database(1, {{5, 1}, {6, 2}}), sound}), 3);
+  EXPECT_EQ(seed_among({damaged, damaged, sound, database(1, {{5, 1}, {6, 2}}), sound, sound}), 3);
+  EXPECT_FALSE(seed_among({damaged, damaged, damaged, sound, sound}));
 }
 
 TEST(SeedChoice, OldDisksDoNotOutvoteADatabaseThatHasForgottenTheirRevision) {

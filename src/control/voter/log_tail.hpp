@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "core/disk/disk.hpp"
+#include "farsolve/etcd.pb.h"
+
+namespace farsolve::control {
+
+// etcd saves its database every 100 ms, so a member that was killed has its last commits only in its log.
+// Returns, in order, the transactions in the log that the database lacks, up to the first gap or damage. The
+// last may never have been committed, which the log cannot tell. Waits in a fiber, and throws Failure.
+std::vector<pb::etcd::Txn> log_tail(Disk& disk, const std::string& member_folder);
+
+}  // namespace farsolve::control

@@ -1,0 +1,72 @@
+#include "control/voter/old_database.hpp"
+
+#include <fstream>
+
+#include "tests/unit/control/voter/lone_etcd.hpp"
+
+namespace farsolve::control {
+namespace {
+
+class OldDatabases : public LoneEtcd {
+ protected:
+  // Kills etcd as soon as the body has ended.
+  void with_member(const std::filesystem::path& seed, const std::function<void()>& body) {
+    const EtcdProcess process(loop, {.self = voter,
+                                     .folder = files.member_folder(),
+                                     .run_folder = files.run_folder(),
+                                     .members = {voter},
+                                     .token = this_runtime().random(),
+                                     .seed = seed});
+    until([&] { return commit({}).ok(); });
+    body();
+  }
+
+  // Each write holds only if the one before it was made, and made once.
+  Revision write_a_chain() {
+    files.note_vote({});
+    Revision last = commit({.reads = {{KeyRange::only("chain")}}})->single(0).modified;
+    for (int i = 0; i < 20; ++i) last = commit({{{"chain", last}}, {{"chain", "link"}}})->revision;
+    return commit({.puts = {{"unconditional", ""}}})->revision;
+  }
+
+  pb::DatabaseFacts examine() {
+    files.clear_member_folder();
+    return open_in_private(loop, files, voter, {})->examine({});
+  }
+
+  VoterFiles files{folder / "data"};
+};
+
+TEST_F(OldDatabases, HaveTheVeryLastCommitBeforeAKillHoweverOftenTheyAreOpened) {
+  block_on(loop, [&] {
+    for (int round = 0; round < 3; ++round) {
+      Revision last = 0;
+      with_member(round == 0 ? "" : files.old_database(), [&] { last = write_a_chain(); });
+      EXPECT_EQ(last, 1 + 21 * (round + 1));
+      EXPECT_EQ(examine().revision(), last);
+      EXPECT_EQ(examine().revision(), last);
+    }
+  });
+}
+
+TEST_F(OldDatabases, AreNotDisplacedByThatOfAMemberThatNeverVoted) {
+  block_on(loop, [&] {
+    Revision last = 0;
+    with_member({}, [&] { last = write_a_chain(); });
+    files.clear_member_folder();
+    with_member({}, [] {});
+    EXPECT_EQ(examine().revision(), last);
+  });
+}
+
+TEST_F(OldDatabases, ThatAreMissingOrNoiseHaveNoRevision) {
+  block_on(loop, [&] {
+    EXPECT_EQ(examine().revision(), 0);
+    with_member({}, [&] { write_a_chain(); });
+    std::ofstream(files.member_folder() / kEtcdDatabase) << std::string(64 * kKiB, '\xff');
+    EXPECT_EQ(examine().revision(), 0);
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::control
