@@ -21,9 +21,10 @@ groups:
 
       - alert: FarsolveAwaitsRecovery
         expr: max(farsolve_awaiting_recovery) == 1
+        for: 2m
         labels: {severity: page}
         annotations:
-          summary: The voters were rebuilt, and nothing runs until an admin recovers the job table.
+          summary: The voters have started anew, and nothing runs until most workers are back with their disks.
           runbook: docs/runbook.md#farsolveawaitsrecovery
 
       # The cluster has already waited out short silences before it lists a node as down.

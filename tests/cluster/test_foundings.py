@@ -51,13 +51,13 @@ def await_other_cluster(cluster: Cluster, voter: str, old: int) -> None:
     wait_until(lambda: cluster_id(cluster, voter) != old, "a new etcd cluster")
 
 
-@pytest.mark.parametrize("sites", [1, 2, 4])
-def test_jobs_go_on_after_half_of_the_voters_restart_at_once(new_cluster: NewCluster, example: Example,
-                                                             sites: int) -> None:
+@pytest.mark.parametrize("sites, stride", [(1, 2), (2, 2), (4, 2), (4, 1)])
+def test_jobs_go_on_after_half_or_all_of_the_voters_restart_at_once(new_cluster: NewCluster, example: Example,
+                                                                    sites: int, stride: int) -> None:
     cluster = new_cluster(sites=sites, workers=4)
     before, old = member_ids(cluster), cluster_id(cluster)
     with under_load(cluster, example):
-        cluster.restart(*cluster.voters()[::2])
+        cluster.restart(*cluster.voters()[::stride])
         await_other_cluster(cluster, "voter2", old)
         assert replaced(cluster, before) == set(before)
 

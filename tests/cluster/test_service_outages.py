@@ -81,20 +81,25 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
     cluster.finish("unfinished", unfinished)
 
 
-def test_recovery_waits_for_a_missing_worker_until_it_is_given_up(new_cluster: NewCluster,
-                                                                  example: Example) -> None:
+@pytest.mark.parametrize("option", ["--without", "--force"])
+def test_recovery_waits_only_for_more_than_a_minority_until_they_are_given_up(
+        new_cluster: NewCluster, example: Example, option: str) -> None:
     cluster = new_cluster()
     system = example("random", 300)
     before = cluster.solve(system, id="solved")
-    missing = cluster.workers()[-1]
-    cluster.wipe(missing, *cluster.voters())
+    missing = cluster.workers()[1::2]
+    cluster.wipe(*missing[:2], *cluster.voters())
+    cluster.restart(*cluster.voters())
+    assert cluster.watch("solved", lambda job: True) == before
+
+    cluster.kill(*missing)
+    cluster.wipe(*cluster.voters())
     cluster.restart(*cluster.voters())
     wait_until(lambda: bool(cluster.ask("cluster")["recovering"]), "the workers to notice the new voters")
-
     assert cluster.run("recover", timeout=5).code == 3
+    assert cluster.run("status", "solved", timeout=3).code == 3
     assert cluster.ask("cluster")["recovering"]
-    assert cluster.ask("recover", "--without", missing)["jobs"] == ["solved"]
-    assert cluster.ask("recover", "--force")["jobs"] == ["solved"]
+    assert cluster.ask("recover", option, *(missing if option == "--without" else []))["jobs"] == ["solved"]
     assert cluster.finish("solved", system) == before
 
 
