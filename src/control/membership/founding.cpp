@@ -165,21 +165,16 @@ Survey Founder::survey(const Outcome& seen, const Orders& orders) {
   // A pause of a few seconds gets nobody given up.
   survey.answers = ask(roster, asked, pb::ShowStanding(), orders.empty() ? kTimeToAnswer : 4 * kTimeToAnswer);
 
-  std::string knows_most;
-  for (const auto& [name, answer] : survey.answers) {
-    if (!orders.imports.contains(name) && is_later(answer.standing(), survey.latest))
-      knows_most = name, survey.latest = answer.standing();
-  }
   for (const std::string& name : orders.imports) {
     if (!survey.answers.contains(name) || survey.answers.at(name).cluster() != seen.cluster)
       throw Failure(
           error(Code::unavailable, "{} does not answer. Start it, so that it can be imported.", name));
   }
-  if (!knows_most.empty()) {
+  if (const std::string knows_most = best_informed(survey.answers, orders.imports); !knows_most.empty()) {
     pb::ShowStanding request;
     request.set_whole(true);
     const pb::Standing whole = ask(roster, {knows_most}, request, kTimeToSave)[knows_most].standing();
-    if (is_later(survey.latest, whole))
+    if (is_later(survey.answers.at(knows_most).standing(), whole))
       throw Failure(error(Code::unavailable, "{} does not answer", knows_most));
     survey.latest = whole;
   }

@@ -49,6 +49,7 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
     record.set_removed(!is_witness && (was.removed() || record.given_up()));
     record.set_draining(was.draining() && !record.removed());
     if (!plan.cluster_is_new) record.set_joining(!is_known || was.joining() || was.removed());
+    if (is_refused && !was.removed() && !orders.force && !orders.without.contains(name)) plan.absent.insert(name);
     if (!is_witness) continue;
     plan.witnesses.insert(name);
     const pb::Standing& standing = answer->second.standing();
@@ -78,6 +79,24 @@ bool is_later(const pb::Standing& one, const pb::Standing& other) {
   return rank(one) > rank(other);
 }
 
+std::string best_informed(const Answers& answers, const Names& except) {
+  std::map<Ballot, Index> followers;  // by root
+  std::string best;
+  Index most = 0;
+  for (const auto& [name, answer] : answers) {
+    if (except.contains(name) || !has_past(answer.standing())) continue;
+    const Line& line = answer.standing().root().line();
+    const auto follows = [&](const auto& other) {
+      return !except.contains(other.first) && descends_from(line, other.second.standing().joined());
+    };
+    Index& count = followers[last_of(line)];
+    if (count == 0) count = std::ranges::count_if(answers, follows);
+    if (best.empty() || count > most || (count == most && is_later(answer.standing(), answers.at(best).standing())))
+      best = name, most = count;
+  }
+  return best;
+}
+
 bool FoundingPlan::can_promise(const Names& some) const {
   Names counted;
   std::ranges::set_intersection(some, intact, std::inserter(counted, counted.end()));
@@ -89,7 +108,7 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   plan.cluster_is_new = !has_past(survey.latest) && !survey.lists_jobs;
   const Roster earlier = earlier_roster(survey);
   choose_members(survey, orders, earlier, plan);
-  plan.absent = Electorate(plan.roster).all_but(plan.witnesses);
+  plan.absent.merge(Electorate(plan.roster).all_but(plan.witnesses));
 
   // Most workers have their disks, so of a majority one would have a past if the cluster had.
   if (plan.cluster_is_new) {

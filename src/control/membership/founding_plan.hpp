@@ -32,13 +32,17 @@ struct Survey {
 // By its root, and then by its roster.
 bool is_later(const pb::Standing& one, const pb::Standing& other);
 
+// The name of the latest answer, or none if no answer has a past. If disks of several clusters answer, it is
+// of the cluster that most belong to.
+std::string best_informed(const Answers& answers, const Names& except);
+
 struct FoundingPlan {
   bool can_promise(const Names& some) const;
 
   bool cluster_is_new = false;
   Names witnesses;  // are asked for their promises and their records
   Names intact;     // those of them that can have forgotten nothing, for all that is known
-  Names absent;     // and not given up
+  Names absent;     // or there with a stranger's disk, and not given up by an operator
   Roster electors;  // whose promises and acceptances count
   bool needs_all_intact = false;
   Roster roster;  // of the new generation

@@ -146,6 +146,24 @@ TEST_P(LostVoters, AreRestoredOnDisksThatAreWhollyFull) {
   });
 }
 
+TEST_P(LostVoters, AreNotTakenOverByADiskOfAnotherCluster) {
+  cluster.run([&] {
+    for (int i = 0; i < 3; ++i) lose_the_voters();
+    const world::Drive::Snapshot foreign = cluster.world.node("d2").drive().snapshot();
+    each(all, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    each(all, &world::Node::restart);
+    solve();
+    each(all, &world::Node::crash);
+    cluster.world.node("d2").drive().roll_back(foreign);
+    cluster.etcd.rebuild();
+    each(all, &world::Node::restart);
+    EXPECT_TRUE(cluster.result("a1", "job"));
+    sleep_for(kUntilAllIsQuiet);
+    expect_to_be_kept_out({"d2"});
+  });
+}
+
 TEST_P(LostVoters, TheRegistryOutlivesARestartOfEveryWorker) {
   cluster.run([&] {
     solve();
@@ -599,7 +617,7 @@ TEST_P(LostVotersAfterGrowth, NothingThatWasTakenAwayBetweenTheRecoveriesComesBa
     grow_lose_and_force();
     for (const char* user : {"removed", "renewed", "ann"})
       change([&](pb::Accounts& all) { control::remove_user(all, user); });
-    give_token("renewed", "renewed 3");
+    EXPECT_THROW(give_token("renewed", "renewed 3"), Failure);
     revoke("revoked", "revoked 1"), revoke("guessed", "guessed 2");
     change([&](pb::Accounts& all) { control::set_admin(all, "demoted", false); });
     expect_all_back_with_the_newcomers();
@@ -607,7 +625,7 @@ TEST_P(LostVotersAfterGrowth, NothingThatWasTakenAwayBetweenTheRecoveriesComesBa
       for (const char* label : {"ann", "removed 1", "removed 2", "renewed 1", "renewed 2", "revoked 1",
                                 "revoked 2", "guessed 2", "demoted 2"})
         EXPECT_THAT(callers(label), ElementsAre("nobody")) << label;
-      EXPECT_THAT(callers("renewed 3"), ElementsAre("renewed"));
+      EXPECT_THAT(callers("renewed 3"), ElementsAre("nobody"));
       EXPECT_THAT(callers("demoted 1"), ElementsAre("demoted"));
     }
   });
@@ -771,6 +789,24 @@ TEST_P(RewoundVoters, WaitWhileAllWhoKnowBetterAreDownOrWiped) {
     expect_no_service({"a1", "d1"}, "do not know all the jobs");
     each({"a2", "b2"}, &world::Node::restart);
     expect_recovery();
+  });
+}
+
+TEST_P(RewoundVoters, AreNotBelievedWhereTheirCopyOfAJobIsDamaged) {
+  cluster.run([&] {
+    solve();
+    const std::string answer = cluster.result("a1", "job").value();
+    Snapshot copy = cluster.etcd.snapshot();
+    copy.damage(control::kJobs.key("job"), [&](pb::etcd::Entry& entry) {
+      std::string& bytes = GetParam() == 1 ? *entry.mutable_key() : *entry.mutable_value();
+      const std::size_t place = GetParam() == 2   ? bytes.find(sha256(answer))
+                                : GetParam() == 3 ? bytes.rfind(sha256(answer))
+                                                  : bytes.rfind("job");
+      if (place != std::string::npos) bytes[place] ^= 1;
+    });
+    cluster.etcd.roll_back(copy);
+    EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+    EXPECT_EQ(listed()->result_sha256(), sha256(answer));
   });
 }
 
