@@ -109,10 +109,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/recovery:
     post:
-      summary: Rebuilds the job table from the records in the store, after the voters were lost. For admins.
+      summary: Gives up workers that new voters wait for, or takes such workers back. For admins.
       parameters:
-        - {name: without, in: query, description: "Workers not to wait for, separated by commas.", schema: {type: string}}
-        - {name: force, in: query, description: Wait for no worker that is down or unknown., schema: {type: boolean}}
+        - {name: without, in: query, description: "Workers to give up unless they answer, separated by commas.", schema: {type: string}}
+        - {name: import, in: query, description: "Workers to take back with their jobs, separated by commas.", schema: {type: string}}
+        - {name: force, in: query, description: Give up every worker that is down or unknown., schema: {type: boolean}}
       responses:
         "200":
           description: Every record that was found is in the table.
@@ -125,7 +126,7 @@ paths:
                   jobs: {type: array, items: {type: string}, description: The ids that are on record.}
                   conflicts:
                     type: array
-                    description: The ids that are on record with two inputs or two endings. The first is kept, unless the other input took the id after a recovery.
+                    description: The ids that this request found on record with two inputs or two endings. The one that the cluster serves is kept.
                     items:
                       type: object
                       required: [id, kept, overruled]
@@ -1132,7 +1133,7 @@ components:
       properties:
         seen_by: {type: string}
         quorum: {type: boolean}
-        recovering: {type: boolean, description: "The voters were rebuilt or have gone back in time, and wait for POST /v1/recovery."}
+        recovering: {type: boolean, description: "The voters have started anew, and the workers have yet to restore the jobs."}
         reason: {type: string, description: Why no jobs run.}
         coordinator: {type: string}
         sites:

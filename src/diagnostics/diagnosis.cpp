@@ -112,7 +112,7 @@ class Diagnosis {
            "quorum",
            {},
            "Jobs are paused or refused. " + working.error().message,
-           "Bring back the voters that are down, or the links to them. If half are lost for good, "
+           "Bring back the nodes that are down, or the links to them. If half of the workers are lost, "
            "see `farsolve recover`."});
     }
     std::map<std::string, bool> site_answers;

@@ -50,7 +50,7 @@ inline constexpr Folder kCluster{"cluster/"};
 inline constexpr char kAccountsVersionKey[] = "cluster/accounts";  // their version, in decimal
 inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's name
 inline constexpr char kCountedKey[] =
-    "cluster/counted";                                // how many of kWorkers a bookmark follows, in decimal
+    "cluster/counted";                                // how many of kWorkers are confirmed, in decimal
 inline constexpr char kDisksKey[] = "cluster/disks";  // empty; modified with only a disk's figure
 inline constexpr char kGenerationKey[] = "cluster/lineage";          // history.proto's Generation
 inline constexpr char kRegistryKey[] = "cluster/roster";             // empty; modified with kWorkers
