@@ -27,8 +27,8 @@ Roster earlier_roster(const Survey& survey) {
 
 bool is_stranger(const std::string& name, const Survey& survey, const Roster& earlier) {
   const pb::Standing& standing = survey.answers.at(name).standing();
-  return has_past(standing) && ((earlier.contains(name) && earlier.at(name).given_up()) ||
-                                !descends_from(survey.latest.root().line(), standing.joined()));
+  return !is_blank(standing) && ((earlier.contains(name) && earlier.at(name).given_up()) ||
+                                 !descends_from(survey.latest.root().line(), standing.joined()));
 }
 
 // The earlier roster says who is a member, and etcd where each is now.
@@ -49,7 +49,8 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
     record.set_removed(!is_witness && (was.removed() || record.given_up()));
     record.set_draining(was.draining() && !record.removed());
     if (!plan.cluster_is_new) record.set_joining(!is_known || was.joining() || was.removed());
-    if (is_refused && !was.removed() && !orders.force && !orders.without.contains(name)) plan.absent.insert(name);
+    if (is_refused && !was.removed() && !orders.force && !orders.without.contains(name))
+      plan.absent.insert(name);
     if (!is_witness) continue;
     plan.witnesses.insert(name);
     const pb::Standing& standing = answer->second.standing();
@@ -91,7 +92,8 @@ std::string best_informed(const Answers& answers, const Names& except) {
     };
     Index& count = followers[last_of(line)];
     if (count == 0) count = std::ranges::count_if(answers, follows);
-    if (best.empty() || count > most || (count == most && is_later(answer.standing(), answers.at(best).standing())))
+    if (best.empty() || count > most ||
+        (count == most && is_later(answer.standing(), answers.at(best).standing())))
       best = name, most = count;
   }
   return best;

@@ -61,7 +61,7 @@ class Generations {
   Fence fence(bool may_wait);
   void set_fence(const Fence& fence);
   void join(const Entry& entry, ClusterId cluster);
-  bool is_stranger_to(const pb::Root& root);
+  bool is_stranger_to(const pb::Root& root, const Roster& listed);
   void take_root(const pb::Root& root, const pb::Roster& roster);
   void note_roster(Revision at_least);
   void gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster, const Names& live);

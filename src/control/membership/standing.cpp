@@ -61,6 +61,7 @@ pb::Standing& StandingFile::get() {
   const auto bytes = load_sealed_from_own_room(disk_, kStandingFile);
   if (bytes ? !parse_bounded(bytes.value(), standing) : bytes.error().code != Code::not_found) {
     standing.Clear();
+    standing.set_damaged(true);
   } else if (!standing.has_root() && standing.promise() == 0) {
     add_earlier_files(disk_, standing);
   }

@@ -21,6 +21,7 @@ inline Ballot last_of(const Line& line) { return line.empty() ? 0 : *line.rbegin
 // Whether the line has that generation, or had before it was cut short.
 bool descends_from(const Line& line, Ballot generation);
 bool has_past(const pb::Standing& standing);
+inline bool is_blank(const pb::Standing& standing) { return !has_past(standing) && !standing.damaged(); }
 std::uint64_t item_of_worker(const std::string& name);
 
 Roster roster_in(const pb::Roster& saved);
@@ -31,7 +32,7 @@ class StandingFile {
  public:
   explicit StandingFile(Disk& disk) : disk_(disk) {}
 
-  // Reads the disk, once. A damaged file is an empty one. Throws Failure if its format is too new.
+  // Reads the disk, once. A damaged file gives one without a past. Throws Failure if its format is too new.
   pb::Standing& get();
   // Returns once get(), as it was at the call or later, is on disk.
   Status save();
