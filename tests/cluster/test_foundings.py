@@ -51,7 +51,7 @@ def await_other_cluster(cluster: Cluster, voter: str, old: int) -> None:
     wait_until(lambda: cluster_id(cluster, voter) != old, "a new etcd cluster")
 
 
-@pytest.mark.parametrize("sites, stride", [(1, 2), (2, 2), (4, 2), (4, 1)])
+@pytest.mark.parametrize("sites, stride", [(2, 2), (4, 2), (4, 1)])
 def test_jobs_go_on_after_half_or_all_of_the_voters_restart_at_once(new_cluster: NewCluster, example: Example,
                                                                     sites: int, stride: int) -> None:
     cluster = new_cluster(sites=sites, workers=4)
@@ -62,7 +62,7 @@ def test_jobs_go_on_after_half_or_all_of_the_voters_restart_at_once(new_cluster:
         assert replaced(cluster, before) == set(before)
 
 
-@pytest.mark.parametrize("sites", [1, 2, 4])
+@pytest.mark.parametrize("sites", [2, 4])
 def test_after_all_nodes_are_killed_a_job_resumes_from_its_checkpoint(new_cluster: NewCluster,
                                                                       example: Example, sites: int) -> None:
     cluster, system = new_cluster(sites=sites, workers=4), example("random", 600)
@@ -116,6 +116,21 @@ def test_a_new_cluster_begins_with_the_freshest_sound_database(new_cluster: NewC
     assert all(has_sample(cluster, voter, b"all-is-sound") for voter in cluster.voters())
 
 
+def test_the_two_voters_of_a_single_site_keep_their_database_through_each_restart(
+        new_cluster: NewCluster) -> None:
+    """One site takes no jobs."""
+    cluster = new_cluster(sites=1, workers=1)
+    cluster.kill(*cluster.workers())
+    wait_until(lambda: etcdctl(cluster, "voter1", "put", "sample", "all-is-sound"), "the sample")
+    for fault, victim in (("kill", "voter1"), ("wipe", "voter2")):
+        old = cluster_id(cluster)
+        cluster.local(fault, victim)
+        cluster.restart(victim)
+        for voter in cluster.voters():
+            await_other_cluster(cluster, voter, old)
+            assert has_sample(cluster, voter, b"all-is-sound")
+
+
 def test_foundings_that_are_cut_short_lose_no_database(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4)
     logs = [Path(node.log) for node in cluster.nodes("voter")]
@@ -124,7 +139,6 @@ def test_foundings_that_are_cut_short_lose_no_database(new_cluster: NewCluster) 
         return sum(log.read_text().count("found a new etcd cluster") for log in logs)
 
     wait_until(lambda: etcdctl(cluster, "voter1", "put", "sample", "all-is-sound"), "the sample")
-    wait_for_revisions(cluster, "voter1", 5)
     cluster.kill(*cluster.workers())
     for _ in range(4):
         earlier = foundings()

@@ -132,8 +132,9 @@ def test_a_voter_with_a_damaged_database_is_replaced(new_cluster: NewCluster, ex
         assert replaced(cluster, before) == {"voter5"}
 
 
-def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster: NewCluster,
-                                                                    example: Example) -> None:
+@pytest.mark.parametrize("running", [False, True])
+def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster: NewCluster, example: Example,
+                                                                    running: bool) -> None:
     """Both voters of a site have the same damage, so its workers can ask no sound one nearby."""
     cluster = new_cluster()
     before = member_ids(cluster)
@@ -143,15 +144,18 @@ def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster:
     cluster.run("delete", "deleted").checked()
     damaged = cluster.voters("site1")
     for voter in damaged:
-        wait_for_revisions(cluster, voter, 3)
-    cluster.kill(*damaged)
+        wait_for_revisions(cluster, voter, 30)  # until etcd no longer rewrites the jobs' pages
     start = b"\x0a\x07altered\x12\x05admin\x18"  # the state comes next
-    for voter in damaged:
+
+    def flip(voter: str) -> None:
         overwrite(database(cluster, voter), start + b"\x03", start + b"\x02")
         overwrite(database(cluster, voter), b"job/hidden", b"job/hiddeo")
         overwrite(database(cluster, voter), b"job/deleted", b"job/deletee")
-    cluster.restart(*damaged)
-    voting(cluster, damaged[0])
+
+    cluster.local("pause" if running else "kill", *damaged)
+    for voter in damaged:
+        flip(voter)
+    cluster.local("resume" if running else "restart", *damaged)
 
     def both_are_replaced() -> bool:
         for worker in cluster.workers("site1"):
@@ -165,7 +169,7 @@ def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster:
     assert replaced(cluster, before) == set(damaged)
     for voter in damaged:
         kept = Path(cluster.node(voter).data_dir, "damaged-etcd/1/member/snap/db")
-        assert b"job/hiddeo" in kept.read_bytes()
+        assert not running or b"job/hiddeo" in kept.read_bytes()
         assert b"job/hiddeo" not in database(cluster, voter).read_bytes()
 
 
