@@ -112,11 +112,11 @@ void add_user(Invocation& invocation, const Options& options) {
   issue_token(invocation, options, [&](Failover& cluster) {
     const auto earlier = cluster.call({"GET", user_path(options.name)});
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
-    if (earlier && !earlier->at("tokens").empty()) {
+    if (earlier && earlier->value("had_token", true)) {
       throw Failure(
           error(Code::conflict, "there is a user {0} already; try `farsolve token add {0}`", options.name));
     }
-    // Without a token, the user may be left from an attempt that was cut short, or be somebody who has gone.
+    // A user who never had a token is left from an attempt that was cut short.
     if (earlier && earlier->at("admin") && !options.admin.has_value()) {
       throw Failure(error(Code::conflict,
                           "there is an admin {0} already, without a token; add --admin or --no-admin, or try "
@@ -171,8 +171,10 @@ void revoke_token(Invocation& invocation, const Options& options) {
   const auto user = cluster->call({"GET", user_path(options.name)});
   const auto is_it = [&](const Json& token) { return token.at("id") == options.id; };
   if (std::ranges::none_of(user->at("tokens"), is_it)) {
-    // This finishes a revocation that failed halfway, and the first admin's token may be in another node's file.
-    const auto reply = cluster->call({"DELETE", user_path(options.name) + "/tokens/" + client::escape(options.id)});
+    // This finishes a revocation that failed halfway, and the first admin's token may be in another node's
+    // file.
+    const auto reply =
+        cluster->call({"DELETE", user_path(options.name) + "/tokens/" + client::escape(options.id)});
     if (!reply && reply.error().code != Code::not_found && reply.error().code != Code::invalid) reply.value();
     throw Failure(error(Code::not_found, "{} has no token {}", options.name, options.id));
   }

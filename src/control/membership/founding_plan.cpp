@@ -49,6 +49,7 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
     record.set_removed(!is_witness && (was.removed() || record.given_up()));
     record.set_draining(was.draining() && !record.removed());
     if (!plan.cluster_is_new) record.set_joining(!is_known || was.joining() || was.removed());
+    if (is_refused && !was.removed() && !orders.force && !orders.without.contains(name)) plan.absent.insert(name);
     if (!is_witness) continue;
     plan.witnesses.insert(name);
     const pb::Standing& standing = answer->second.standing();
@@ -58,13 +59,15 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
 
 // Before the first job, the planned workers count as soon as they are listed. So a roster from that time may
 // lack some, and all that they have confirmed. A majority of the plan would know of them.
-Status check_none_forgotten(const Survey& survey, const FoundingPlan& plan, const Roster& earlier, Index founders) {
+Status check_none_forgotten(const Survey& survey, const FoundingPlan& plan, const Roster& earlier,
+                            Index founders) {
   if (survey.hints_are_current && survey.lists_jobs) return {};
   founders = std::max(founders, plan_of(survey.listed) / 2 + 1);
   const Index heard = std::ssize(survey.hints_are_current ? plan.witnesses : plan.intact);
   if (std::ssize(earlier) >= 2 * (founders - 1) || heard >= founders) return {};
-  return must_wait(fmt::format("only {} workers are known, {} of them with their disks, and founding_workers is {}",
-                               plan.roster.size(), plan.intact.size(), founders));
+  return must_wait(
+      fmt::format("only {} workers are known, {} of them with their disks, and founding_workers is {}",
+                  plan.roster.size(), plan.intact.size(), founders));
 }
 
 }  // namespace
@@ -74,6 +77,24 @@ bool is_later(const pb::Standing& one, const pb::Standing& other) {
     return std::tuple(last_of(standing.root().line()), standing.roster().revision(), has_past(standing));
   };
   return rank(one) > rank(other);
+}
+
+std::string best_informed(const Answers& answers, const Names& except) {
+  std::map<Ballot, Index> followers;  // by root
+  std::string best;
+  Index most = 0;
+  for (const auto& [name, answer] : answers) {
+    if (except.contains(name) || !has_past(answer.standing())) continue;
+    const Line& line = answer.standing().root().line();
+    const auto follows = [&](const auto& other) {
+      return !except.contains(other.first) && descends_from(line, other.second.standing().joined());
+    };
+    Index& count = followers[last_of(line)];
+    if (count == 0) count = std::ranges::count_if(answers, follows);
+    if (best.empty() || count > most || (count == most && is_later(answer.standing(), answers.at(best).standing())))
+      best = name, most = count;
+  }
+  return best;
 }
 
 bool FoundingPlan::can_promise(const Names& some) const {
@@ -87,7 +108,7 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   plan.cluster_is_new = !has_past(survey.latest) && !survey.lists_jobs;
   const Roster earlier = earlier_roster(survey);
   choose_members(survey, orders, earlier, plan);
-  plan.absent = Electorate(plan.roster).all_but(plan.witnesses);
+  plan.absent.merge(Electorate(plan.roster).all_but(plan.witnesses));
 
   // Most workers have their disks, so of a majority one would have a past if the cluster had.
   if (plan.cluster_is_new) {
@@ -95,7 +116,6 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
       return must_wait("no worker that answers has a past, and fewer than founding_workers do");
     for (const std::string& name : plan.witnesses) plan.electors[name] = plan.roster.at(name);
     plan.intact = plan.witnesses;
-    plan.absent.clear();
     return plan;
   }
 
