@@ -72,6 +72,7 @@ class Restorer {
     read_all_records();
     std::ranges::sort(
         jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
+    inheritance_.etcd.commit({.erasures = {control::KeyRange::only(control::kMatricesAgreeKey)}}).value();
     table_.begin_generation(control::number_of(inheritance_.generation)).value();
     table_.restore_all(std::move(jobs_)).value();
     for_each_index(std::ssize(amendments_), kWidth, [&](Index i) {

@@ -46,4 +46,22 @@ void Faults::wipe_all_workers() {
   keep_down(cluster_.workers(), false);
 }
 
+// A worker may not have joined again when others go for good and the voters start anew. Then no majority has
+// its disks, and the operator has to give those others up.
+void Faults::give_up_the_gone_if_awaited() {
+  const auto is_awaited = [this] {
+    return std::ranges::any_of(cluster_.workers(), [this](const Node* machine) {
+      node::Worker* worker = cluster_.process(*machine);
+      return worker && worker->members().history().awaits_founding() &&
+             !worker->members().history().disk_has_past();
+    });
+  };
+  const auto recover = [gone = fault_budget_.gone()](node::Worker& worker) {
+    return worker.records().recover({gone});
+  };
+  for (sleep_for(kTimeToStart); is_awaited(); sleep_for(Seconds(1))) {
+    if (cluster_.ask(*rng_.pick(cluster_.workers()), recover)) return probe("fault.gone_were_given_up");
+  }
+}
+
 }  // namespace farsolve::simulation

@@ -132,6 +132,8 @@ void Faults::run() {
     underway.spawn([this, &victim, strike = rng_.pick(kinds)] { (this->*strike)(victim); });
   }
   underway.join();
+  if (scenario_.directed_fault == DirectedFault::lost_input && !fault_budget_.gone().empty())
+    give_up_the_gone_if_awaited();
 }
 
 void Faults::on_event(const Event& event) {

@@ -114,6 +114,7 @@ class Faults {
   void keep_restarting(Node& victim);
   void kill_coordinators();
   void wipe_all_workers();
+  void give_up_the_gone_if_awaited();
 
   // The cluster's shape.
   void drain_many();
