@@ -10,7 +10,8 @@ namespace farsolve::control {
 // attempts, and the lower half is random.
 using Ballot = std::uint64_t;
 
-constexpr Index number_of(Ballot ballot) { return Index(ballot >> 32); }
+// Small enough to be a part of revisions and versions, whatever the ballot.
+constexpr Index number_of(Ballot ballot) { return Index(ballot >> 32) % (1 << 22); }
 
 // A key that is named for a ballot. Whoever ends the attempt or the generation changes it.
 struct Fence {

@@ -256,7 +256,7 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
   pb::Root& root = *proposal.mutable_root();
   Line& line = *root.mutable_line() =
       survey.hints_are_current ? generation.line() : survey.latest.root().line();
-  require(last_of(line) < fence.ballot, "a line of generations rises");
+  validate(last_of(line) < fence.ballot, "a line of generations rises");
   if (!plan.cluster_is_new) {
     impose_roster(etcd, plan.roster, orders.imports);
     registry_.read_all();

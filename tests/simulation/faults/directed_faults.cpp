@@ -60,7 +60,7 @@ void Faults::give_up_the_gone_if_awaited() {
     return worker.records().recover({gone});
   };
   for (sleep_for(kTimeToStart); is_awaited(); sleep_for(Seconds(1))) {
-    if (cluster_.ask(*rng_.pick(cluster_.workers()), recover)) return probe("fault.gone_were_given_up");
+    if (cluster_.ask(*rng_.pick(cluster_.workers()), recover)) return note("gone_were_given_up", "");
   }
 }
 
