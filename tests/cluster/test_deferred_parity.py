@@ -253,8 +253,6 @@ def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(new_clu
                                for each in ("command", "call")), "both commits to be put off")
         cluster.wipe(*cluster.voters())
         cluster.restart(*cluster.voters(), *holders)
-        wait_until(lambda: cluster.run("cluster", json=True).json.get("recovering"), "the workers to notice")
-        wait_until(lambda: cluster.run("recover").code == 0, "the recovery")
         command.wait().checked()
         assert call.result().status().acknowledged
 

@@ -96,14 +96,14 @@ def test_voters_that_were_cut_off_move_to_the_cluster_that_was_founded_without_t
 
 def test_a_new_cluster_begins_with_the_freshest_sound_database(new_cluster: NewCluster,
                                                                scratch: Path) -> None:
-    """Four are sound. Two that are fresher have the same damage, one is old, and one is noise."""
+    """Four are sound. Two of the freshest have the same damage, one is old, and one is noise."""
     cluster = new_cluster(workers=4)
     copy_disks(cluster, ["voter3"], scratch)
     wait_until(lambda: etcdctl(cluster, "voter1", "put", "sample", "all-is-sound"), "the sample")
     for voter in cluster.voters():
         wait_until(lambda: b"all-is-sound" in database(cluster, voter).read_bytes(), "it to be on disk")
     wait_for_revisions(cluster, "voter1", 3)
-    cluster.kill(*cluster.voters()[4:])
+    cluster.kill(*cluster.voters()[5:])
     wait_for_revisions(cluster, "voter1", 3)
     cluster.kill(*cluster.voters())
     for voter in ("voter1", "voter2"):

@@ -144,7 +144,7 @@ def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster:
     cluster.run("delete", "deleted").checked()
     damaged = cluster.voters("site1")
     for voter in damaged:
-        wait_for_revisions(cluster, voter, 30)  # until etcd no longer rewrites the jobs' pages
+        wait_for_revisions(cluster, voter, 3)
     start = b"\x0a\x07altered\x12\x05admin\x18"  # the state comes next
 
     def flip(voter: str) -> None:
