@@ -42,7 +42,7 @@ class MemberHost {
   // Returns, for a new seat, an offer without a ticket.
   virtual pb::SeatOffer change(const SeatChange& change) = 0;
 
-  // While no member runs, and one at a time.
+  // One at a time. No member runs from the start of the call until the result is destroyed.
   virtual std::unique_ptr<OldDatabase> open_old_database() = 0;
   // Of that database's file, until the next member has voted for a while.
   virtual Buffer read_old_database(Bytes offset, Bytes size) = 0;

@@ -13,6 +13,8 @@ class SeedExchange {
 
   // This voter's database may be examined only while it is enlisted. Never waits.
   void set_enlisted(bool enlisted);
+  // A caller may have gone on without waiting for it.
+  void await_end_of_examination() { std::ignore = one_examination_.acquire(); }
   // For a caller: adds the number and the seed to a charter that has its founders.
   void complete(pb::Charter& charter);
   // Throws Failure.

@@ -107,6 +107,7 @@ void VoterSupervisor::start_member(const pb::Charter& charter, const std::option
   enter(offer ? News::LEARNING : News::FOUNDING, charter);
   if (offer) own_.set_seat(offer->seat());
   activity_.spawn([this, charter, offer] {
+    seeds_.await_end_of_examination();
     const MemberHost::Start start{
         charter, offer, [&](Bytes offset, Bytes size) { return seeds_.read_seed(charter, offset, size); },
         [&](const MemberHost::Report& report) { note(report); }};

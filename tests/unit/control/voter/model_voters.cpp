@@ -16,6 +16,7 @@ class ModelVoters::Host final : public MemberHost {
   Host(ModelVoters& all, int index) : all_(all), index_(index), voter_(all[index]) {}
 
   void run(const Start& start) override {
+    EXPECT_FALSE(is_opening_) << "the two would share their sockets";
     take_time();
     Cluster& cluster = start.offer ? all_.clusters_.at(start.charter.token()) : found(start);
     const std::uint64_t seat = start.offer ? start.offer->seat() : cluster.first_seat + index_;
@@ -50,7 +51,9 @@ class ModelVoters::Host final : public MemberHost {
       pb::DatabaseFacts facts;
     };
     EXPECT_FALSE(voter_.cluster) << "V4";
+    is_opening_ = true;
     take_time();
+    is_opening_ = false;
     auto opened = std::make_unique<Opened>();
     old_file_ = file_of(opened->facts = voter_.disk);
     opened->facts.set_size(std::ssize(old_file_));
@@ -93,6 +96,7 @@ class ModelVoters::Host final : public MemberHost {
   ModelVoters& all_;
   const int index_;
   Voter& voter_;
+  bool is_opening_ = false;
   std::string old_file_ = file_of(voter_.disk);
 };
 
