@@ -145,6 +145,7 @@ void SavedBatches::save_if_due(const Buffer& rows) {
 }
 
 Status SavedBatches::save(const Solved& batch, const Buffer& rows) {
+  const Instant began = now();
   const std::string trailer =
       subject_ + encode(RefinedBatch{batch.findings, {}, batch.checksum_change}).message.SerializeAsString();
   const Bytes width = batch.rhs_range.count * entry_bytes_;
@@ -165,7 +166,7 @@ Status SavedBatches::save(const Solved& batch, const Buffer& rows) {
   saved.set_count(batch.rhs_range.count);
   saved.set_size(blob.size());
   *saved.mutable_digests() = blob.digests();
-  saved.set_work_s(float(batch.work.count()));
+  saved.set_work_s(float(Seconds(batch.work + (now() - began)).count()));  // saving it is repeated too
   return {};
 }
 
