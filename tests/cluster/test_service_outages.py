@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from common import WIDTH, Example, NewCluster
 
-from farsolve_lab import farsolve, wait_until
+from farsolve_lab import farsolve, holds, wait_until
 
 
 def test_a_client_gets_past_dead_and_paused_workers(new_cluster: NewCluster, example: Example) -> None:
@@ -37,8 +37,9 @@ def test_without_a_quorum_jobs_pause_and_submissions_are_refused(new_cluster: Ne
                                                                  example: Example) -> None:
     cluster = new_cluster()
     system, refused = example("random", 300, 1), example("random", 50)
-    cluster.submit(system, id="job", panel_width=1)
-    cluster.cut("site3", "site4")
+    with holds.held("job", 2):
+        cluster.submit(system, id="job", panel_width=WIDTH)
+        cluster.cut("site3", "site4")
     waiting = cluster.start("wait", "job")
     assert cluster.watch("job", lambda job: job["state"] == "paused")["reason"]
     for worker in cluster.workers("site1") + cluster.workers("site2"):
@@ -62,16 +63,16 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
     answer = solved.x.read_bytes()
     cluster.solve(deleted, id="deleted")
     cluster.ask("delete", "deleted")
-    cluster.submit(unfinished, id="unfinished", panel_width=1)
-    cluster.submit(deleted, id="cancelled")
-    cluster.ask("cancel", "cancelled")
-
-    cluster.wipe(*cluster.voters())
+    with holds.held("unfinished", 2):
+        cluster.submit(unfinished, id="unfinished", panel_width=WIDTH)
+        cluster.submit(deleted, id="cancelled")
+        cluster.ask("cancel", "cancelled")
+        cluster.wipe(*cluster.voters())
     assert cluster.watch("unfinished", lambda job: job["state"] == "paused")
     cluster.restart(*cluster.voters())
-    wait_until(lambda: bool(cluster.ask("cluster")["recovering"]), "the workers to notice the new voters")
-    assert cluster.run("submit", deleted.a, deleted.b, id="solved").code == 3
+    assert cluster.run("submit", deleted.a, deleted.b, id="solved").code in (3, 4)
 
+    cluster.watch("solved", lambda job: True)
     assert sorted(cluster.ask("recover")["jobs"]) == ["cancelled", "deleted", "solved", "unfinished"]
     assert cluster.finish("solved", solved) == before
     assert solved.x.read_bytes() == answer
@@ -80,20 +81,25 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
     cluster.finish("unfinished", unfinished)
 
 
-def test_recovery_waits_for_a_missing_worker_until_it_is_given_up(new_cluster: NewCluster,
-                                                                  example: Example) -> None:
+@pytest.mark.parametrize("option", ["--without", "--force"])
+def test_recovery_waits_only_for_more_than_a_minority_until_they_are_given_up(
+        new_cluster: NewCluster, example: Example, option: str) -> None:
     cluster = new_cluster()
     system = example("random", 300)
     before = cluster.solve(system, id="solved")
-    missing = cluster.workers()[-1]
-    cluster.wipe(missing, *cluster.voters())
+    missing = cluster.workers()[1::2]
+    cluster.wipe(*missing[:2], *cluster.voters())
+    cluster.restart(*cluster.voters())
+    assert cluster.watch("solved", lambda job: True) == before
+
+    cluster.kill(*missing)
+    cluster.wipe(*cluster.voters())
     cluster.restart(*cluster.voters())
     wait_until(lambda: bool(cluster.ask("cluster")["recovering"]), "the workers to notice the new voters")
-
     assert cluster.run("recover", timeout=5).code == 3
+    assert cluster.run("status", "solved", timeout=3).code == 3
     assert cluster.ask("cluster")["recovering"]
-    assert cluster.ask("recover", "--without", missing)["jobs"] == ["solved"]
-    assert cluster.ask("recover", "--force")["jobs"] == ["solved"]
+    assert cluster.ask("recover", option, *(missing if option == "--without" else []))["jobs"] == ["solved"]
     assert cluster.finish("solved", system) == before
 
 

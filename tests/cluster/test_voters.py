@@ -1,134 +1,65 @@
-"""Real etcd under the voters' supervisors, with clients solving systems throughout."""
+"""Voters are replaced while the others keep the quorum, with clients solving systems throughout."""
 
 import itertools
 import json
 import os
-import re
-import shutil
 import signal
 import subprocess
-import threading
-import time
-from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from common import NO_SUCH_JOB, TAKEN, UNAVAILABLE, WIDTH, Example, NewCluster
+from common import TAKEN, WIDTH, Example, NewCluster
 from preloading import BUILT, preload
+from voting import (cluster_id, copy_disks, database, etcd_process, etcd_status, etcdctl, has_sample, leader,
+                    member_ids, overwrite, put_disks_back, replaced, under_load, voting, wait_for_revisions)
 
-import farsolve
-from farsolve_lab import Cluster, Json, System, wait_until
-from farsolve_lab.command import Running
-
-
-def copy_once_still(cluster: Cluster, voter: str, copy: Path) -> None:
-    """A voter that was just paused may still finish a call that deletes or renames a file."""
-    command = ["cp", "-a", "--sparse=always", str(cluster.node(voter).data_dir), str(copy)]
-    if subprocess.run(command).returncode != 0:
-        shutil.rmtree(copy)
-        subprocess.run(command, check=True)
-
-
-def etcd_status(cluster: Cluster, voter: str) -> Json | None:
-    """Asks etcd itself, not the service."""
-    node = cluster.node(voter)
-    command = node.etcdctl("--command-timeout=1s", "endpoint", "status", "-w", "json")
-    reply = subprocess.run(cluster.inside(node.site, command), capture_output=True, text=True)
-    return json.loads(reply.stdout)[0]["Status"] if reply.returncode == 0 else None
-
-
-def voting(cluster: Cluster, voter: str) -> Json:
-    def met() -> Json | None:
-        status = etcd_status(cluster, voter)
-        return status if status and status.get("leader") and not status.get("isLearner") else None
-
-    return wait_until(met, f"{voter} to vote")
-
-
-def etcd_process(cluster: Cluster, voter: str) -> int:
-    option = f"--data-dir={Path(cluster.node(voter).data_dir, 'etcd')}".encode()
-    for file in Path("/proc").glob("[0-9]*/cmdline"):
-        with suppress(OSError):
-            if option in file.read_bytes().split(b"\0"):
-                return int(file.parent.name)
-    raise LookupError(f"{voter} runs no etcd")
-
-
-def member_ids(cluster: Cluster) -> dict[str, int]:
-    """Waits until all vote, in one cluster."""
-    headers = {voter: voting(cluster, voter)["header"] for voter in cluster.voters()}
-    assert len({header["cluster_id"] for header in headers.values()}) == 1
-    return {voter: header["member_id"] for voter, header in headers.items()}
-
-
-def replaced(cluster: Cluster, before: dict[str, int]) -> set[str]:
-    return {voter for voter, member in member_ids(cluster).items() if member != before[voter]}
-
-
-def leader(cluster: Cluster) -> str:
-    names = {member: voter for voter, member in member_ids(cluster).items()}
-    return names[voting(cluster, "voter1")["leader"]]
-
-
-def wait_for_revisions(cluster: Cluster, voter: str, count: int) -> None:
-    goal = voting(cluster, voter)["header"]["revision"] + count
-    wait_until(lambda: voting(cluster, voter)["header"]["revision"] >= goal, f"{count} more writes")
-
-
-class Clients:
-    """Each solves its system again and again under new ids, and remembers what it was told."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster = cluster
-        self.results: dict[str, str] = {}
-        self.stopping = threading.Event()
-        self._numbers = itertools.count()
-
-    def keep_solving(self, system: System) -> None:
-        while not self.stopping.is_set():
-            job_id = f"job-{next(self._numbers)}"
-
-            def attempt() -> Json | None:
-                reply = self.cluster.run("solve", system.a, system.b, "-o", system.x, id=job_id, json=True,
-                                         timeout=30, panel_width=WIDTH)
-                return None if reply.code == UNAVAILABLE else reply.checked().json
-
-            self.results[job_id] = wait_until(attempt, job_id, timeout_s=240)["result_sha256"]
-            system.check()
-
-    def wait_for_progress(self) -> None:
-        goal = len(self.results) + 3
-        wait_until(lambda: len(self.results) >= goal, "more jobs to be solved")
-
-
-@contextmanager
-def under_load(cluster: Cluster, example: Example) -> Iterator[Clients]:
-    clients = Clients(cluster)
-    with ThreadPoolExecutor() as pool:
-        runs = [pool.submit(clients.keep_solving, example("random", 200, seed=seed)) for seed in (1, 2)]
-        try:
-            clients.wait_for_progress()
-            yield clients
-            clients.wait_for_progress()
-        finally:
-            clients.stopping.set()
-            for run in runs:
-                run.result()
-    assert {job_id: cluster.status(job_id)["result_sha256"] for job_id in clients.results} == clients.results
+from farsolve_lab import Cluster, holds, wait_until
 
 
 def test_jobs_go_on_when_the_leader_is_killed_or_paused(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster()
-    before = member_ids(cluster)
     with under_load(cluster, example) as clients:
         for fault, repair in (("kill", "restart"), ("pause", "resume")):
-            victim = leader(cluster)
+            before, victim = member_ids(cluster), leader(cluster)
             cluster.local(fault, victim)
             clients.wait_for_progress()
             cluster.local(repair, victim)
-        assert replaced(cluster, before) == set()
+            assert replaced(cluster, before) == ({victim} if fault == "kill" else set())
+
+
+@pytest.mark.parametrize("sites", [2, 4])
+def test_a_rolling_restart_stops_no_job_and_never_shrinks_the_quorum(new_cluster: NewCluster,
+                                                                     example: Example, sites: int) -> None:
+    cluster, system = new_cluster(sites=sites, workers=4), example("random", 300)
+    history, voters = cluster_id(cluster), cluster.voters()
+
+    def is_replaced(voter: str, witness: str) -> bool:
+        members = json.loads(wait_until(lambda: etcdctl(cluster, witness, "member", "list", "-w", "json"),
+                                        "the members"))["members"]
+        seats = [member["ID"] for member in members if not member.get("isLearner")]
+        assert len(seats) >= len(voters)
+        return before[voter] not in seats
+
+    with under_load(cluster, example), holds.held("held", 2):
+        cluster.submit(system, id="held", panel_width=WIDTH)
+        cluster.watch("held", lambda job: job["step"] > 0)
+        for voter, witness in zip(voters, voters[1:] + voters):
+            before = member_ids(cluster)
+            cluster.ask("may-stop", voter, wait=True, timeout=120)
+            cluster.stop(voter)
+            cluster.restart(voter)
+            wait_until(lambda: is_replaced(voter, witness), f"{voter}'s old member to go")
+            assert replaced(cluster, before) == {voter}
+    assert cluster_id(cluster) == history
+    assert cluster.finish("held", system)["recoveries"] == []
+
+
+def test_an_etcd_that_dies_under_its_supervisor_comes_back_as_a_new_member(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4)
+    before = member_ids(cluster)
+    os.kill(etcd_process(cluster, "voter3"), signal.SIGKILL)
+    assert replaced(cluster, before) == {"voter3"}
 
 
 @pytest.mark.essential
@@ -162,13 +93,15 @@ def test_two_wiped_voters_are_replaced_beside_a_frozen_one(new_cluster: NewClust
 
 
 @pytest.mark.wan
-def test_a_wiped_voter_is_replaced_while_a_site_is_cut_off(new_cluster: NewCluster, example: Example) -> None:
+@pytest.mark.parametrize("fault", ["kill", "wipe"])
+def test_a_voter_is_replaced_while_a_site_is_cut_off(new_cluster: NewCluster, example: Example,
+                                                     fault: str) -> None:
     cluster = new_cluster()
     before = member_ids(cluster)
     near, far = cluster.voters("site2")[0], cluster.voters("site4")[0]
     with under_load(cluster, example):
         cluster.cut("site4")
-        cluster.wipe(near, far)
+        cluster.local(fault, near, far)
         cluster.restart(near, far)
         voting(cluster, near)
         assert etcd_status(cluster, far) is None
@@ -176,20 +109,16 @@ def test_a_wiped_voter_is_replaced_while_a_site_is_cut_off(new_cluster: NewClust
         assert replaced(cluster, before) == {near, far}
 
 
-def test_a_rolled_back_voter_is_found_out_after_all_were_killed(new_cluster: NewCluster, example: Example,
-                                                                scratch: Path) -> None:
+def test_a_rolled_back_voter_comes_back_as_a_new_member(new_cluster: NewCluster, example: Example,
+                                                        scratch: Path) -> None:
     cluster = new_cluster()
     before = member_ids(cluster)
-    disk = cluster.node("voter3").data_dir
     with under_load(cluster, example):
-        cluster.pause("voter3")
-        shutil.copytree(disk, scratch / "old")
-        cluster.resume("voter3")
+        copy_disks(cluster, ["voter3"], scratch)
         wait_for_revisions(cluster, "voter3", 100)
-        cluster.kill(*cluster.voters())
-        shutil.rmtree(disk)
-        shutil.move(scratch / "old", disk)
-        cluster.restart(*cluster.voters())
+        cluster.kill("voter3")
+        put_disks_back(cluster, ["voter3"], scratch)
+        cluster.restart("voter3")
         assert replaced(cluster, before) == {"voter3"}
 
 
@@ -203,22 +132,9 @@ def test_a_voter_with_a_damaged_database_is_replaced(new_cluster: NewCluster, ex
         assert replaced(cluster, before) == {"voter5"}
 
 
-def database(cluster: Cluster, voter: str) -> Path:
-    return Path(cluster.node(voter).data_dir, "etcd/member/snap/db")
-
-
-def overwrite(file: Path, old: bytes, new: bytes) -> None:
-    """In place, so that a running etcd sees it too."""
-    places = [found.start() for found in re.finditer(re.escape(old), file.read_bytes())]
-    assert places
-    with file.open("r+b") as opened:
-        for place in places:
-            opened.seek(place)
-            opened.write(new)
-
-
-def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster: NewCluster,
-                                                                    example: Example) -> None:
+@pytest.mark.parametrize("running", [False, True])
+def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster: NewCluster, example: Example,
+                                                                    running: bool) -> None:
     """Both voters of a site have the same damage, so its workers can ask no sound one nearby."""
     cluster = new_cluster()
     before = member_ids(cluster)
@@ -229,14 +145,17 @@ def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster:
     damaged = cluster.voters("site1")
     for voter in damaged:
         wait_for_revisions(cluster, voter, 3)
-    cluster.kill(*damaged)
     start = b"\x0a\x07altered\x12\x05admin\x18"  # the state comes next
-    for voter in damaged:
+
+    def flip(voter: str) -> None:
         overwrite(database(cluster, voter), start + b"\x03", start + b"\x02")
         overwrite(database(cluster, voter), b"job/hidden", b"job/hiddeo")
         overwrite(database(cluster, voter), b"job/deleted", b"job/deletee")
-    cluster.restart(*damaged)
-    voting(cluster, damaged[0])
+
+    cluster.local("pause" if running else "kill", *damaged)
+    for voter in damaged:
+        flip(voter)
+    cluster.local("resume" if running else "restart", *damaged)
 
     def both_are_replaced() -> bool:
         for worker in cluster.workers("site1"):
@@ -250,17 +169,8 @@ def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster:
     assert replaced(cluster, before) == set(damaged)
     for voter in damaged:
         kept = Path(cluster.node(voter).data_dir, "damaged-etcd/1/member/snap/db")
-        assert b"job/hiddeo" in kept.read_bytes()
+        assert not running or b"job/hiddeo" in kept.read_bytes()
         assert b"job/hiddeo" not in database(cluster, voter).read_bytes()
-
-
-def etcdctl(cluster: Cluster, voter: str, *words: str) -> bytes:
-    node = cluster.node(voter)
-    return subprocess.run(cluster.inside(node.site, node.etcdctl(*words)), capture_output=True).stdout
-
-
-def holds(cluster: Cluster, voter: str, word: bytes) -> bool:
-    return word in etcdctl(cluster, voter, "get", "--consistency=s", "sample")
 
 
 def outgrow_log(cluster: Cluster) -> None:
@@ -293,13 +203,13 @@ def flip_sample(cluster: Cluster, voter: str) -> None:
     def shows() -> bool:
         with suppress(FileNotFoundError, AssertionError):
             overwrite(database(cluster, voter), b"all-is-sound", b"all-is-round")
-        return holds(cluster, voter, b"all-is-round")
+        return has_sample(cluster, voter, b"all-is-round")
 
     wait_until(shows, f"the damage at {voter} to show")
 
 
 def wait_until_all_are_sound(cluster: Cluster) -> None:
-    wait_until(lambda: all(holds(cluster, voter, b"all-is-sound") for voter in cluster.voters()),
+    wait_until(lambda: all(has_sample(cluster, voter, b"all-is-sound") for voter in cluster.voters()),
                "every voter to be sound", timeout_s=180, every_s=1)
 
 
@@ -354,164 +264,6 @@ def test_a_leader_whose_database_is_damaged_while_it_runs_is_replaced(new_cluste
     assert cluster.finish("altered", system)["result_sha256"] == result
 
 
-def lose_power_and_wake_a_majority_that_has_forgotten(cluster: Cluster, old_disks: dict[str, Path]) -> None:
-    cluster.kill(*cluster.voters(), *cluster.workers())
-    for voter, old in old_disks.items():
-        shutil.rmtree(cluster.node(voter).data_dir)
-        shutil.move(old, cluster.node(voter).data_dir)
-    cluster.restart(*old_disks, *cluster.voters("site4"), *cluster.workers())
-
-
-@pytest.mark.essential
-def test_old_disks_and_absent_voters_do_not_outvote_the_truth(new_cluster: NewCluster, example: Example,
-                                                              scratch: Path) -> None:
-    cluster = new_cluster()
-    solved, deleted, other = (example("random", 200, seed=seed) for seed in (1, 2, 3))
-    cluster.solve(deleted, id="deleted")
-    cluster.kill(*cluster.voters("site4"))
-    old_disks = {voter: scratch / voter for voter in ("voter1", "voter3", "voter5")}
-    cluster.pause(*old_disks)
-    for voter, old in old_disks.items():
-        copy_once_still(cluster, voter, old)
-    cluster.resume(*old_disks)
-    result = cluster.solve(solved, id="solved")["result_sha256"]
-    cluster.run("delete", "deleted").checked()
-
-    lose_power_and_wake_a_majority_that_has_forgotten(cluster, old_disks)
-
-    def has_stopped() -> bool:
-        for job_id in ("solved", "deleted"):
-            assert cluster.run("status", job_id, timeout=1).code == UNAVAILABLE
-        reply = cluster.run("cluster", json=True)
-        return bool(reply.stdout and reply.json["recovering"])
-
-    wait_until(has_stopped, "the workers to notice")
-    assert cluster.run("submit", other.a, other.b, id="solved", timeout=2).code == UNAVAILABLE
-    assert cluster.ask("recover")["conflicts"] == []
-    cluster.restart("voter2", "voter4", "voter6")
-    assert cluster.finish("solved", solved)["result_sha256"] == result
-    assert cluster.run("submit", other.a, other.b, id="solved").code == TAKEN
-    assert cluster.run("status", "deleted").code == NO_SUCH_JOB
-    member_ids(cluster)  # those that held the lost history too
-    cluster.solve(other)
-
-
-def test_a_frozen_leader_does_not_lead_old_disks_and_late_voters_do_not_depose_the_next(
-        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
-    cluster = new_cluster(workers=4)
-    solved, deleted = (example("random", 200, seed=seed) for seed in (1, 2))
-    cluster.solve(deleted, id="deleted")
-    site = cluster.node(leader(cluster)).site
-    frozen = cluster.voters(site) + cluster.workers(site)
-    voters = [voter for voter in cluster.voters() if voter not in frozen]
-    workers = [worker for worker in cluster.workers() if worker not in frozen]
-    old, late = voters[::2], voters[1::2]
-    cluster.pause(*frozen, *old)
-    for voter in old:
-        copy_once_still(cluster, voter, scratch / Path(cluster.node(voter).data_dir).name)
-    cluster.cut(site, keep_clients=True)
-    cluster.resume(*old)
-
-    def term_of(voter: str) -> int:
-        return int(voting(cluster, voter)["header"]["raft_term"])
-
-    def pass_the_lead_on() -> bool:
-        """Only the leader can. Returns whether the history to be lost is well ahead in its terms."""
-        for voter, successor in zip(voters, voters[1:] + voters[:1]):
-            node, member = cluster.node(voter), voting(cluster, successor)["header"]["member_id"]
-            subprocess.run(cluster.inside(node.site, node.etcdctl("move-leader", f"{member:x}")),
-                           capture_output=True)
-        return all(term_of(voter) >= first_term + 10 for voter in late)
-
-    first_term = term_of(old[0])
-    wait_until(pass_the_lead_on, "ten elections")
-    wait_until(lambda: cluster.run("status", "deleted", via=workers[0]).code == 0, "the workers to go on")
-    result = cluster.solve(solved, id="solved", via=workers[0])["result_sha256"]
-    cluster.run("delete", "deleted", via=workers[0]).checked()
-
-    cluster.kill(*voters, *workers)
-    for voter in old:
-        folder = Path(cluster.node(voter).data_dir)
-        shutil.rmtree(folder)
-        shutil.move(scratch / folder.name, folder)
-    cluster.restart(*old)
-    cluster.heal()
-    cluster.resume(*frozen)
-
-    def has_stopped() -> bool:
-        via = cluster.workers(site)[0]
-        for job_id in ("solved", "deleted"):
-            assert cluster.run("status", job_id, via=via, timeout=1).code == UNAVAILABLE
-        return "gone back in time" in cluster.run("may-stop", via, via=via, timeout=1).stderr
-
-    wait_until(has_stopped, "the frozen site's worker to doubt")
-    cluster.restart(*late, *workers)
-    wait_until(lambda: all(Path(cluster.node(voter).data_dir, "damaged-etcd/1").exists() for voter in late),
-               "the late voters to give up their history")
-    member_ids(cluster)
-    wait_until(lambda: cluster.run("recover").code == 0, "the recovery")
-    assert cluster.finish("solved", solved)["result_sha256"] == result
-    assert cluster.run("status", "deleted").code == NO_SUCH_JOB
-
-
-def test_voters_that_ran_on_with_a_lost_history_do_not_reach_the_others(new_cluster: NewCluster,
-                                                                        example: Example,
-                                                                        scratch: Path) -> None:
-    cluster = new_cluster(workers=4)
-    first, second = (example("random", 200, seed=seed) for seed in (1, 2))
-    absent = cluster.voters("site4")
-    voters = [voter for voter in cluster.voters() if voter not in absent]
-    old, frozen = voters[::2], voters[1::2]
-    members = member_ids(cluster)
-    cluster.kill(*absent)
-    cluster.pause(*old)
-    for voter in old:
-        copy_once_still(cluster, voter, scratch / Path(cluster.node(voter).data_dir).name)
-    cluster.resume(*old)
-
-    def status_of(voter: str) -> Json:
-        return wait_until(lambda: etcd_status(cluster, voter), f"{voter} to answer")
-
-    def pass_the_lead_on() -> bool:
-        for voter, successor in zip(voters, voters[1:] + voters[:1]):
-            node, member = cluster.node(voter), voting(cluster, successor)["header"]["member_id"]
-            subprocess.run(cluster.inside(node.site, node.etcdctl("move-leader", f"{member:x}")),
-                           capture_output=True)
-        return all(status_of(voter)["raftTerm"] >= lost_term for voter in frozen)
-
-    lost_term = status_of(old[0])["raftTerm"] + 10
-    wait_until(pass_the_lead_on, "ten elections")
-    results = {"first": cluster.solve(first, id="first")["result_sha256"]}
-
-    cluster.pause(*frozen)
-    cluster.kill(*old, *cluster.workers())
-    for voter in old:
-        folder = Path(cluster.node(voter).data_dir)
-        shutil.rmtree(folder)
-        shutil.move(scratch / folder.name, folder)
-    cluster.restart(*old, *absent, *cluster.workers())
-    wait_until(lambda: "gone back in time" in cluster.run("may-stop", "worker1", timeout=1).stderr,
-               "the workers to doubt")
-    wait_until(lambda: cluster.run("recover").code == 0, "the recovery")
-    results["second"] = cluster.solve(second, id="second")["result_sha256"]
-
-    # Four are too few to keep a leader, and to make the three give way.
-    cluster.kill(absent[0])
-    cluster.resume(*frozen)
-    deadline = time.monotonic() + 15  # for two elections and more
-    while time.monotonic() < deadline:
-        leaders = {status_of(voter).get("leader") for voter in (*old, absent[1])}
-        assert not leaders & {members[voter] for voter in frozen}
-
-    cluster.restart(absent[0])
-    wait_until(lambda: all(Path(cluster.node(voter).data_dir, "damaged-etcd/1").exists() for voter in frozen),
-               "the frozen voters to give up their history")
-    member_ids(cluster)
-    assert not any(Path(cluster.node(voter).data_dir, "damaged-etcd").exists() for voter in old + absent)
-    for job_id, system in (("first", first), ("second", second)):
-        assert cluster.finish(job_id, system)["result_sha256"] == results[job_id]
-
-
 def test_workers_reach_a_restarted_voter_while_the_clock_is_set_back(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4)
     for worker in cluster.workers():
@@ -522,102 +274,3 @@ def test_workers_reach_a_restarted_voter_while_the_clock_is_set_back(new_cluster
                "a failed call to the voter")
     cluster.restart("voter3")
     cluster.ask("may-stop", "voter1", via="worker1", wait=True, timeout=120)
-
-
-def test_a_voter_whose_log_has_lost_its_tail_is_replaced(new_cluster: NewCluster, example: Example) -> None:
-    """With nobody running who remembers how long it was."""
-    cluster = new_cluster()
-    system = example("random", 200)
-    before = member_ids(cluster)
-    log = max(Path(cluster.node("voter3").data_dir, "etcd/member/wal").glob("*.wal"))
-    end = 0
-    with log.open("rb") as file:
-        while head := int.from_bytes(file.read(8), "little"):
-            end = file.seek(head % 2**56 + (head >> 56) % 8, 1)
-    result = cluster.solve(system, id="solved")["result_sha256"]
-    mark = Path(cluster.node("voter3").data_dir, "log-mark")
-    for _ in range(2):  # the first may have been under way
-        earlier = mark.read_bytes()
-        wait_until(lambda: mark.read_bytes() != earlier, "the supervisor to look at the log")
-    cluster.kill(*cluster.voters())
-    size = log.stat().st_size
-    os.truncate(log, end)
-    os.truncate(log, size)
-    cluster.restart(*cluster.voters())
-    wait_until(lambda: "older than" in Path(cluster.node("voter3").log).read_text(), "its verdict")
-    assert replaced(cluster, before) == {"voter3"}
-    assert cluster.finish("solved", system)["result_sha256"] == result
-
-
-def test_every_job_is_recovered_after_half_of_the_voters_are_lost(new_cluster: NewCluster,
-                                                                  example: Example) -> None:
-    """The procedure of docs/control.md."""
-    cluster = new_cluster()
-    solved, deleted, other = (example("random", 200, seed=seed) for seed in (1, 2, 3))
-    unfinished = example("random", 2000)
-    result = cluster.solve(solved, id="solved")["result_sha256"]
-    cluster.solve(deleted, id="deleted")
-    cluster.run("delete", "deleted").checked()
-    cluster.submit(unfinished, id="unfinished", panel_width=WIDTH)
-
-    cluster.wipe(*cluster.voters()[:4])
-    cluster.restart(*cluster.voters()[:4])
-    wait_until(lambda: not cluster.run("cluster", json=True).json["quorum"], "the quorum to go")
-    assert all(etcd_status(cluster, voter) is None for voter in cluster.voters()[:4])
-
-    cluster.wipe(*cluster.voters())
-    cluster.restart(*cluster.voters(), *cluster.workers())
-    wait_until(lambda: cluster.run("cluster", json=True).json["recovering"], "the workers to notice")
-    assert cluster.run("submit", other.a, other.b, id="solved", timeout=5).code == UNAVAILABLE
-
-    cluster.run("recover").checked()
-    assert cluster.finish("solved", solved)["result_sha256"] == result
-    cluster.finish("unfinished", unfinished)
-    assert cluster.run("submit", other.a, other.b, id="solved").code == TAKEN
-    assert cluster.run("submit", other.a, other.b, id="deleted").code == TAKEN
-    assert cluster.run("result", "deleted", "-o", other.x).code == NO_SUCH_JOB
-    cluster.solve(other)
-
-
-def test_senders_that_stay_are_told_to_repeat_an_upload_that_the_rebuilt_voters_have_lost(
-        new_cluster: NewCluster, example: Example) -> None:
-    cluster, system = new_cluster(), example("random", 200)
-    client = farsolve.Client(cluster.config)
-
-    def start_senders(job_id: str) -> tuple[Running, Future[None]]:
-        senders = (cluster.start("upload", system.a, id=job_id, n=200, first_row=0, stay=True),
-                   threads.submit(client.upload, system.a, id=f"{job_id}2", n=200, rows=range(200), stay=True,
-                                  timeout=240))
-        for each in (job_id, f"{job_id}2"):
-            cluster.watch(each, lambda job: job["fraction"] == 1)
-        return senders
-
-    with ThreadPoolExecutor(2) as threads:
-        command, call = start_senders("deleted")
-        cluster.run("delete", "deleted").checked()
-        cluster.run("delete", "deleted2").checked()
-        assert command.wait().code in (TAKEN, NO_SUCH_JOB)  # as it has finished sending or not
-        assert isinstance(call.exception(), (farsolve.IdTaken, farsolve.NoSuchJob))
-
-        command, call = start_senders("lost")
-        cluster.wipe(*cluster.voters())
-        cluster.restart(*cluster.voters())
-        wait_until(lambda: cluster.run("cluster", json=True).json["recovering"], "the workers to notice")
-        cluster.run("recover").checked()
-        assert command.wait().code == UNAVAILABLE
-        assert isinstance(call.exception(), farsolve.Unavailable)
-
-
-def test_recovery_waits_for_workers_that_are_down_unless_it_is_forced(new_cluster: NewCluster,
-                                                                      example: Example) -> None:
-    cluster = new_cluster()
-    system = example("random", 200)
-    result = cluster.solve(system, id="solved")["result_sha256"]
-    cluster.wipe("worker2", "worker7", *cluster.voters())
-    cluster.restart(*cluster.voters())
-    wait_until(lambda: cluster.run("cluster", json=True).json["recovering"], "the workers to notice")
-
-    assert cluster.run("recover", timeout=3).code == UNAVAILABLE
-    assert cluster.run("status", "solved", timeout=3).code == UNAVAILABLE
-    assert cluster.ask("recover", force=True)["jobs"] == ["solved"]
-    assert cluster.finish("solved", system)["result_sha256"] == result

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
-#include "control/etcd/lineage.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/provisional.hpp"
 #include "core/runtime/fiber.hpp"
@@ -73,19 +72,17 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
 }
 
 Retention judge(const std::string& bucket, const BucketName& name, const Look& look,
-                const std::string& lineage, const Settings& settings) {
+                const Settings& settings) {
   const bool is_matrix = name.kind == "matrix" || name.kind == "manifest";
-  std::vector<Read> reads{{KeyRange::only(kLineageKey)}, {KeyRange::only(kJobs.key(name.job_id))}};
+  std::vector<Read> reads{{KeyRange::only(kJobs.key(name.job_id))}};
   if (is_matrix)
     reads.insert(reads.end(), {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}});
   const Outcome seen = look(reads);
-  if (decode<pb::Lineage>(seen.single(0)).id() != lineage || awaits_recovery(seen.single(0)))
-    return Retention::keep;
-  const auto record = decode<pb::JobRecord>(seen.single(1));
+  const auto record = decode<pb::JobRecord>(seen.single(0));
   if (!is_matrix) return of_job(name, record, look, settings);
-  if (seen.single(2).value != kMatricesAgree)
+  if (seen.single(1).value != kMatricesAgree)
     throw Failure(error(Code::unavailable, "The records of the matrices are being restored."));
-  return of_matrix(bucket, name, record, matrix_in(seen.reads[3]), settings);
+  return of_matrix(bucket, name, record, matrix_in(seen.reads[2]), settings);
 }
 
 }  // namespace
@@ -100,19 +97,18 @@ std::vector<std::string> input_buckets(const pb::Job& job) {
   return buckets;
 }
 
-Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
-                               const Settings& settings, Retention confirm_from) {
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,
+                               Retention confirm_from) {
   const auto name = parse_bucket_name(bucket);
   if (!name || name->kind == "record" || name->kind == "recovery") return Retention::keep;
-  if (lineage.empty()) return error(Code::unavailable, "This worker has not joined the cluster yet.");
   return capture([&] {
     // A hint is enough to keep something, but not to lose it.
     const Look peek = [&](const std::vector<Read>& reads) { return etcd.peek(reads).value(); };
     const Look confirm = [&](const std::vector<Read>& reads) {
       return etcd.commit({.reads = reads}).value();
     };
-    const Retention hint = judge(bucket, *name, peek, lineage, settings);
-    return hint < confirm_from ? hint : judge(bucket, *name, confirm, lineage, settings);
+    const Retention hint = judge(bucket, *name, peek, settings);
+    return hint < confirm_from ? hint : judge(bucket, *name, confirm, settings);
   });
 }
 

@@ -70,13 +70,13 @@ TEST(ManyJobs, TheRecordsOfThreeYearsWouldBeRecoveredBeforeTheClientGivesUp) {
         cluster.at("a1", [&](Worker& worker) { return worker.records().secure(record.job()); }).value();
       }).value();
       cluster.etcd.rebuild();
-      sleep_for(Seconds(30));
       const Instant began = now();
       const auto ids = cluster.at("a1", [](Worker& worker) { return worker.records().recover({}); });
       EXPECT_EQ(std::ssize(ids.value()), jobs);
       return (now() - began).count();
     };
     const double few_s = time_to_recover(10), each_s = (time_to_recover(10 + kJobs) - few_s) / kJobs;
+    fmt::print("a founding takes {:.1f} s, and {:.2f} ms more for each record\n", few_s, 1000 * each_s);
     EXPECT_LT(each_s * kJobsOfThreeYears, kClientTimeoutS);
   });
 }
