@@ -90,7 +90,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     }
     const bool tried_enough = !request.is_heavy() || failures >= kLeastHeavyRetries;
     if (tried_enough &&
-        now() - *failing_since > kRetryTimeout + (uploading_ ? kOutageTimeoutInUpload : Seconds(0)))
+        now() - *failing_since > kRetryTimeout + (uploads_ > 0 ? kOutageTimeoutInUpload : Seconds(0)))
       return answer;
     // Trying the workers that answered before, one by one, is slow when many of them are cut off.
     if (failures > 0 || now() - started > kSilenceBeforeHealthCheck) look_again();
@@ -98,8 +98,13 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   }
 }
 
+std::shared_ptr<void> Failover::ride_out_outages() {
+  ++uploads_;
+  return {nullptr, [this](void*) { --uploads_; }};
+}
+
 Seconds Failover::outage_timeout() const {
-  return uploading_ ? kOutageTimeoutInUpload : under_way_ ? kOutageTimeoutUnderWay : kOutageTimeout;
+  return uploads_ > 0 ? kOutageTimeoutInUpload : under_way_ ? kOutageTimeoutUnderWay : kOutageTimeout;
 }
 
 std::shared_ptr<void> Failover::on_outage(std::function<void(const std::string& why)> observer) {

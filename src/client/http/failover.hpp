@@ -37,8 +37,9 @@ class Failover {
   // Tries `preferred`, then its site, then the rest. Returns the reply's document, or the service's error.
   // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
   Result<Json> call(const Request& request, const Endpoint& preferred = {});
-  // For an upload, and for whatever adds to one: from now on, calls wait for a minute of an outage.
-  void ride_out_outages() { uploading_ = true; }
+  // For an upload, and for whatever adds to one: while the result lives, calls wait for a minute of an
+  // outage.
+  [[nodiscard]] std::shared_ptr<void> ride_out_outages();
   // Makes every call throw Stopped: at once those that are under way, and all later ones.
   void stop() { stop_.request_stop(); }
   // Makes the next call look afresh for a worker that has a quorum.
@@ -79,7 +80,7 @@ class Failover {
   const Reach reach_;
   const RetryObserver on_retry_;
   std::atomic<bool> under_way_ = false;  // some call has succeeded
-  std::atomic<bool> uploading_ = false;
+  std::atomic<Index> uploads_ = 0;
   std::atomic<Index> outages_seen_ = 0;
   std::function<void(const std::string&)> on_outage_;
   std::stop_source stop_;

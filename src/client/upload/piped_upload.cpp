@@ -190,6 +190,7 @@ class PipeReader {
 Result<UploadCounts> upload_piped_rows(Failover& cluster, const PipedUpload& upload,
                                        const UploadObserver& observer) {
   if (const Status run = check_run_of_share(upload.run, false); !run) return run.error();
+  const auto since_other_senders_rows_are_at_stake = cluster.ride_out_outages();
   return capture([&] { return PipeReader(cluster, upload, observer).run(); });
 }
 

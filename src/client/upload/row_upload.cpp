@@ -134,6 +134,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   if (const Status run = check_run_of_share(upload.run, bool(upload.stay)); !run) return run.error();
   if (upload.only_missing && upload.run.empty())
     return error(Code::invalid, "--only-missing trusts the rows of its run, and so needs --run NAME");
+  const auto since_other_senders_rows_are_at_stake = cluster.ride_out_outages();
   const auto counts = capture([&] {
     RowSender sender(cluster, upload, observer);
     const UploadCounts sent = sender.send();

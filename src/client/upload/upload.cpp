@@ -293,6 +293,9 @@ bool has_senders_that_stay(Failover& cluster, const Submission& submission) {
 
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
   return capture([&] {
+    // A submission that has nothing at stake yet is refused promptly.
+    const bool has_rows_at_stake = !submission.matrix && submission.matrix_of.empty();
+    const auto patience = has_rows_at_stake ? cluster.ride_out_outages() : nullptr;
     Tries tries;
     std::string missing;
     for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {

@@ -6,6 +6,7 @@
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
 #include "core/api/part_assembly.hpp"
+#include "core/api/run.hpp"
 #include "core/api/share.hpp"
 #include "core/digest.hpp"
 
@@ -76,6 +77,7 @@ Uploader::Uploader(Failover& cluster, const std::string& id, const UploadObserve
 void Uploader::open(const Json& shape) {
   plan_ = call_with_room({"PUT", path_, encode(shape)}).value();
   if (shape.contains("admit_only")) return;
+  patience_ = cluster_.ride_out_outages();
   if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
   observer_.on_created(plan_.at("job"));
   rhs_count_ = shape.value("rhs_count", Index(1));
@@ -183,7 +185,7 @@ void Uploader::read_and_send(Part& part, ScratchPool& pool, const Buffer& held) 
   Buffer bytes = read();
   if (part.is_piece) return send_pieces(record_of(part, bytes.view()));
   part.sha256 = to_hex(sha256(bytes.view()));
-  if (part.kind == "matrix")
+  if (part.kind == "matrix" && is_private_run(run_))
     part.terms =
         Fingerprint(id_, cut()).sum_of(MatrixPiece::whole(cut(), part.index), bytes.as<const double>());
   const auto lend = [&] { return bytes.empty() ? read() : std::exchange(bytes, {}); };

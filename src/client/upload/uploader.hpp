@@ -23,7 +23,7 @@ struct Part {
   Index count = 0;
   bool is_piece = false;        // it is only some of that part's rows
   std::string sha256 = {};      // once it has been read
-  Fingerprint::Sum terms = {};  // likewise, if it is a whole part of A
+  Fingerprint::Sum terms = {};  // likewise, if it is of an A that has only this sender
 
   Bytes size() const { return count * entry_bytes(dtype); }
 };
@@ -117,6 +117,7 @@ class Uploader {
   const UploadObserver& observer_;
   std::mutex observer_mutex_;
   Json plan_;
+  std::shared_ptr<void> patience_;  // from when it is open
   std::string run_;
   Index rhs_count_ = 1;
   bool has_scales_ = false;
