@@ -47,7 +47,11 @@ SeenMatrix matrix_in(const std::vector<Entry>& entries) {
 }
 
 SeenMatrix MatrixTable::get(const std::string& id) {
-  return matrix_in(etcd_.commit({.reads = {{keys_of_matrix(id)}}})->reads[0]);
+  const Outcome seen =
+      etcd_.commit({.reads = {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(id)}}}).value();
+  if (seen.single(0).value != kMatricesAgree)
+    throw Failure(error(Code::unavailable, "the record of the matrix of job {} is being restored", id));
+  return matrix_in(seen.reads[1]);
 }
 
 SeenMatrix MatrixTable::peek(const std::string& id) {

@@ -33,7 +33,7 @@ class MatrixTable {
  public:
   explicit MatrixTable(KeyValue& etcd) : etcd_(etcd) {}
 
-  // Never stale.
+  // Never stale. Fails with unavailable until the records agree with the jobs.
   SeenMatrix get(const std::string& id);
   // Only a hint.
   SeenMatrix peek(const std::string& id);
