@@ -10,25 +10,27 @@ from common import Example, NewCluster, NewTrial
 from earlier_cluster import ARCHIVES, WORKERS, system_of
 
 from farsolve_audit.load import Load, running_load
-from farsolve_lab import Cluster, farsolve, wait_until
+from farsolve_lab import Cluster, farsolve, holds, wait_until
 
 
-def restart_in_turn(cluster: Cluster, names: list[str]) -> None:
-    for name in names:
-        cluster.ask("may-stop", name, wait=True, timeout=180)
-        cluster.stop(name)
-        assert "Stopped" in Path(cluster.node(name).log).read_text().splitlines()[-1], f"{name} was cut short"
-        cluster.restart(name)
+def restart_in_turn(cluster: Cluster, name: str) -> None:
+    cluster.ask("may-stop", name, wait=True, timeout=180)
+    cluster.stop(name)
+    assert "Stopped" in Path(cluster.node(name).log).read_text().splitlines()[-1], f"{name} was cut short"
+    cluster.restart(name)
 
 
 def test_a_rolling_restart_under_load_loses_no_job(new_trial: NewTrial) -> None:
     trial = new_trial(workers=4)
     names = [node.name for node in trial.cluster.nodes()]
     random.Random(1).shuffle(names)
-    # Each of its steps waits for a round trip, so it runs through several restarts.
+    holds.hold("long", 1)
     trial.submit("long", 600, options=["--panel-width", "1"]).result()
     with running_load(trial.recorder, Load(clients=2, max_n=400)):
-        restart_in_turn(trial.cluster, names)
+        for turn, name in enumerate(names, 1):
+            holds.hold("long", 40 * turn)  # it must get past its last recovery, and may not end
+            restart_in_turn(trial.cluster, name)
+    holds.release("long")
     job = trial.outcome("long")
     assert job["state"] == "solved" and job["recoveries"]
     trial.verify()
