@@ -18,7 +18,7 @@ def attempts(job: Json) -> list[tuple[str, str]]:
 @pytest.mark.parametrize("family", ["dam", "random"])
 def test_products_are_split_only_for_boundary_elements_and_only_if_most_workers_gain(
         cluster: Cluster, example: Example, family: str) -> None:
-    job = cluster.solve(example(family, N))
+    job = cluster.solve(example(family, N), method="dense")
     # Beside another job, it gets only some of the workers.
     logs = [Path(cluster.node(name).log).read_text() for name in job["berth"] or cluster.workers()]
     assert len(logs) == job["workers"] and all("Products use" in log for log in logs)

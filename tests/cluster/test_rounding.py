@@ -69,7 +69,7 @@ def test_products_are_split_by_all_of_an_attempts_workers_or_by_none(new_cluster
     system = example("dam", 6000)
     cluster.kill("worker2")
     with holds.held("job", 60):
-        cluster.submit(system, id="job", panel_width=32)
+        cluster.submit(system, id="job", method="dense", panel_width=32)
         cluster.watch("job", lambda job: job.get("step", 0) > 0)
         restart_with(cluster, ["worker2"], "most_vector_bits", 256)
         cluster.kill("worker3")
@@ -77,7 +77,7 @@ def test_products_are_split_by_all_of_an_attempts_workers_or_by_none(new_cluster
     assert [attempt["precision"] for attempt in job["attempts"]] == ["bf16x3"]
     assert job["recoveries"] and job["workers"] == 3
 
-    job = cluster.solve(system, panel_width=256)
+    job = cluster.solve(system, method="dense", panel_width=256)
     assert [attempt["precision"] for attempt in job["attempts"]] == ["fp32"] and job["workers"] == 4
 
 
