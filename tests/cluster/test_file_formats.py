@@ -1,5 +1,6 @@
 """Files as people have them are solved as they are meant, or refused. numpy checks each x."""
 
+import os
 import subprocess
 import zipfile
 from collections.abc import Callable
@@ -16,7 +17,7 @@ import scipy.sparse
 from test_files import (COMPLEX, REAL, Array, B, N, assert_solves, in_scratch, job_for,  # noqa: F401
                         refusal, save_hdf5, two_arrays)
 
-from farsolve_lab import Cluster
+from farsolve_lab import Cluster, program
 
 ARCHIVES: dict[str, Callable[[str, dict[str, Array]], object]] = {
     "v6.mat": scipy.io.savemat, "v7.mat": partial(scipy.io.savemat, do_compression=True),
@@ -134,3 +135,10 @@ def test_loads_are_read_from_text_and_so_is_an_x_that_was_written_as_text(cluste
 def test_sparse_loads_from_scipy_are_read(cluster: Cluster) -> None:
     scipy.io.mmwrite("b.mtx", scipy.sparse.eye(N, 4, -3))
     assert_solves(cluster, "A.npy", REAL, "b.mtx", np.eye(N, 4, -3))
+
+
+def test_text_in_a_pipe_is_not_taken_for_raw_numbers(cluster: Cluster) -> None:
+    words = "upload /dev/stdin:dtype=float64,order=C --id files-piped-text --n 2".split()
+    ended = subprocess.run([program(), *words], input="1250.25 -310.75\n4400.50 1875.00\n", text=True,
+                           capture_output=True, env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)})
+    assert ended.returncode == 2 and "is text" in ended.stderr

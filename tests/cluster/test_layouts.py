@@ -992,7 +992,7 @@ def test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload(new_cluster: 
 
 
 @pytest.mark.parametrize("name, data, complaint", [
-    ("-", b"", "is empty"), ("-", bytes(999), "dtype=float64"),
+    ("-", b"", "is empty"), ("-", bytes(999), "dtype=TYPE"),
     ("-", npy(np.ones((4, N)))[:-9], "inside row 303"),
     ("-", npy(np.ones((4, 5))), "and n is 333"), ("-", npy(np.ones((34, N))), "past n"),
     ("-", npy(np.full((2, N), np.inf)), "infinity at row 300, column 0"),

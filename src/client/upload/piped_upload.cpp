@@ -10,6 +10,8 @@
 
 #include "client/formats/encoding.hpp"
 #include "client/formats/npy_header.hpp"
+#include "client/formats/raw.hpp"
+#include "client/formats/scratch.hpp"
 #include "client/rows/files.hpp"
 #include "client/upload/block_upload.hpp"
 
@@ -106,12 +108,18 @@ class PipeReader {
             pipe.shape.empty() ? std::nullopt : std::optional(rows_in(pipe.shape)), *pipe.by_columns};
   }
 
+  void check_start_is_raw(std::string_view start) const {
+    const Scratch copy(name_, std::ssize(start));
+    copy.write(0, start);
+    check_is_raw(copy);
+  }
+
   StepRange npy_stretch() const {
     std::string start = read_text(kShortestNpyStart);
     if (!start.starts_with(kNpyMagic)) {
       refuse(
-          "has no .npy array at row {}; if it holds raw numbers, say how, as in "
-          "/dev/stdin:dtype=float64,order=C",
+          "has no .npy array at row {}; only if it holds nothing but binary numbers, look up how its "
+          "program writes them, and name it as /dev/stdin:dtype=TYPE,order=ORDER",
           next_row_);
     }
     start += read_text(std::max<Bytes>(0, checked(npy_data_offset(start)) - kShortestNpyStart));
@@ -139,6 +147,7 @@ class PipeReader {
       numbers.resize(count * length * numbers_per_entry(dtype));
       const Bytes got = read(numbers.data(), count * line_size);
       check_unchanged();
+      if (done == 0 && upload_.pipe.is_raw()) check_start_is_raw(bytes_of(numbers).substr(0, got));
       if (got % line_size != 0 || (stretch.rows && got < count * line_size))
         refuse("ends too early, inside {} {}", stretch.by_columns ? "column" : "row",
                (stretch.by_columns ? 0 : next_row_) + done + got / line_size);
