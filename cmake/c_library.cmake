@@ -1,8 +1,8 @@
 # The C library takes only what it needs of the layers, since a caller has a BLAS and much else of its own.
-file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp clients/c/calls/*.cpp src/client/formats/*.cpp
+file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp src/net/pacing/*.cpp clients/c/calls/*.cpp src/client/formats/*.cpp
      src/client/http/*.cpp src/client/rows/*.cpp src/client/upload/*.cpp)
 list(FILTER c_sources EXCLUDE REGEX "/(residual|piped_upload)[.]cpp$")
-set(from_core api/matrix_pieces api/part_assembly api/parts buffer digest error headroom probe)
+set(from_core api/matrix_pieces api/part_assembly api/parts api/share buffer digest error headroom probe)
 set(from_tls context openssl session vector_gcm)
 set(from_client jobs)
 foreach(folder core net/tls client)

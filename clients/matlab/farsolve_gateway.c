@@ -49,8 +49,7 @@ static int call(const char* name, mxArray** value) {
   if (!strcmp(name, "wait")) return farsolve_wait(job, (double)integer(2));
   if (!strcmp(name, "delete")) return farsolve_delete(job);
   if (!strcmp(name, "close")) {
-    /* farsolve.m commits whatever it has finished. The rest was broken off, and no other commit may take it.
-     */
+    /* farsolve.m commits whatever it has finished. The rest was broken off, so leaving it is no error. */
     farsolve_fill(job, 0, 0, 1, 1, FARSOLVE_COL_MAJOR, break_off, NULL);
     return farsolve_close(job);
   }

@@ -13,11 +13,11 @@
 #include "job/protocol/refinement_memory.hpp"
 #include "job/protocol/services.hpp"
 #include "job/worker/worker.hpp"
+#include "node/ingest/uploads.hpp"
 #include "node/jobs/jobs.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/required_data.hpp"
 #include "node/uploads/acknowledger.hpp"
-#include "node/uploads/uploads.hpp"
 #include "node/worker/coordinator_monitor.hpp"
 #include "node/worker/delegation.hpp"
 #include "node/worker/overview.hpp"
@@ -51,7 +51,7 @@ class Worker {
   Records& records() { return records_; }
   RequiredData& required_data() { return required_data_; }
   control::Membership& members() { return members_; }
-  control::KeyValue& etcd() { return seams_.etcd; }
+  control::KeyValue& etcd() { return members_.history().believed(); }
   control::Accounts& accounts() { return accounts_; }
   control::JobTable& table() { return table_; }
   store::Store& store() { return store_; }
