@@ -138,7 +138,7 @@ def test_sparse_loads_from_scipy_are_read(cluster: Cluster) -> None:
 
 
 def test_text_in_a_pipe_is_not_taken_for_raw_numbers(cluster: Cluster) -> None:
-    words = "upload /dev/stdin:dtype=float64,order=C --id files-piped-text --n 2".split()
+    words = "upload /dev/stdin:dtype=float64,order=C --id files-piped-text --run one --n 2".split()
     ended = subprocess.run([program(), *words], input="1250.25 -310.75\n4400.50 1875.00\n", text=True,
                            capture_output=True, env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)})
     assert ended.returncode == 2 and "is text" in ended.stderr
