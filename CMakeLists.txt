@@ -2,6 +2,10 @@ cmake_minimum_required(VERSION 3.25)
 project(farsolve VERSION 0.1.0 LANGUAGES C CXX)
 
 include(cmake/toolchain.cmake)
+if(FOR_PYTHON)
+  include(cmake/for_python.cmake)
+  return()
+endif()
 include(cmake/sanitizers.cmake)
 include(cmake/libraries.cmake)
 include(cmake/precompiled.cmake)
@@ -33,10 +37,11 @@ if(ipsec_mb)
   target_link_libraries(tls PUBLIC ${ipsec_mb})
   set_source_files_properties(src/net/tls/vector_gcm.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_HAS_IPSEC_MB)
 endif()
-add_layer(src/net USES tls)
+add_layer(src/net/pacing USES core)
+add_layer(src/net USES tls pacing)
 add_layer(src/store FOLDERS coding local remote repair . USES core)
 add_layer(src/matrix USES numeric store)
-add_layer(src/control FOLDERS etcd voter membership jobs accounts USES net PkgConfig::grpc)
+add_layer(src/control FOLDERS etcd voter membership matrices jobs accounts USES net PkgConfig::grpc)
 add_layer(src/scheduler USES lu control)
 add_layer(src/job FOLDERS protocol group passes worker/session worker/dense worker/low_rank worker
                           coordinator/record coordinator/epoch coordinator/dense coordinator/low_rank coordinator
@@ -46,7 +51,7 @@ add_layer(src/node FOLDERS jobs uploads worker http api/documents api/logs api .
           USES diagnostics net nlohmann_json::nlohmann_json PkgConfig::prometheus)
 set_source_files_properties(src/node/process.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
 include(cmake/embed.cmake)
-add_layer(src/client FOLDERS rows formats http . upload USES examples tls nlohmann_json::nlohmann_json
+add_layer(src/client FOLDERS rows formats http . upload USES examples tls pacing nlohmann_json::nlohmann_json
           ALSO src/hdf5)  # for the protocol that it speaks with that program
 add_layer(lab USES client)
 

@@ -7,6 +7,7 @@
 #include "client/rows/rows_in_memory.hpp"
 #include "client/upload/scales.hpp"
 #include "core/api/accuracy.hpp"
+#include "core/api/keep.hpp"
 #include "core/api/label.hpp"
 
 namespace farsolve::c_library {
@@ -152,6 +153,9 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     if (value != "auto" && value != "low-rank" && value != "dense")
       refuse("method is auto, low-rank or dense, and not '{}'", value);
     submission_.method = value;
+  } else if (option == "keep") {
+    parse_keep(value).value();
+    submission_.keep = value;
   } else if (option == "precision") {
     if (value != "auto" && value != "fp64") refuse("precision is auto or fp64, and not '{}'", value);
     submission_.fp64_only = value == "fp64";
@@ -177,7 +181,8 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     submission_.label = value;
   } else {
     refuse(
-        "there is no option '{}'; there are method, precision, panel_width, entry_error, transpose and label",
+        "there is no option '{}'; there are method, precision, panel_width, entry_error, transpose, "
+        "keep and label",
         option);
   }
 }

@@ -25,21 +25,20 @@ inline constexpr Folder kJobs{"job/"};                 // JobRecord
 inline constexpr Folder kUploads{"upload/"};           // JobSummary; modified when touched
 inline constexpr Folder kQueue{"queue/"};              // JobSummary; created at the commit
 inline constexpr Folder kProvisional{"provisional/"};  // empty; while a job awaits its acknowledgement
-inline constexpr Folder kBorrowers{"borrower/"};  // JobSummary, from the queue, until the ending is on record
-inline constexpr Folder kServed{"served/"};       // empty; modified when one of the user's jobs starts
-inline constexpr Folder kEnded{"ended/"};         // JobSummary, at its last epoch; each user's latest runs
-inline constexpr Folder kWorkers{"worker/"};      // WorkerRecord
-inline constexpr Folder kBeats{"beat/"};          // pb::Heartbeat
-inline constexpr Folder kCharges{"charge/"};      // Charge, at OWNER/ID
-inline constexpr Folder kAdmitted{"admitted/"};   // empty; modified when a charge of the user rises
-inline constexpr Folder kExpiries{"expiry/"};     // of a voter's certificate: Unix time, in decimal
-inline constexpr Folder kReceipts{"receipt/"};    // of each node's latest commit; see etcd_wire.hpp
-inline constexpr char kDamagedKey[] = "damaged";  // the voter that last took a turn to be replaced
-inline constexpr Folder kFences{"fence/"};        // empty; see fenced_etcd.hpp
-inline constexpr Folder kRoot{"root/"};           // history.proto's Root, in parts
-inline constexpr char kPulseKey[] = "root/pulse";         // empty; modified while a founder is at work
-inline constexpr char kAccountsKey[] = "accounts";        // Accounts
-inline constexpr char kEpochKey[] = "epoch";              // the highest so far, in decimal
+inline constexpr Folder kServed{"served/"};            // empty; modified when one of the user's jobs starts
+inline constexpr Folder kEnded{"ended/"};           // JobSummary, at its last epoch; each user's latest runs
+inline constexpr Folder kWorkers{"worker/"};        // WorkerRecord
+inline constexpr Folder kBeats{"beat/"};            // pb::Heartbeat
+inline constexpr Folder kCharges{"charge/"};        // Charge, at OWNER/ID
+inline constexpr Folder kAdmitted{"admitted/"};     // empty; modified when a charge of the user rises
+inline constexpr Folder kExpiries{"expiry/"};       // of a voter's certificate: Unix time, in decimal
+inline constexpr Folder kReceipts{"receipt/"};      // of each node's latest commit; see etcd_wire.hpp
+inline constexpr char kDamagedKey[] = "damaged";    // the voter that last took a turn to be replaced
+inline constexpr Folder kFences{"fence/"};          // empty; see fenced_etcd.hpp
+inline constexpr Folder kRoot{"root/"};             // history.proto's Root, in parts
+inline constexpr char kPulseKey[] = "root/pulse";   // empty; modified while a founder is at work
+inline constexpr char kAccountsKey[] = "accounts";  // Accounts
+inline constexpr char kEpochKey[] = "epoch";        // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's Calibration
 
@@ -49,11 +48,10 @@ inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's
 inline constexpr Folder kCluster{"cluster/"};
 inline constexpr char kAccountsVersionKey[] = "cluster/accounts";  // their version, in decimal
 inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's name
-inline constexpr char kCountedKey[] =
-    "cluster/counted";                                // how many of kWorkers are confirmed, in decimal
-inline constexpr char kDisksKey[] = "cluster/disks";  // empty; modified with only a disk's figure
-inline constexpr char kGenerationKey[] = "cluster/lineage";          // history.proto's Generation
-inline constexpr char kRegistryKey[] = "cluster/roster";             // empty; modified with kWorkers
+inline constexpr char kCountedKey[] = "cluster/counted";     // how many of kWorkers are confirmed, in decimal
+inline constexpr char kDisksKey[] = "cluster/disks";         // empty; modified with only a disk's figure
+inline constexpr char kGenerationKey[] = "cluster/lineage";  // history.proto's Generation
+inline constexpr char kRegistryKey[] = "cluster/roster";     // empty; modified with kWorkers
 inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
 
 inline std::string root_prefix(std::uint64_t generation) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/etcd/keys.hpp"
+#include "control/etcd/pages.hpp"
 #include "control/jobs/fair_queue.hpp"
 #include "control/jobs/job_record.hpp"
 #include "control/jobs/quota.hpp"
@@ -57,16 +58,6 @@ void apply_in_epoch(Draft& draft, const std::string& id, Epoch epoch, const JobT
 }
 
 Epoch epoch_in(const Entry& counter) { return counter.value.empty() ? 0 : std::stoll(counter.value); }
-
-std::vector<Entry> read_in_pages(KeyValue& etcd, KeyRange range, Index page_size) {
-  std::vector<Entry> entries;
-  for (;;) {
-    auto page = std::move(etcd.commit({.reads = {{range, page_size}}}).value().reads.front());
-    std::ranges::move(page, std::back_inserter(entries));
-    if (std::ssize(page) < page_size) return entries;
-    range.begin = KeyRange::only(entries.back().key).end;
-  }
-}
 
 void take_allocation(pb::Job& job, const Allocation& allocation) {
   job.set_first_epoch(job.epoch());
@@ -436,13 +427,12 @@ Status JobTable::expire(const Upload& upload) {
   require(upload.touched > 0, "only a listed upload expires");
   // The acknowledgement erases the listing, so it and the expiry cannot both happen.
   const std::string listing = kUploads.key(upload.id);
-  return capture([&] {
-    etcd_
-        .commit({.conditions = {{listing, upload.touched}},
-                 .erasures = {KeyRange::only(listing), KeyRange::only(kJobs.key(upload.id)),
-                              KeyRange::only(charge_key(upload.id))}})
-        .value();
-  });
+  Transaction expiry{.conditions = {{listing, upload.touched}},
+                     .erasures = {KeyRange::only(listing), KeyRange::only(kJobs.key(upload.id)),
+                                  KeyRange::only(charge_key(upload.id))}};
+  if (const auto matrix = parse_bucket_name(upload.claim.shared_bucket()))
+    expiry.erasures.push_back(KeyRange::only(use_key(matrix->job_id, upload.id)));
+  return capture([&] { etcd_.commit(expiry).value(); });
 }
 
 Result<pb::Job> JobTable::restore(const pb::Job& job) {

@@ -104,13 +104,13 @@ void Generations::join(const Entry& entry, ClusterId cluster) {
     FencedEtcd etcd(etcd_, fence);
     const pb::Root root = read_root(etcd, generation.line());
     validate(last_of(root.line()) == fence.ballot, "a generation is the last of its line");
-    if (is_stranger_to(root)) {
+    const auto [roster, revision] = registry_.roster(fence.cluster, fence.revision);
+    if (is_stranger_to(root, roster)) {
       probe("control.disk_refused");
       list_as_given_up(etcd, self_);
       refused_by_ = fence.ballot;
       return;
     }
-    const auto [roster, revision] = registry_.roster(fence.cluster, fence.revision);
     if (own.promise() <= fence.ballot) take_root(root, saved_roster(roster, revision));
   }
   if (own.promise() > fence.ballot) {
@@ -131,17 +131,18 @@ void Generations::join(const Entry& entry, ClusterId cluster) {
 }
 
 // A newcomer that no root names has lost nothing by that: what it holds, the others hold without it.
-bool Generations::is_stranger_to(const pb::Root& root) {
+bool Generations::is_stranger_to(const pb::Root& root, const Roster& listed) {
   const pb::Standing& own = file_.get();
   if (!descends_from(root.line(), own.joined())) return true;
+  if (std::ranges::binary_search(root.items(), item_of_worker(self_.name))) return false;
+  if (listed.contains(self_.name) && listed.at(self_.name).given_up()) return !is_blank(own);
+  if (own.damaged()) return !listed.contains(self_.name);
   const Roster roster = roster_in(own.roster());
-  return roster.contains(self_.name) && !roster.at(self_.name).joining() &&
-         !roster.at(self_.name).given_up() &&
-         !std::ranges::binary_search(root.items(), item_of_worker(self_.name));
+  return roster.contains(self_.name) && !roster.at(self_.name).joining();
 }
 
 Status Generations::check_may_join() {
-  if (refused_by_ == 0 && (current() != 0 || !disk_has_past_ || !registry_.is_given_up(self_.name)))
+  if (refused_by_ == 0 && (current() != 0 || is_blank(file_.get()) || !registry_.is_given_up(self_.name)))
     return {};
   return error(
       Code::conflict,

@@ -76,6 +76,7 @@ TEST(ManyJobs, TheRecordsOfThreeYearsWouldBeRecoveredBeforeTheClientGivesUp) {
       return (now() - began).count();
     };
     const double few_s = time_to_recover(10), each_s = (time_to_recover(10 + kJobs) - few_s) / kJobs;
+    fmt::print("a founding takes {:.1f} s, and {:.2f} ms more for each record\n", few_s, 1000 * each_s);
     EXPECT_LT(each_s * kJobsOfThreeYears, kClientTimeoutS);
   });
 }

@@ -452,6 +452,24 @@ TEST_P(LostVoters, ARefusedSendersCommitIsStillRefusedAfterTheRecovery) {
   });
 }
 
+TEST(AFounding, SucceedsWithFiveVotersOfEightAnd129WorkersOf256OnFullDisks) {
+  Cluster cluster(1, 64);
+  cluster.settings.founding_workers = 129;
+  cluster.run([&] {
+    cluster.at("a1", [](Worker& worker) { return worker.uploads().create("job", {24}); }).value();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().cancel("job"); }).value();
+    Index voters = 0, workers = 0;
+    for (world::Node& node : cluster.world.nodes()) {
+      node.lose_power();
+      node.drive().set_taken_by_others(node.drive().space().total);
+      if (node.name().starts_with("voter") ? ++voters <= 5 : ++workers <= 129) node.restart();
+    }
+    cluster.etcd.rebuild();
+    const auto status = [](Worker& worker) { return worker.jobs().status("job", Seconds(0)); };
+    EXPECT_EQ(cluster.at("a1", status)->job.state(), pb::CANCELLED);
+  });
+}
+
 // One disk of four is wiped while the other holder is down.
 TEST(AResultOnNoLiveWorker, IsUnavailableAndNeverMissing) {
   Cluster cluster(1, 1);
@@ -593,6 +611,14 @@ TEST_P(LostVotersAfterGrowth, WorkersThatAForcedRecoveryNeverKnewOfKeepTheirJobs
     expect_all_back_with_the_newcomers();
     for (const char* label : {"bob's first", "bob's second"})
       EXPECT_THAT(callers(label), ElementsAre("bob")) << label;
+  });
+}
+
+TEST_P(LostVotersAfterGrowth, AlsoIfTheirStandingIsDamaged) {
+  cluster.run([&] {
+    grow_lose_and_force();
+    each(newcomers, [](world::Node& node) { node.drive().flip_bit(control::kStandingFile, 200); });
+    expect_all_back_with_the_newcomers();
   });
 }
 
