@@ -10,6 +10,8 @@
 
 #include "client/formats/encoding.hpp"
 #include "client/formats/npy_header.hpp"
+#include "client/formats/raw.hpp"
+#include "client/formats/scratch.hpp"
 #include "client/rows/files.hpp"
 #include "client/upload/block_upload.hpp"
 
@@ -43,7 +45,7 @@ class PipeReader {
   UploadCounts run() {
     if (upload_.pipe.is_raw()) {
       send(raw_stretch());
-      if (!at_end()) refuse("has more than its shape says");
+      if (!at_end()) withdraw_rows(), refuse("has more than its shape says");
     }
     while (!at_end()) send(npy_stretch());
     if (!blocks_) refuse("is empty");
@@ -65,9 +67,13 @@ class PipeReader {
   }
 
   std::FILE* file() const { return opened_ ? opened_.get() : stdin; }
+  // Those that were sent may be misread or outdated, and leave no gap to keep a commit from taking them.
+  void withdraw_rows() {
+    if (blocks_) std::ignore = capture([&] { blocks_->abort(); });
+  }
   // Standard input may be a file.
-  void check_unchanged() const {
-    if (stamp_of(::fileno(file())) != stamp_) refuse_as_changed(name_);
+  void check_unchanged() {
+    if (stamp_of(::fileno(file())) != stamp_) withdraw_rows(), refuse_as_changed(name_);
   }
 
   // Less than `size` only at the end. Whoever made the pipe may have set it not to block.
@@ -106,12 +112,18 @@ class PipeReader {
             pipe.shape.empty() ? std::nullopt : std::optional(rows_in(pipe.shape)), *pipe.by_columns};
   }
 
+  void check_start_is_raw(std::string_view start) const {
+    const Scratch copy(name_, std::ssize(start));
+    copy.write(0, start);
+    check_is_raw(copy);
+  }
+
   StepRange npy_stretch() const {
     std::string start = read_text(kShortestNpyStart);
     if (!start.starts_with(kNpyMagic)) {
       refuse(
-          "has no .npy array at row {}; if it holds raw numbers, say how, as in "
-          "/dev/stdin:dtype=float64,order=C",
+          "has no .npy array at row {}; only if it holds nothing but binary numbers, look up how its "
+          "program writes them, and name it as /dev/stdin:dtype=TYPE,order=ORDER",
           next_row_);
     }
     start += read_text(std::max<Bytes>(0, checked(npy_data_offset(start)) - kShortestNpyStart));
@@ -139,6 +151,7 @@ class PipeReader {
       numbers.resize(count * length * numbers_per_entry(dtype));
       const Bytes got = read(numbers.data(), count * line_size);
       check_unchanged();
+      if (done == 0 && upload_.pipe.is_raw()) check_start_is_raw(bytes_of(numbers).substr(0, got));
       if (got % line_size != 0 || (stretch.rows && got < count * line_size))
         refuse("ends too early, inside {} {}", stretch.by_columns ? "column" : "row",
                (stretch.by_columns ? 0 : next_row_) + done + got / line_size);
@@ -148,7 +161,7 @@ class PipeReader {
       stretch.by_columns ? put(next_row_, done, view.transposed()) : put(next_row_ + done, 0, view);
     }
     next_row_ += stretch.by_columns ? rows : done;
-    if (!stretch.rows && !at_end()) refuse("has rows past n = {}", n);
+    if (!stretch.rows && !at_end()) withdraw_rows(), refuse("has rows past n = {}", n);
   }
 
   void put(Index first_row, Index first_column, const ArrayView& block) {
@@ -162,6 +175,7 @@ class PipeReader {
         observer_.on_progress(done, std::max(done, expected_.load()));
       };
       blocks_.emplace(cluster_, upload_.id, shape, observer);
+      blocks_->name_run(upload_.run);
     }
     if (block.dtype != blocks_->cut().dtype) refuse("has both real and complex arrays");
     blocks_->put(StridedRange::consecutive(first_row, block.rows),
@@ -184,6 +198,7 @@ class PipeReader {
 
 Result<UploadCounts> upload_piped_rows(Failover& cluster, const PipedUpload& upload,
                                        const UploadObserver& observer) {
+  if (const Status run = check_run_of_share(upload.run, false); !run) return run.error();
   return capture([&] { return PipeReader(cluster, upload, observer).run(); });
 }
 

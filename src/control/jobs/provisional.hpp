@@ -30,8 +30,6 @@ bool has_given_up_room(const pb::Job& job);
 void request_parts(pb::Job& job);
 // `checked` is what every part of its matrix has just been found to have.
 void acknowledge(pb::Job& job, pb::Durability checked);
-// What its senders have declared, and the pieces that they have sent, no longer count.
-void begin_generation(pb::Job& job);
 // Makes it an upload again, which any data can take over and which expires.
 void unbind(pb::Job& job);
 

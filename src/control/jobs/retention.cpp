@@ -14,6 +14,12 @@ namespace {
 // Reads from the voters, as a hint or with their confirmation.
 using Look = std::function<Outcome(const std::vector<Read>&)>;
 
+// A committed job of data format 2 lists no upload.
+bool is_of_dropped_upload(const BucketName& bucket, const pb::Job& job) {
+  if (job.uploads().empty() && job.state() != pb::UPLOADING) return false;
+  return std::ranges::count(job.uploads(), bucket.upload, &pb::Upload::number) == 0;
+}
+
 // Of the parts of A that no matrix's record names.
 Retention of_upload(const pb::JobRecord& record, const Settings& settings) {
   const pb::Job& job = record.job();
@@ -25,7 +31,9 @@ Retention of_upload(const pb::JobRecord& record, const Settings& settings) {
 Retention of_matrix(const std::string& bucket, const BucketName& name, const pb::JobRecord& record,
                     const Matrix& matrix, const Settings& settings) {
   const Retention sealed = tenure_of(matrix, settings, time_for_expiry_s()).retention;
-  const Retention unsealed = of_upload(record, settings);
+  const Retention unsealed = name.kind == "matrix" && is_of_dropped_upload(name, record.job())
+                                 ? Retention::drop
+                                 : of_upload(record, settings);
   // A manifest is small, and its parts are useless without it.
   if (name.kind == "manifest")
     return std::min(sealed, unsealed) == Retention::drop ? Retention::drop : Retention::keep;
@@ -40,18 +48,12 @@ Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& se
   return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
 }
 
-bool may_need_comparing(const pb::Job& job) {
-  if (job.state() == pb::DELETED || !job.assembled() || job.contested()) return false;
-  const double age_s = this_runtime().cluster_time_s() - job.timing().ended_at_s();
-  return (!job.compared() || awaits_acknowledgement(job)) && age_s < 2 * kTimeToCompareS;
-}
-
 Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Look& look,
                  const Settings& settings) {
   const pb::Job& job = record.job();
-  const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) && !awaits_more_room(job)
-                                                       : has_given_up_room(job);
-  if (bucket.kind == "rhs" && lacks_room && job.claim().starts_afresh()) return Retention::cache;
+  // Data format 2 had "declared" buckets, which nothing reads.
+  if ((bucket.kind == "rhs" && is_of_dropped_upload(bucket, job)) || bucket.kind == "declared")
+    return Retention::drop;
   const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch";
   if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return Retention::keep;
@@ -59,8 +61,6 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
     return Retention::keep;
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
-  if (bucket.kind == "declared")
-    return may_need_comparing(job) ? Retention::keep : beside_matrix(job, look, settings);
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
     return beside_matrix(job, look, settings);
@@ -86,6 +86,16 @@ Retention judge(const std::string& bucket, const BucketName& name, const Look& l
 }
 
 }  // namespace
+
+std::vector<std::string> input_buckets(const pb::Job& job) {
+  std::vector<std::string> buckets;
+  for (const auto kind : {"matrix", "rhs"}) {
+    if (job.uploads().empty()) buckets.push_back(bucket_name(kind, job.id()));
+    for (const pb::Upload& upload : job.uploads())
+      buckets.push_back(bucket_name(kind, job.id(), upload.number()));
+  }
+  return buckets;
+}
 
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,
                                Retention confirm_from) {
