@@ -73,7 +73,8 @@ Status check_view(const Json& worker, const client::Login& login, const Json& no
   const Json view = Json::parse(reply->body);
   if (!view.at("quorum")) return error(Code::unavailable, "it sees no quorum");
   // The voters answer a moment before the workers have founded the cluster.
-  if (const std::string reason = view.value("reason", ""); reason.starts_with("The voters are new. Start"))
+  if (const std::string reason = view.value("reason", "");
+      view.value("recovering", false) || reason.starts_with("The voters are new. Start"))
     return Error{Code::unavailable, reason};
   std::set<std::string> live;
   for (const Json& seen : view.at("nodes")) {
