@@ -87,11 +87,12 @@ def test_a_job_resumes_when_most_workers_of_its_rounding_crash(new_cluster: NewC
     if "OpenBLAS" in kernels_of(cluster, "worker1")[0]:
         pytest.skip("this CPU runs none of our kernels")
     restart_with(cluster, cluster.workers()[1::2], "own_kernels", 0)
-    job_id = cluster.submit(example("random", 3000), **EVERYWHERE)["id"]
+    holds.hold("job", 43)  # of 63
+    job_id = cluster.submit(example("random", 3000), id="job", **EVERYWHERE)["id"]
     cluster.watch(job_id, lambda job: 3 * job.get("step", 0) > 2 * job.get("steps", 0) > 0)
     # The survivor shares its rows with worker3, so that old and replayed tiles meet in every step.
     cluster.kill(*cluster.workers()[2::2])
+    holds.release(job_id)
     job = cluster.watch(job_id, lambda job: job["state"] in ("solved", "failed") or len(job["attempts"]) > 1)
-    if not any(recovery["replayed_tiles"] for recovery in job["recoveries"]):
-        pytest.skip("the job ended before the crash")
+    assert any(recovery["replayed_tiles"] for recovery in job["recoveries"])
     assert [attempt["outcome"] for attempt in job["attempts"]] == ["solved"]
