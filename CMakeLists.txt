@@ -19,7 +19,7 @@ add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/comp
 set_source_files_properties(
   src/numeric/kernels/simd/avx2_kernels.cpp src/numeric/kernels/simd/avx512_kernels.cpp
   src/numeric/kernels/elimination.cpp src/numeric/kernels/complex_kernels.cpp
-  src/numeric/low_rank/compression/packing.cpp
+  src/numeric/low_rank/compression/packing.cpp src/numeric/refinement/doubled_products.cpp
   PROPERTIES COMPILE_OPTIONS -ffp-contract=off SKIP_PRECOMPILE_HEADERS ON)
 add_layer(src/examples FOLDERS . bem families USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.

@@ -27,8 +27,8 @@ struct Cases {
 };
 
 inline const char* name_of(numeric::Verdict verdict) {
-  return std::array{
-      "solved", "inaccurate", "ill_conditioned", "singular", "unrepresentable", "too_rough"}[int(verdict)];
+  return std::array{"solved",          "inaccurate", "ill_conditioned", "singular",
+                    "unrepresentable", "too_rough",  "undetermined"}[int(verdict)];
 }
 
 // Each prints a table as CSV.

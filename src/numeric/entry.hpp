@@ -61,6 +61,9 @@ template <std::floating_point Real>
   return modulus(z.real(), z.imag());
 }
 
+inline double sign(double x) { return x < 0 ? -1 : 1; }
+inline Complex sign(Complex z) { return z == 0.0 ? 1 : z / modulus(z); }
+
 // Here the squares are in range.
 inline Wide modulus(const std::complex<Wide>& z) {
   return std::sqrt(z.real() * z.real() + z.imag() * z.imag());

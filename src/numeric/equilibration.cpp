@@ -143,10 +143,9 @@ void Equilibration::add(const Equilibration& other) {
 Scaling Equilibration::scaling() const {
   Scaling result{.row_exponents = std::vector<int>(n_, INT_MIN),
                  .col_exponents = std::vector<int>(n_),
-                 .norm_inf_exponent = exponent_of(norm_inf_),
                  .zero_row = zero_row_,
                  .nonfinite_row = nonfinite_row_};
-  result.norm_inf = double(norm_inf_ * wide_power_of_two(-result.norm_inf_exponent));
+  result.set_norm_inf(norm_inf_);
   for (const Row& row : rows_) result.row_exponents[row.index] = row.exponent;
   validate(std::ranges::count(result.row_exponents, INT_MIN) == 0, "every row has been added");
   for (Index j = 0; j < n_; ++j) {

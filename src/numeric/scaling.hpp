@@ -30,10 +30,17 @@ struct Scaling {
   Index zero_row = -1;  // the first, if there is one
   Index zero_col = -1;
   Index nonfinite_row = -1;  // the first with a NaN or an infinity
-  // Only if these are the scales of unit_free_scaling(): the row exponents of the ordinary ones.
-  std::vector<int> stated_row_exponents = {};
+  // Of the unknowns' typical sizes, if the user has stated them. The error of x is measured in those.
+  std::vector<int> size_exponents = {};
 
-  bool is_unit_free() const { return !stated_row_exponents.empty(); }
+  void set_norm_inf(Wide norm) {
+    norm_inf_exponent = std::isnormal(norm) ? std::ilogb(norm) : 0;
+    norm_inf = double(norm * wide_power_of_two(-norm_inf_exponent));
+  }
+  // The diagonal of W, which turns scaled unknowns into multiples of their typical sizes.
+  int weight_exponent(Index j) const {
+    return col_exponents[j] - (size_exponents.empty() ? 0 : size_exponents[j]);
+  }
 };
 
 // What a row is scaled by. With `sum`, a row of many middling entries does not outweigh those that have one

@@ -8,18 +8,21 @@ namespace {
 double larger_part(double x) { return std::abs(x); }
 double larger_part(Complex z) { return std::max(std::abs(z.real()), std::abs(z.imag())); }
 
-// Beyond that of any quotient of two doubles.
-constexpr Index kExponentLimit = 4096;
+// Beyond that of any product of two quotients of doubles.
+constexpr Index kExponentLimit = 4400;
+
+int exponent_of(Wide magnitude) { return std::isnormal(magnitude) ? std::ilogb(magnitude) : 0; }
 
 }  // namespace
 
 template <Entry E>
-void ColumnSizes::add(RowBlock<E> block) {
+void ColumnSizes::add(RowBlock<E> block, std::span<const int> exponents) {
   require(block.n == std::ssize(sums_), "the rows are in the matrix");
   for (Index i = 0; i < block.rows; ++i) {
+    const Wide scale = wide_power_of_two(exponents.empty() ? 0 : exponents[i]);
     for (Index j = 0; const E entry : block.row(i)) {
-      largest_[j] = std::max(largest_[j], larger_part(entry));
-      sums_[j++] += modulus(widened(entry));
+      largest_[j] = std::max(largest_[j], larger_part(entry) * scale);
+      sums_[j++] += modulus(widened(entry)) * scale;
     }
   }
 }
@@ -34,17 +37,23 @@ void ColumnSizes::add(const ColumnSizes& other) {
 
 Scaling ColumnSizes::scaling() const {
   Scaling scaling{.row_exponents = std::vector<int>(largest_.size())};
-  for (const double largest : largest_)
-    scaling.col_exponents.push_back(largest == 0 ? 0 : -std::ilogb(largest));
+  for (const Wide largest : largest_) scaling.col_exponents.push_back(-exponent_of(largest));
   return scaling;
 }
 
-// A sum goes in units of its largest entry, so that it cannot overflow.
+double ColumnSizes::scaled_norm1() const {
+  double norm = 0;
+  for (std::size_t j = 0; j < sums_.size(); ++j)
+    norm = std::max(norm, double(std::ldexp(sums_[j], -exponent_of(largest_[j]))));
+  return norm;
+}
+
+// Of the largest entry only the exponent counts. The sum goes in that unit, so that it cannot overflow.
 Buffer ColumnSizes::encode() const {
   const Matrix<double> numbers(2, std::ssize(sums_));
   for (Index j = 0; j < numbers.cols; ++j) {
-    numbers(0, j) = largest_[j];
-    numbers(1, j) = largest_[j] == 0 ? 0 : double(sums_[j] / largest_[j]);
+    numbers(0, j) = exponent_of(largest_[j]);
+    numbers(1, j) = double(std::ldexp(sums_[j], -exponent_of(largest_[j])));
   }
   return numbers.buffer();
 }
@@ -54,11 +63,17 @@ ColumnSizes ColumnSizes::decode(Index n, const Buffer& bytes) {
   const Matrix<double> numbers(bytes, 2, n);
   ColumnSizes sizes(n);
   for (Index j = 0; j < n; ++j) {
-    sizes.largest_[j] = numbers(0, j);
-    sizes.sums_[j] = Wide(numbers(0, j)) * numbers(1, j);
-    validate(numbers(0, j) >= 0 && numbers(1, j) >= 0 && std::isfinite(sizes.sums_[j]), "a column is finite");
+    const double exponent = numbers(0, j), sum = numbers(1, j);
+    validate(std::abs(exponent) < kExponentLimit && sum >= 0 && sum < kInfinity, "a column is finite");
+    sizes.largest_[j] = sum == 0 ? 0 : wide_power_of_two(int(exponent));
+    sizes.sums_[j] = sizes.largest_[j] * sum;
   }
   return sizes;
+}
+
+void RowSize::check() const {
+  validate(-kExponentLimit < exponent && exponent < kExponentLimit && sum >= 1 && sum < kInfinity,
+           "a row is finite, and not all zeros");
 }
 
 template <Entry E>
@@ -84,16 +99,14 @@ TransposedScaling::TransposedScaling(const ColumnSizes& columns, std::span<const
   const Wide norm_inf = columns.largest_sum();
   validate(std::isnormal(norm_inf), "a matrix that is factored has a norm");
   for (Index i = 0; const RowSize& row : rows) {
-    validate(is_below(row.exponent, kExponentLimit) && row.sum >= 1 && row.sum < kInfinity,
-             "a row is finite, and not all zeros");
+    row.check();
     of_stored.row_exponents[i] = int(row.exponent);
-    balancing.row_exponents[i++] = int(row.exponent) - std::ilogb(row.sum);
+    balancing.row_exponents[i++] = row.exponent_by_sum();
     of_transpose.norm1 = std::max(of_transpose.norm1, row.sum);
   }
   of_transpose.row_exponents = of_stored.col_exponents;
   of_transpose.col_exponents = of_stored.row_exponents;
-  of_transpose.norm_inf_exponent = std::ilogb(norm_inf);
-  of_transpose.norm_inf = double(norm_inf * wide_power_of_two(-of_transpose.norm_inf_exponent));
+  of_transpose.set_norm_inf(norm_inf);
 }
 
 template <Entry E>
@@ -106,7 +119,7 @@ TransposedScaling TransposedScaling::of(RowBlock<E> a) {
 }
 
 #define INSTANTIATE(E)                                                         \
-  template void ColumnSizes::add(RowBlock<E>);                                 \
+  template void ColumnSizes::add(RowBlock<E>, std::span<const int>);           \
   template void measure_rows(const Scaling&, RowBlock<E>, std::span<RowSize>); \
   template TransposedScaling TransposedScaling::of(RowBlock<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)

@@ -10,27 +10,34 @@ namespace farsolve::numeric {
 class ColumnSizes {
  public:
   explicit ColumnSizes(Index n) : largest_(n), sums_(n) {}
+  // Each row is first multiplied by 2^exponent, if there are exponents.
   template <Entry E>
-  void add(RowBlock<E> block);
+  void add(RowBlock<E> block, std::span<const int> exponents = {});
   void add(const ColumnSizes& other);
 
   // Of A: it leaves the rows alone, and brings each column's largest entry into [1, 2).
   Scaling scaling() const;
   Wide largest_sum() const { return std::ranges::max(sums_); }
+  // The same, once the columns are scaled.
+  double scaled_norm1() const;
 
   Buffer encode() const;
   // Throws Failure if the bytes are not of n finite columns.
   static ColumnSizes decode(Index n, const Buffer& bytes);
 
  private:
-  std::vector<double> largest_;  // counting a complex entry as the larger of its parts
-  std::vector<Wide> sums_;       // of the moduli
+  std::vector<Wide> largest_;  // counting a complex entry as the larger of its parts
+  std::vector<Wide> sums_;     // of the moduli
 };
 
 // What the second pass learns of a row of A, once the columns are scaled.
 struct RowSize {
   Index exponent;  // brings its largest entry into [1, 2)
   double sum;      // of its moduli, after that
+
+  // Throws Failure unless it is of a finite row that is not all zeros.
+  void check() const;
+  int exponent_by_sum() const { return int(exponent) - std::ilogb(sum); }
 };
 
 template <Entry E>

@@ -78,11 +78,10 @@ pb::Attempt low_rank_rung(const pb::Job& job, Index tile, numeric::low_rank::Acc
 }
 
 // The job's own attempts by one method.
-std::vector<const pb::Attempt*> climbed(const pb::Job& job, pb::Method method, bool unit_free = false) {
+std::vector<const pb::Attempt*> climbed(const pb::Job& job, pb::Method method) {
   std::vector<const pb::Attempt*> attempts;
   for (const pb::Attempt& attempt : job.attempts()) {
-    if (attempt.method() == method && attempt.unit_free() == unit_free && !attempt.reused_factors())
-      attempts.push_back(&attempt);
+    if (attempt.method() == method && !attempt.reused_factors()) attempts.push_back(&attempt);
   }
   return attempts;
 }
@@ -126,8 +125,8 @@ std::optional<pb::Attempt> low_rank_in_best_scales(const pb::Job& job, const pb:
   return next;
 }
 
-std::optional<pb::Attempt> next_rung(const pb::Job& job, bool compressible, bool unit_free) {
-  const auto low_rank = climbed(job, pb::LOW_RANK, unit_free), dense = climbed(job, pb::DENSE, unit_free);
+std::optional<pb::Attempt> next_rung(const pb::Job& job, bool compressible) {
+  const auto low_rank = climbed(job, pb::LOW_RANK), dense = climbed(job, pb::DENSE);
   if (low_rank.empty() && (compressible || only_low_rank(job)))
     return low_rank_rung(job, first_tile(job), kAccuracies[0]);
   if (!low_rank.empty() && dense.empty()) {
@@ -136,16 +135,11 @@ std::optional<pb::Attempt> next_rung(const pb::Job& job, bool compressible, bool
   }
   auto rungs = rungs_of(job);
   // Single precision could not tell the matrix from a singular one either.
-  const bool suspect = unit_free || (!low_rank.empty() && low_rank.back()->outcome() == "ill_conditioned");
+  const bool suspect = !low_rank.empty() && low_rank.back()->outcome() == "ill_conditioned";
   const Index next = std::ssize(dense) + (suspect && rungs[0].precision() == pb::FP32);
   if (next >= std::ssize(rungs)) return std::nullopt;
   rungs[next].set_dtype(job.matrix().dtype());
   return rungs[next];
-}
-
-const pb::Attempt* attempt_with_units_in_doubt(const pb::Job& job) {
-  const auto found = std::ranges::find_if(job.attempts(), &pb::Attempt::units_in_doubt);
-  return found == job.attempts().end() ? nullptr : &*found;
 }
 
 }  // namespace
@@ -164,21 +158,11 @@ bool may_be_low_rank(const pb::Job& job, const Settings& settings) {
   return only_low_rank(job) || is_worth_sampling(job, settings);
 }
 
-// In unit-free scales the ladder begins again, by the method that it had come to.
+// Factors in the scales that were stated for the transpose's unknowns serve no other system.
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible) {
-  const pb::Attempt* doubted = attempt_with_units_in_doubt(job);
-  if (!doubted) return next_rung(job, compressible, false);
-  auto next = next_rung(job, doubted->method() == pb::LOW_RANK, true);
-  if (!next) return std::nullopt;
-  next->set_unit_free(true);
-  next->set_scaled_for_transpose(job.options().transpose());
+  auto next = next_rung(job, compressible);
+  if (next && job.has_scales()) next->set_scaled_for_transpose(job.options().transpose());
   return next;
-}
-
-bool is_last_attempt(pb::Job job, const std::string& outcome) {
-  job.mutable_attempts()->rbegin()->set_outcome(outcome);
-  const auto next = next_attempt(job);
-  return !next || (next->method() == pb::DENSE && job.too_large_for_dense());
 }
 
 pb::Method first_method(const pb::Job& job, const Settings& settings) {
@@ -195,7 +179,7 @@ pb::Attempt first_attempt(const pb::Job& job, pb::Method method) {
 
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier) {
   if (earlier.scaled_for_transpose() && !job.options().transpose()) return false;
-  if (earlier.unit_free() && earlier.scaled_for_transpose() != job.options().transpose()) return false;
+  if (earlier.scales() != 0 && earlier.scaled_for_transpose() != job.options().transpose()) return false;
   if (job.options().fp64_only() && earlier.precision() != pb::FP64) return false;
   if (job.options().has_method() && job.options().method() != earlier.method()) return false;
   const Index width = earlier.method() == pb::LOW_RANK ? first_tile(job) : first_panel_width(job);
@@ -211,9 +195,6 @@ std::string too_large_reason(const pb::Job& job) {
 }
 
 std::string exhausted_reason(const pb::Job& job) {
-  const pb::Attempt* doubted = attempt_with_units_in_doubt(job);
-  if (doubted && doubted->outcome() == "singular")
-    return fmt::format("{} No attempt in other scales gave an answer either.", doubted->detail());
   if (only_low_rank(job)) {
     return fmt::format(
         "low-rank factors gave no answer that passed the accuracy gate in {} attempts: allow the dense "

@@ -20,8 +20,6 @@ bool may_go_dense(const pb::Job& job);
 
 // What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);
-// Whether the job would fail if its running attempt ended so.
-bool is_last_attempt(pb::Job job, const std::string& outcome);
 
 // What a job reserves room for while it waits: low rank, unless that is ruled out or has been given up.
 pb::Method first_method(const pb::Job& job, const Settings& settings);

@@ -4,6 +4,7 @@
 #include "control/jobs/giving_way.hpp"
 #include "control/jobs/pause.hpp"
 #include "control/jobs/provisional.hpp"
+#include "core/api/accuracy.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/dense/dense_run.hpp"
@@ -13,6 +14,7 @@
 #include "job/coordinator/record/stall_detector.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/hold_points.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 #include "scheduler/ladder.hpp"
 #include "scheduler/memory_model.hpp"
 
@@ -81,6 +83,8 @@ class Coordinator {
     if (job.has_progress()) job.mutable_progress()->clear_result_lacks_room();
     if (job.too_large_for_dense() && fits_densely_on_all(job)) job.set_too_large_for_dense(false);
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
+    if (const Status valid = learn_scales(job); !valid)
+      return end(job_journal, pb::FAILED, valid.error().message);
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal);
     if (job.state() != pb::RUNNING) return;
 
@@ -125,6 +129,22 @@ class Coordinator {
     std::visit([&](const auto& ending) { conclude(job_journal, ending); }, run->run());
   }
 
+  // Fails if they are invalid: parts that were uploaded as loads can be committed as scales.
+  Status learn_scales(const pb::Job& job) {
+    if (!carried_.size_exponents.empty()) return {};
+    const auto scales = job.has_scales() ? read_scales(services_.store, job) : std::vector<double>();
+    if (const Status valid = check_scales(scales, 0, pb::FLOAT64); !valid) return valid;
+    carried_.size_exponents = scales.empty() ? std::vector<int>(job.n()) : numeric::size_exponents_of(scales);
+    return {};
+  }
+
+  // Scales that are all alike change nothing.
+  std::uint64_t scales_checksum() const {
+    const std::vector<int>& exponents = carried_.size_exponents;
+    if (std::ranges::count(exponents, 0) == std::ssize(exponents)) return 0;
+    return checksum(fmt::to_string(fmt::join(exponents, " "))) | 2;
+  }
+
   // Workers may have come since the commit. Those that drain may come back, like those that are down, and
   // until then the others' disks take what their memory cannot.
   bool fits_densely_on_all(const pb::Job& job) const {
@@ -153,6 +173,7 @@ class Coordinator {
       JobLog{job_id_, job.epoch()}.info("A sample of the rows does not compress, so the method is dense");
     pb::Attempt attempt = scheduler::next_attempt(job, compressible).value();
     attempt.set_outcome("running");
+    attempt.set_scales(scales_checksum());
     attempt.set_factors(services_.runtime.random());
     return attempt;
   }
@@ -254,7 +275,9 @@ class Coordinator {
       factors.mutable_attempt()->set_reused_factors(true);
       factors.mutable_attempt()->clear_passes();
       const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
-      if (!scheduler::may_reuse(job_journal.job(), factors.attempt())) continue;
+      if (factors.attempt().scales() != scales_checksum() ||
+          !scheduler::may_reuse(job_journal.job(), factors.attempt()))
+        continue;
       if (factors.attempt().method() == pb::DENSE && job_journal.job().reserved_for() == pb::LOW_RANK)
         return void(reserve_for(pb::DENSE, job_journal));
       if (adopt(job_journal, factors)) return probe("solve.reused_factors");
@@ -285,7 +308,6 @@ class Coordinator {
     JobLog{job_id_, job_journal.epoch()}.warn("The attempt was given up: {}", attempt_failure.detail);
     job_journal.attempt().set_outcome(attempt_failure.outcome);
     job_journal.attempt().set_detail(attempt_failure.detail);
-    job_journal.attempt().set_units_in_doubt(attempt_failure.units_in_doubt);
     // Factors that have lain in memory since another job do not get the last word.
     // Nor do those that an earlier release began in A's scales for a transposed job.
     const pb::Attempt& attempt = job_journal.attempt();

@@ -9,6 +9,7 @@
 namespace farsolve::job {
 
 using numeric::Matrix;
+using numeric::Summation;
 using numeric::View;
 
 // When a pass fails, the coordinator gets this long to give up the worker that is to blame.
@@ -142,42 +143,38 @@ void DistributedMatrix::sum_over_rows(wire::InputPass::Task task,
 }
 
 template <numeric::Entry E>
-numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling& scaling, View<const E> y) {
+numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling& scaling, View<const E> y,
+                                                         Summation summation) {
   numeric::Products<E> sums;
   sum_over_rows(wire::InputPass::MULTIPLY_ADJOINT, [&](wire::InputPass request) {
     request.set_scaling(std::string(encode(scaling).view()));
+    request.set_doubled(summation == Summation::doubled);
     const auto done = pass(request, Matrix<E>::copy_of(y).buffer()).message;
     check_all_read(done);
-    sums = fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y);
+    sums = fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y, summation);
   });
   return sums;
 }
 
-template numeric::Products<double> DistributedMatrix::multiply_adjoint(const numeric::Scaling&,
-                                                                       View<const double>);
-template numeric::Products<numeric::Complex> DistributedMatrix::multiply_adjoint(
-    const numeric::Scaling&, View<const numeric::Complex>);
-
 numeric::TransposedScaling DistributedMatrix::equilibrate_transpose() {
-  numeric::ColumnSizes columns(shape_.n);
-  sum_over_rows(wire::InputPass::MEASURE_COLUMNS, [&](const wire::InputPass& request) {
-    const With<wire::InputRead> done = pass(request);
-    check_all_read(done.message);
-    columns = numeric::ColumnSizes::decode(shape_.n, done.payload);
-  });
+  const std::vector<int> zeros(shape_.n);
+  const numeric::ColumnSizes columns = measure_columns({zeros, zeros});
   return {columns, measure_rows(columns.scaling())};
 }
 
-numeric::ColumnTally DistributedMatrix::tally_columns(std::span<const numeric::Logarithm> scales) {
-  const Buffer payload = Buffer::allocate(Bytes(scales.size_bytes()));
-  std::ranges::copy(scales, payload.as<numeric::Logarithm>().begin());
-  numeric::ColumnTally tally(shape_.n);
-  sum_over_rows(wire::InputPass::TALLY_COLUMNS, [&](const wire::InputPass& request) {
-    const With<wire::InputRead> done = pass(request, payload);
+numeric::ScalingPasses DistributedMatrix::scaling_passes() {
+  return {std::bind_front(&DistributedMatrix::measure_columns, this),
+          std::bind_front(&DistributedMatrix::measure_rows, this)};
+}
+
+numeric::ColumnSizes DistributedMatrix::measure_columns(const numeric::Scaling& of_rows) {
+  numeric::ColumnSizes columns(shape_.n);
+  sum_over_rows(wire::InputPass::MEASURE_COLUMNS, [&](const wire::InputPass& request) {
+    const With<wire::InputRead> done = pass(request, encode(of_rows));
     check_all_read(done.message);
-    tally = numeric::ColumnTally::decode(shape_.n, done.payload);
+    columns = numeric::ColumnSizes::decode(shape_.n, done.payload);
   });
-  return tally;
+  return columns;
 }
 
 std::vector<numeric::RowSize> DistributedMatrix::measure_rows(const numeric::Scaling& of_columns) {
@@ -190,19 +187,26 @@ std::vector<numeric::RowSize> DistributedMatrix::measure_rows(const numeric::Sca
 }
 
 template <numeric::Entry E>
-numeric::Products<E> DistributedMatrix::multiply(View<const E> x) {
-  const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
+numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summation) {
+  const bool doubled = summation == Summation::doubled;
+  const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}, {x.rows, doubled ? x.cols : 0}};
   const auto take = [&](Index part, const Buffer& result) {
     const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
-    const numeric::ProductViews<E> sums = matrix::sums_in<E>(result, end - first);
+    const numeric::Products<E> sums = unpack<E>(result, end - first, x.cols, summation);
     numeric::copy<E>(sums.signed_sum, products.signed_sum.row_range(first, end));
     numeric::copy<double>(sums.absolute_sum, products.absolute_sum.row_range(first, end));
+    if (doubled) numeric::copy<E>(sums.remainder, products.remainder.row_range(first, end));
   };
-  read_parts(wire::ReadParts::MULTIPLY, Matrix<E>::copy_of(x).buffer(), x.cols * matrix::kSumBytes<E>, take);
+  read_parts(doubled ? wire::ReadParts::MULTIPLY_DOUBLED : wire::ReadParts::MULTIPLY,
+             Matrix<E>::copy_of(x).buffer(), x.cols * bytes_per_sum<E>(summation), take);
   return products;
 }
 
-template numeric::Products<double> DistributedMatrix::multiply(View<const double>);
-template numeric::Products<numeric::Complex> DistributedMatrix::multiply(View<const numeric::Complex>);
+#define INSTANTIATE(E)                                                                                      \
+  template numeric::Products<E> DistributedMatrix::multiply(View<const E>, Summation);                      \
+  template numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&, View<const E>, \
+                                                                    Summation);
+using numeric::Complex;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::job

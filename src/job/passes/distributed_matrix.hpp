@@ -3,7 +3,7 @@
 #include "job/group/worker_group.hpp"
 #include "job/passes/hedged_pass.hpp"
 #include "matrix/stored_rows.hpp"
-#include "numeric/unit_free_scaling.hpp"
+#include "numeric/stated_scaling.hpp"
 
 namespace farsolve::job {
 
@@ -31,18 +31,20 @@ class DistributedMatrix {
   // Ends the sharing of whatever was shared before.
   BroadcastTree share(Buffer bytes, std::vector<WorkerId> workers);
 
-  // See numeric::RemoteSystem, and numeric::MultiplyAdjoint. Both have seen every row.
+  // See numeric::RemoteSystem, and numeric::transposed_system(). Both have seen every row.
   template <numeric::Entry E>
-  numeric::Products<E> multiply(numeric::View<const E> x);
+  numeric::Products<E> multiply(numeric::View<const E> x, numeric::Summation summation);
   template <numeric::Entry E>
-  numeric::Products<E> multiply_adjoint(const numeric::Scaling& scaling, numeric::View<const E> y);
+  numeric::Products<E> multiply_adjoint(const numeric::Scaling& scaling, numeric::View<const E> y,
+                                        numeric::Summation summation);
   // In two passes. The matrix must have no flaw.
   numeric::TransposedScaling equilibrate_transpose();
-  // See numeric::ScalingPasses.
-  numeric::ColumnTally tally_columns(std::span<const numeric::Logarithm> scales);
-  std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
+  // This must outlive them.
+  numeric::ScalingPasses scaling_passes();
 
  private:
+  numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
+  std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
   std::vector<WorkerId> main_readers() const;
   wire::InputPass request_for_survivors(wire::InputPass::Task task) const;
   void sum_over_rows(wire::InputPass::Task task, const std::function<void(wire::InputPass)>& run);

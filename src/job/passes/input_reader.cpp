@@ -9,7 +9,8 @@
 #include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
 #include "numeric/refinement/adjoint_products.hpp"
-#include "numeric/unit_free_scaling.hpp"
+#include "numeric/refinement/doubled_products.hpp"
+#include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -36,12 +37,6 @@ std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, c
     for (Index i = 0; i < size; ++i) branches[first + i % count].push_back(workers[i]);
   }
   return branches;
-}
-
-Buffer merge_equilibrations(Index n, const std::vector<Buffer>& encoded) {
-  Equilibration all(n);
-  for (const Buffer& one : encoded) all.add(Equilibration::decode(n, one));
-  return all.encode();
 }
 
 template <class Columns>
@@ -73,13 +68,8 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
   const auto own_share = [&] {
-    if (request.task() == wire::InputPass::MEASURE_COLUMNS)
-      return measure_columns<numeric::ColumnSizes>(request);
-    if (request.task() != wire::InputPass::TALLY_COLUMNS) return load_(request, payload);
-    validate(payload.size() == rows_.shape().n * Bytes(sizeof(numeric::Logarithm)),
-             "each column has a scale");
-    const Buffer scales = Buffer::copy_of(payload.view());
-    return measure_columns<numeric::ColumnTally>(request, scales.as<const numeric::Logarithm>());
+    return request.task() == wire::InputPass::MEASURE_COLUMNS ? measure_columns(request, payload)
+                                                              : load_(request, payload);
   };
   for_each_index(count, count, [&](Index i) {
     results[i] = i == std::ssize(branches) ? own_share() : pass_on(request, branches[i], payload);
@@ -104,11 +94,9 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
   }
   offload(Lane::compute, [&, n = rows_.shape().n] {
     if (task == wire::InputPass::EQUILIBRATE)
-      return void(combined.payload = merge_equilibrations(n, payloads));
+      return void(combined.payload = merge_columns<Equilibration>(n, payloads));
     if (task == wire::InputPass::MEASURE_COLUMNS)
       return void(combined.payload = merge_columns<numeric::ColumnSizes>(n, payloads));
-    if (task == wire::InputPass::TALLY_COLUMNS)
-      return void(combined.payload = merge_columns<numeric::ColumnTally>(n, payloads));
     if (task != wire::InputPass::EQUILIBRATE_TWICE) return;
     std::array<std::vector<Buffer>, 2> halves;
     for (const Buffer& payload : payloads) {
@@ -116,7 +104,7 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
       halves[0].push_back(both[0]), halves[1].push_back(both[1]);
     }
     combined.payload = numeric::low_rank::join_buffers(
-        std::array{merge_equilibrations(n, halves[0]), merge_equilibrations(n, halves[1])});
+        std::array{merge_columns<Equilibration>(n, halves[0]), merge_columns<Equilibration>(n, halves[1])});
   });
   return combined;
 }
@@ -130,6 +118,7 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
     const Buffer shared = broadcast_.receive(request.shared(), payload);
     results = with_entry(rows_.shape().dtype, [&]<class E>(E) {
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
+      if (request.task() == wire::ReadParts::MULTIPLY_DOUBLED) return multiply_doubled<E>(rows, shared);
       return request.task() == wire::ReadParts::MULTIPLY
                  ? multiply<E>(rows, shared, request.shared().stream())
                  : find_neighbours<E>(rows, shared);
@@ -151,6 +140,24 @@ InputReader::Results InputReader::multiply(const matrix::StoredRows& rows, const
   Results results;
   rows.for_each_part(
       [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, *scaling_, x); });
+  return results;
+}
+
+template <numeric::Entry E>
+InputReader::Results InputReader::multiply_doubled(const matrix::StoredRows& rows,
+                                                   const Buffer& x_bytes) const {
+  validate(scaling_.has_value(), "the input is loaded before it is multiplied");
+  const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
+  Results results;
+  rows.for_each_part([&](const matrix::Part& part) {
+    const Buffer bytes = rows.read(part);
+    const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
+    const auto sums = numeric::Products<E>::zeros(block.rows, x.cols, numeric::Summation::doubled);
+    offload(Lane::compute, [&] {
+      numeric::multiply_rows_into<E>(*scaling_, {rows.shape().first_row(part.index), block}, x, sums, 0);
+    });
+    results[part.index] = pack(sums);
+  });
   return results;
 }
 
@@ -186,16 +193,18 @@ InputReader::Results InputReader::measure_rows(const matrix::StoredRows& rows,
   return results;
 }
 
-template <class Columns, class... Scales>
-With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& request, Scales... scales) const {
-  Columns sizes(rows_.shape().n);
+With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& request,
+                                                   const Buffer& encoded_scaling) const {
+  const numeric::Scaling scaling = decode_scaling(encoded_scaling.view(), rows_.shape().n);
+  numeric::ColumnSizes sizes(rows_.shape().n);
   With<wire::InputRead> found;
   Semaphore measuring(1);
   rows_with(request.orphans()).for_each_part([&](const matrix::Part& part) {
     const Buffer bytes = rows_.read(part);
+    const auto exponents = std::span(scaling.row_exponents).subspan(rows_.shape().first_row(part.index));
     const auto permit = measuring.acquire();
     offload(Lane::compute, [&] {
-      with_entry(rows_.shape().dtype, [&]<class E>(E) { sizes.add(scales..., rows_.rows_in<E>(bytes)); });
+      with_entry(rows_.shape().dtype, [&]<class E>(E) { sizes.add(rows_.rows_in<E>(bytes), exponents); });
     });
     found.message.add_parts(part.index);
   });
@@ -218,8 +227,9 @@ wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, co
   const numeric::Scaling scaling = decode_scaling(request.scaling(), rows_.shape().n);
   const Matrix<E> y(y_bytes, rows_.shape().n, y_bytes.size() / rows_.shape().row_size());
   using Sums = numeric::AdjointProducts<E>;
+  const auto summation = request.doubled() ? numeric::Summation::doubled : numeric::Summation::working;
   std::optional<Sums> sums;
-  offload(Lane::compute, [&] { sums.emplace(scaling, y); });
+  offload(Lane::compute, [&] { sums.emplace(scaling, y, summation); });
   std::deque<Semaphore> strips;  // one for each thread
   while (std::ssize(strips) < services_.directory.self().threads) strips.emplace_back(1);
   const auto in_each_strip =
@@ -242,16 +252,14 @@ wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, co
   for_each_index(std::ssize(branches) + 1, std::ssize(branches) + 1, [&](Index i) {
     if (i == std::ssize(branches)) return rows_with(request.orphans()).for_each_part(add_part);
     const wire::InputRead done = pass_on(request, branches[i], y_bytes).message;
-    const auto permit = in_flight.acquire(y.rows * y.cols * Bytes(sizeof(E) + sizeof(double)));
-    const auto others = fetch_sums<E>(peers_, branches[i][0], epoch_, done, y);
+    const auto permit = in_flight.acquire(y.rows * y.cols * bytes_per_sum<E>(summation));
+    const auto others = fetch_sums<E>(peers_, branches[i][0], epoch_, done, y, summation);
     in_each_strip([&](auto strip) { sums->add_sums(strip, others); });
     result.mutable_parts()->MergeFrom(done.parts());
   }).value();
 
   Buffer packed;
-  offload(Lane::compute, [&] {
-    packed = concatenate(std::vector{sums->sums().signed_sum.buffer(), sums->sums().absolute_sum.buffer()});
-  });
+  offload(Lane::compute, [&] { packed = pack(sums->sums()); });
   result.set_sums_number(++sums_made_);
   unfetched_sums_[result.sums_number()] = packed;
   return result;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "job/passes/broadcast.hpp"
+#include "job/protocol/packed_products.hpp"
 #include "job/protocol/services.hpp"
 #include "matrix/shared_scan.hpp"
 #include "numeric/refinement/answer.hpp"
@@ -14,16 +15,11 @@ namespace farsolve::job {
 // What a worker holds for its caller after a pass that multiplied the adjoint with `y`.
 template <numeric::Entry E>
 numeric::Products<E> fetch_sums(Peers& peers, WorkerId worker, Epoch epoch, const wire::InputRead& done,
-                                numeric::In<E> y) {
+                                numeric::In<E> y, numeric::Summation summation) {
   wire::FetchSums request;
   request.set_epoch(epoch);
   request.set_number(done.sums_number());
-  const Buffer sums = peers.call<wire::Done>(worker, request).value().payload;
-  const Bytes signed_size = y.rows * y.cols * Bytes(sizeof(E)),
-              absolute_size = y.rows * y.cols * kNumberBytes;
-  validate(sums.size() == signed_size + absolute_size, "the sums have the shape of y");
-  return {{sums.slice(0, signed_size), y.rows, y.cols},
-          {sums.slice(signed_size, absolute_size), y.rows, y.cols}};
+  return unpack<E>(peers.call<wire::Done>(worker, request).value().payload, y.rows, y.cols, summation);
 }
 
 // A worker goes on reading while this much of its rows waits for others that are slow or paused.
@@ -51,11 +47,12 @@ class InputReader {
   template <numeric::Entry E>
   Results multiply(const matrix::StoredRows& rows, const Buffer& x_bytes, Index stream);
   template <numeric::Entry E>
+  Results multiply_doubled(const matrix::StoredRows& rows, const Buffer& x_bytes) const;
+  template <numeric::Entry E>
   Results find_neighbours(const matrix::StoredRows& rows, const Buffer& encoded_balancing) const;
   template <numeric::Entry E>
   Results measure_rows(const matrix::StoredRows& rows, const Buffer& encoded_scaling) const;
-  template <class Columns, class... Scales>
-  With<wire::InputRead> measure_columns(const wire::InputPass& request, Scales... scales) const;
+  With<wire::InputRead> measure_columns(const wire::InputPass& request, const Buffer& encoded_scaling) const;
   template <numeric::Entry E>
   wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
   matrix::StoredRows rows_with(const wire::PlacedParts& orphans) const;

@@ -60,11 +60,7 @@ std::optional<AttemptFailure> doomed(const pb::Attempt& attempt, const lu::Growt
                                       growth.max_u, growth.max_multiplier)};
   }
   if (!growth.zero_pivot) return std::nullopt;
-  if (low) {
-    return AttemptFailure{.outcome = "ill_conditioned",
-                          .detail = "pivots vanish in single precision",
-                          .depends_on_scales = true};
-  }
+  if (low) return AttemptFailure{"ill_conditioned", "pivots vanish in single precision"};
   const double grown = std::max(growth.max_u, growth.max_multiplier);
   if (grown > (attempt.shuffled_columns() ? kOrdinaryGrowth : kSlightGrowth)) {
     return AttemptFailure{
@@ -76,8 +72,7 @@ std::optional<AttemptFailure> doomed(const pb::Attempt& attempt, const lu::Growt
   }
   return AttemptFailure{.outcome = "singular",
                         .detail = numeric::singular_reason("elimination met an exactly zero pivot"),
-                        .final = true,
-                        .depends_on_scales = true};
+                        .final = true};
 }
 
 }  // namespace farsolve::job

@@ -16,8 +16,6 @@ struct AttemptFailure {
   std::string detail;
   bool final = false;   // no other attempt could do better
   bool passes = false;  // the attempt is not to blame, and has no outcome: it goes on later
-  bool depends_on_scales = false;
-  bool units_in_doubt = false;  // see pb::Attempt
 };
 
 // Whether the workers may multiply in split bf16, with twelve times FP32's error.

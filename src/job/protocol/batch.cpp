@@ -1,5 +1,7 @@
 #include "job/protocol/batch.hpp"
 
+#include "job/protocol/stated_accuracy.hpp"
+
 namespace farsolve::job {
 namespace {
 
@@ -50,7 +52,7 @@ With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
 
 RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
   const pb::Accuracy& accuracy = batch.message.accuracy();
-  validate(is_below(batch.message.verdict(), int(Verdict::too_rough) + 1), "a batch has a known verdict");
+  validate(is_below(batch.message.verdict(), int(Verdict::undetermined) + 1), "a batch has a known verdict");
   return {{.verdict = Verdict(batch.message.verdict()),
            .reason = batch.message.reason(),
            .warning = accuracy.warning(),
@@ -83,6 +85,7 @@ template <numeric::Entry E>
 RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, RhsRange rhs_range,
                           const Buffer& b) {
   const Index width = system.columns_per_rhs = columns_per_rhs(job);
+  system.entry_errors = entry_errors_of(job);
   system.first_rhs = rhs_range.first;
   const Matrix<E> columns(b, system.n(), rhs_range.count * width);
   const numeric::Answer<E> answer = numeric::find_answer(system, columns);

@@ -44,9 +44,8 @@ Buffer encode(const numeric::Scaling& scaling) {
   exponents.insert(exponents.end(), scaling.col_exponents.begin(), scaling.col_exponents.end());
   wire::Scaling message;
   message.set_exponents(exponents.data(), std::span(exponents).size_bytes());
-  exponents.assign(scaling.stated_row_exponents.begin(), scaling.stated_row_exponents.end());
-  if (!exponents.empty())
-    message.set_stated_row_exponents(exponents.data(), std::span(exponents).size_bytes());
+  exponents.assign(scaling.size_exponents.begin(), scaling.size_exponents.end());
+  if (!exponents.empty()) message.set_size_exponents(exponents.data(), std::span(exponents).size_bytes());
   message.set_norm1(scaling.norm1);
   message.set_norm_inf(scaling.norm_inf);
   message.set_norm_inf_exponent(scaling.norm_inf_exponent);
@@ -57,9 +56,9 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
   wire::Scaling message;
   const Bytes size = n * Bytes(sizeof(std::int16_t));
   if (!parse_bounded(bytes, message) || std::ssize(message.exponents()) != 2 * size ||
-      (!message.stated_row_exponents().empty() && std::ssize(message.stated_row_exponents()) != size))
+      (!message.size_exponents().empty() && std::ssize(message.size_exponents()) != size))
     throw Failure(error(Code::corrupt, "the matrix's scaling arrived damaged"));
-  const Buffer aligned = Buffer::copy_of(message.exponents() + message.stated_row_exponents());
+  const Buffer aligned = Buffer::copy_of(message.exponents() + message.size_exponents());
   const auto exponents = aligned.as<const std::int16_t>();
   const auto middle = exponents.begin() + n, end = middle + n;
   return {.row_exponents = {exponents.begin(), middle},
@@ -67,7 +66,7 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
           .norm1 = message.norm1(),
           .norm_inf = message.norm_inf(),
           .norm_inf_exponent = message.norm_inf_exponent(),
-          .stated_row_exponents = {end, exponents.end()}};
+          .size_exponents = {end, exponents.end()}};
 }
 
 lu::Placement decode_placement(const wire::Prepare& plan) {

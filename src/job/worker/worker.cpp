@@ -154,7 +154,7 @@ class Worker::State {
   }
   static std::string span_name(const wire::ReadParts& pass) {
     if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
-    return pass.task() == wire::ReadParts::MULTIPLY ? "residual" : "find neighbours";
+    return pass.task() == wire::ReadParts::FIND_NEIGHBOURS ? "find neighbours" : "residual";
   }
   static std::string span_name(const wire::Compress&) { return "compress"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }

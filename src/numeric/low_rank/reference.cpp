@@ -7,6 +7,7 @@
 #include "numeric/low_rank/ordering/ordering.hpp"
 #include "numeric/low_rank/strip.hpp"
 #include "numeric/low_rank/substitution.hpp"
+#include "numeric/refinement/doubled_products.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -151,12 +152,10 @@ Matrix<E> ReferenceLu<E>::solve(Op op, View<const E> b) const {
 
 template <Entry E>
 RemoteSystem<E> ReferenceLu<E>::as_system() const {
-  const auto multiply = [this](View<const E> x) {
-    const Products<E> products{{a_.n, x.cols}, {a_.n, x.cols}};
+  const auto multiply = [this](View<const E> x, Summation summation) {
+    const auto products = Products<E>::zeros(a_.n, x.cols, summation);
     pass_over(a_, [&](Index, Index first, RowBlock<E> block) {
-      const Index end = first + block.rows;
-      multiply_rows<E>(analysis_.scaling, first, block, x, products.signed_sum.row_range(first, end),
-                       products.absolute_sum.row_range(first, end));
+      multiply_rows_into<E>(analysis_.scaling, {first, block}, x, products, first);
     });
     return products;
   };

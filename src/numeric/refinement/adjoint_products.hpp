@@ -16,7 +16,7 @@ class AdjointProducts {
   };
 
   // `scaling` and `y` must outlive this.
-  AdjointProducts(const Scaling& scaling, View<const E> y);
+  AdjointProducts(const Scaling& scaling, View<const E> y, Summation summation = Summation::working);
 
   void add_rows(Strip strip, Index first_row, RowBlock<E> block);
   // The sums over other rows of A.
@@ -24,12 +24,15 @@ class AdjointProducts {
   const Products<E>& sums() const { return sums_; }
 
  private:
+  bool is_doubled() const { return sums_.remainder.cols > 0; }
   void settle(Index first, Index end);
 
   const Scaling& scaling_;
   View<const E> y_;
   Products<E> sums_;
-  Matrix<E> carry_;  // what the signed sums could not hold, so that their error does not grow with n
+  // What the signed sums could not hold, so that their error does not grow with n. If doubled, their
+  // remainder.
+  Matrix<E> carry_;
 };
 
 }  // namespace farsolve::numeric

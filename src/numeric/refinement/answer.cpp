@@ -1,8 +1,9 @@
-// The verdict on a set of factors: first on the matrix, then on each right-hand side.
+// The verdict on a set of factors: is the model held, does each x pass the gate, and is it determined?
 #include "numeric/refinement/answer.hpp"
 
 #include "core/probe.hpp"
 #include "numeric/refinement/condition.hpp"
+#include "numeric/refinement/forward_error.hpp"
 #include "numeric/refinement/null_vector.hpp"
 #include "numeric/refinement/refinement.hpp"
 #include "numeric/refinement/rough_factors.hpp"
@@ -10,18 +11,11 @@
 namespace farsolve::numeric {
 namespace {
 
-// LAPACK's threshold: the inverse of FP64's unit round-off.
-constexpr double kSingularCondition = 2 / kEpsilon;
-// Unit-free scales only get a matrix that was refused in its own. They must show it to be well clear of the
-// conditions at which the verdict depends on b, or a floating body would just have a second chance.
-constexpr double kUnitFreeCondition = 1e13;
-// From here on, a small backward error is not taken to mean that x has a digit: its error is measured.
+// From here on, only FP64 factors can tell the condition, or measure the error of x.
 constexpr double kDoubtfulCondition = 1e11;
-constexpr double kNoDigitError = 0.1;
-constexpr double kWarningError = 1e-6;
+constexpr std::string_view kAdviceOnUnits =
+    "If the unknowns have very different units, state their typical sizes with --scales.";
 
-// As small as sound FP64 factors get it. Lesser ones must reach the tolerable error, or make way.
-constexpr Goal kLoadGoal{&Errors::unguarded, 3 * kEpsilon, 8 * kEpsilon};
 // If uᵀS = 0 for a unit vector u, no y brings ‖c − Sy‖₂ under |uᵀc|. For the probe's random c, the
 // chance that this is under the target is about the target.
 constexpr Goal kProbeGoal{&Errors::residual, 1e-7, 1e-7};
@@ -31,10 +25,6 @@ constexpr double kHopelessResidual = 100;
 
 std::string followed_by(std::string text, std::string_view sentence) {
   return sentence.empty() ? text : fmt::format("{} {}", text, sentence);
-}
-
-std::string condition_as_evidence(double condition) {
-  return fmt::format("its condition number after scaling is at least {:.0e}", condition);
 }
 
 // A right-hand side that has nothing to do with the matrix, so that a singular system cannot satisfy it.
@@ -53,16 +43,16 @@ class Search {
 
   Answer<E> run() {
     system_.compute([&] { list_loads(); });
-    const bool certified =
-        system_.certificate && system_.low_precision() && system_.certificate->condition < kDoubtfulCondition;
+    const bool certified = system_.certificate && system_.low_precision() &&
+                           system_.certificate->condition < kDoubtfulCondition &&
+                           !is_within_errors(system_.certificate->condition);
     if (certified) {
       answer_.condition_estimate = system_.certificate->condition;
-      inverse_.unscaled = std::exp2(Wide(system_.certificate->log2_inverse_norm));
+      inverse_.weighted = std::exp2(Wide(system_.certificate->log2_inverse_norm));
     }
     if (solved() && !(certified && rhs_.empty())) solve_batch(rhs_, !certified);
-    answer_.log2_inverse_norm = double(std::log2(inverse_.unscaled));
+    answer_.log2_inverse_norm = double(std::log2(inverse_.weighted));
     if (solved()) warn_of_few_digits();
-    if (solved() && system_.scaling.is_unit_free()) warn_of_tiny_entries();
     return answer_;
   }
 
@@ -77,6 +67,9 @@ class Search {
 
  private:
   bool solved() const { return answer_.verdict == Verdict::solved; }
+  double entry_error() const {
+    return std::max({kEpsilon, system_.entry_errors.of_matrix, system_.entry_errors.of_rhs});
+  }
   std::span<E> x(Index k) const { return std::span(answer_.x.column(k), b_.rows); }
 
   void refuse(Verdict verdict, std::string reason) {
@@ -119,9 +112,15 @@ class Search {
     for (const Refinement<E>& refinement : batch) {
       answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
     }
-    for (std::size_t k = 0; solved() && k < columns.size(); ++k) judge_rhs(columns[k], batch[k]);
-    if (solved() && answer_.condition_estimate >= kDoubtfulCondition) judge_digits(columns, batch);
-    if (solved()) deliver(columns, batch);
+    if (solved() && is_within_errors(answer_.condition_estimate))
+      judge_weakest_motion(batch.end()[system_.rough ? -2 : -1]);
+    std::vector<Candidate<E>> candidates;
+    for (std::size_t k = 0; solved() && k < columns.size(); ++k) {
+      judge_rhs(columns[k], batch[k]);
+      candidates.push_back({&batch[k].trial(), batch[k].best().errors, system_.rhs_of(columns[k])});
+    }
+    if (solved()) judge_forward_errors(candidates);
+    if (solved()) deliver(columns, candidates);
   }
 
   void refine_and_judge_by_rough_factors(std::vector<Refinement<E>>& batch) {
@@ -147,7 +146,7 @@ class Search {
     // The estimates are of the factors' inverse. Refinement shows how much larger the matrix's is.
     if (converged && best.size > first.size) {
       inverse_.scaled *= best.size / first.size;
-      inverse_.unscaled *= best.size / first.size;
+      inverse_.weighted *= best.size / first.size;
     }
     const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
 
@@ -160,7 +159,7 @@ class Search {
       return refuse(Verdict::inaccurate,
                     "The factors of A do not serve its transpose, whose equations have other scales.");
     }
-    if (condition < (system_.scaling.is_unit_free() ? kUnitFreeCondition : kSingularCondition)) {
+    if (condition < kSingularCondition) {
       if (converged || (sound_ && !system_.low_precision() && settles(probe_case))) return;
       // Rounding cannot stall refinement unless condition × error is near 1.
       sound_ &= condition * error >= 0.01;
@@ -200,14 +199,27 @@ class Search {
                        [&](const RefinementStep& step) { return step.correction <= steps[0].size / 4; });
   }
 
+  // Whether the nearest singular matrix may be no further than coarse entries are from the true ones.
+  bool is_within_errors(double condition) const {
+    return system_.entry_errors.of_matrix > kEpsilon && condition * system_.entry_errors.of_matrix >= 1;
+  }
+
+  void judge_weakest_motion(Refinement<E>& weakest) {
+    if (!may_be_singular_within_errors<E>(system_, gate_, inverse_,
+                                          {&weakest.trial(), weakest.best().errors, 0}))
+      return;
+    refuse(Verdict::undetermined, with_advice(fmt::format("x is not determined: relative errors of {:.0e} in "
+                                                          "the entries may be all that holds the model.",
+                                                          system_.entry_errors.of_matrix),
+                                              null_vector_));
+  }
+
   void judge_rhs(Index column, const Refinement<E>& rhs) {
     const Errors& errors = rhs.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
-    if (gate_.backward_stable(errors) && (best_possible || rhs.tolerable())) {
+    if (gate_.backward_stable(errors) && (best_possible || rhs.acceptable())) {
       if (gate_.passes(errors)) return;
-      return refuse_as_singular(
-          fmt::format("in FP64, x leaves a residual of about {:.1f}% of right-hand side {}",
-                      100 * errors.judged_residual(), system_.rhs_of(column)));
+      return refuse_for_residual(errors, system_.rhs_of(column));
     }
     refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
@@ -215,33 +227,61 @@ class Search {
                        system_.rhs_of(column), errors.normwise, errors.unguarded));
   }
 
-  // The correction that one more step would make is the error of y, since the probe has settled.
-  void judge_digits(std::span<const Index> columns, std::span<Refinement<E>> batch) {
-    if (columns.empty()) return;
-    std::vector<Trial<E>*> trials;
-    for (Refinement<E>& rhs : batch.first(columns.size())) trials.push_back(&rhs.trial());
-    const Matrix<E> residuals(b_.rows, std::ssize(trials));
-    for (Index k = 0; const Measurement<E>& measurement : gate_.measure(trials))
-      std::ranges::copy(measurement.residual, residuals.column(k++));
-    const Matrix<E> corrections = system_.solve(Op::plain, residuals);
-    for (Index k = 0; k < residuals.cols; ++k) {
-      const double error = max_abs<E>(corrections.col_range(k, k + 1)) /
-                           max_abs<E>({trials[k]->y.data(), b_.rows, 1, b_.rows});
-      if (error < kNoDigitError) continue;
-      return refuse_as_singular(
-          fmt::format("no digit of x for right-hand side {} survives rounding", system_.rhs_of(columns[k])));
+  void judge_forward_errors(std::span<Candidate<E>> candidates) {
+    const std::vector<ForwardError> found = find_forward_errors(system_, gate_, inverse_, candidates);
+    for (std::size_t k = 0; solved() && k < found.size(); ++k) {
+      answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, found[k].estimate);
+      if (!found[k].is_measured) {
+        refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
+               fmt::format("These factors could not measure the error of x for right-hand side {}.",
+                           candidates[k].rhs));
+      } else if (found[k].change >= kUndetermined) {
+        refuse_as_undetermined(found[k], candidates[k].rhs);
+      }
     }
   }
 
+  void refuse_as_undetermined(const ForwardError& found, Index rhs) {
+    answer_.forward_error_estimate = std::min(found.change, std::numeric_limits<double>::max());
+    const std::string finding = fmt::format(
+        "x is not determined: relative errors of {:.0e} in the entries can change it by {}, for right-hand "
+        "side {}.",
+        entry_error(), found.change < 10 ? fmt::format("{:.0f}%", 100 * found.change) : "many times its size",
+        rhs);
+    refuse(found.is_certain || !system_.low_precision() ? Verdict::undetermined : Verdict::inaccurate,
+           with_advice(finding, found.moving));
+  }
+
+  // The condition is under the threshold, so the matrix is not to be called singular.
+  void refuse_for_residual(const Errors& errors, Index rhs) {
+    const std::string finding = fmt::format(
+        "x is so large beside the load that its rounding can leave a residual of {:.1f}% of right-hand "
+        "side {}, and the rule of 1% refuses it.",
+        100 * errors.relative_residual, rhs);
+    refuse(system_.low_precision() ? Verdict::inaccurate : Verdict::undetermined,
+           with_advice(finding, null_vector_));
+  }
+
+  std::string with_advice(const std::string& finding, std::string_view moving) const {
+    return followed_by(
+        fmt::format("{} Look for weak or missing supports. {}", followed_by(finding, moving), kAdviceOnUnits),
+        entry_error() > kEpsilon ? "If the entries are known better, send float64, or set --entry-error."
+                                 : "");
+  }
+
   // Unscaling is exact unless x leaves FP64's range. Then the rounded x must pass the gate itself.
-  void deliver(std::span<const Index> columns, std::span<Refinement<E>> batch) {
+  void deliver(std::span<const Index> columns, std::span<Candidate<E>> candidates) {
     std::vector<Trial<E>*> rounded;
     system_.compute([&] {
       for (std::size_t k = 0; k < columns.size(); ++k) {
-        if (gate_.unscale(batch[k].trial(), x(columns[k]))) {
-          report(batch[k].best().errors);
+        if (gate_.unscale(*candidates[k].trial, x(columns[k]))) {
+          report(candidates[k].errors);
         } else {
-          rounded.push_back(&batch[k].trial());
+          rounded.push_back(candidates[k].trial);
+          const double largest = max_abs<E>(answer_.x.col_range(columns[k], columns[k] + 1));
+          answer_.forward_error_estimate =
+              std::max(answer_.forward_error_estimate,
+                       std::min(1.0, std::numeric_limits<double>::denorm_min() / largest));
         }
       }
     });
@@ -256,25 +296,20 @@ class Search {
       report(measurement.errors);
     }
     system_.compute([&] {
-      for (std::size_t k = 0; k < columns.size(); ++k) gate_.unscale(batch[k].trial(), x(columns[k]));
+      for (std::size_t k = 0; k < columns.size(); ++k) gate_.unscale(*candidates[k].trial, x(columns[k]));
     });
   }
 
   void report(const Errors& errors) {
-    const Wide forward =
-        std::min<Wide>(inverse_.unscaled * errors.perturbation, std::numeric_limits<double>::max());
     answer_.backward_error = std::max(answer_.backward_error, errors.normwise);
     answer_.componentwise_error = std::max(answer_.componentwise_error, errors.componentwise);
-    answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, double(forward));
   }
 
   void warn_of_few_digits() {
     const double error = answer_.forward_error_estimate, condition = answer_.condition_estimate;
-    if (error <= kWarningError) return;
+    if (error <= warning_level(system_.entry_errors)) return;
     const int digits = int(-std::log10(error));
-    const std::string trust =
-        digits < 1 ? "Possibly no digit" : fmt::format("Only about {} of the 16 digits", digits);
-    const bool ill_conditioned = condition * kEpsilon * 1000 >= error;
+    const bool ill_conditioned = condition * entry_error() * 1000 >= error;
     const std::string cause =
         ill_conditioned
             ? fmt::format(
@@ -284,18 +319,10 @@ class Search {
             : "some unknowns barely affect the equations, beside the others. Check their units and how they "
               "are held";
     answer_.warning = fmt::format(
-        "{} of x's largest entries can be trusted, although x fits the equations: {}.", trust, cause);
+        "Only about {} of the 16 digits of x's largest entries can be trusted, given errors of {:.0e} in the "
+        "entries: {}.",
+        digits, entry_error(), cause);
     if (ill_conditioned) answer_.warning = followed_by(answer_.warning, null_vector_);
-  }
-
-  // Noise in place of a zero is, number for number, a true entry in other units. Only the user can tell.
-  void warn_of_tiny_entries() {
-    answer_.warning = followed_by(
-        "The matrix could be solved only in other scales, in which its tiny entries count as much as its "
-        "large "
-        "ones. That is right if they are tiny for their units. If they are rounding noise in place of zeros, "
-        "a support may be missing, and x means nothing.",
-        answer_.warning);
   }
 
   const RemoteSystem<E>& system_;
@@ -319,9 +346,9 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   Index passes = 0;
   RemoteSystem<E> counted = system;
   Search<E> search(counted, b);
-  counted.multiply = [&](View<const E> x) {
+  counted.multiply = [&](View<const E> x, Summation summation) {
     if (system.before_pass) system.before_pass([&] { return search.iterates(); });
-    return ++passes, system.multiply(x);
+    return ++passes, system.multiply(x, summation);
   };
   Answer<E> answer = search.run();
   answer.passes = passes;
@@ -331,12 +358,17 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
 #define INSTANTIATE(E) template Answer<E> find_answer<E>(const RemoteSystem<E>&, In<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
+std::string condition_as_evidence(double condition) {
+  return fmt::format("its condition number after scaling is at least {:.0e}", condition);
+}
+
 std::string singular_reason(std::string_view evidence, std::string_view null_vector) {
   const std::string finding = fmt::format(
       "The model seems free to move: its matrix is singular to working precision ({}).", evidence);
-  return followed_by(followed_by(finding, null_vector),
-                     "Check it for missing supports, for duplicated or coincident elements, and for boundary "
-                     "conditions that fix no reference value.");
+  return fmt::format(
+      "{} Check it for missing supports, for duplicated or coincident elements, and for boundary "
+      "conditions that fix no reference value. {}",
+      followed_by(finding, null_vector), kAdviceOnUnits);
 }
 
 std::string suspicion(std::string_view evidence, std::string_view null_vector) {

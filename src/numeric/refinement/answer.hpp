@@ -11,9 +11,10 @@ enum class Verdict {
   solved,
   inaccurate,       // these factors cannot reach the gate; others may, but only dense ones
   ill_conditioned,  // these factors cannot tell this matrix from a singular one; dense FP64 ones can
-  singular,
+  singular,         // the condition reaches 2⁵³, whatever b is
   unrepresentable,  // x overflows or underflows FP64; no other attempt can help
   too_rough,        // rough factors fell short, and a tenfold tighter tolerance may do
+  undetermined,     // the entries do not fix x to a tenth, or no x in FP64 has a residual under 1%
 };
 
 // All of an answer but x.
@@ -47,6 +48,7 @@ struct Answer : Findings {
 template <Entry E>
 Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b);
 
+std::string condition_as_evidence(double condition);
 // What to tell the engineer about a singular matrix, given a clause that says how it showed, and perhaps
 // a sentence from describe_null_vector().
 std::string singular_reason(std::string_view evidence, std::string_view null_vector = "");

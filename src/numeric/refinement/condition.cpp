@@ -21,9 +21,6 @@ Matrix<E> starting_signs(Index n, Index width, std::uint64_t seed) {
   return signs;
 }
 
-double sign(double x) { return x < 0 ? -1 : 1; }
-Complex sign(Complex z) { return z == 0.0 ? 1 : z / modulus(z); }
-
 template <Entry E>
 double column_sum(In<E> a, Index k) {
   double sum = 0;
@@ -31,32 +28,16 @@ double column_sum(In<E> a, Index k) {
   return worst(0.0, sum);
 }
 
-// The a.cols rows that hold the largest entries of diag(2^exponents)·A, or of A if there are no exponents.
-template <Entry E>
-std::vector<Index> heaviest_rows(In<E> a, std::span<const int> exponents) {
-  std::vector<Wide> weight(a.rows);
-  for (Index i = 0; i < a.rows; ++i) {
-    for (Index k = 0; k < a.cols; ++k) weight[i] = worst<Wide>(weight[i], modulus(a(i, k)));
-    if (!exponents.empty()) weight[i] *= wide_power_of_two(exponents[i]);
-  }
-  std::vector<Index> rows(a.rows);
-  std::iota(rows.begin(), rows.end(), 0);
-  std::ranges::partial_sort(rows, rows.begin() + a.cols, std::greater(), [&](Index i) { return weight[i]; });
-  rows.resize(a.cols);
-  return rows;
-}
-
 template <Entry E>
 struct HeavyLines {
   InverseNorms norms;
   std::vector<Index> columns;  // of S⁻¹, the likeliest first
-  Matrix<E> row;               // of C·S⁻¹, as a conjugated row of S⁻¹
+  Matrix<E> row;               // of W·S⁻¹, as a conjugated row of S⁻¹
 };
 
 template <Entry E>
 HeavyLines<E> find_heavy_lines(const RemoteSystem<E>& system) {
   const Index n = system.n(), width = std::min(kWidth, n);
-  const std::vector<int>& col_exponents = system.scaling.col_exponents;
   HeavyLines<E> found;
   InverseNorms& norms = found.norms;
   Matrix<E> b, x;
@@ -66,7 +47,7 @@ HeavyLines<E> find_heavy_lines(const RemoteSystem<E>& system) {
   system.compute([&] { b = starting_signs<E>(n, width, system.seed); });
   x = system.solve(Op::plain, b);
   system.compute([&] {
-    rows = heaviest_rows<E>(x, col_exponents);
+    rows = heaviest_rows<E>(x, width, &system.scaling);
     b = Matrix<E>::zeros(n, 2 * width);
     for (Index k = 0; k < width; ++k) {
       norms.scaled = std::max(norms.scaled, column_sum<E>(x, k) / double(n));
@@ -78,12 +59,13 @@ HeavyLines<E> find_heavy_lines(const RemoteSystem<E>& system) {
   // This fetches those rows, conjugated, and points at the heavy columns.
   x = system.solve(Op::adjoint, b);
   system.compute([&] {
-    found.columns = heaviest_rows<E>(x.col_range(0, width), {});
+    found.columns = heaviest_rows<E>(x.col_range(0, width), width, nullptr);
     norms.scaled = std::max(norms.scaled, max_abs<E>(x));
     for (Index k = 0; k < width; ++k) {
-      const Wide row_sum = column_sum<E>(x, width + k) * wide_power_of_two(col_exponents[rows[k]]);
-      if (row_sum < norms.unscaled) continue;
-      norms.unscaled = row_sum;
+      const Wide row_sum =
+          column_sum<E>(x, width + k) * wide_power_of_two(system.scaling.weight_exponent(rows[k]));
+      if (row_sum < norms.weighted) continue;
+      norms.weighted = row_sum;
       found.row = Matrix<E>::copy_of(x.col_range(width + k, width + k + 1));
     }
   });
@@ -91,6 +73,20 @@ HeavyLines<E> find_heavy_lines(const RemoteSystem<E>& system) {
 }
 
 }  // namespace
+
+template <Entry E>
+std::vector<Index> heaviest_rows(In<E> a, Index count, const Scaling* weights) {
+  std::vector<Wide> weight(a.rows);
+  for (Index i = 0; i < a.rows; ++i) {
+    for (Index k = 0; k < a.cols; ++k) weight[i] = worst<Wide>(weight[i], modulus(a(i, k)));
+    if (weights) weight[i] *= wide_power_of_two(weights->weight_exponent(i));
+  }
+  std::vector<Index> rows(a.rows);
+  std::iota(rows.begin(), rows.end(), 0);
+  std::ranges::partial_sort(rows, rows.begin() + count, std::greater(), [&](Index i) { return weight[i]; });
+  rows.resize(count);
+  return rows;
+}
 
 template <Entry E>
 InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system) {
@@ -117,15 +113,16 @@ InverseNorms inverse_norms_from(const Scaling& scaling, std::span<const E> colum
   InverseNorms norms;
   for (std::size_t j = 0; j < column.size(); ++j) {
     norms.scaled += modulus(column[j]);
-    norms.unscaled =
-        std::max(norms.unscaled, modulus(row_sums[j]) * wide_power_of_two(scaling.col_exponents[j]));
+    norms.weighted =
+        std::max(norms.weighted, modulus(row_sums[j]) * wide_power_of_two(scaling.weight_exponent(j)));
   }
   return norms;
 }
 
-#define INSTANTIATE(E)                                                  \
-  template InverseNorms estimate_inverse_norms(const RemoteSystem<E>&); \
-  template Matrix<E> most_magnified_rhs(const RemoteSystem<E>&);        \
+#define INSTANTIATE(E)                                                        \
+  template std::vector<Index> heaviest_rows<E>(In<E>, Index, const Scaling*); \
+  template InverseNorms estimate_inverse_norms(const RemoteSystem<E>&);       \
+  template Matrix<E> most_magnified_rhs(const RemoteSystem<E>&);              \
   template InverseNorms inverse_norms_from(const Scaling&, std::span<const E>, std::span<const E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

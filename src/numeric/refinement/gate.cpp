@@ -74,30 +74,31 @@ Wide Gate<E>::fit_into_range(Trial<E>& trial, std::span<E> x) const {
 }
 
 template <Entry E>
-std::vector<Measurement<E>> Gate<E>::measure(std::span<Trial<E>* const> trials) const {
+std::vector<Measurement<E>> Gate<E>::measure(std::span<Trial<E>* const> trials, Summation summation) const {
   const Matrix<E> x(n_, std::ssize(trials));
   std::vector<Wide> units;
   system_.compute([&] {
     for (Index k = 0; k < x.cols; ++k)
       units.push_back(fit_into_range(*trials[k], std::span(x.column(k), n_)));
   });
-  const Products<E> products = system_.multiply(x);
+  const Products<E> products = system_.multiply(x, summation);
   const auto fits = [&](const auto& sum) { return sum.rows == n_ && sum.cols == x.cols; };
-  require(fits(products.signed_sum) && fits(products.absolute_sum), "the products have the shape of x");
+  require(fits(products.signed_sum) && fits(products.absolute_sum) &&
+              (summation == Summation::working || fits(products.remainder)),
+          "the products have the shape of x");
   std::vector<Measurement<E>> measurements;
   system_.compute([&] {
-    for (Index k = 0; k < x.cols; ++k) {
-      measurements.push_back(
-          compare(*trials[k], products.signed_sum.column(k), products.absolute_sum.column(k), units[k]));
-    }
+    for (Index k = 0; k < x.cols; ++k) measurements.push_back(compare(*trials[k], products, k, units[k]));
   });
   return measurements;
 }
 
-// `product` is S·y·unit and `magnitude` is |S|·|y|·unit. The trial's own unit cancels in every ratio.
+// The products are S·y·unit and |S|·|y|·unit. The trial's own unit cancels in every ratio.
 template <Entry E>
-Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const double* magnitude,
+Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& products, Index column,
                                 Wide unit) const {
+  const E* const product = products.signed_sum.column(column);
+  const double* const magnitude = products.absolute_sum.column(column);
   Norms y, x, c, b, r, unscaled_r, sizes;
   for (Index i = 0; i < n_; ++i) {
     const Wide unknown = modulus(widened(trial.y[i])), rhs = modulus(widened(trial.c[i]));
@@ -112,7 +113,11 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
   Wide unguarded = 0, guarded = 0;
   Measurement<E> result{.residual = Vector<E>(n_), .satisfied = std::vector<bool>(n_)};
   for (Index i = 0; i < n_; ++i) {
-    const auto residual = widened(trial.c[i]) - widened(product[i]) * per_unit;
+    auto residual = widened(trial.c[i]) - widened(product[i]) * per_unit;
+    if (products.remainder.cols > 0) {
+      residual -= widened(products.remainder(i, column)) * per_unit;
+      result.terms.push_back(double(magnitude[i] * per_unit));
+    }
     const Wide error = modulus(residual);
     const Wide size = magnitude[i] * per_unit + modulus(widened(trial.c[i]));
     result.residual[i] = E(residual);
@@ -136,40 +141,16 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
   result.errors = {
       .normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
       .unguarded = double(unguarded),
+      .guarded = double(guarded),
       .componentwise = double(unguarded <= bound() ? unguarded : guarded),
       .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
       .residual = double(r.two()),
       .relative_residual = double(std::max((r.inf + rounding) / c.inf, (r.two() + rounding) / c.two())),
       .size = double(y.inf),
       .stiffness = double(r.two() / y.two()),
-      .perturbation = (r.inf + kEpsilon * sizes.inf) / x.inf};
-  result.errors.stated_residual = result.errors.relative_residual;
-  if (scaling.is_unit_free()) judge_without_units(trial, magnitude, unit, result);
+      .largest_residual = double(r.inf),
+      .largest_terms = double(sizes.inf)};
   return result;
-}
-
-// Nobody else knows these scales, so x must also pass by measures that need none: no row is excused as noise,
-// and the residual is small beside b once each row is divided by its terms. Only rows whose b is zero are
-// let off the rule of 1% in the units that they were stated in.
-template <Entry E>
-void Gate<E>::judge_without_units(const Trial<E>& trial, const double* magnitude, Wide unit,
-                                  Measurement<E>& measurement) const {
-  Norms b, all_r, loaded_r;
-  Wide load = 0;
-  for (Index i = 0; i < n_; ++i) {
-    const Wide rhs = modulus(widened(trial.c[i])), size = magnitude[i] / unit + rhs;
-    const Wide scale = row_unscale_[i] * wide_power_of_two(system_.scaling.stated_row_exponents[i]);
-    const Wide error = (modulus(widened(measurement.residual[i])) + kEpsilon * size) * scale;
-    all_r.add(error);
-    if (rhs == 0) continue;
-    b.add(rhs * scale), loaded_r.add(error);
-    load = std::max(load, rhs / size);
-  }
-  const auto beside_b = [&](const Norms& r) { return double(std::max(r.inf / b.inf, r.two() / b.two())); };
-  Errors& errors = measurement.errors;
-  errors.stated_residual = beside_b(all_r), errors.loaded_residual = beside_b(loaded_r);
-  errors.componentwise = errors.unguarded;
-  errors.termwise_residual = double((errors.unguarded + kEpsilon) / load);
 }
 
 #define INSTANTIATE(E) template class Gate<E>;

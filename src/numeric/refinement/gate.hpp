@@ -26,7 +26,9 @@ struct Errors {
   double normwise = kInfinity;
   // max |b − Ax|ᵢ / (|A||x| + |b|)ᵢ, where 0/0 is 0
   double unguarded = kInfinity;
-  // The same, but if that fails the gate, with a guard for rows that hold nothing but rounding noise.
+  // The same, with a guard for rows that hold nothing but rounding noise.
+  double guarded = kInfinity;
+  // The first of those two that passes the gate.
   double componentwise = kInfinity;
   // ‖c − Sy‖₁ / (‖S‖₁‖y‖₁ + ‖c‖₁)
   double scaled_normwise = kInfinity;
@@ -34,21 +36,13 @@ struct Errors {
   double residual = kInfinity;
   // ‖c − Sy‖ / ‖c‖ in the ∞-norm or the 2-norm, whichever is worse, with what rounding may add to it.
   double relative_residual = kInfinity;
-  // The same with each row divided by its largest entry, whatever the scales.
-  double stated_residual = kInfinity;
-  // Only in unit-free scales: the same in the ∞-norm, with each row divided by its (|A||x| + |b|)ᵢ.
-  double termwise_residual = 0;
-  // Likewise: the stated residual, without the rows whose b is zero.
-  double loaded_residual = 0;
   // ‖y‖∞, which is the error of y if c = 0
   double size = kInfinity;
   // ‖c − Sy‖₂ / ‖y‖₂. If c = 0, the least singular value of S is at most this.
   double stiffness = kInfinity;
-  // Times ‖C·S⁻¹‖∞, it estimates ‖δx‖∞ / ‖x‖∞.
-  Wide perturbation = kInfinity;
-
-  // What the rule of 1% is applied to.
-  double judged_residual() const { return std::max({relative_residual, termwise_residual, loaded_residual}); }
+  // ‖c − Sy‖∞ and ‖|S||y| + |c|‖∞
+  double largest_residual = kInfinity;
+  double largest_terms = kInfinity;
 };
 
 template <Entry E>
@@ -57,6 +51,7 @@ struct Measurement {
   std::vector<bool> satisfied;  // the rows whose residual is only the rounding of their terms
   bool needs_zeros = false;     // in some row whose c is zero, the terms do not cancel at all
   Errors errors;
+  std::vector<double> terms = {};  // |S||y|, only with a doubled summation
 };
 
 // Measures trials against the stored input, without the factors.
@@ -74,7 +69,7 @@ class Gate {
   // powers of two may hide a factor of two. Complex numbers, which count by their parts, hide √2 more.
   double most_residual() const { return 0.005 / std::sqrt(system_.columns_per_rhs * kRealsIn<E>); }
   bool passes(const Errors& errors) const {
-    return backward_stable(errors) && errors.judged_residual() <= most_residual();
+    return backward_stable(errors) && errors.relative_residual <= most_residual();
   }
 
   // With y = 0. `b` must be finite and not all zero.
@@ -83,14 +78,13 @@ class Gate {
   bool unscale(Trial<E>& trial, std::span<E> x) const;
 
   // One pass over the input for all the trials. Where C·y spans more than FP64's range, y is rounded first.
-  std::vector<Measurement<E>> measure(std::span<Trial<E>* const> trials) const;
+  std::vector<Measurement<E>> measure(std::span<Trial<E>* const> trials,
+                                      Summation summation = Summation::working) const;
 
  private:
   Wide fit_into_range(Trial<E>& trial, std::span<E> x) const;
   bool round_through(Vector<E>& y, Wide unit, std::span<E> x) const;
-  Measurement<E> compare(const Trial<E>& trial, const E* product, const double* magnitude, Wide unit) const;
-  void judge_without_units(const Trial<E>& trial, const double* magnitude, Wide unit,
-                           Measurement<E>& measurement) const;
+  Measurement<E> compare(const Trial<E>& trial, const Products<E>& products, Index column, Wide unit) const;
 
   const RemoteSystem<E>& system_;
   Index n_;

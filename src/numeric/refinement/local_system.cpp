@@ -3,6 +3,8 @@
 #include <memory>
 #include <numeric>
 
+#include "numeric/refinement/doubled_products.hpp"
+
 namespace farsolve::numeric {
 
 template <Scalar T>
@@ -24,9 +26,9 @@ Scaling scaling_of(RowBlock<E> a, RowNorm row_norm) {
 template <Entry E>
 RemoteSystem<E> local_system(RowBlock<E> a, const Scaling& scaling, double factor_roundoff,
                              std::function<Matrix<E>(Op, View<const E>)> solve) {
-  const auto multiply = [scaling, a](View<const E> x) {
-    const Products<E> products{{a.n, x.cols}, {a.n, x.cols}};
-    multiply_rows<E>(scaling, 0, a, x, products.signed_sum, products.absolute_sum);
+  const auto multiply = [scaling, a](View<const E> x, Summation summation) {
+    const auto products = Products<E>::zeros(a.n, x.cols, summation);
+    multiply_rows_into<E>(scaling, {0, a}, x, products, 0);
     return products;
   };
   return {scaling, factor_roundoff, solve, multiply};

@@ -5,11 +5,20 @@
 // R·A·X and R·|A|·|X| from the stored rows: what every answer is verified by.
 namespace farsolve::numeric {
 
+// With `doubled`, a signed sum has twice the digits of FP64, and takes several times as long.
+enum class Summation { working, doubled };
+
 // Some rows of R·A·X and of R·|A|·|X|, with R the scaling's, which keeps them in range.
 template <Entry E>
 struct Products {
   Matrix<E> signed_sum;
   Matrix<double> absolute_sum;
+  Matrix<E> remainder = {};  // what signed_sum lacks. It has no columns unless the summation is doubled.
+
+  static Products zeros(Index rows, Index cols, Summation summation) {
+    return {Matrix<E>::zeros(rows, cols), Matrix<double>::zeros(rows, cols),
+            Matrix<E>::zeros(rows, summation == Summation::doubled ? cols : 0)};
+  }
 };
 
 template <Entry E>

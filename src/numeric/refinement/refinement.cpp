@@ -89,7 +89,7 @@ void Refinement<E>::refine(const RemoteSystem<E>& system, const Gate<E>& gate, s
 template <Entry E>
 auto Refinement<E>::still_active(const RemoteSystem<E>& system, std::span<Refinement> batch)
     -> std::vector<Refinement*> {
-  const auto fell_short = [](const Refinement& each) { return each.stopped_ && !each.tolerable(); };
+  const auto fell_short = [](const Refinement& each) { return each.stopped_ && !each.acceptable(); };
   const bool doomed = system.low_precision() && std::ranges::any_of(batch, fell_short);
   std::vector<Refinement*> active;
   for (Refinement& each : batch) {
@@ -280,8 +280,7 @@ bool Refinement<E>::gaining(double Errors::*measure, Index span) const {
 template <Entry E>
 bool Refinement<E>::finished(Index patience) const {
   const Errors& errors = best().errors;
-  const bool ample =
-      !is_rhs() || std::max(errors.relative_residual, errors.stated_residual) <= kAmpleResidual;
+  const bool ample = !is_rhs() || errors.relative_residual <= kAmpleResidual;
   if (errors.*goal_.measure <= goal_.target && ample) return true;
   if (errors.stiffness <= goal_.null_stiffness) return true;
   if (errors.stiffness <= goal_.soft_stiffness && !gaining(&Errors::stiffness, 1)) return true;

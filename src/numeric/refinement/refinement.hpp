@@ -16,6 +16,9 @@ struct Goal {
   double soft_stiffness = -1;  // stop here unless the last step gained
 };
 
+// As small as sound FP64 factors get it. Lesser ones must reach the tolerable error, or make way.
+inline constexpr Goal kLoadGoal{&Errors::unguarded, 3 * kEpsilon, 8 * kEpsilon};
+
 // With parts between −1 and 1.
 template <Entry E>
 Vector<E> random_vector(Index n, std::uint64_t seed);
@@ -46,6 +49,10 @@ class Refinement {
   const RefinementStep& best() const { return steps_.at(best_); }
   const std::vector<RefinementStep>& steps() const { return steps_; }
   bool tolerable() const { return !steps_.empty() && best().errors.*goal_.measure <= goal_.tolerable; }
+  // If most of x is zero, some rows hold only rounding noise, and no factors would give them a digit.
+  bool acceptable() const {
+    return tolerable() || (is_rhs() && !steps_.empty() && best().errors.guarded <= goal_.tolerable);
+  }
 
   // Takes all of them as far as they will go, with one solve and one product a step between them.
   // Low-precision factors are of no use if one falls short, so then all stop. While one with c = 0 goes

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "numeric/kernels/kernels.hpp"
+#include "numeric/refinement/entry_errors.hpp"
 #include "numeric/refinement/products.hpp"
 
 namespace farsolve::numeric {
@@ -13,8 +14,11 @@ inline constexpr Bytes kMostDirectionBytes = 256 * kMiB;
 // What an accepted answer has shown of the matrix itself: it is not singular, and its inverse is so large.
 struct Certificate {
   double condition = 0;
-  double log2_inverse_norm = 0;  // of C·S⁻¹, which may be out of FP64's range
+  double log2_inverse_norm = 0;  // of W·S⁻¹, which may be out of FP64's range
 };
+
+template <Entry E>
+using Multiply = std::function<Products<E>(View<const E> x, Summation)>;
 
 // A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
 // columns than for one, and may throw.
@@ -25,7 +29,7 @@ struct RemoteSystem {
   // op(S)⁻¹·B through the factors. The caller keeps each column of B within FP32's range.
   std::function<Matrix<E>(Op, View<const E> b)> solve;
   // All n rows, from the stored input.
-  std::function<Products<E>(View<const E> x)> multiply;
+  Multiply<E> multiply;
   // Runs both, perhaps overlapping their waits. Each may call solve and multiply.
   std::function<void(std::function<void()>, std::function<void()>)> both =
       [](const auto& first, const auto& second) { first(), second(); };
@@ -51,6 +55,7 @@ struct RemoteSystem {
   std::uint64_t seed = 2;
   // The factors were computed in other scales, in which their errors may be small, and yet large in these.
   bool rescaled = false;
+  EntryErrors entry_errors = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }

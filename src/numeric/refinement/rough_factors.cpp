@@ -12,7 +12,6 @@ constexpr Goal kProbeGoal{&Errors::size, 1e-6, 1e-6};
 constexpr Goal kEstimateGoal{&Errors::relative_residual, 1e-4, 1e-4};
 
 // A softness is ‖S·e‖₂ / ‖e‖₂ over the same for y₀, so the condition of S is at least its inverse.
-constexpr double kRoundingNoise = 32 * kEpsilon;
 constexpr double kWorthPolishing = 1e-9;
 constexpr double kBeyondFp32 = 1e-6;
 // Factors that leave more of the probe than this are wrong in too many directions for one digit to help.
@@ -20,9 +19,18 @@ constexpr double kHopelessError = 0.9;
 // The rigid motions of two bodies.
 constexpr Index kMostNullVectors = 12;
 
-Goal probe_goal(double typical_stiffness) {
+// ‖S‖₁·‖e‖₁ / ‖S·e‖₁, which the condition is at least.
+template <Entry E>
+double proven_condition(const Refinement<E>& probe) {
+  double condition = 0;
+  for (const RefinementStep& step : probe.steps())
+    condition = std::max(condition, 1 / step.errors.scaled_normwise);
+  return condition;
+}
+
+Goal probe_goal(const Scaling& scaling, double typical_stiffness) {
   Goal goal = kProbeGoal;
-  goal.null_stiffness = kRoundingNoise * typical_stiffness;
+  goal.null_stiffness = scaling.norm1 / kSingularCondition / 2;
   goal.soft_stiffness = kWorthPolishing * typical_stiffness;
   return goal;
 }
@@ -38,34 +46,35 @@ Matrix<E> weakest_left_vectors(const RemoteSystem<E>& system) {
 // Noise in the entries leaves S·e a part along the left null vectors. The factors turn that part into a
 // multiple of e, so refinement stalls about √n times above it. Deflation takes it the rest of the way.
 template <Entry E>
-double polished_stiffness(const RemoteSystem<E>& system, const Gate<E>& gate, const Trial<E>& probe,
+double polished_condition(const RemoteSystem<E>& system, const Gate<E>& gate, const Trial<E>& probe,
                           double typical) {
   const Matrix<E> weakest = weakest_left_vectors(system);
-  Refinement<E> candidate(probe, probe_goal(typical));
+  Refinement<E> candidate(probe, probe_goal(system.scaling, typical));
   system.compute([&] { candidate.deflate(weakest); });
   Refinement<E>::refine(system, gate, {&candidate, 1});
-  return candidate.best().errors.stiffness;
+  return proven_condition(candidate);
 }
 
 template <Entry E>
 RoughFindings judge_lost_probe(const RemoteSystem<E>& system, const Gate<E>& gate, Refinement<E>& probe) {
   const std::vector<RefinementStep>& steps = probe.steps();
   const double typical = steps[0].errors.stiffness;
-  double softness = probe.best().errors.stiffness / typical;
+  const double softness = probe.best().errors.stiffness / typical;
   if (!(softness <= kBeyondFp32)) {
     const double error = std::ranges::min(steps, {}, &RefinementStep::size).size / steps[0].size;
     return {error <= kHopelessError ? Verdict::too_rough : Verdict::inaccurate,
             fmt::format("Refinement with the low-rank factors did not recover a known solution, by pass {}.",
                         steps.size())};
   }
-  if (softness > kRoundingNoise && softness <= kWorthPolishing)
-    softness = std::min(softness, polished_stiffness(system, gate, probe.trial(), typical) / typical);
+  double condition = proven_condition(probe);
+  if (condition < kSingularCondition && softness <= kWorthPolishing)
+    condition = std::max(condition, polished_condition(system, gate, probe.trial(), typical));
   std::string null_vector;
   system.compute([&] { null_vector = describe_null_vector<E>(probe.trial().y); });
-  const std::string evidence =
-      fmt::format("it resists one motion with only {:.0e} of its stiffness", softness);
-  const InverseNorms inverse{.scaled = 1 / (std::max(softness, kEpsilon / 2) * system.scaling.norm1)};
-  if (softness <= kRoundingNoise) return {Verdict::singular, singular_reason(evidence, null_vector), inverse};
+  const std::string evidence = condition_as_evidence(condition);
+  const InverseNorms inverse{.scaled = condition / system.scaling.norm1};
+  if (condition >= kSingularCondition)
+    return {Verdict::singular, singular_reason(evidence, null_vector), inverse};
   return {Verdict::ill_conditioned, suspicion(evidence, null_vector), inverse};
 }
 
@@ -81,7 +90,7 @@ RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gat
   });
   system.both([&] { Refinement<E>::refine(system, gate, batch, 1); },
               [&] { magnified = most_magnified_rhs(system); });
-  batch[probe].set_goal(probe_goal(batch[probe].steps()[0].errors.stiffness));
+  batch[probe].set_goal(probe_goal(system.scaling, batch[probe].steps()[0].errors.stiffness));
   for (Index k = 0; k < magnified.cols; ++k) {
     const E* const c = magnified.column(k);
     batch.emplace_back(Trial<E>{.c = Vector<E>(c, c + n), .y = Vector<E>(n)}, kEstimateGoal);
@@ -89,7 +98,7 @@ RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gat
   Refinement<E>::refine(system, gate, batch);
 
   if (!batch[probe].tolerable()) return judge_lost_probe(system, gate, batch[probe]);
-  if (!std::ranges::all_of(batch, &Refinement<E>::tolerable))
+  if (!std::ranges::all_of(batch, &Refinement<E>::acceptable))
     return {Verdict::too_rough, "Refinement with the low-rank factors stalled short of full accuracy."};
   RoughFindings findings;
   system.compute([&] {

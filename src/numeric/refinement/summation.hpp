@@ -13,14 +13,17 @@ FARSOLVE_VECTORIZED void magnitudes(View<const E> from, View<double> to) {
   }
 }
 
-// Knuth's two-sum: `carry` is left with what `sum` could not hold.
+// Knuth's two-sum.
+[[gnu::always_inline]] inline double add_and_return_error(double& sum, double term) {
+  const double before = sum, total = before + term, taken = total - before;
+  sum = total;
+  return (before - (total - taken)) + (term - taken);
+}
+
+// `carry` is left with what `sum` could not hold.
 FARSOLVE_VECTORIZED inline void move_into(View<double> sum, View<double> carry) {
   for (Index k = 0; k < sum.cols; ++k) {
-    for (Index i = 0; i < sum.rows; ++i) {
-      const double a = sum(i, k), b = carry(i, k), total = a + b, b_taken = total - a;
-      sum(i, k) = total;
-      carry(i, k) = (a - (total - b_taken)) + (b - b_taken);
-    }
+    for (Index i = 0; i < sum.rows; ++i) carry(i, k) = add_and_return_error(sum(i, k), carry(i, k));
   }
 }
 

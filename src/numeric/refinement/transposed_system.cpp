@@ -48,7 +48,7 @@ Matrix<E> unscaled(View<const E> x, std::span<const int> exponents) {
 
 template <Entry E>
 RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& scaling,
-                               const MultiplyAdjoint<E>& multiply_adjoint) {
+                               const Multiply<E>& multiply_adjoint) {
   RemoteSystem<E> adjoint = system;
   adjoint.scaling = scaling;
   adjoint.rescaled = system.scaling.col_exponents != scaling.row_exponents ||
@@ -61,11 +61,11 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
                            : solve_rescaled<E>(system, Op::plain, unknowns, equations, b);
   };
   // R'·Aᴴ·x = T·(C'⁻¹·x)
-  adjoint.multiply = [multiply_adjoint, compute = system.compute,
-                      exponents = scaling.col_exponents](View<const E> x) {
+  adjoint.multiply = [multiply_adjoint, compute = system.compute, exponents = scaling.col_exponents](
+                         View<const E> x, Summation summation) {
     Matrix<E> y;
     compute([&] { y = unscaled(x, exponents); });
-    return multiply_adjoint(y);
+    return multiply_adjoint(y, summation);
   };
   return adjoint;
 }
@@ -84,9 +84,10 @@ RemoteSystem<Complex> conjugate_system(RemoteSystem<Complex> system) {
   system.solve = [conjugated, solve = system.solve](Op op, View<const Complex> b) {
     return conjugated(solve(op, conjugated(b)));
   };
-  system.multiply = [conjugated, multiply = system.multiply](View<const Complex> x) {
-    Products<Complex> products = multiply(conjugated(x));
+  system.multiply = [conjugated, multiply = system.multiply](View<const Complex> x, Summation summation) {
+    Products<Complex> products = multiply(conjugated(x), summation);
     products.signed_sum = conjugated(products.signed_sum);
+    products.remainder = conjugated(products.remainder);
     return products;
   };
   return system;
@@ -96,7 +97,7 @@ RemoteSystem<Complex> conjugate_system(RemoteSystem<Complex> system) {
 
 template <Entry E>
 RemoteSystem<E> transposed_system(const RemoteSystem<E>& system, const Scaling& scaling,
-                                  Transposition transposition, const MultiplyAdjoint<E>& multiply_adjoint) {
+                                  Transposition transposition, const Multiply<E>& multiply_adjoint) {
   RemoteSystem<E> adjoint = adjoint_system(system, scaling, multiply_adjoint);
   if constexpr (std::same_as<E, Complex>) {
     if (transposition == Transposition::plain) return conjugate_system(std::move(adjoint));
@@ -106,7 +107,7 @@ RemoteSystem<E> transposed_system(const RemoteSystem<E>& system, const Scaling& 
 
 #define INSTANTIATE(E)                                                                              \
   template RemoteSystem<E> transposed_system(const RemoteSystem<E>&, const Scaling&, Transposition, \
-                                             const MultiplyAdjoint<E>&);
+                                             const Multiply<E>&);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

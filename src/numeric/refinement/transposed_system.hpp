@@ -6,16 +6,12 @@ namespace farsolve::numeric {
 
 enum class Transposition { plain, conjugate };  // Aᵀ and Aᴴ
 
-// Sᴴ·Y and |S|ᵀ·|Y|, all n rows, from the stored input, where S is A as `of_stored` scales it: see
-// TransposedScaling and AdjointProducts.
-template <Entry E>
-using MultiplyAdjoint = std::function<Products<E>(View<const E> y)>;
-
 // The system whose matrix is Aᵀ or Aᴴ, through A's factors and A's stored rows. It has its own `scaling`, so
 // find_answer() judges it as if it were stored as it stands. The factors may be in any scales, though in very
 // different ones they may not serve.
+// `multiply_adjoint` gives Sᴴ·Y and |S|ᵀ·|Y|, where S is A as TransposedScaling::of_stored scales it.
 template <Entry E>
 RemoteSystem<E> transposed_system(const RemoteSystem<E>& system, const Scaling& scaling,
-                                  Transposition transposition, const MultiplyAdjoint<E>& multiply_adjoint);
+                                  Transposition transposition, const Multiply<E>& multiply_adjoint);
 
 }  // namespace farsolve::numeric

@@ -2,8 +2,9 @@
 
 #include "core/api/parts.hpp"
 #include "job/passes/broadcast.hpp"
+#include "job/protocol/packed_products.hpp"
+#include "numeric/refinement/doubled_products.hpp"
 #include "numeric/refinement/local_system.hpp"
-#include "tests/simulation/auditors/special_scales.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -38,7 +39,6 @@ std::vector<std::uint64_t> fingerprints_of_columns(const System& system, const B
 
 void PassAuditor::on_record(const pb::Job& job) {
   jobs_[job.id()].has_ended = control::has_ended(job.state());
-  if (!job.attempts().empty()) jobs_[job.id()].attempt = *job.attempts().rbegin();
   if (job.state() == pb::RUNNING) epochs_[job.epoch()] = {job.id(), job.coordinator()};
 }
 
@@ -46,9 +46,11 @@ void PassAuditor::on_event(const Event& event) {
   if (const auto asked = message_in<wire::ReadParts>(event); asked && !event.packet->payload.empty())
     shared_.try_emplace(name_of(asked->shared()), event.packet->payload);
   if (const auto asked = readings_.answered_by(event);
-      asked && asked->message.task() == wire::ReadParts::MULTIPLY) {
+      asked && (asked->message.task() == wire::ReadParts::MULTIPLY ||
+                asked->message.task() == wire::ReadParts::MULTIPLY_DOUBLED)) {
     const wire::Shared& shared = asked->message.shared();
     Product product{shared_.at(name_of(shared)), {}, event.packet->payload};
+    product.is_doubled = asked->message.task() == wire::ReadParts::MULTIPLY_DOUBLED;
     for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
     keep(shared.epoch(), event.to, shared.stream() != job::kCoordinatorsStream, std::move(product));
   }
@@ -68,21 +70,21 @@ void PassAuditor::keep(Epoch epoch, const Address& receiver, bool is_helper, Pro
 
 // Sums of the adjoint are added up on their way, so there the list of parts is believed.
 template <numeric::Entry E>
-std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const pb::Attempt& attempt,
-                                                     const Product& product) {
+std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product) {
   std::vector<Index> listed = product.parts;
   if (!product.sums) return listed;
   const MatrixParts parts{system.n, system.matrix_dtype};
   const numeric::RowBlock<E> a{system.a.as<const E>().data(), system.n, system.n};
-  const numeric::Scaling scaling =
-      attempt.unit_free() ? special_scales(attempt, a)->of_stored : numeric::scaling_of(a);
+  const numeric::Scaling scaling = numeric::scaling_of(a);
   const numeric::Matrix<E> x(product.x, system.n, product.x.size() / parts.row_size());
   std::string_view sums = product.sums->view();
   std::erase_if(listed, [&](Index part) {
-    const numeric::Products<E> own{{parts.rows(part), x.cols}, {parts.rows(part), x.cols}};
+    const auto own = numeric::Products<E>::zeros(
+        parts.rows(part), x.cols,
+        product.is_doubled ? numeric::Summation::doubled : numeric::Summation::working);
     const numeric::RowBlock<E> rows{system.part(part).as<const E>().data(), parts.rows(part), system.n};
-    numeric::multiply_rows<E>(scaling, parts.first_row(part), rows, x, own.signed_sum, own.absolute_sum);
-    const Buffer expected = concatenate(std::vector{own.signed_sum.buffer(), own.absolute_sum.buffer()});
+    numeric::multiply_rows_into<E>(scaling, {parts.first_row(part), rows}, x, own, 0);
+    const Buffer expected = job::pack(own);
     return !std::exchange(sums, sums.substr(expected.size())).starts_with(expected.view());
   });
   return listed;
@@ -98,9 +100,8 @@ void PassAuditor::check_result(const std::string& job_id, const System& system, 
     auto columns = fingerprints_of_columns(system, product.x);
     std::erase_if(columns, [&](std::uint64_t column) { return !parts_seen.contains(column); });
     if (columns.empty()) continue;
-    const auto parts = job::with_entry(system.matrix_dtype, [&]<class E>(E) {
-      return parts_that_are_right<E>(system, jobs_.at(job_id).attempt, product);
-    });
+    const auto parts = job::with_entry(system.matrix_dtype,
+                                       [&]<class E>(E) { return parts_that_are_right<E>(system, product); });
     for (const std::uint64_t column : columns) parts_seen[column].insert(parts.begin(), parts.end());
   }
   for (const auto& [column, parts] : parts_seen) {

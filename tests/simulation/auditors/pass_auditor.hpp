@@ -19,17 +19,16 @@ class PassAuditor {
     Buffer x;
     std::vector<Index> parts;
     std::optional<Buffer> sums;  // not for the adjoint
+    bool is_doubled = false;
   };
   struct Job {
     bool has_ended = false;
-    pb::Attempt attempt;  // the latest
     std::vector<Product> products;
   };
 
   void keep(Epoch epoch, const Address& receiver, bool is_helper, Product product);
   template <numeric::Entry E>
-  static std::vector<Index> parts_that_are_right(const System& system, const pb::Attempt& attempt,
-                                                 const Product& product);
+  static std::vector<Index> parts_that_are_right(const System& system, const Product& product);
 
   std::map<std::string, Job> jobs_;
   std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator

@@ -59,21 +59,16 @@ std::vector<std::string> climb(pb::Job job, const std::vector<std::string>& outc
   return rungs;
 }
 
-TEST(Ladder, BeginsAgainInUnitFreeScalesByTheMethodThatItHadComeTo) {
-  for (const pb::Method method : {pb::DENSE, pb::LOW_RANK}) {
-    pb::Job job = job_of(1000);
-    pb::Attempt& doubted = *job.add_attempts() = scheduler::first_attempt(job, method);
-    doubted.set_outcome("singular");
-    doubted.set_detail("It floats.");
-    doubted.set_units_in_doubt(true);
-    EXPECT_EQ(scheduler::next_attempt(job)->method(), method);
-    while (const auto next = scheduler::next_attempt(job)) {
-      ASSERT_LT(job.attempts_size(), 6);
-      EXPECT_TRUE(next->unit_free() && (next->method() == pb::LOW_RANK || next->precision() == pb::FP64));
-      *job.add_attempts() = *next;
-      EXPECT_EQ(scheduler::is_last_attempt(job, "inaccurate"), next->panel_width() == 1);
-    }
-    EXPECT_THAT(scheduler::exhausted_reason(job), HasSubstr("It floats."));
+TEST(Ladder, KeepsFactorsInStatedScalesToTheSystemThatTheyWereStatedFor) {
+  pb::Job plain = job_of(1000);
+  plain.set_has_scales(true);
+  pb::Job transposed = plain;
+  transposed.mutable_options()->set_transpose(true);
+  for (const auto& [job, other] : {std::pair(plain, transposed), {transposed, plain}}) {
+    pb::Attempt attempt = scheduler::next_attempt(job).value();
+    attempt.set_scales(2);
+    EXPECT_TRUE(scheduler::may_reuse(job, attempt));
+    EXPECT_FALSE(scheduler::may_reuse(other, attempt));
   }
 }
 

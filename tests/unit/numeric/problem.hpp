@@ -47,6 +47,16 @@ struct ProblemOf {
   // b ← A·x
   void aim_at(View<const E> x) { b = product<E>(transposed<E>(stored), x); }
 
+  // A random x, in which each unknown has the size that its column gives it.
+  Matrix<E> natural_x(Index columns, std::uint64_t seed) const {
+    const Matrix<E> x = gaussian<E>(n, columns, seed);
+    for (Index j = 0; const int exponent : scaling_of(rows()).col_exponents) {
+      for (Index k = 0; k < columns; ++k) x(j, k) *= power_of_two(exponent);
+      ++j;
+    }
+    return x;
+  }
+
   // By their definitions, in extended precision. The worst over the columns.
   BackwardErrors errors_of(View<const E> x) const {
     BackwardErrors errors;
@@ -98,6 +108,27 @@ struct ProblemOf {
                             &equilibrated, r.data(), c.data(), rhs.data, n, answer.x.data, n, &answer.rcond,
                             &answer.ferr, &answer.berr, work.data(), iwork.data());
     return answer;
+  }
+
+  // Whether dgesvx or zgesvx solves it with INFO = 0, and bounds its error by a tenth.
+  bool is_trusted_by_lapack() const {
+    if constexpr (std::same_as<E, double>) {
+      const LapackAnswer answer = by_dgesvx();
+      return answer.info == 0 && answer.ferr < 0.1 && max_abs<E>(answer.x) < kInfinity;
+    } else {
+      // OpenBLAS's zgemv reads one column past the end of a matrix.
+      const Matrix<E> matrix(n, n + 1), factors(n, n + 1), rhs = Matrix<E>::copy_of(b), x(n, 2);
+      transpose<E>(stored, matrix);
+      const auto raw = [](View<E> view) { return reinterpret_cast<lapack_complex_double*>(view.data); };
+      std::vector<double> r(n), c(n);
+      std::vector<lapack_int> pivots(n);
+      char equilibrated = 0;
+      double rcond = 0, ferr = 0, berr = 0, growth = 0;
+      return LAPACKE_zgesvx(LAPACK_COL_MAJOR, 'E', 'N', n, 1, raw(matrix), n, raw(factors), n, pivots.data(),
+                            &equilibrated, r.data(), c.data(), raw(rhs), n, raw(x), n, &rcond, &ferr, &berr,
+                            &growth) == 0 &&
+             ferr < 0.1 && max_abs<E>(x.col_range(0, 1)) < kInfinity;
+    }
   }
 
   // Reorders the unknowns, as the ladder's last rungs do.

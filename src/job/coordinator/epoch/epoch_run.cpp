@@ -18,6 +18,7 @@ constexpr Seconds kTimeToBlame{0.5};
 
 AttemptFailure attempt_failure_of(const numeric::Findings& answer) {
   if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
+  if (answer.verdict == Verdict::undetermined) return {"undetermined", answer.reason, true};
   if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
   if (answer.verdict == Verdict::too_rough) return {"too_rough", answer.reason};
   return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
@@ -29,8 +30,7 @@ std::optional<numeric::Certificate> certificate_from(const Services& services, c
   if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job))
     return std::nullopt;
   if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
-  if (owner->attempts().empty() ||
-      owner->attempts().rbegin()->unit_free() != job.attempts().rbegin()->unit_free())
+  if (owner->attempts().empty() || owner->attempts().rbegin()->scales() != job.attempts().rbegin()->scales())
     return std::nullopt;
   if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
   return numeric::Certificate{owner->accuracy().condition_estimate(), owner->accuracy().log2_inverse_norm()};
@@ -56,10 +56,7 @@ EpochRun::~EpochRun() { worker_group_.end_epoch(keep_tiles_, solved_); }
 EpochRun::Ending EpochRun::run() {
   std::optional<Ending> ending;
   const auto do_work = [&] {
-    const Status status = capture([&] {
-      ending = work();
-      if (auto* attempt_failure = std::get_if<AttemptFailure>(&*ending)) doubt_units(*attempt_failure);
-    });
+    const Status status = capture([&] { ending = work(); });
     if (!status) sleep_for(kTimeToBlame);
     status.value();
   };
@@ -116,43 +113,17 @@ void EpochRun::count_pass() {
   job_journal_.attempt().set_passes(job_journal_.attempt().passes() + 1);
 }
 
-const numeric::TransposedScaling& EpochRun::transposed_scaling() {
-  if (!carried_.transposed_scaling) carried_.transposed_scaling = matrix_.equilibrate_transpose();
-  return *carried_.transposed_scaling;
-}
-
-const numeric::UnitFreeScaling& EpochRun::unit_free_scaling() {
-  if (carried_.unit_free_scaling) return *carried_.unit_free_scaling;
-  pb::Job& job = job_journal_.job();
-  Index done = 0;
-  const auto count = [&] { job.mutable_progress()->set_scaling_passes(++done); };
-  const numeric::ScalingPasses passes{
-      job.n(),
-      [&](std::span<const numeric::Logarithm> scales) { return count(), matrix_.tally_columns(scales); },
-      [&](const numeric::Scaling& of_columns) { return count(), matrix_.measure_rows(of_columns); },
-      [&] { return count(), transposed_scaling().of_transpose; }};
-  return carried_.unit_free_scaling.emplace(numeric::unit_free_scaling(
-      passes, job.options().transpose() ? &transposed_scaling().of_transpose : nullptr));
-}
-
 bool EpochRun::has_special_scales() const {
-  return job_journal_.attempt().scaled_for_transpose() || job_journal_.attempt().unit_free();
+  return job_journal_.attempt().scaled_for_transpose() || job_journal_.attempt().scales() != 0;
 }
 
 const numeric::TransposedScaling& EpochRun::special_scales() {
-  return job_journal_.attempt().unit_free() ? unit_free_scaling().scales : transposed_scaling();
-}
-
-// No job fails for its units. The passes are made only now, so that other jobs pay nothing.
-void EpochRun::doubt_units(AttemptFailure& attempt_failure) {
-  const pb::Attempt& attempt = job_journal_.attempt();
-  if (!attempt_failure.depends_on_scales || attempt.unit_free() || attempt.reused_factors()) return;
-  if (!attempt_failure.final && !scheduler::is_last_attempt(job_journal_.job(), attempt_failure.outcome))
-    return;
-  if (!unit_free_scaling().differs) return;
-  probe("solve.units_in_doubt");
-  attempt_failure.final = false;
-  attempt_failure.units_in_doubt = true;
+  const bool stated = job_journal_.attempt().scales() != 0;
+  auto& scaling = stated ? carried_.stated_scaling : carried_.transposed_scaling;
+  if (scaling) return *scaling;
+  if (!stated) return scaling.emplace(matrix_.equilibrate_transpose());
+  return scaling.emplace(numeric::stated_scaling(matrix_.scaling_passes(), carried_.size_exponents,
+                                                 job_journal_.job().options().transpose()));
 }
 
 void EpochRun::fetch_right_hand_sides() {
@@ -170,15 +141,17 @@ template <numeric::Entry E>
 numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history,
                                         Helpers* helpers) {
   const pb::Job& job = job_journal_.job();
-  remote.multiply = [this](numeric::View<const E> x) { return count_pass(), matrix_.multiply(x); };
+  remote.multiply = [this](numeric::View<const E> x, numeric::Summation summation) {
+    return count_pass(), matrix_.multiply(x, summation);
+  };
   run_in_fibers(remote);
   carried_.reply_cache.keep_to(job_journal_.attempt().factors(), history);
   carried_.reply_cache.assist(remote);
   if (job.options().transpose()) {
     using numeric::Transposition;
     const numeric::TransposedScaling& scaling = special_scales();
-    const auto multiply = [this, &scaling](numeric::View<const E> y) {
-      return count_pass(), matrix_.multiply_adjoint(scaling.of_stored, y);
+    const auto multiply = [this, &scaling](numeric::View<const E> y, numeric::Summation summation) {
+      return count_pass(), matrix_.multiply_adjoint(scaling.of_stored, y, summation);
     };
     remote = numeric::transposed_system<E>(
         remote, scaling.of_transpose,
@@ -201,11 +174,7 @@ EpochRun::Ending EpochRun::conclude(const numeric::Findings& answer, const lu::G
   accuracy.set_growth(growth.max_u);
   accuracy.set_max_multiplier(growth.max_multiplier);
   if (answer.verdict == Verdict::solved) return Solution{};
-  AttemptFailure attempt_failure = attempt_failure_of(answer);
-  // Units do not make a solve overflow.
-  const bool overflowed = answer.verdict == Verdict::inaccurate && std::isinf(answer.condition_estimate);
-  attempt_failure.depends_on_scales = answer.verdict != Verdict::unrepresentable && !overflowed;
-  return attempt_failure;
+  return attempt_failure_of(answer);
 }
 
 }  // namespace farsolve::job

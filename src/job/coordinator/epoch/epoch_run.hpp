@@ -28,11 +28,12 @@ struct Carried {
   Index moves = 0;
   std::optional<numeric::Scaling> scaling;
   std::optional<numeric::TransposedScaling> transposed_scaling;
-  std::optional<numeric::UnitFreeScaling> unit_free_scaling;
+  std::vector<int> size_exponents;  // of the job's scales, or zeros
+  std::optional<numeric::TransposedScaling> stated_scaling;
   std::optional<numeric::low_rank::Analysis> analysis;
   Index analysis_width = 0;
   bool analysis_for_transpose = false;
-  bool analysis_unit_free = false;
+  std::uint64_t analysis_scales = 0;
   ReplyCache reply_cache;
   std::optional<RightHandSides> rhs;
 };
@@ -80,7 +81,7 @@ class EpochRun {
   void pass_hold_point(std::string_view point);
   // Whether the attempt factors A in special_scales(), and not in its own.
   bool has_special_scales() const;
-  // Those that the equations are judged in, if the job is transposed or the attempt is unit-free.
+  // Those that the equations are judged in, if the job is transposed or has stated scales.
   // The matrix must have no flaw, and its parts must have readers.
   const numeric::TransposedScaling& special_scales();
   void fetch_right_hand_sides();
@@ -98,9 +99,6 @@ class EpochRun {
   DistributedMatrix matrix_;
 
  private:
-  const numeric::TransposedScaling& transposed_scaling();
-  const numeric::UnitFreeScaling& unit_free_scaling();
-  void doubt_units(AttemptFailure& attempt_failure);
   void keep_record();
   void update_record();
   void count_pass();  // for those who watch: the answer brings the final count

@@ -55,19 +55,21 @@ void ReplyCache::assist(numeric::RemoteSystem<E>& system) {
 }
 
 template <numeric::Entry E>
-ReplyCache::Multiply<E> ReplyCache::assisted(std::string_view call, Multiply<E> multiply) {
-  return [this, call = std::string(call), multiply](View<const E> x) {
-    const Reply sums = recall<E>(call, x, [&] {
-      const numeric::Products<E> products = multiply(x);
-      return Reply{products.signed_sum.buffer(), products.absolute_sum.buffer()};
+numeric::Multiply<E> ReplyCache::assisted(std::string_view call, numeric::Multiply<E> multiply) {
+  return [this, call = std::string(call), multiply](View<const E> x, numeric::Summation summation) {
+    const bool doubled = summation == numeric::Summation::doubled;
+    const Reply sums = recall<E>(doubled ? call + " doubled" : call, x, [&] {
+      const numeric::Products<E> products = multiply(x, summation);
+      return Reply{products.signed_sum.buffer(), products.absolute_sum.buffer(), products.remainder.buffer()};
     });
-    return numeric::Products<E>{{sums[0], x.rows, x.cols}, {sums[1], x.rows, x.cols}};
+    return numeric::Products<E>{
+        {sums[0], x.rows, x.cols}, {sums[1], x.rows, x.cols}, {sums[2], x.rows, doubled ? x.cols : 0}};
   };
 }
 
 #define INSTANTIATE(E)                                         \
   template void ReplyCache::assist(numeric::RemoteSystem<E>&); \
-  template ReplyCache::Multiply<E> ReplyCache::assisted<E>(std::string_view, Multiply<E>);
+  template numeric::Multiply<E> ReplyCache::assisted<E>(std::string_view, numeric::Multiply<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::job

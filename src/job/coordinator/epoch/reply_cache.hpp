@@ -23,9 +23,7 @@ class ReplyCache {
   void assist(numeric::RemoteSystem<E>& system);
   // Likewise for one kind of product.
   template <numeric::Entry E>
-  using Multiply = std::function<numeric::Products<E>(numeric::View<const E>)>;
-  template <numeric::Entry E>
-  Multiply<E> assisted(std::string_view call, Multiply<E> multiply);
+  numeric::Multiply<E> assisted(std::string_view call, numeric::Multiply<E> multiply);
 
  private:
   using Reply = std::vector<Buffer>;

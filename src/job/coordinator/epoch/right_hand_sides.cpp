@@ -66,8 +66,9 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
   // Every worker adds to a product with the transpose, and could not do so for many helpers at once.
   const Index width = helpers && !job.options().transpose() ? helpers_width(job) : count_;
   saved_.resume();
-  system.multiply = [this, multiply = system.multiply](numeric::View<const E> x) {
-    auto products = multiply(x);
+  system.multiply = [this, multiply = system.multiply](numeric::View<const E> x,
+                                                       numeric::Summation summation) {
+    auto products = multiply(x, summation);
     saved_.note_work();
     return products;
   };

@@ -21,6 +21,10 @@ std::vector<Neighbour> find_neighbours(DistributedMatrix& matrix, const numeric:
   return neighbours;
 }
 
+std::vector<Buffer> equilibrate_twice(DistributedMatrix& matrix) {
+  return split_buffers(matrix.pass(matrix.request_for(wire::InputPass::EQUILIBRATE_TWICE)).payload, 2);
+}
+
 }  // namespace
 
 bool looks_compressible(const Services& services, const Input& input, const matrix::Shape& shape) {
@@ -41,8 +45,7 @@ bool looks_compressible(const Services& services, const Input& input, const matr
 
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width) {
   const Index n = matrix.shape().n;
-  const auto equilibrations =
-      split_buffers(matrix.pass(matrix.request_for(wire::InputPass::EQUILIBRATE_TWICE)).payload, 2);
+  const auto equilibrations = equilibrate_twice(matrix);
   Analysis analysis;
   numeric::Scaling for_search;
   offload(Lane::compute, [&] {
@@ -55,6 +58,10 @@ std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index 
   const std::vector<Neighbour> neighbours = find_neighbours(matrix, for_search);
   offload(Lane::compute, [&] { analysis.tiling = choose_tiling(neighbours, width); });
   return analysis;
+}
+
+std::optional<AttemptFailure> find_flaw(DistributedMatrix& matrix) {
+  return flaw_in(numeric::Equilibration::decode(matrix.shape().n, equilibrate_twice(matrix)[0]).scaling());
 }
 
 Analysis analyse(DistributedMatrix& matrix, Index width, const numeric::TransposedScaling& scaling) {

@@ -214,12 +214,13 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   const Index n = job_journal_.job().n(), width = job_journal_.attempt().panel_width();
   const PanelDigest origin = history_.origin();
   const bool for_transpose = job_journal_.attempt().scaled_for_transpose();
-  const bool unit_free = job_journal_.attempt().unit_free();
+  const std::uint64_t scales = job_journal_.attempt().scales();
   const bool carried = carried_.analysis && carried_.analysis_for_transpose == for_transpose &&
-                       carried_.analysis_unit_free == unit_free &&
+                       carried_.analysis_scales == scales &&
                        (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
     begin_activity(kOrdering);
+    if (auto flaw = job_journal_.job().has_scales() ? find_flaw(matrix_) : std::nullopt) return flaw;
     auto analysis =
         has_special_scales() ? analyse(matrix_, width, special_scales()) : analyse(matrix_, width);
     if (const auto* attempt_failure = std::get_if<AttemptFailure>(&analysis)) return *attempt_failure;
@@ -240,7 +241,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   }
   carried_.analysis_width = width;
   carried_.analysis_for_transpose = for_transpose;
-  carried_.analysis_unit_free = unit_free;
+  carried_.analysis_scales = scales;
   if (origin == 0) history_ = History(origin_of(tiling()));
   offload(Lane::compute, [&] { encoded_analysis_ = encode_analysis(*carried_.analysis); });
   job_journal_.job().mutable_progress()->set_steps(tiling().blocks());

@@ -21,9 +21,8 @@ class StallDetector {
   bool pause_if_hopeless(const pb::Job& job, const Error& failure, bool isolated);
 
  private:
-  // Attempts, step, arithmetic, solved right-hand sides, waits to store x, triangular solves, passes
-  // for unit-free scales.
-  using Mark = std::tuple<int, Index, double, Index, Index, Index, Index>;
+  // Attempts, step, arithmetic, solved right-hand sides, waits to store x, triangular solves.
+  using Mark = std::tuple<int, Index, double, Index, Index, Index>;
 
   // Since the job last got further than it had ever been.
   struct Standstill {

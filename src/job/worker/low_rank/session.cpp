@@ -87,7 +87,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
                              request.has_backup() ? std::optional(request.backup()) : std::nullopt};
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
-    system.multiply = [this](numeric::View<const E> x) { return matrix_.multiply(x); };
+    system.multiply = std::bind_front(&DistributedMatrix::multiply<E>, &matrix_);
     system.certificate = {request.condition(), request.log2_inverse_norm()};
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);

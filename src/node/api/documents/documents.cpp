@@ -30,8 +30,6 @@ Json attempts_of(const pb::Job& job) {
   Json attempts = Json::array();
   for (const pb::Attempt& attempt : job.attempts()) {
     const std::string stored = lower_case(pb::Precision_Name(attempt.precision()));
-    const char* doubt =
-        attempt.units_in_doubt() ? " Its units may be to blame, so other scales are tried." : "";
     attempts.push_back({{"method", name_of(attempt.method())},
                         {"factor_bytes", attempt.factor_bytes()},
                         {"precision", attempt.split_products() ? "bf16x3" : stored},
@@ -39,9 +37,8 @@ Json attempts_of(const pb::Job& job) {
                         {"twins", attempt.twins()},
                         {"panel_width", attempt.panel_width()},
                         {"outcome", attempt.outcome()},
-                        {"detail", attempt.detail() + doubt},
+                        {"detail", attempt.detail()},
                         {"shuffled_columns", attempt.shuffled_columns()},
-                        {"unit_free", attempt.unit_free()},
                         {"reused_factors", attempt.reused_factors()},
                         {"passes", attempt.passes()},
                         {"growth", attempt.growth()}});

@@ -142,7 +142,7 @@ TEST(Answer, EstimatesTheConditionAndBoundsTheForwardError) {
     SCOPED_TRACE(family);
     Problem problem(family, 300);
     const RemoteSystem<double> system = problem.factored();
-    const auto exact = gaussian(300, 1, 5), inverse = Matrix<double>::zeros(300, 300);
+    const auto exact = problem.natural_x(1, 5), inverse = Matrix<double>::zeros(300, 300);
     problem.aim_at(exact);
     for (Index j = 0; j < 300; ++j) inverse(j, j) = 1;
     SquareLu<double>(scaled_matrix<double>(system.scaling, problem.rows())).solve(Op::plain, inverse);
@@ -268,7 +268,9 @@ TEST(Answer, TakesRightHandSidesOfAnySize) {
 
 Index count_products(RemoteSystem<double> system, View<const double> b, Verdict expected) {
   Index products = 0;
-  system.multiply = [&, multiply = system.multiply](View<const double> x) { return ++products, multiply(x); };
+  system.multiply = [&, multiply = system.multiply](View<const double> x, Summation summation) {
+    return ++products, multiply(x, summation);
+  };
   EXPECT_EQ(find_answer(system, b).verdict, expected);
   return products;
 }
@@ -312,7 +314,7 @@ TEST(Certificate, SparesTheEstimateAndChangesNothingThatIsReported) {
     Problem problem(family, 200);
     const Answer<double> earlier = find_answer(problem.factored<float>(), problem.b);
     ASSERT_EQ(earlier.verdict, Verdict::solved) << earlier.reason;
-    problem.aim_at(gaussian(200, 3, 8));
+    problem.aim_at(problem.natural_x(3, 8));
     const Answer<double> afresh = find_answer(problem.factored<float>(), problem.b);
 
     RemoteSystem<double> system = with_certificate(problem, earlier);

@@ -74,10 +74,12 @@ TEST(RoughFactors, SolveEveryLoadCaseOfASmallModelThatPenaltiesHold) {
 
 TEST(RoughFactors, RefineAllRightHandSidesInTheSamePassesWithOneSolveEachAndTwoMore) {
   Problem problem("dam", 600);
-  problem.aim_at(gaussian(600, 20, 1));
+  problem.aim_at(problem.natural_x(20, 1));
   RemoteSystem<double> system = roughly_factored(problem);
   Index products = 0, solves = 0;
-  system.multiply = [&, multiply = system.multiply](View<const double> x) { return ++products, multiply(x); };
+  system.multiply = [&, multiply = system.multiply](View<const double> x, Summation summation) {
+    return ++products, multiply(x, summation);
+  };
   system.solve = [&, solve = system.solve](Op op, View<const double> b) { return ++solves, solve(op, b); };
   const Answer<double> answer = find_answer(system, problem.b);
   ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
@@ -89,7 +91,7 @@ TEST(RoughFactors, RefineAllRightHandSidesInTheSamePassesWithOneSolveEachAndTwoM
 
 TEST(RoughFactors, GoOnFromEarlierIteratesAndTrustNoneOfThem) {
   Problem problem("dam", 600);
-  problem.aim_at(gaussian(600, 2, 1));
+  problem.aim_at(problem.natural_x(2, 1));
   RemoteSystem<double> system = roughly_factored(problem);
   std::vector<Matrix<double>> iterates;
   system.before_pass = [&](const auto& latest) { iterates.push_back(latest()); };
@@ -148,7 +150,7 @@ void expect_proven_singular(const ProblemOf<E>& problem, Index first_floating = 
 TEST(RoughFactors, ProveAFloatingBodySingularInAboutThePassesOfASolve) {
   for (const auto& [family, noise] : {std::pair("unsupported-balanced", 0.0),
                                       {"unsupported-unbalanced", 0.0},
-                                      {"unsupported-unbalanced", 4e-14}}) {
+                                      {"unsupported-unbalanced", 4e-15}}) {
     SCOPED_TRACE(fmt::format("{} {}", family, noise));
     Problem problem = with_noise(Problem(family, 600), noise);
     expect_proven_singular(problem);

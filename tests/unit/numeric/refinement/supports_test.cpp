@@ -29,8 +29,8 @@ bool expect_right_or_refused(const ProblemOf<E>& problem) {
     EXPECT_THAT(unknowns_named_in(answer.warning), Not(IsEmpty())) << answer.warning;
     return true;
   }
-  EXPECT_EQ(answer.verdict, Verdict::singular);
-  EXPECT_THAT(answer.reason, HasSubstr("seems free to move"));
+  EXPECT_THAT(answer.verdict, testing::AnyOf(Verdict::singular, Verdict::undetermined));
+  EXPECT_THAT(answer.reason, HasSubstr("missing supports"));
   EXPECT_THAT(unknowns_named_in(answer.reason), Not(IsEmpty())) << answer.reason;
   return false;
 }
@@ -74,8 +74,13 @@ TEST(FloatingBody, IsRefusedIfTheErrorOfXIsMeasuredToLeaveNoDigit) {
   RemoteSystem<double> system = problem.factored();
   system.solve = stiffer.factored().solve;
   const Answer<double> answer = find_answer(system, problem.b);
-  EXPECT_EQ(answer.verdict, Verdict::singular);
-  EXPECT_THAT(answer.reason, HasSubstr("no digit"));
+  EXPECT_EQ(answer.verdict, Verdict::undetermined);
+  EXPECT_THAT(answer.reason, HasSubstr("not determined"));
+
+  system.entry_errors = {0, 0};
+  const Answer<double> exact = find_answer(system, problem.b);
+  ASSERT_EQ(exact.verdict, Verdict::solved) << exact.reason;
+  EXPECT_NEAR(exact.x(1, 0), 2, 2 * std::min(1e-6, exact.forward_error_estimate));
 }
 
 template <Entry E>

@@ -11,8 +11,8 @@ namespace {
 
 // As two workers do it: each sums its own rows, in two strips, and one adds the other's sums.
 template <Entry E>
-Products<E> multiply_adjoint(const Scaling& scaling, RowBlock<E> a, In<E> y) {
-  AdjointProducts<E> upper(scaling, y), lower(scaling, y);
+Products<E> multiply_adjoint(const Scaling& scaling, RowBlock<E> a, In<E> y, Summation summation) {
+  AdjointProducts<E> upper(scaling, y, summation), lower(scaling, y, summation);
   const Index middle = a.n / 3;
   using Strip = typename AdjointProducts<E>::Strip;
   for (const Strip strip : {Strip{0, middle}, Strip{middle, a.n}}) {
@@ -26,8 +26,9 @@ Products<E> multiply_adjoint(const Scaling& scaling, RowBlock<E> a, In<E> y) {
 template <Entry E>
 RemoteSystem<E> transpose_through(const RemoteSystem<E>& factors, RowBlock<E> a, Transposition how) {
   const auto scaling = TransposedScaling::of(a);
-  return transposed_system<E>(factors, scaling.of_transpose, how,
-                              [=](View<const E> y) { return multiply_adjoint(scaling.of_stored, a, y); });
+  return transposed_system<E>(factors, scaling.of_transpose, how, [=](View<const E> y, Summation summation) {
+    return multiply_adjoint(scaling.of_stored, a, y, summation);
+  });
 }
 
 // Through factors in A's scales.
@@ -223,6 +224,33 @@ TEST(TransposedSystem, IsRefusedIfTheFactorsAreOfAnotherMatrix) {
   RemoteSystem<double> system = transpose_of<double>(problem);
   system.solve = transpose_of<double>(other).solve;
   EXPECT_EQ(find_answer(system, problem.b).verdict, Verdict::inaccurate);
+}
+
+// Integers of 40 bits have sums of about 85.
+TEST(DoubledProducts, AreExactForNumbersOfFewerDigits) {
+  constexpr Index n = 300;
+  std::mt19937_64 random(1);
+  const Matrix<Complex> columns(n, n), x(n, 2);
+  for (const auto& array : {columns, x}) {
+    for (double& number : array.buffer().as<double>()) number = double(std::int64_t(random()) >> 24);
+  }
+  const Matrix<Complex> rows = transposed<Complex>(columns), of_adjoint = adjoint<Complex>(rows);
+  const Scaling scaling{std::vector<int>(n), std::vector<int>(n)};
+  for (const Products<Complex>& sums :
+       {local_system<Complex>({rows.data, n, n}, scaling, 0, {}).multiply(x, Summation::doubled),
+        multiply_adjoint<Complex>(scaling, {of_adjoint.data, n, n}, x, Summation::doubled)}) {
+    for (Index i = 0; i < n; ++i) {
+      __int128_t real = __int128_t(sums.signed_sum(i, 1).real()) + __int128_t(sums.remainder(i, 1).real());
+      __int128_t imaginary =
+          __int128_t(sums.signed_sum(i, 1).imag()) + __int128_t(sums.remainder(i, 1).imag());
+      for (Index j = 0; j < n; ++j) {
+        const __int128_t p = columns(i, j).real(), q = columns(i, j).imag(), u = x(j, 1).real(),
+                         v = x(j, 1).imag();
+        real -= p * u - q * v, imaginary -= p * v + q * u;
+      }
+      ASSERT_TRUE(real == 0 && imaginary == 0) << i;
+    }
+  }
 }
 
 TEST(AdjointProducts, DoNotGatherRoundingErrorsFromRowToRow) {

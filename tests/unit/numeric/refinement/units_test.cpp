@@ -1,10 +1,8 @@
+// With its scales stated, a system has the same verdict and the same answer in any units.
 #include <gmock/gmock.h>
 
-#include "numeric/refinement/adjoint_products.hpp"
-#include "numeric/refinement/transposed_system.hpp"
-#include "numeric/unit_free_scaling.hpp"
+#include "tests/unit/numeric/refinement/ladder.hpp"
 #include "tests/unit/numeric/refinement/supports.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -66,64 +64,61 @@ struct Units {
   }
 };
 
-// With FP64 factors of A, which is the problem's matrix or, if there is `of_transpose`, its transpose.
-template <Entry E>
-Answer<E> attempt(RowBlock<E> a, const Scaling& of_stored, const Scaling* of_transpose, In<E> b) {
-  const auto lu = std::make_shared<ReferenceLu<E>>(scaled_matrix<E>(of_stored, a), 16,
-                                                   RowDistribution::cyclic(a.n, 4, 8, 4));
-  const auto system = local_system<E>(a, of_stored, kEpsilon / 2, [lu](Op op, View<const E> rhs) {
-    const auto x = Matrix<E>::copy_of(rhs);
-    lu->solve(op, x);
-    return x;
-  });
-  if (!of_transpose) return find_answer(system, b);
-  const auto multiply = [&](View<const E> y) {
-    AdjointProducts<E> products(of_stored, y);
-    products.add_rows({0, a.n}, 0, a);
-    return products.sums();
-  };
-  return find_answer(transposed_system<E>(system, *of_transpose, Transposition::plain, multiply), b);
-}
+constexpr std::array<std::pair<double, double>, 7> kOrders{
+    {{0, 0}, {40, 0}, {0, 40}, {10, 10}, {10, 40}, {40, 40}, {80, 80}}};
 
-// In the ordinary scales, and then in unit-free ones.
+// Shows `check` each answer, with x in the model's own units. `sizes` are its unknowns' in those.
 template <Entry E>
-Answer<E> climb_ladder(const ProblemOf<E>& problem, bool transpose) {
-  const Matrix<E> stored = transpose ? transposed<E>(problem.stored) : problem.stored;
-  const RowBlock<E> a{stored.data, problem.n, problem.n};
-  const auto ordinary = TransposedScaling::of(a);
-  const Scaling* of_transpose = transpose ? &ordinary.of_transpose : nullptr;
-  const Answer<E> first = attempt(a, transpose ? ordinary.of_stored : scaling_of(a), of_transpose, problem.b);
-  if (first.verdict == Verdict::solved) return first;
-  const auto [scales, differs] = unit_free_scaling(ScalingPasses::of(a), of_transpose);
-  return differs ? attempt(a, scales.of_stored, transpose ? &scales.of_transpose : nullptr, problem.b)
-                 : first;
-}
-
-// Taken back to the model's own units, x must be the answer that the model has there.
-template <Entry E>
-void expect_same_answer_in_any_units(const ProblemOf<E>& model, std::uint64_t seed) {
-  const Index n = model.n;
-  const Answer<E> wanted = climb_ladder(model, false);
-  ASSERT_EQ(wanted.verdict, Verdict::solved) << wanted.reason;
-  const Scaling scales = unit_free_scaling(ScalingPasses::of(model.rows()), nullptr).scales.of_stored;
-  for (const auto& [rows, columns] : {std::pair(40, 0), {0, 40}, {10, 10}, {20, 20}, {40, 40}, {80, 80}}) {
+void solve_in_any_units(const ProblemOf<E>& model, const std::vector<double>& sizes, std::uint64_t seed,
+                        const auto& check) {
+  for (const auto& [rows, columns] : kOrders) {
     for (const bool transpose : {false, true}) {
-      SCOPED_TRACE(fmt::format("{} and {} orders, transposed: {}", rows, columns, transpose));
-      const Units units(n, rows, columns, ++seed);
-      const ProblemOf<E> scaled = units.of(model);
-      const Answer<E> answer = climb_ladder(scaled, transpose);
-      EXPECT_EQ(answer.verdict, Verdict::solved) << answer.reason;
-      if (answer.verdict != Verdict::solved) continue;
-      const Matrix<E> x = units.restored<E>(answer.x);
-      EXPECT_LE(scaled.errors_of(answer.x).guarded, 100 * n * kEpsilon);
-      double error = 0, size = 0;
-      for (Index j = 0; j < n; ++j) {
-        error = std::max(error, modulus(x(j, 0) - wanted.x(j, 0)) / power_of_two(scales.col_exponents[j]));
-        size = std::max(size, modulus(wanted.x(j, 0)) / power_of_two(scales.col_exponents[j]));
-      }
-      EXPECT_LE(error / size, std::max(1e-9, 10 * kEpsilon * answer.condition_estimate));
+      SCOPED_TRACE(
+          fmt::format("{} unknowns, {} and {} orders, transposed: {}", model.n, rows, columns, transpose));
+      const Units units(model.n, rows, columns, ++seed);
+      JobOptions options{.transpose = transpose, .low_rank = seed % 3 == 0};
+      for (Index j = 0; j < model.n; ++j) options.scales.push_back(sizes[j] / units.unknowns[j]);
+      Answer<E> answer = climb_ladder(units.of(model), options);
+      if (answer.verdict == Verdict::solved) answer.x = units.restored<E>(answer.x);
+      check(answer);
     }
   }
+}
+
+// As an engineer knows them: a traction is 10¹⁰ times a displacement. The first rows are those of the body.
+template <Entry E>
+std::vector<double> typical_sizes(const ProblemOf<E>& model, Index body_rows) {
+  std::vector<double> sizes(model.n, 1);
+  for (Index j = 0; j < body_rows; ++j) {
+    if (max_abs<E>(model.stored.block(j, 0, 1, body_rows)) < 1e-5) sizes[j] = 1e10;
+  }
+  for (Index j = body_rows; body_rows > 0 && j < model.n; ++j) {
+    if (model.a(j, j) == E(-1)) sizes[j] = 1e10;  // a sum of tractions
+  }
+  return sizes;
+}
+
+template <Entry E>
+void expect_same_answer_in_any_units(const ProblemOf<E>& model, Index body_rows, std::uint64_t seed) {
+  const std::vector<double> sizes = typical_sizes(model, body_rows);
+  const Answer<E> wanted = climb_ladder(model, {.scales = sizes});
+  ASSERT_EQ(wanted.verdict, Verdict::solved) << wanted.reason;
+  solve_in_any_units(model, sizes, seed, [&](const Answer<E>& answer) {
+    ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+    EXPECT_LE(model.errors_of(answer.x).guarded, 100 * model.n * kEpsilon);
+    double error = 0, size = 0;
+    for (Index j = 0; j < model.n; ++j) {
+      error = std::max(error, modulus(answer.x(j, 0) - wanted.x(j, 0)) / sizes[j]);
+      size = std::max(size, modulus(wanted.x(j, 0)) / sizes[j]);
+    }
+    EXPECT_LE(error / size, std::max(1e-14, 10 * kEpsilon * answer.condition_estimate));
+  });
+}
+
+void expect_refused_in_any_units(const Problem& model, Index body_rows = 0) {
+  EXPECT_NE(climb_ladder(model).verdict, Verdict::solved) << model.n << " unknowns, and no scales";
+  solve_in_any_units(model, typical_sizes(model, body_rows), model.n,
+                     [](const Answer<double>& answer) { EXPECT_NE(answer.verdict, Verdict::solved); });
 }
 
 TEST(Units, DoNotChangeTheAnswerOfASupportedModel) {
@@ -132,8 +127,8 @@ TEST(Units, DoNotChangeTheAnswerOfASupportedModel) {
     for (const Constraints kind : kConstraints) {
       SCOPED_TRACE(fmt::format("{} with constraints {}", family, int(kind)));
       const Problem model = constrained(Problem(family, 150), kind);
-      expect_same_answer_in_any_units(model, seed += 100);
-      if (kind == Constraints::ties) expect_same_answer_in_any_units(with_phases(model), seed += 100);
+      expect_same_answer_in_any_units(model, 150, seed += 100);
+      if (kind == Constraints::ties) expect_same_answer_in_any_units(with_phases(model), 150, seed += 100);
     }
   }
 }
@@ -142,36 +137,32 @@ TEST(Units, DoNotChangeTheAnswerOfASparseSystem) {
   for (const char* family : {"tridiagonal", "arrow", "sparse", "lower-triangular", "permutation"}) {
     for (const Index n : {1, 2, 7, 50, 200}) {
       SCOPED_TRACE(fmt::format("{} {}", family, n));
-      expect_same_answer_in_any_units(Problem(family, n), n);
+      expect_same_answer_in_any_units(Problem(family, n), 0, n);
     }
   }
+}
+
+TEST(Units, ThatHideAnAnswerAreNamedInTheRefusal) {
+  const Problem model = constrained(Problem("dam", 150), Constraints::ties);
+  EXPECT_THAT(climb_ladder(Units(model.n, 40, 40, 1).of(model)).reason, testing::HasSubstr("--scales"));
 }
 
 TEST(Units, DoNotMakeAFloatingBodyPass) {
-  std::uint64_t seed = 0;
   for (const char* family :
        {"unsupported-balanced", "unsupported-unbalanced", "unsupported-noisy", "springs-1e-14",
         "singular-consistent", "half-rank-consistent", "repeated-column"}) {
+    SCOPED_TRACE(family);
     const Problem body(family, 300);
     for (const Problem& model : {body, constrained(body, Constraints::sums),
                                  side_by_side(constrained(Problem("dam", 90), Constraints::ties), body)}) {
-      for (const double orders : {0, 10, 40}) {
-        for (const bool transpose : {false, true}) {
-          const Answer<double> answer =
-              climb_ladder(Units(model.n, orders, orders, ++seed).of(model), transpose);
-          EXPECT_NE(answer.verdict, Verdict::solved) << family << ", " << model.n << ", " << orders;
-        }
+      expect_refused_in_any_units(model);
+      for (const double orders : {10, 40}) {
+        for (const bool transpose : {false, true})
+          EXPECT_NE(climb_ladder(Units(model.n, orders, orders, 1).of(model), {transpose}).verdict,
+                    Verdict::solved)
+              << orders;
       }
     }
-  }
-}
-
-// In unit-free scales their conditions are only 2e10 and 6e12, but x is huge beside most of the load.
-TEST(Units, DoNotExcuseALargeResidualInALoadedEquationOfAnIllConditionedMatrix) {
-  for (Problem problem : {Problem("vandermonde", 40, 40), Problem("kahan", 600, 600)}) {
-    EXPECT_EQ(climb_ladder(problem, false).verdict, Verdict::solved);
-    problem.b = gaussian(problem.n, 1, 1);
-    EXPECT_EQ(climb_ladder(problem, false).verdict, Verdict::singular);
   }
 }
 
@@ -194,40 +185,6 @@ Problem beam_on_rollers(Index nodes, double sideways, double down) {
   return beam;
 }
 
-TEST(Units, AreNotBlamedForRoundingNoiseInPlaceOfZeros) {
-  for (const Index nodes : {3, 5, 40}) {
-    for (const auto& [sideways, down] : {std::pair(1e3, 1e3), {1e3, 0}, {1e-3, 1e3}, {0, 1e3}}) {
-      for (const double orders : {0, 40}) {
-        for (const bool transpose : {false, true}) {
-          const Problem beam = Units(3 * nodes, orders, 0, 1).of(beam_on_rollers(nodes, sideways, down));
-          EXPECT_NE(climb_ladder(beam, transpose).verdict, Verdict::solved)
-              << nodes << " nodes, loads " << sideways << " and " << down << ", " << orders << " orders";
-        }
-      }
-    }
-  }
-}
-
-// With equations and unknowns in very different units, the beam's noise is lifted, and it is well
-// conditioned.
-Answer<double> answer_for_beam_in_mixed_units(double sideways, double down) {
-  const Problem beam = Units(15, 40, 40, 1).of(beam_on_rollers(5, sideways, down));
-  return climb_ladder(side_by_side(Problem("dam", 90), beam), false);
-}
-
-TEST(Units, DoNotExcuseALargeResidualInALoadedEquationOfAWellConditionedMatrix) {
-  const Answer<double> answer = answer_for_beam_in_mixed_units(1e3, 1e3);
-  EXPECT_EQ(answer.verdict, Verdict::singular);
-  EXPECT_LT(answer.condition_estimate, 1e8);
-}
-
-TEST(Units, AnAnswerThatNeedsOtherScalesHasAWarning) {
-  const Problem model = constrained(Problem("dam", 150), Constraints::ties);
-  EXPECT_EQ(climb_ladder(model, false).warning, "");
-  EXPECT_THAT(climb_ladder(Units(model.n, 40, 40, 1).of(model), false).warning,
-              testing::HasSubstr("rounding noise"));
-}
-
 // The middle roller carries every node.
 Problem with_distributed_support(const Problem& beam) {
   for (Index i = 0; i < beam.n; i += 3)
@@ -243,152 +200,48 @@ Problem resting_on(const Problem& body, const Problem& beam) {
   return both;
 }
 
-TEST(Units, AreNotBlamedForRoundingNoiseBesideAFullMatrix) {
-  const Problem dam("dam", 90), tied = Units(102, 0, 40, 1).of(constrained(dam, Constraints::ties));
+TEST(Units, DoNotMakeRoundingNoiseHoldABeam) {
+  const Problem dam("dam", 90), tied = constrained(dam, Constraints::ties);
   for (const auto& [sideways, down] : {std::pair(1e3, 1e3), {1e3, 0}, {1e-3, 1e3}, {0, 1e3}}) {
+    SCOPED_TRACE(fmt::format("loads {} and {}", sideways, down));
+    for (const Index nodes : {3, 5, 40}) expect_refused_in_any_units(beam_on_rollers(nodes, sideways, down));
     const Problem beam = beam_on_rollers(5, sideways, down);
     const Problem carried = with_distributed_support(beam_on_rollers(40, sideways, down));
-    for (int kind = 0; const Problem& model : {side_by_side(dam, beam), side_by_side(tied, beam),
-                                               resting_on(dam, beam), carried, side_by_side(dam, carried)}) {
-      ++kind;
-      for (const double orders : {0, 40}) {
+    expect_refused_in_any_units(carried);
+    for (const Problem& model : {side_by_side(dam, beam), side_by_side(tied, beam), resting_on(dam, beam),
+                                 side_by_side(dam, carried)})
+      expect_refused_in_any_units(model, dam.n);
+  }
+}
+
+TEST(Units, DoNotMakeRoundingNoiseHoldABeamWhoseScalesAreNotStated) {
+  const Problem dam("dam", 90), tied = Units(102, 0, 40, 1).of(constrained(dam, Constraints::ties));
+  for (const auto& [sideways, down] : {std::pair(1e3, 1e3), {1e3, 0}, {1e-3, 1e3}, {0, 1e3}}) {
+    for (const auto& [nodes, rows, columns] :
+         {std::tuple(5, 40, 0), {40, 40, 0}, {5, 0, 40}, {40, 0, 40}, {5, 40, 40}}) {
+      const Problem beam = Units(3 * nodes, rows, columns, 1).of(beam_on_rollers(nodes, sideways, down));
+      for (const Problem& model : {beam, side_by_side(dam, beam), side_by_side(tied, beam)}) {
         for (const bool transpose : {false, true}) {
-          EXPECT_NE(climb_ladder(Units(model.n, orders, 0, 1).of(model), transpose).verdict, Verdict::solved)
-              << "model " << kind << ", loads " << sideways << " and " << down << ", " << orders
-              << " orders, transposed: " << transpose;
+          EXPECT_NE(climb_ladder(model, {transpose}).verdict, Verdict::solved) << fmt::format(
+              "{} unknowns, loads {} and {}, {} and {} orders", model.n, sideways, down, rows, columns);
         }
       }
     }
   }
 }
 
-TEST(Units, DoNotChangeTheAnswerOfAHeldBeamWithRoundingNoiseBesideAFullMatrix) {
-  const Problem beam = beam_on_rollers(5, 1e3, 1e3),
-                body = constrained(Problem("dam", 90), Constraints::ties);
-  beam.a(6, beam.n - 2) = 1, beam.a(7, beam.n - 2) = std::cos(std::numbers::pi / 2);  // it now holds sideways
-  const Answer<double> wanted = climb_ladder(beam, false);
-  ASSERT_EQ(wanted.verdict, Verdict::solved);
-  for (const std::uint64_t seed : {1, 2, 3}) {
-    const Problem scaled = Units(body.n, 0, 40, seed).of(body);
-    for (const Problem& model : {side_by_side(scaled, beam), resting_on(scaled, beam)}) {
-      for (const bool transpose : {false, true}) {
-        const Answer<double> answer = climb_ladder(Units(model.n, 40, 0, seed).of(model), transpose);
-        ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
-        for (Index j = 0; j < beam.n; ++j) EXPECT_NEAR(answer.x(body.n + j, 0), wanted.x(j, 0), 1e-6);
-      }
-    }
-  }
-}
-
-// A chain of bars between two walls. Its unknowns are their forces, and then the joints' displacements.
-Problem chain_of_bars(Index bars, double compliance) {
-  const Problem chain(2 * bars - 1);
-  std::fill_n(chain.stored.data, chain.n * chain.n, 0);
-  std::fill_n(chain.b.data, chain.n, 0);
-  for (Index bar = 0; bar < bars; ++bar) chain.a(bar, bar) = -compliance;
-  for (Index joint = bars; joint < chain.n; ++joint) {
-    for (const Index side : {0, 1})
-      chain.a(joint, joint - bars + side) = chain.a(joint - bars + side, joint) = side ? -1 : 1;
-    chain.b(joint, 0) = 1e3 + double(joint);
-  }
-  return chain;
-}
-
-TEST(Units, TheCompliancesOfStiffBarsAreNotTakenForRoundingNoise) {
-  const Problem body = constrained(Problem("dam", 90), Constraints::ties);
-  const Problem scaled = Units(body.n, 0, 40, 1).of(body);
-  const auto expect_solved = [&](std::initializer_list<double> compliances) {
-    for (const double compliance : compliances) {
-      for (const bool transpose : {false, true}) {
-        const Answer<double> answer =
-            climb_ladder(side_by_side(scaled, chain_of_bars(10, compliance)), transpose);
-        EXPECT_EQ(answer.verdict, Verdict::solved) << compliance << ": " << answer.reason;
-      }
-    }
-  };
-  expect_solved({1e-10});
-  EXPECTED_TO_FAIL("bug 792: faint entries beside a body in mixed units are taken for noise",
-                   expect_solved({1e-12, 1e-13, 1e-14}));
-}
-
-TEST(Units, OfEquationsThatLookAlikeAreNotTakenForRoundingNoise) {
-  const auto refusals = [](double of_equations) {
-    int count = 0;
-    for (std::uint64_t seed = 1; seed <= 60; ++seed) {
-      const Problem chain = Units(19, of_equations, 40, seed).of(chain_of_bars(10, 1e-6));
-      count += climb_ladder(chain, seed % 2 == 0).verdict != Verdict::solved;
-    }
-    return count;
-  };
-  EXPECT_EQ(refusals(0), 0);
-  EXPECTED_TO_FAIL("bug 792: entries that are faint for their equations' units are taken for noise",
-                   EXPECT_EQ(refusals(10), 0));
-}
-
-// Its entries fall to 1e-158, and its condition is 1.2.
-Problem nearly_diagonal() {
-  const Problem model(12);
-  for (Index i = 0; i < model.n; ++i) {
-    for (Index j = 0; j < model.n; ++j) model.a(i, j) = std::exp(-3.0 * double((i - j) * (i - j)));
-    model.b(i, 0) = i == 3;
-  }
-  return model;
-}
-
-TEST(Units, DoNotChangeTheVerdictOnANearlyDiagonalMatrix) {
-  const Problem model = nearly_diagonal(),
-                body = Units(102, 0, 40, 1).of(constrained(Problem("dam", 90), Constraints::ties));
-  const Answer<double> wanted = climb_ladder(model, false);
-  ASSERT_EQ(wanted.verdict, Verdict::solved);
-  for (const double unit : {1e-20, 1e-30}) {
-    Units units(model.n, 0, 0, 1);
-    for (Index j = 0; j < model.n; ++j) units.unknowns[j] = j == 10 ? 1 : unit;
-    for (const Problem& whole : {units.of(model), side_by_side(units.of(model), body)}) {
-      for (const bool transpose : {false, true}) {
-        const Answer<double> answer = climb_ladder(whole, transpose);
-        ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
-        for (Index j = 0; j < model.n; ++j)
-          EXPECT_NEAR(answer.x(j, 0) * units.unknowns[j], wanted.x(j, 0), 1e-14);
-      }
-    }
-  }
-}
-
-TEST(Units, OfBothSidesDoNotChangeTheVerdictOnANearlyDiagonalMatrix) {
-  int refusals = 0;
-  for (std::uint64_t seed = 1; seed <= 60; ++seed)
-    refusals += climb_ladder(Units(12, 40, 40, seed).of(nearly_diagonal()), false).verdict != Verdict::solved;
-  EXPECTED_TO_FAIL("bug 914: the unit-free scales make it ill-conditioned", EXPECT_EQ(refusals, 0));
-}
-
 // Normals that are computed from coordinates have this much.
-TEST(Units, AreNotBlamedForNoiseOfManyRoundings) {
+TEST(Units, DoNotMakeNoiseOfManyRoundingsHoldABeam) {
   for (const double noise : {1e-14, 6e-14, 1e-12, 1e-11}) {
     const Problem beam = beam_on_rollers(40, 1e3, 0);
     for (Index j = beam.n - 3; const Index node : {0, 20, 39})
       beam.a(3 * node, j++) = node == 20 ? -3 * noise : noise;
-    EXPECT_NE(climb_ladder(side_by_side(Problem("dam", 90), beam), false).verdict, Verdict::solved) << noise;
-  }
-}
-
-TEST(Units, AreNotBlamedForRoundingNoiseAmongUnknownsInMixedUnits) {
-  const Problem dam("dam", 90), tied = Units(102, 0, 40, 1).of(constrained(dam, Constraints::ties));
-  for (const auto& [sideways, down] : {std::pair(1e3, 1e3), {1e3, 0}, {0, 1e3}}) {
-    for (const Index nodes : {5, 40}) {
-      const Problem beam = Units(3 * nodes, 0, 40, 1).of(beam_on_rollers(nodes, sideways, down));
-      for (const Problem& model : {beam, side_by_side(dam, beam), side_by_side(tied, beam)}) {
-        for (const bool transpose : {false, true}) {
-          EXPECT_NE(climb_ladder(model, transpose).verdict, Verdict::solved)
-              << model.n << " unknowns, loads " << sideways << " and " << down
-              << ", transposed: " << transpose;
-        }
-      }
-    }
+    EXPECT_NE(climb_ladder(side_by_side(Problem("dam", 90), beam)).verdict, Verdict::solved) << noise;
   }
 }
 
 // A beam of eight nodes on rollers, with noise of 1e-14 in most directions, and both sides in mixed units.
-TEST(Units, AreNotTakenOutByASweepThatLiftsHalfOfTheNoise) {
+TEST(Units, DoNotMakeNoiseInMostDirectionsHoldABeam) {
   const std::vector<std::tuple<Index, Index, double>> entries{
       {0, 0, 3.7445867875291264e-14},    {0, 1, -9.092526542692101e-07},    {0, 21, 1.4917201914979477},
       {1, 0, 1.6697275671339224e-30},    {1, 1, 55540.35739034394},         {1, 21, 246189923235.68597},
@@ -423,97 +276,86 @@ TEST(Units, AreNotTakenOutByASweepThatLiftsHalfOfTheNoise) {
   std::fill_n(beam.stored.data, beam.n * beam.n, 0);
   for (const auto& [i, j, entry] : entries) beam.a(i, j) = entry;
   std::ranges::copy(loads, beam.b.data);
-  EXPECT_NE(climb_ladder(beam, false).verdict, Verdict::solved);
+  EXPECT_NE(climb_ladder(beam).verdict, Verdict::solved);
 }
 
-TEST(Units, OfItsUnknownsDoNotChangeTheAnswerOfAHeldBeamWithRoundingNoise) {
-  const Problem beam = beam_on_rollers(5, 1e3, 1e3);
-  beam.a(6, beam.n - 2) = 1, beam.a(7, beam.n - 2) = std::cos(std::numbers::pi / 2);
-  const Answer<double> wanted = climb_ladder(beam, false);
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    const Units units(beam.n, 0, 40, seed);
-    const Answer<double> answer = climb_ladder(units.of(beam), seed % 2 == 0);
-    ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
-    for (Index j = 0; j < beam.n; ++j) EXPECT_NEAR(answer.x(j, 0) * units.unknowns[j], wanted.x(j, 0), 1e-6);
+TEST(Units, DoNotChangeTheAnswerOfAHeldBeamWithRoundingNoise) {
+  const Problem beam = beam_on_rollers(5, 1e3, 1e3),
+                body = constrained(Problem("dam", 90), Constraints::ties);
+  beam.a(6, beam.n - 2) = 1, beam.a(7, beam.n - 2) = std::cos(std::numbers::pi / 2);  // it now holds sideways
+  for (const std::uint64_t seed : {100, 200, 300}) {
+    expect_same_answer_in_any_units(beam, 0, seed);
+    for (const Problem& model : {side_by_side(body, beam), resting_on(body, beam)})
+      expect_same_answer_in_any_units(model, 90, seed);
   }
 }
 
-TEST(Units, AreNotBlamedForRoundingNoiseAmongEquationsAndUnknownsInMixedUnits) {
-  const Answer<double> answer = answer_for_beam_in_mixed_units(1e3, 0);
-  EXPECT_TRUE(answer.verdict != Verdict::solved || !answer.warning.empty());
-  EXPECTED_TO_FAIL("bug 792: noise that holds a body is taken for a support in small units",
-                   EXPECT_NE(answer.verdict, Verdict::solved));
-}
-
-TEST(Units, AFloatingBodyWithInexactEntriesIsRefusedOrHasAWarning) {
-  const Problem body("unsupported-balanced", 300);
-  const Matrix<double> noise = gaussian(body.n, body.n, 1);
-  for (Index i = 0; i < body.n; ++i) {
-    for (Index j = 0; j < body.n; ++j) body.a(i, j) *= 1 + 1e-6 * noise(i, j);
+// A chain of bars between two walls. Its unknowns are their forces, and then the joints' displacements.
+Problem chain_of_bars(Index bars, double compliance) {
+  const Problem chain(2 * bars - 1);
+  std::fill_n(chain.stored.data, chain.n * chain.n, 0);
+  std::fill_n(chain.b.data, chain.n, 0);
+  for (Index bar = 0; bar < bars; ++bar) chain.a(bar, bar) = -compliance;
+  for (Index joint = bars; joint < chain.n; ++joint) {
+    for (const Index side : {0, 1})
+      chain.a(joint, joint - bars + side) = chain.a(joint - bars + side, joint) = side ? -1 : 1;
+    chain.b(joint, 0) = 1e3 + double(joint);
   }
-  const Answer<double> answer = climb_ladder(body, false);
-  EXPECTED_TO_FAIL("bug 790: errors in the entries hold a floating body, and no warning tells",
-                   EXPECT_TRUE(answer.verdict != Verdict::solved || !answer.warning.empty()));
+  return chain;
 }
 
-TEST(Verdicts, OnAMatrixThatIsNearlySingularDoNotDependOnTheLoad) {
-  std::vector<Verdict> usual, other;
-  for (const Index n : {40, 100, 200}) {
-    const Problem problem("springs-1e-14", n);
-    usual.push_back(climb_ladder(problem, false).verdict);
-    for (Index i = 0; i < n; ++i) problem.b(i, 0) = problem.a(i, 0);
-    other.push_back(climb_ladder(problem, false).verdict);
+TEST(Units, DoNotChangeTheAnswerOfAChainOfStiffBars) {
+  const Problem body = constrained(Problem("dam", 90), Constraints::ties);
+  for (const double compliance : {1e-10, 1e-12, 1e-13, 1e-14}) {
+    SCOPED_TRACE(compliance);
+    const Problem model = side_by_side(body, chain_of_bars(10, compliance));
+    std::vector<double> sizes = typical_sizes(model, 90);
+    std::fill_n(sizes.begin() + body.n, 10, 1 / compliance);
+    solve_in_any_units(model, sizes, 1, [&](const Answer<double>& answer) {
+      ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+      EXPECT_LE(model.errors_of(answer.x).guarded, 100 * model.n * kEpsilon);
+    });
   }
-  EXPECTED_TO_FAIL("bug 790: from a condition of 1e14, the load decides whether a model is free to move",
-                   EXPECT_EQ(other, usual));
+  for (std::uint64_t seed = 1; seed <= 60; ++seed)
+    expect_same_answer_in_any_units(chain_of_bars(10, 1e-6), 0, 100 * seed);
 }
 
-TEST(UnitFreeScaling, IsTheSameHoweverTheRowsAreSharedOutAndHasTheNormsOfItsMatrix) {
-  const ComplexProblem problem =
-      Units(103, 560, 20, 1).of(with_phases(constrained(Problem("dam", 100), Constraints::sums)));
-  const RowBlock<Complex> a = problem.rows();
-  ScalingPasses shared = ScalingPasses::of(a);
-  shared.tally = [&](std::span<const Logarithm> scales) {
-    ColumnTally upper(a.n), lower(a.n);
-    upper.add<Complex>(scales, {a.data, 40, a.n});
-    lower.add<Complex>(scales, {a.row(40).data(), a.n - 40, a.n});
-    lower.add(ColumnTally::decode(a.n, upper.encode()));
-    return lower;
-  };
-  const Scaling whole = unit_free_scaling(ScalingPasses::of(a), nullptr).scales.of_stored;
-  const Scaling in_parts = unit_free_scaling(shared, nullptr).scales.of_stored, ordinary = scaling_of(a);
-  EXPECT_EQ(in_parts.row_exponents, whole.row_exponents);
-  EXPECT_EQ(in_parts.col_exponents, whole.col_exponents);
-  EXPECT_EQ(whole.stated_row_exponents, ordinary.row_exponents);
-  EXPECT_EQ(whole.norm_inf_exponent, ordinary.norm_inf_exponent);
-  EXPECT_NEAR(whole.norm_inf, ordinary.norm_inf, 1e-12);
-
-  const Matrix<Complex> s = transposed<Complex>(scaled_matrix<Complex>(whole, a));
-  const Scaling again = scaling_of<Complex>({s.data, a.n, a.n});
-  EXPECT_THAT(again.row_exponents, testing::Each(0));
-  EXPECT_THAT(again.col_exponents, testing::Each(0));
-  EXPECT_NEAR(whole.norm1 / again.norm1, 1, 1e-4);
+// Its entries fall to 1e-158, and its condition is 1.2.
+Problem nearly_diagonal() {
+  const Problem model(12);
+  for (Index i = 0; i < model.n; ++i) {
+    for (Index j = 0; j < model.n; ++j) model.a(i, j) = std::exp(-3.0 * double((i - j) * (i - j)));
+    model.b(i, 0) = i == 3;
+  }
+  return model;
 }
 
-TEST(UnitFreeScaling, OfASparsePartIsTheSameHoweverTheRowsAreSharedOut) {
-  for (const double orders : {0, 40}) {
-    const Problem beam = Units(15, 0, orders, 1).of(beam_on_rollers(5, 1, 1));
-    const Problem problem = side_by_side(Problem("dam", 90), beam);
-    const Matrix<double> stored = transposed<double>(problem.stored);
-    const RowBlock<double> a{stored.data, problem.n, problem.n};
-    const Scaling of_transpose = TransposedScaling::of(a).of_transpose;
-    ScalingPasses shared = ScalingPasses::of(a);
-    shared.tally = [&](std::span<const Logarithm> scales) {
-      ColumnTally all(a.n);
-      for (Index i = 0; i < a.n; ++i) {
-        ColumnTally one(a.n);
-        one.add<double>(scales, {a.row(i).data(), 1, a.n});
-        all.add(ColumnTally::decode(a.n, one.encode()));
-      }
-      return all;
-    };
-    EXPECT_EQ(unit_free_scaling(shared, &of_transpose).scales.of_stored.col_exponents,
-              unit_free_scaling(ScalingPasses::of(a), &of_transpose).scales.of_stored.col_exponents);
+TEST(Units, DoNotChangeTheAnswerOfANearlyDiagonalMatrix) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed)
+    expect_same_answer_in_any_units(nearly_diagonal(), 0, 100 * seed);
+  expect_same_answer_in_any_units(
+      side_by_side(constrained(Problem("dam", 90), Constraints::ties), nearly_diagonal()), 90, 1);
+}
+
+TEST(StatedScaling, IsTheUsualOneOfTheMatrixInThoseUnitsAndHasTheNormOfTheStoredOne) {
+  const ComplexProblem model = with_phases(constrained(Problem("dam", 100), Constraints::sums));
+  const Units units(model.n, 300, 250, 1);
+  const ComplexProblem problem = units.of(model);
+  std::vector<double> sizes;
+  for (const double unit : units.unknowns) sizes.push_back(3 / unit);
+  const Scaling usual = scaling_of(model.rows()), stored = scaling_of(problem.rows());
+  const Matrix<Complex> turned = transposed<Complex>(problem.stored);
+  for (const Scaling& found :
+       {stated_scaling(ScalingPasses::of(problem.rows()), size_exponents_of(sizes), false).of_stored,
+        stated_scaling(ScalingPasses::of<Complex>({turned.data, model.n, model.n}), size_exponents_of(sizes),
+                       true)
+            .of_transpose}) {
+    EXPECT_EQ(distance<Complex>(scaled_matrix<Complex>(found, problem.rows()),
+                                scaled_matrix<Complex>(usual, model.rows())),
+              0);
+    EXPECT_NEAR(found.norm1 / usual.norm1, 1, 1e-12);
+    EXPECT_EQ(found.norm_inf_exponent, stored.norm_inf_exponent);
+    EXPECT_NEAR(found.norm_inf, stored.norm_inf, 1e-12);
   }
 }
 

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "numeric/refinement/products.hpp"
+
+// Products as they are sent: the signed sums, the absolute sums, and the remainders if there are any.
+namespace farsolve::job {
+
+template <numeric::Entry E>
+Bytes bytes_per_sum(numeric::Summation summation) {
+  return sizeof(E) * (summation == numeric::Summation::doubled ? 2 : 1) + sizeof(double);
+}
+
+template <numeric::Entry E>
+Buffer pack(const numeric::Products<E>& products) {
+  return concatenate(
+      std::vector{products.signed_sum.buffer(), products.absolute_sum.buffer(), products.remainder.buffer()});
+}
+
+// They share the bytes. Throws Failure unless those are of this shape.
+template <numeric::Entry E>
+numeric::Products<E> unpack(const Buffer& bytes, Index rows, Index cols, numeric::Summation summation) {
+  validate(bytes.size() == rows * cols * bytes_per_sum<E>(summation), "the sums have the shape of x");
+  const Bytes first = rows * cols * Bytes(sizeof(E)), second = rows * cols * Bytes(sizeof(double));
+  return {{bytes.slice(0, first), rows, cols},
+          {bytes.slice(first, second), rows, cols},
+          {bytes.slice(first + second, bytes.size() - first - second), rows,
+           summation == numeric::Summation::doubled ? cols : 0}};
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,349 @@
+// A change δy counts in two norms: ‖δy‖∞ / ‖y‖∞, and ‖W·δy‖∞ / ‖W·y‖∞, which is in the user's scales.
+//
+// The norms of the inverse bound both at no cost, but in SI units they can be ten orders too high. Where they
+// would lead to a warning, two things are measured, each by refining S·δy = load like any right-hand side:
+// - The error of y. The load is its residual in doubled precision, as in dgesvxx (Demmel et al., ACM TOMS 32,
+//   2006), and y takes the corrections for as long as they shrink.
+// - What errors in the entries can do: Skeel's |S⁻¹|·g, with g = e·(|S||y| + |c|). The load is g with the
+// signs of
+//   the row of S⁻¹ that feels it most.
+#include "numeric/refinement/forward_error.hpp"
+
+#include "core/probe.hpp"
+#include "numeric/refinement/null_vector.hpp"
+#include "numeric/refinement/refinement.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr double kAmpleAccuracy = 1e-10;
+constexpr Index kMostCorrections = 12;
+// The probe has shown that the factors get a correction right to within a quarter.
+constexpr double kErrorPerCorrection = 2;
+// Of a load. With more, low-precision factors have not solved for it.
+constexpr double kMostResidual = 1e-3;
+// A smaller one cannot be measured normwise, so then each row is made as right as it can be.
+constexpr double kLeastResidual = 1e-14;
+// The standard deviation of a rounding error is less than this share of ε.
+constexpr double kRoundingDeviation = 0.25;
+
+enum Norm { kScaled, kWeighted };
+using Norms = std::array<Wide, 2>;
+
+double coarsest(const EntryErrors& errors) { return std::max(errors.of_matrix, errors.of_rhs); }
+double narrowed(Wide x) {
+  return double(std::min(worst<Wide>(0, x), Wide(std::numeric_limits<double>::max())));
+}
+double larger(const Norms& norms) { return narrowed(worst(norms[kScaled], norms[kWeighted])); }
+
+template <Entry E>
+Norms norms_of(const Scaling& scaling, const Vector<E>& y, Wide unit) {
+  Norms norms{};
+  for (Index j = 0; j < std::ssize(y); ++j) {
+    const Wide size = modulus(y[j]) * unit;
+    norms = {worst(norms[kScaled], size),
+             worst(norms[kWeighted], size * wide_power_of_two(scaling.weight_exponent(j)))};
+  }
+  return norms;
+}
+
+template <Entry E>
+class Inquiry {
+ public:
+  Inquiry(const RemoteSystem<E>& system, const Gate<E>& gate, const InverseNorms& inverse,
+          std::span<Candidate<E>> candidates)
+      : system_(system), gate_(gate), inverse_(inverse), candidates_(candidates), found_(candidates.size()) {}
+
+  std::vector<ForwardError> run() {
+    system_.compute([&] { bound_by_norms(); });
+    if (!doubts_.empty()) probe("numeric.measured_forward_error");
+    for (Index round = 0; !doubts_.empty(); ++round) {
+      measure();
+      if (round == 0) ask_what_the_entries_can_do(kScaled), ask_what_the_entries_can_do(kWeighted);
+      system_.compute([&] {
+        for (Doubt& doubt : doubts_) ask_for_correction(doubt);
+      });
+      answer_questions();
+      system_.compute([&] {
+        for (Doubt& doubt : doubts_) doubt.is_settled = !correct(doubt, round);
+        std::erase_if(doubts_, std::mem_fn(&Doubt::is_settled));
+      });
+    }
+    return found_;
+  }
+
+  double scaled_change_by_entries() {
+    system_.compute([&] { bound_by_norms(); });
+    if (doubts_.empty()) return 0;
+    measure();
+    ask_what_the_entries_can_do(kScaled);
+    answer_questions();
+    return found_.front().change;
+  }
+
+ private:
+  struct Doubt {
+    Candidate<E>* candidate;
+    ForwardError* found;
+    Norms size;   // of y
+    Norms bound;  // on its change
+    Measurement<E> measurement = {};
+    Vector<E> correction = {}, best_y = {};
+    double error = 0, last_error = kInfinity, best_error = kInfinity;
+    bool is_settled = false;
+  };
+
+  // Solve for this load, and show the refinement to `take`.
+  struct Question {
+    Doubt* doubt;
+    Trial<E> load;
+    double residual;  // that would do, beside the load
+    std::function<void(Refinement<E>&)> take;
+  };
+
+  Norms most_change(const Norms& size, Wide load) const {
+    return {inverse_.scaled * load / size[kScaled], inverse_.weighted * load / size[kWeighted]};
+  }
+
+  Norms change_by(const Doubt& doubt, const Trial<E>& solved) const {
+    const Norms change = norms_of(system_.scaling, solved.y, solved.unit);
+    return {change[kScaled] / doubt.size[kScaled], change[kWeighted] / doubt.size[kWeighted]};
+  }
+
+  // By so much, the change that was solved for may be off.
+  Norms unsolved(const Doubt& doubt, Refinement<E>& refined) const {
+    const Errors& errors = refined.best().errors;
+    return most_change(doubt.size,
+                       (errors.largest_residual + kEpsilon * errors.largest_terms) * refined.trial().unit);
+  }
+
+  void bound_by_norms() {
+    std::vector<Norms> sizes;
+    for (std::size_t k = 0; k < candidates_.size(); ++k) {
+      sizes.push_back(norms_of(system_.scaling, candidates_[k].trial->y, candidates_[k].trial->unit));
+      if (k == 0 || candidates_[k - 1].rhs != candidates_[k].rhs) continue;
+      for (const Norm norm : {kScaled, kWeighted})
+        sizes[k][norm] = sizes[k - 1][norm] = std::max(sizes[k][norm], sizes[k - 1][norm]);
+    }
+    const double of_terms = std::max(kEpsilon, system_.entry_errors.of_matrix);
+    const double of_c = 2 * std::max(0.0, system_.entry_errors.of_rhs - of_terms);  // ‖c‖∞ < 2
+    for (std::size_t k = 0; k < candidates_.size(); ++k) {
+      const auto& [trial, errors, rhs] = candidates_[k];
+      const Norms size{sizes[k][kScaled] / trial->unit, sizes[k][kWeighted] / trial->unit};
+      const Norms bound = most_change(size, errors.largest_residual + of_terms * errors.largest_terms + of_c);
+      if (larger(bound) <= level_) {
+        found_[k].estimate = found_[k].change = double(bound[kWeighted]);
+      } else {
+        doubts_.push_back({&candidates_[k], &found_[k], size, bound});
+      }
+    }
+  }
+
+  void measure() {
+    std::vector<Trial<E>*> trials;
+    for (const Doubt& doubt : doubts_) trials.push_back(doubt.candidate->trial);
+    std::vector<Measurement<E>> measurements = gate_.measure(trials, Summation::doubled);
+    for (std::size_t k = 0; k < doubts_.size(); ++k) doubts_[k].measurement = std::move(measurements[k]);
+  }
+
+  // g, over the coarser of the two errors.
+  Vector<E> slack_of(const Doubt& doubt) const {
+    Vector<E> slack;
+    for (Index i = 0; const double terms : doubt.measurement.terms) {
+      slack.push_back(system_.entry_errors.of_matrix / coarsest(system_.entry_errors) * terms +
+                      system_.entry_errors.of_rhs / coarsest(system_.entry_errors) *
+                          modulus(doubt.candidate->trial->c[i++]));
+    }
+    return slack;
+  }
+
+  // In SI units, the tractions of a patch test are zero but for the rounding of the entries, times 10¹⁴. If
+  // all roundings pulled one way, that would outweigh x. They do not, so there we take what they typically
+  // do.
+  bool takes_typical(Norm norm) const {
+    return norm == kWeighted && coarsest(system_.entry_errors) <= kEpsilon;
+  }
+  double level_of_interest(Norm norm) const { return takes_typical(norm) ? kUndetermined : level_; }
+
+  void ask_what_the_entries_can_do(Norm norm) {
+    std::vector<Doubt*> open;
+    for (Doubt& doubt : doubts_) {
+      if (!(doubt.bound[norm] <= level_of_interest(norm))) open.push_back(&doubt);
+    }
+    if (open.empty() || coarsest(system_.entry_errors) == 0) return;
+    const Matrix<E> rows = most_sensitive_rows(open, norm);
+    system_.compute([&] {
+      for (Index k = 0; k < rows.cols; ++k) ask_for_change(*open[k], norm, rows.column(k));
+    });
+  }
+
+  // Of S⁻¹, conjugated: the one in which g moves y most, with all signs alike or with random ones.
+  Matrix<E> most_sensitive_rows(std::span<Doubt* const> open, Norm norm) const {
+    constexpr Index kTries = 3;
+    const Index n = system_.n(), count = std::ssize(open);
+    const Matrix<E> loads(n, count), moved = Matrix<E>::zeros(n, count), units = Matrix<E>::zeros(n, count);
+    for (Index attempt = 0; attempt < kTries; ++attempt) {
+      system_.compute([&] {
+        const Vector<E> signs = random_vector<E>(n, system_.seed + attempt);
+        for (Index k = 0; k < count; ++k) {
+          const Trial<E> slack = load_of(slack_of(*open[k]));
+          for (Index i = 0; i < n; ++i) loads(i, k) = attempt == 0 ? slack.c[i] : slack.c[i] * sign(signs[i]);
+        }
+      });
+      const Matrix<E> y = system_.solve(Op::plain, loads);
+      system_.compute([&] {
+        for (Index k = 0; k < count; ++k) {
+          for (Index j = 0; j < n; ++j) moved(j, k) += modulus(y(j, k));
+        }
+      });
+    }
+    system_.compute([&] {
+      const Scaling* const weights = norm == kWeighted ? &system_.scaling : nullptr;
+      for (Index k = 0; k < count; ++k)
+        units(heaviest_rows<E>(moved.col_range(k, k + 1), 1, weights)[0], k) = 1;
+    });
+    return system_.solve(Op::adjoint, units);
+  }
+
+  void ask_for_change(Doubt& doubt, Norm norm, const E* row) {
+    Trial<E> slack = load_of(slack_of(doubt));
+    Wide squares = 0;
+    for (Index i = 0; i < system_.n(); ++i) squares += std::norm(widened(row[i]) * widened(slack.c[i]));
+    for (Index i = 0; i < system_.n(); ++i) {
+      // With these shares, the row's terms add up to the root of the sum of their squares.
+      const bool typical = takes_typical(norm) && squares > 0;
+      slack.c[i] *= typical
+                        ? E(widened(row[i]) * widened(slack.c[i]) * (kRoundingDeviation / std::sqrt(squares)))
+                        : sign(row[i]);
+    }
+    const auto take = [this, &doubt, norm](Refinement<E>& refined) {
+      const double change = narrowed(change_by(doubt, refined.trial())[norm]);
+      ForwardError& found = *doubt.found;
+      found.is_certain |= change >= kUndetermined && unsolved(doubt, refined)[norm] <= change / 10;
+      if (change >= std::max(kUndetermined, found.change)) found.moving = describe(refined.trial().y, norm);
+      found.change = std::max(found.change, change);
+      if (!takes_typical(norm)) found.estimate = std::max(found.estimate, change);
+    };
+    questions_.push_back({&doubt, load_of(std::move(slack.c), slack.unit * coarsest(system_.entry_errors)),
+                          level_of_interest(norm) / 10 / narrowed(doubt.bound[norm]), take});
+  }
+
+  std::string describe(Vector<E> y, Norm norm) const {
+    const Wide largest = norms_of(system_.scaling, y, 1)[kWeighted];
+    for (Index j = 0; norm == kWeighted && j < std::ssize(y); ++j)
+      y[j] = E(widened(y[j]) * (wide_power_of_two(system_.scaling.weight_exponent(j)) / largest));
+    return describe_null_vector<E>(y);
+  }
+
+  void ask_for_correction(Doubt& doubt) {
+    const double residual = doubt.measurement.errors.largest_residual;
+    doubt.error = larger(most_change(doubt.size, residual));
+    doubt.correction.clear();
+    if (doubt.error <= kAmpleAccuracy || residual == kInfinity) return;
+    const auto take = [this, &doubt](Refinement<E>& refined) {
+      doubt.error = kErrorPerCorrection * larger(change_by(doubt, refined.trial())) +
+                    std::min(larger(unsolved(doubt, refined)), kAmpleAccuracy / 2);
+      doubt.correction = std::move(refined.trial().y);
+      for (E& entry : doubt.correction) entry = E(widened(entry) * refined.trial().unit);
+    };
+    questions_.push_back(
+        {&doubt, load_of(std::move(doubt.measurement.residual)), kAmpleAccuracy / 4 / doubt.error, take});
+  }
+
+  // Near 1, for the sake of FP32.
+  static Trial<E> load_of(Vector<E> c, Wide unit = 1) {
+    const double largest = max_abs<E>({c.data(), std::ssize(c), 1, std::ssize(c)});
+    const double scale = power_of_two(std::clamp(std::ilogb(largest), -1022, 1022));
+    for (E& entry : c) entry /= scale;
+    return {.c = std::move(c), .unit = unit * scale};
+  }
+
+  // No more at a time than the memory of the batch holds.
+  void answer_questions() {
+    const std::size_t width = candidates_.size() + 2;
+    for (std::span<Question> left(questions_); !left.empty();
+         left = left.subspan(std::min(width, left.size()))) {
+      std::vector<Refinement<E>> batch;
+      system_.compute([&] {
+        for (Question& question : left.first(std::min(width, left.size()))) {
+          const Goal normwise{&Errors::relative_residual, std::min(question.residual, kMostResidual),
+                              kMostResidual};
+          question.load.y.resize(system_.n());
+          batch.emplace_back(std::move(question.load),
+                             question.residual >= kLeastResidual ? normwise : kLoadGoal);
+        }
+      });
+      Refinement<E>::refine(system_, gate_, batch);
+      system_.compute([&] {
+        for (std::size_t k = 0; k < batch.size(); ++k) {
+          const double residual = batch[k].best().errors.relative_residual;
+          left[k].doubt->found->is_measured &=
+              system_.low_precision() ? residual <= kMostResidual : residual < kInfinity;
+          left[k].take(batch[k]);
+        }
+      });
+    }
+    questions_.clear();
+  }
+
+  // Returns whether y has changed, and is to be measured again.
+  bool correct(Doubt& doubt, Index round) {
+    Vector<E>& y = doubt.candidate->trial->y;
+    ForwardError& found = *doubt.found;
+    const bool passes = gate_.passes(doubt.measurement.errors);
+    if (round == 0 || (passes && doubt.error < doubt.best_error)) {
+      doubt.best_y = y, doubt.best_error = doubt.error;
+      if (passes) doubt.candidate->errors = doubt.measurement.errors;
+    }
+    // Digits that the entries do not determine are not worth a pass.
+    const bool is_wanted = found.is_measured && found.change < kUndetermined &&
+                           doubt.error > std::clamp(found.estimate, kAmpleAccuracy, kUndetermined / 4);
+    const bool gains = doubt.error < std::exchange(doubt.last_error, doubt.error) / 2;
+    if (is_wanted && gains && round < kMostCorrections && !doubt.correction.empty()) {
+      probe("numeric.corrected_in_doubled_precision");
+      for (std::size_t j = 0; j < y.size(); ++j) y[j] += doubt.correction[j];
+      return true;
+    }
+    y = std::move(doubt.best_y);
+    found.estimate = std::max({found.estimate, doubt.best_error, kEpsilon});
+    found.change = std::max(found.change, found.estimate);
+    return false;
+  }
+
+  const RemoteSystem<E>& system_;
+  const Gate<E>& gate_;
+  const InverseNorms inverse_;
+  const std::span<Candidate<E>> candidates_;
+  const double level_ = warning_level(system_.entry_errors);
+  std::vector<ForwardError> found_;
+  std::vector<Doubt> doubts_;
+  std::vector<Question> questions_;
+};
+
+}  // namespace
+
+double warning_level(const EntryErrors& entry_errors) {
+  return std::clamp(1e5 * coarsest(entry_errors), 1e-6, 1e-2);
+}
+
+template <Entry E>
+std::vector<ForwardError> find_forward_errors(const RemoteSystem<E>& system, const Gate<E>& gate,
+                                              const InverseNorms& inverse,
+                                              std::span<Candidate<E>> candidates) {
+  return Inquiry<E>(system, gate, inverse, candidates).run();
+}
+
+template <Entry E>
+bool may_be_singular_within_errors(const RemoteSystem<E>& system, const Gate<E>& gate,
+                                   const InverseNorms& inverse, Candidate<E> weakest) {
+  return Inquiry<E>(system, gate, inverse, {&weakest, 1}).scaled_change_by_entries() >= 1;
+}
+
+#define INSTANTIATE(E)                                                                                     \
+  template bool may_be_singular_within_errors(const RemoteSystem<E>&, const Gate<E>&, const InverseNorms&, \
+                                              Candidate<E>);                                               \
+  template std::vector<ForwardError> find_forward_errors(const RemoteSystem<E>&, const Gate<E>&,           \
+                                                         const InverseNorms&, std::span<Candidate<E>>);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric
