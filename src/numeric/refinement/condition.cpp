@@ -10,15 +10,15 @@ namespace {
 
 constexpr Index kWidth = 4;
 
-// Ones, and then random signs.
+// Ones, and then random numbers up to 1. Mere signs would often cancel in two rows that are nearly alike.
 template <Entry E>
-Matrix<E> starting_signs(Index n, Index width, std::uint64_t seed) {
+Matrix<E> starting_loads(Index n, Index width, std::uint64_t seed) {
   std::mt19937_64 random(seed - 1);  // not the probe's
-  const Matrix<E> signs(n, width);
+  const Matrix<E> loads(n, width);
   for (Index k = 0; k < width; ++k) {
-    for (Index i = 0; i < n; ++i) signs(i, k) = k == 0 || random() % 2 == 0 ? 1 : -1;
+    for (Index i = 0; i < n; ++i) loads(i, k) = k == 0 ? 1 : double(std::int64_t(random())) * 0x1p-63;
   }
-  return signs;
+  return loads;
 }
 
 template <Entry E>
@@ -43,8 +43,8 @@ HeavyLines<E> find_heavy_lines(const RemoteSystem<E>& system) {
   Matrix<E> b, x;
   std::vector<Index> rows;
 
-  // Where S⁻¹·signs is large, S⁻¹ has a heavy row. Its signs are the direction in which the 1-norm grows.
-  system.compute([&] { b = starting_signs<E>(n, width, system.seed); });
+  // Where S⁻¹·loads is large, S⁻¹ has a heavy row. Its signs are the direction in which the 1-norm grows.
+  system.compute([&] { b = starting_loads<E>(n, width, system.seed); });
   x = system.solve(Op::plain, b);
   system.compute([&] {
     rows = heaviest_rows<E>(x, width, &system.scaling);
@@ -113,8 +113,8 @@ InverseNorms inverse_norms_from(const Scaling& scaling, std::span<const E> colum
   InverseNorms norms;
   for (std::size_t j = 0; j < column.size(); ++j) {
     norms.scaled += modulus(column[j]);
-    norms.weighted =
-        std::max(norms.weighted, modulus(row_sums[j]) * wide_power_of_two(scaling.weight_exponent(j)));
+    norms.weighted = std::max(norms.weighted, std::max(modulus(row_sums[j]), modulus(column[j])) *
+                                                  wide_power_of_two(scaling.weight_exponent(j)));
   }
   return norms;
 }

@@ -17,7 +17,7 @@ namespace farsolve::numeric {
 namespace {
 
 constexpr double kAmpleAccuracy = 1e-10;
-constexpr Index kMostCorrections = 12;
+constexpr Index kMostCorrections = 12, kMostInquiries = 4;
 // The probe has shown that the factors get a correction right to within a quarter.
 constexpr double kErrorPerCorrection = 2;
 // Of a load. With more, low-precision factors have not solved for it.
@@ -72,6 +72,9 @@ class Inquiry {
     return found_;
   }
 
+  // Every figure is beside the size that y had at first. If that was mostly error, they are void.
+  bool has_changed_a_size() const { return has_changed_a_size_; }
+
   double scaled_change_by_entries() {
     system_.compute([&] { bound_by_norms(); });
     if (doubts_.empty()) return 0;
@@ -115,6 +118,12 @@ class Inquiry {
     const Errors& errors = refined.best().errors;
     return most_change(doubt.size,
                        (errors.largest_residual + kEpsilon * errors.largest_terms) * refined.trial().unit);
+  }
+
+  // That bound can be far too high as well. It is needed only if the factors have left a row short of full
+  // accuracy.
+  bool is_best_possible(const Refinement<E>& refined) const {
+    return !system_.low_precision() || refined.best().errors.unguarded <= kLoadGoal.tolerable;
   }
 
   void bound_by_norms() {
@@ -177,17 +186,18 @@ class Inquiry {
     });
   }
 
-  // Of S⁻¹, conjugated: the one in which g moves y most, with all signs alike or with random ones.
+  // Of S⁻¹, conjugated: the one in which g moves y most, as it is or in random shares.
+  // Random signs alone would often cancel in two rows that are nearly alike.
   Matrix<E> most_sensitive_rows(std::span<Doubt* const> open, Norm norm) const {
     constexpr Index kTries = 3;
     const Index n = system_.n(), count = std::ssize(open);
     const Matrix<E> loads(n, count), moved = Matrix<E>::zeros(n, count), units = Matrix<E>::zeros(n, count);
     for (Index attempt = 0; attempt < kTries; ++attempt) {
       system_.compute([&] {
-        const Vector<E> signs = random_vector<E>(n, system_.seed + attempt);
+        const Vector<E> shares = random_vector<E>(n, system_.seed + attempt);
         for (Index k = 0; k < count; ++k) {
           const Trial<E> slack = load_of(slack_of(*open[k]));
-          for (Index i = 0; i < n; ++i) loads(i, k) = attempt == 0 ? slack.c[i] : slack.c[i] * sign(signs[i]);
+          for (Index i = 0; i < n; ++i) loads(i, k) = attempt == 0 ? slack.c[i] : slack.c[i] * shares[i];
         }
       });
       const Matrix<E> y = system_.solve(Op::plain, loads);
@@ -219,6 +229,8 @@ class Inquiry {
     const auto take = [this, &doubt, norm](Refinement<E>& refined) {
       const double change = narrowed(change_by(doubt, refined.trial())[norm]);
       ForwardError& found = *doubt.found;
+      found.is_measured &= is_best_possible(refined) ||
+                           unsolved(doubt, refined)[norm] <= std::max(change, level_of_interest(norm));
       found.is_certain |= change >= kUndetermined && unsolved(doubt, refined)[norm] <= change / 10;
       if (change >= std::max(kUndetermined, found.change)) found.moving = describe(refined.trial().y, norm);
       found.change = std::max(found.change, change);
@@ -241,8 +253,9 @@ class Inquiry {
     doubt.correction.clear();
     if (doubt.error <= kAmpleAccuracy || residual == kInfinity) return;
     const auto take = [this, &doubt](Refinement<E>& refined) {
-      doubt.error = kErrorPerCorrection * larger(change_by(doubt, refined.trial())) +
-                    std::min(larger(unsolved(doubt, refined)), kAmpleAccuracy / 2);
+      const double unseen = std::min(larger(unsolved(doubt, refined)),
+                                     is_best_possible(refined) ? kAmpleAccuracy / 2 : kInfinity);
+      doubt.error = kErrorPerCorrection * larger(change_by(doubt, refined.trial())) + unseen;
       doubt.correction = std::move(refined.trial().y);
       for (E& entry : doubt.correction) entry = E(widened(entry) * refined.trial().unit);
     };
@@ -267,7 +280,7 @@ class Inquiry {
       system_.compute([&] {
         for (Question& question : left.first(std::min(width, left.size()))) {
           const Goal normwise{&Errors::relative_residual, std::min(question.residual, kMostResidual),
-                              kMostResidual};
+                              std::min(10 * question.residual, kMostResidual)};
           question.load.y.resize(system_.n());
           batch.emplace_back(std::move(question.load),
                              question.residual >= kLeastResidual ? normwise : kLoadGoal);
@@ -292,6 +305,7 @@ class Inquiry {
     ForwardError& found = *doubt.found;
     const bool passes = gate_.passes(doubt.measurement.errors);
     if (round == 0 || (passes && doubt.error < doubt.best_error)) {
+      has_changed_a_size_ |= round > 0 && doubt.best_error >= kUndetermined;
       doubt.best_y = y, doubt.best_error = doubt.error;
       if (passes) doubt.candidate->errors = doubt.measurement.errors;
     }
@@ -305,6 +319,9 @@ class Inquiry {
       return true;
     }
     y = std::move(doubt.best_y);
+    // Better factors may spare the warning.
+    if (system_.low_precision() && found.change < kUndetermined)
+      found.is_measured &= doubt.best_error <= std::max(level_, found.estimate);
     found.estimate = std::max({found.estimate, doubt.best_error, kEpsilon});
     found.change = std::max(found.change, found.estimate);
     return false;
@@ -318,6 +335,7 @@ class Inquiry {
   std::vector<ForwardError> found_;
   std::vector<Doubt> doubts_;
   std::vector<Question> questions_;
+  bool has_changed_a_size_ = false;
 };
 
 }  // namespace
@@ -330,7 +348,12 @@ template <Entry E>
 std::vector<ForwardError> find_forward_errors(const RemoteSystem<E>& system, const Gate<E>& gate,
                                               const InverseNorms& inverse,
                                               std::span<Candidate<E>> candidates) {
-  return Inquiry<E>(system, gate, inverse, candidates).run();
+  for (Index round = 0; round < kMostInquiries; ++round) {
+    Inquiry<E> inquiry(system, gate, inverse, candidates);
+    const std::vector<ForwardError> found = inquiry.run();
+    if (!inquiry.has_changed_a_size()) return found;
+  }
+  return std::vector(candidates.size(), ForwardError{.estimate = 1, .change = 1});
 }
 
 template <Entry E>
