@@ -130,7 +130,8 @@ Json solved(OpenJob& job, std::optional<Seconds> timeout) {
       fmt::format("job {} {}: {}", job.id(), ended.at("state") == "failed" ? "failed" : "was cancelled",
                   ended.at("reason").get<std::string>());
   const Json& attempts = ended.at("attempts");
-  if (ended.at("state") == "failed" && !attempts.empty() && attempts.back().at("outcome") == "singular")
+  const Json outcome = attempts.empty() ? Json() : attempts.back().at("outcome");
+  if (ended.at("state") == "failed" && (outcome == "singular" || outcome == "undetermined"))
     throw Singular{why};
   throw Failure({Code::failed, why});
 }

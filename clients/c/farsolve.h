@@ -25,7 +25,7 @@ enum {
   FARSOLVE_CONFLICT = 4,    /* the id is taken by different numbers */
   FARSOLVE_NOT_FOUND = 5,   /* no such job, or not allowed */
   FARSOLVE_INCOMPLETE = 6,  /* entries of A are missing: hand them over, and commit again */
-  FARSOLVE_SINGULAR = 7     /* the job failed because A is numerically singular */
+  FARSOLVE_SINGULAR = 7     /* the job failed: A is numerically singular, or does not determine x */
 };
 
 /* The sentence that goes with this thread's latest call, valid until its next. After a success it is empty,

@@ -10,8 +10,9 @@ module farsolve
   implicit none
   private
   public :: farsolve_open, farsolve_open_on, farsolve_attach, farsolve_close, farsolve_put, farsolve_put_cyclic, &
-            farsolve_fill_real, farsolve_fill_complex, farsolve_flush, farsolve_set, farsolve_commit, &
-            farsolve_wait, farsolve_result, farsolve_get, farsolve_cancel, farsolve_delete, farsolve_message
+            farsolve_fill_real, farsolve_fill_complex, farsolve_flush, farsolve_set, farsolve_set_scales, &
+            farsolve_commit, farsolve_wait, farsolve_result, farsolve_get, farsolve_cancel, farsolve_delete, &
+            farsolve_message
 
   integer, parameter, public :: FARSOLVE_OK = 0, FARSOLVE_FAILED = 1, FARSOLVE_INVALID = 2, &
                                 FARSOLVE_UNAVAILABLE = 3, FARSOLVE_CONFLICT = 4, FARSOLVE_NOT_FOUND = 5, &
@@ -136,6 +137,11 @@ module farsolve
       import
       integer(long), value :: job
       character(c_char), intent(in) :: option(*), value(*)
+    end function
+    integer(c_int) function c_set_scales(job, scales) bind(c, name="farsolve_set_scales")
+      import
+      integer(long), value :: job
+      type(array), value :: scales
     end function
     integer(c_int) function c_wait(job, seconds) bind(c, name="farsolve_wait")
       import
@@ -310,6 +316,13 @@ contains
     character(*), intent(in) :: option, value
     integer, intent(out), optional :: info
     call report(c_set(job%handle, trim(option)//c_null_char, trim(value)//c_null_char), info)
+  end subroutine
+
+  subroutine farsolve_set_scales(job, scales, info)
+    type(farsolve_job), intent(in) :: job
+    real(c_double), intent(in), target :: scales(..)
+    integer, intent(out), optional :: info
+    call report(c_set_scales(job%handle, array_of(scales)), info)
   end subroutine
 
   subroutine commit_real(job, b, info)

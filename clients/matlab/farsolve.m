@@ -14,6 +14,9 @@ function [x, job] = farsolve(A, b, varargin)
 %     precision    'auto' or 'fp64'
 %     panel_width  columns per step
 %     transpose    'N' for A\B, 'T' for A.'\B, or 'C' for A'\B
+%     scales       a vector of each unknown's typical size, if they have very different units
+%     entry_error  the relative error of A's and B's entries. By default it is eps of their class.
+%     keep         for how long A stays stored after the job's end, such as '7d', or 'none'
 %     label        your own words for the job
 %
 %   Errors have identifiers such as farsolve:singular. Ctrl-C does not cancel the job. The first call compiles
@@ -23,15 +26,20 @@ function [x, job] = farsolve(A, b, varargin)
   [id, options] = split_options(varargin);
   check_input(A, b);
   find_gateway();
+  is_single = isa(b, 'single');
   if ischar(A)
     handle = call('open_on', id, A);
   else
-    [A, is_complex] = as_rows(A);
+    [A, is_complex, class_of_a] = as_rows(A);
+    is_single = is_single || strcmp(class_of_a, 'single');
     handle = call('open', id, int64(size(b, 1)), type_of(is_complex));
   end
   closer = onCleanup(@() attempt('close', handle));
+  if is_single
+    set_option(handle, 'entry_error', max(double(eps('single')), stored_entry_error(A)));
+  end
   for k = 1:2:numel(options)
-    call('set', handle, options{k}, num2str(options{k + 1}));
+    set_option(handle, options{k:k + 1});
   end
   if ischar(A)
     call('commit', handle, as_numbers(b, ~isreal(b)), type_of(~isreal(b)));
@@ -52,6 +60,25 @@ function [id, options] = split_options(options)
   end
 end
 
+function set_option(handle, name, value)
+  if ~strcmp(name, 'scales')
+    call('set', handle, name, num2str(value, 17));
+  elseif isnumeric(value) && isvector(value)
+    call('set_scales', handle, as_numbers(value(:), ~isreal(value)), type_of(~isreal(value)));
+  else
+    error('farsolve:invalid', 'farsolve: scales must be a vector of numbers');
+  end
+end
+
+function entry_error = stored_entry_error(A)
+  entry_error = 0;
+  if ischar(A)
+    lender = call('attach', A);
+    closer = onCleanup(@() attempt('close', lender));
+    entry_error = str2double(call('get', lender, 'entry_error'));
+  end
+end
+
 function check_input(A, b)
   is_matrix = @(given) (isnumeric(given) || islogical(given)) && ismatrix(given) && ~isempty(given);
   if ~is_matrix(b)
@@ -62,14 +89,14 @@ function check_input(A, b)
   end
 end
 
-function [rows_of, is_complex] = as_rows(A)
+function [rows_of, is_complex, class_of_a] = as_rows(A)
   if isa(A, 'function_handle')
-    rows_of = A;
-    is_complex = ~isreal(A(1));
+    [rows_of, sample] = deal(A, A(1));
   else
-    rows_of = @(rows) A(rows, :);
-    is_complex = ~isreal(A);
+    [rows_of, sample] = deal(@(rows) A(rows, :), A);
   end
+  is_complex = ~isreal(sample);
+  class_of_a = class(sample);
 end
 
 % A is handed over again if the cluster loses some of it before the commit.

@@ -34,14 +34,17 @@ static int break_off(void* context, int64_t first_row, int64_t first_col, farsol
 }
 
 static int call(const char* name, mxArray** value) {
-  if (!strcmp(name, "open") || !strcmp(name, "open_on")) {
+  if (!strcmp(name, "open") || !strcmp(name, "open_on") || !strcmp(name, "attach")) {
     *value = mxCreateNumericMatrix(1, 1, mxINT64_CLASS, mxREAL);
     farsolve_job* job = mxGetData(*value);
+    if (!strcmp(name, "attach")) return farsolve_attach(text(1), job);
     return !strcmp(name, "open") ? farsolve_open(text(1), integer(2), (int)integer(3), job)
                                  : farsolve_open_on(text(1), text(2), job);
   }
   const farsolve_job job = integer(1);
   if (!strcmp(name, "set")) return farsolve_set(job, text(2), text(3));
+  if (!strcmp(name, "set_scales"))
+    return farsolve_set_scales(job, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
   if (!strcmp(name, "put"))
     return farsolve_put(job, integer(4), 0, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
   if (!strcmp(name, "commit"))

@@ -1,16 +1,19 @@
 """Scales, the entries' error and their type reach the job, are checked, and belong to its input."""
 
+from pathlib import Path
+
 import h5py
 import numpy as np
 import pytest
 
-from farsolve_lab import System
+from farsolve_lab import Cluster, System
+from farsolve_lab.system import Array
 
 N, SINGLE, DOUBLE = 40, 2.0**-23, 2.0**-52
 
 
 @pytest.fixture
-def system(scratch):
+def system(scratch: Path) -> System:
     random = np.random.default_rng(1)
     np.save(scratch / "scales.npy", random.uniform(1, 8, N))
     return System.of(scratch, random.standard_normal((N, N)) + 9 * np.eye(N), random.standard_normal((N, 3)))
@@ -18,7 +21,8 @@ def system(scratch):
 
 @pytest.mark.parametrize("loads", [3, 26_214])  # with the second, the scales straddle two parts
 @pytest.mark.parametrize("factor", [1, 1j])
-def test_scales_travel_behind_b_and_a_load_case_inherits_them(cluster, system, scratch, loads, factor):
+def test_scales_travel_behind_b_and_a_load_case_inherits_them(
+        cluster: Cluster, system: System, scratch: Path, loads: int, factor: complex) -> None:
     b = factor * np.random.default_rng(2).standard_normal((N, loads))
     np.save(system.b, b)
     job = cluster.ask("solve", system.a, system.b, output=system.x, scales=scratch / "scales.npy",
@@ -32,7 +36,8 @@ def test_scales_travel_behind_b_and_a_load_case_inherits_them(cluster, system, s
     assert not cluster.ask("solve", system.b, output=system.x, matrix_of=job["id"], transpose=True)["scales"]
 
 
-def test_other_scales_or_another_error_are_other_data(cluster, system, scratch):
+def test_other_scales_or_another_error_are_other_data(
+        cluster: Cluster, system: System, scratch: Path) -> None:
     stated = {"scales": scratch / "scales.npy", "entry_error": 1e-9}
     job = cluster.ask("submit", system.a, system.b, **stated)
     np.save(scratch / "other.npy", np.ones(N))
@@ -44,19 +49,20 @@ def test_other_scales_or_another_error_are_other_data(cluster, system, scratch):
 
 @pytest.mark.parametrize("scales", [np.ones(N + 1), np.ones((N, 2)), np.zeros(N), -np.ones(N),
                                     np.full(N, np.nan), np.full(N, np.inf), np.full(N, 1j)])
-def test_bad_scales_are_refused(cluster, system, scratch, scales):
+def test_bad_scales_are_refused(cluster: Cluster, system: System, scratch: Path, scales: Array) -> None:
     np.save(scratch / "scales.npy", scales)
     reply = cluster.run("submit", system.a, system.b, scales=scratch / "scales.npy")
     assert reply.code == 2 and "scale" in reply.stderr
 
 
 @pytest.mark.parametrize("error", ["-1e-6", "1", "nan", "inf", "small"])
-def test_a_bad_entry_error_is_refused(cluster, system, error):
+def test_a_bad_entry_error_is_refused(cluster: Cluster, system: System, error: str) -> None:
     reply = cluster.run("submit", system.a, system.b, f"--entry-error={error}")
     assert reply.code == 2 and "entry" in reply.stderr
 
 
-def test_single_precision_is_known_however_the_matrix_comes(cluster, system, scratch):
+def test_single_precision_is_known_however_the_matrix_comes(
+        cluster: Cluster, system: System, scratch: Path) -> None:
     assert cluster.ask("submit", system.a, system.b)["entry_error"] == DOUBLE
     single = np.load(system.a).astype("f4")
     np.save(system.a, single)

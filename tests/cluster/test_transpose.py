@@ -69,8 +69,7 @@ def test_equations_in_mixed_units_fare_as_if_uploaded_as_they_stand(
     check_report(system, again)
     plain = cluster.run("solve", stored.b, matrix_of=first["id"], output=stored.x, json=True)
     if plain.code == 0:  # now it is the unknowns that have mixed units
-        errors = stored.errors()
-        assert errors.passed_unit_free if plain.json["attempts"][-1]["unit_free"] else errors.passed, errors
+        stored.check()
 
 
 def test_an_id_is_bound_to_the_transposition(cluster: Cluster, example: Example) -> None:

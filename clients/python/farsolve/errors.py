@@ -21,7 +21,7 @@ class JobFailed(Error):
 
 
 class SingularMatrix(JobFailed, LinAlgError):
-    """The matrix is singular to working precision."""
+    """The matrix is singular to working precision, or its entries do not determine x."""
 
 
 class Inaccurate(JobFailed, LinAlgError):

@@ -102,7 +102,8 @@ class Status:
         if self.state != "failed":
             return None
         outcome = self.attempts[-1].outcome if self.attempts else ""
-        kind = {"singular": SingularMatrix, "inaccurate": Inaccurate}.get(outcome, JobFailed)
+        kinds = {"singular": SingularMatrix, "undetermined": SingularMatrix, "inaccurate": Inaccurate}
+        kind = kinds.get(outcome, JobFailed)
         return kind(f"job {self.id} failed: {self.reason}")
 
     def __str__(self) -> str:

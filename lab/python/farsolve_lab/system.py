@@ -26,14 +26,6 @@ class Errors:
     bound: float          # 100·n·ε
     guarded: float        # componentwise, without the rows that are rounding noise beside x
     residual: float       # ‖b − Ax‖ / ‖b‖ with each row divided by its largest entry, in the worse norm
-    termwise: float       # the same in the ∞-norm, with each row divided by its (|A||x| + |b|)ᵢ
-    loaded: float         # `residual`, without the rows whose b is zero
-
-    @property
-    def passed_unit_free(self) -> bool:
-        """The gate of an attempt that is marked `unit_free`. It excuses no row."""
-        return (max(self.normwise, self.componentwise) <= self.bound
-                and max(self.termwise, self.loaded) <= MOST_RESIDUAL)
 
     @property
     def passed(self) -> bool:
@@ -85,11 +77,9 @@ def measure_errors(slabs: Iterable[tuple[slice, Array]], b: Array, x: Array, rea
         # powers of two, which may put its limits of ε and 1000·n·ε up to four times higher.
         noise = 4 * EPSILON * (column_sizes * np.abs(x)).max(axis=0)
         excused = (r <= noise) & (terms / largest <= 1000 * n * noise)
-        sizes = np.where(terms == 0, 1, terms)
-        termwise = _worst_ratio((residual / sizes).max(axis=0), (np.abs(b) / sizes).max(axis=0))
         return Errors(_worst_ratio(residual.max(axis=0), norms), _worst_ratio(residual, terms),
                       100 * n * EPSILON, _worst_ratio(np.where(excused, 0, residual), terms),
-                      _worse_share(r, c), termwise, _worse_share(np.where(b == 0, 0, r), c))
+                      _worse_share(r, c))
 
 
 @dataclass(frozen=True)

@@ -217,10 +217,7 @@ class Search {
   void judge_rhs(Index column, const Refinement<E>& rhs) {
     const Errors& errors = rhs.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
-    if (gate_.backward_stable(errors) && (best_possible || rhs.acceptable())) {
-      if (gate_.passes(errors)) return;
-      return refuse_for_residual(errors, system_.rhs_of(column));
-    }
+    if (gate_.backward_stable(errors) && (best_possible || rhs.acceptable(gate_))) return;
     refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
                        "componentwise), which is not accurate enough.",
@@ -231,7 +228,9 @@ class Search {
     const std::vector<ForwardError> found = find_forward_errors(system_, gate_, inverse_, candidates);
     for (std::size_t k = 0; solved() && k < found.size(); ++k) {
       answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, found[k].estimate);
-      if (!found[k].is_measured) {
+      if (!gate_.passes(candidates[k].errors)) {
+        refuse_for_residual(candidates[k].errors, candidates[k].rhs);
+      } else if (!found[k].is_measured) {
         refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
                fmt::format("These factors could not measure the error of x for right-hand side {}.",
                            candidates[k].rhs));

@@ -140,7 +140,7 @@ class Inquiry {
       const auto& [trial, errors, rhs] = candidates_[k];
       const Norms size{sizes[k][kScaled] / trial->unit, sizes[k][kWeighted] / trial->unit};
       const Norms bound = most_change(size, errors.largest_residual + of_terms * errors.largest_terms + of_c);
-      if (larger(bound) <= level_) {
+      if (larger(bound) <= level_ && gate_.passes(errors)) {
         found_[k].estimate = found_[k].change = double(bound[kWeighted]);
       } else {
         doubts_.push_back({&candidates_[k], &found_[k], size, bound});
@@ -304,14 +304,16 @@ class Inquiry {
     Vector<E>& y = doubt.candidate->trial->y;
     ForwardError& found = *doubt.found;
     const bool passes = gate_.passes(doubt.measurement.errors);
-    if (round == 0 || (passes && doubt.error < doubt.best_error)) {
+    if (round == 0 ||
+        (passes && (doubt.error < doubt.best_error || !gate_.passes(doubt.candidate->errors)))) {
       has_changed_a_size_ |= round > 0 && doubt.best_error >= kUndetermined;
       doubt.best_y = y, doubt.best_error = doubt.error;
       if (passes) doubt.candidate->errors = doubt.measurement.errors;
     }
     // Digits that the entries do not determine are not worth a pass.
+    const bool is_ample = doubt.error <= std::clamp(found.estimate, kAmpleAccuracy, kUndetermined / 4);
     const bool is_wanted = found.is_measured && found.change < kUndetermined &&
-                           doubt.error > std::clamp(found.estimate, kAmpleAccuracy, kUndetermined / 4);
+                           !(is_ample && gate_.passes(doubt.candidate->errors));
     const bool gains = doubt.error < std::exchange(doubt.last_error, doubt.error) / 2;
     if (is_wanted && gains && round < kMostCorrections && !doubt.correction.empty()) {
       probe("numeric.corrected_in_doubled_precision");

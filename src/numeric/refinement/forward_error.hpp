@@ -13,7 +13,7 @@ double warning_level(const EntryErrors& entry_errors);
 
 template <Entry E>
 struct Candidate {
-  Trial<E>* trial;  // it has passed the gate, with these errors
+  Trial<E>* trial;  // it is backward stable, with these errors
   Errors errors;
   Index rhs;  // The two parts of a complex one are neighbours, and are judged beside the larger.
 };
@@ -28,9 +28,8 @@ struct ForwardError {
   std::string moving;       // from describe_null_vector(), if it is undetermined
 };
 
-// Takes no solve and no pass for a candidate that the norms of the inverse show to be under the warning
-// level. Any other is measured, and may be improved. It is left with a y that has passed the gate, and its
-// errors.
+// Takes no solve and no pass for a candidate that passes the gate, if the norms of the inverse put it under
+// the warning level. Any other is measured, and may get a better y. Its errors are always those of its y.
 template <Entry E>
 std::vector<ForwardError> find_forward_errors(const RemoteSystem<E>& system, const Gate<E>& gate,
                                               const InverseNorms& inverse,

@@ -110,8 +110,9 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
   // We do so only if its residual is below the rounding of y too.
   const Wide vanishing_size = 1000 * n_ * kEpsilon * y.inf, vanishing_residual = kEpsilon * y.inf;
   const Wide per_unit = 1 / unit;
-  Wide unguarded = 0, guarded = 0;
-  Measurement<E> result{.residual = Vector<E>(n_), .satisfied = std::vector<bool>(n_)};
+  Wide unguarded = 0, guarded = 0, rounded_size = 0;
+  bool any_vanishes = false;
+  Measurement<E> result{.residual = Vector<E>(n_), .row_errors = std::vector<float>(n_)};
   for (Index i = 0; i < n_; ++i) {
     auto residual = widened(trial.c[i]) - widened(product[i]) * per_unit;
     if (products.remainder.cols > 0) {
@@ -121,11 +122,13 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
     const Wide error = modulus(residual);
     const Wide size = magnitude[i] * per_unit + modulus(widened(trial.c[i]));
     result.residual[i] = E(residual);
-    result.satisfied[i] = error <= 3 * kEpsilon * size;
+    if (trial.c[i] != E(0) || products.remainder.cols == 0) rounded_size = std::max(rounded_size, size);
     r.add(error), unscaled_r.add(error * row_unscale_[i]), sizes.add(size);
     if (error == 0) continue;
     const bool vanishes = size <= vanishing_size && error <= vanishing_residual;
     const Wide ratio = std::abs(error / size);
+    result.row_errors[i] = float(ratio);
+    any_vanishes |= vanishes;
     result.needs_zeros |= trial.c[i] == E(0) && ratio > 0.1;
     unguarded = std::max(unguarded, ratio);
     guarded = std::max(guarded, vanishes ? error / (size + y.inf) : ratio);
@@ -136,8 +139,9 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
   const Wide norm_a = scaling.norm_inf * wide_power_of_two(scaling.norm_inf_exponent);
   // The roundings of a row's terms add up as squares, and no term is much larger than ‖y‖∞.
   // A user who checks x with plain sums sees √n times more, and should not see a large residual either.
-  // The cap keeps a condition of 1e12 solvable at any n.
-  const Wide rounding = std::clamp(std::sqrt(n_) / 6, 0.5, 25.0) * kEpsilon * std::sqrt(y.inf * sizes.inf);
+  // The cap keeps a condition of 1e12 solvable at any n. A row with no load, such as a sum of reactions,
+  // needs no such allowance once its residual is known exactly.
+  const Wide rounding = std::clamp(std::sqrt(n_) / 6, 0.5, 25.0) * kEpsilon * std::sqrt(y.inf * rounded_size);
   result.errors = {
       .normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
       .unguarded = double(unguarded),
@@ -149,7 +153,8 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
       .size = double(y.inf),
       .stiffness = double(r.two() / y.two()),
       .largest_residual = double(r.inf),
-      .largest_terms = double(sizes.inf)};
+      .largest_terms = double(sizes.inf),
+      .has_vanishing_rows = any_vanishes};
   return result;
 }
 

@@ -43,13 +43,14 @@ struct Errors {
   // ‖c − Sy‖∞ and ‖|S||y| + |c|‖∞
   double largest_residual = kInfinity;
   double largest_terms = kInfinity;
+  bool has_vanishing_rows = false;  // whose terms are all rounding noise beside y
 };
 
 template <Entry E>
 struct Measurement {
-  Vector<E> residual;           // c − S·y
-  std::vector<bool> satisfied;  // the rows whose residual is only the rounding of their terms
-  bool needs_zeros = false;     // in some row whose c is zero, the terms do not cancel at all
+  Vector<E> residual;             // c − S·y
+  std::vector<float> row_errors;  // the residual of each, over its terms
+  bool needs_zeros = false;       // in some row whose c is zero, the terms do not cancel at all
   Errors errors;
   std::vector<double> terms = {};  // |S||y|, only with a doubled summation
 };

@@ -80,16 +80,16 @@ template <Entry E>
 void Refinement<E>::refine(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement> batch,
                            Index most_steps) {
   for (Index steps = 0; steps < most_steps; ++steps) {
-    const std::vector<Refinement*> active = still_active(system, batch);
+    const std::vector<Refinement*> active = still_active(system, gate, batch);
     if (active.empty()) return;
     step(system, gate, active);
   }
 }
 
 template <Entry E>
-auto Refinement<E>::still_active(const RemoteSystem<E>& system, std::span<Refinement> batch)
-    -> std::vector<Refinement*> {
-  const auto fell_short = [](const Refinement& each) { return each.stopped_ && !each.acceptable(); };
+auto Refinement<E>::still_active(const RemoteSystem<E>& system, const Gate<E>& gate,
+                                 std::span<Refinement> batch) -> std::vector<Refinement*> {
+  const auto fell_short = [&](const Refinement& each) { return each.stopped_ && !each.acceptable(gate); };
   const bool doomed = system.low_precision() && std::ranges::any_of(batch, fell_short);
   std::vector<Refinement*> active;
   for (Refinement& each : batch) {
@@ -212,7 +212,7 @@ void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
   add_multiple(latest.image, 1, std::exchange(noise_, {}));
   add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
   needs_zeros_ |= measurement.needs_zeros;
-  if (is_rhs() && !tolerable() && minds_noise) set_noise_aside(measurement.satisfied);
+  if (is_rhs() && !tolerable() && minds_noise) set_noise_aside(measurement.row_errors);
   if (depth == 0 || steps_.size() == 1 || plain_from_ > 0) return;
 
   const double whole = std::real(dot(latest.image, latest.image));
@@ -248,12 +248,15 @@ bool Refinement<E>::about_to_arrive() const {
 // such as a row that a penalty of 1e20 holds near zero. But rows that are left alone may end just above the
 // target, which costs a pass: so it does not begin with what looks like the last step.
 template <Entry E>
-void Refinement<E>::set_noise_aside(const std::vector<bool>& satisfied) {
+void Refinement<E>::set_noise_aside(const std::vector<float>& row_errors) {
+  // Among many rows, the noise of some is over the target at every step. The last resort leaves those alone
+  // too.
+  const double noise_level = plain_from_ > 0 ? goal_.tolerable : goal_.target;
   const auto worst_row = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });
-  if (!satisfied[worst_row - residual_.begin()]) return;
+  if (!(row_errors[worst_row - residual_.begin()] <= noise_level)) return;
   noise_.resize(residual_.size());
   for (std::size_t i = 0; i < noise_.size(); ++i) {
-    if (satisfied[i]) std::swap(noise_[i], residual_[i]);
+    if (row_errors[i] <= noise_level) std::swap(noise_[i], residual_[i]);
   }
 }
 

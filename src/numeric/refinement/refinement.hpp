@@ -49,9 +49,12 @@ class Refinement {
   const RefinementStep& best() const { return steps_.at(best_); }
   const std::vector<RefinementStep>& steps() const { return steps_; }
   bool tolerable() const { return !steps_.empty() && best().errors.*goal_.measure <= goal_.tolerable; }
-  // If most of x is zero, some rows hold only rounding noise, and no factors would give them a digit.
-  bool acceptable() const {
-    return tolerable() || (is_rhs() && !steps_.empty() && best().errors.guarded <= goal_.tolerable);
+  // If most of x is zero, the rounding of the large rows spills into the small ones. The gate decides then.
+  bool acceptable(const Gate<E>& gate) const {
+    if (tolerable() || !is_rhs() || steps_.empty()) return tolerable();
+    const Errors& errors = best().errors;
+    return errors.has_vanishing_rows && errors.scaled_normwise <= goal_.target &&
+           gate.backward_stable(errors);
   }
 
   // Takes all of them as far as they will go, with one solve and one product a step between them.
@@ -68,7 +71,8 @@ class Refinement {
   };
 
   static void step(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement* const> active);
-  static std::vector<Refinement*> still_active(const RemoteSystem<E>& system, std::span<Refinement> batch);
+  static std::vector<Refinement*> still_active(const RemoteSystem<E>& system, const Gate<E>& gate,
+                                               std::span<Refinement> batch);
 
   bool is_rhs() const { return goal_.measure == &Errors::unguarded; }
   bool is_homogeneous() const { return goal_.measure == &Errors::size; }
@@ -80,7 +84,7 @@ class Refinement {
   void record(const Measurement<E>& measurement, const Gate<E>& gate);
   void accelerate(Measurement<E> measurement, Index depth);
   bool about_to_arrive() const;
-  void set_noise_aside(const std::vector<bool>& satisfied);
+  void set_noise_aside(const std::vector<float>& row_errors);
   void settle_on_best();
   bool finished(Index patience) const;
   bool gaining(double Errors::*measure, Index span) const;

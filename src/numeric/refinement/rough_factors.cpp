@@ -98,7 +98,7 @@ RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gat
   Refinement<E>::refine(system, gate, batch);
 
   if (!batch[probe].tolerable()) return judge_lost_probe(system, gate, batch[probe]);
-  if (!std::ranges::all_of(batch, &Refinement<E>::acceptable))
+  if (!std::ranges::all_of(batch, [&](const Refinement<E>& each) { return each.acceptable(gate); }))
     return {Verdict::too_rough, "Refinement with the low-rank factors stalled short of full accuracy."};
   RoughFindings findings;
   system.compute([&] {

@@ -9,12 +9,22 @@ assert(job.attempts(1).panel_width, 16);
 assert(farsolve(job.id, b, 'transpose', 'C'), A' \ b, 1e-9);
 assert(farsolve(A, b, 'id', job.id), x);
 
-R = single(real(A));
+R = single(real(A) + 20 * eye(n));
 assert(farsolve(@(rows) R(rows, :), 1i * b(:, 1), 'transpose', 'T'), double(R).' \ (1i * b(:, 1)), 1e-9);
+
+[~, coarse] = farsolve(R, b);
+assert(coarse.entry_error, 2^-23, 1e-20);
+[~, coarse] = farsolve(R, b, 'entry_error', 1e-5);
+[~, later] = farsolve(coarse.id, single(b));
+assert(later.entry_error, 1e-5, 1e-20);
+swamped = [1, 2^-60; 1, -2^-60];
+assert(farsolve(swamped, [1; 1], 'scales', [1, 2^60]), [1; 0]);
 
 spoiled = A;
 spoiled(5, 7) = NaN;
 refusals = {{ones(n), b}, 'farsolve:singular', 'singular'
+            {swamped, [1; 1]}, 'farsolve:singular', 'not determined'
+            {A, b, 'scales', zeros(n, 1)}, 'farsolve:invalid', 'above zero'
             {spoiled, b}, 'farsolve:invalid', 'NaN at row 4, column 6'
             {A(:, 2:end), b}, 'farsolve:invalid', '90 x 90'
             {A, b, 'precison', 'fp64'}, 'farsolve:invalid', 'no option'

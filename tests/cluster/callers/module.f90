@@ -35,6 +35,26 @@ contains
     call farsolve_close(job)
   end subroutine
 
+  ! The second unknown is 2**60 times the first, if it is anything.
+  subroutine try_scales()
+    use farsolve
+    type(farsolve_job) :: job
+    real(dp) :: x(2)
+    integer :: form, info
+    x = 0
+    do form = 1, 3
+      call farsolve_open(job, "", 2, FARSOLVE_REAL)
+      call farsolve_put(job, 1, 1, reshape([1d0, 1d0, 0.5d0**60, -0.5d0**60], [2, 2]))
+      if (form == 2) call farsolve_set_scales(job, [1d0, 2d0**60])
+      if (form == 3) call farsolve_set(job, "entry_error", "0")
+      call farsolve_commit(job, [1d0, 1d0])
+      call farsolve_result(job, x, info)
+      if (info /= merge(FARSOLVE_SINGULAR, FARSOLVE_OK, form == 1)) error stop "a wrong verdict on scales"
+      if (form > 1 .and. any(x /= [1, 0])) error stop "a wrong x with scales"
+      call farsolve_close(job)
+    end do
+  end subroutine
+
   function loads_of(nodes) result(loads)
     type(node), target :: nodes(:)
     real(dp), pointer :: loads(:)
@@ -187,7 +207,8 @@ program caller
   call try_pointers(grid, loads, field)
   block
     type(with_slope) :: extended(n, n)
-    call try_polymorphic(extended)
+    call try_scales()
+  call try_polymorphic(extended)
   end block
   print "(a)", "all is well"
   call farsolve_flush(job)  ! stops the program

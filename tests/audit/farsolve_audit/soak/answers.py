@@ -13,8 +13,8 @@ from . import systems
 from .evidence import NEVER, Alarms, Run
 
 EPSILON = 2.0**-52
-# Normwise, componentwise, and the scaled residual. Then the last two as they are for a `unit_free` attempt.
-Errors = tuple[float, float, float, float, float]
+# Normwise, componentwise, and the scaled residual.
+Errors = tuple[float, float, float]
 Pair = tuple[tuple[str, ...], str]   # a system, and the file of an x
 _measured: dict[Pair, Errors] = {}
 
@@ -45,7 +45,7 @@ class _Equations:
 
     def errors(self, b: Array, x: Array) -> Errors:
         if x.shape != b.shape or not np.isfinite(x).all():
-            return NEVER, NEVER, NEVER, NEVER, NEVER
+            return NEVER, NEVER, NEVER
         a, rows, n = self._a, self._rows, len(b)
         b, x = b.reshape(n, -1), x.reshape(n, -1)
         in_parts = np.iscomplexobj(x) and not np.iscomplexobj(a)  # spares a complex copy of A
@@ -53,12 +53,8 @@ class _Equations:
         terms, largest = self._size @ np.abs(x) + np.abs(b), np.abs(x).max(axis=0)
         noise = (terms <= 2000 * n * EPSILON * rows * largest) & (r <= 2 * EPSILON * rows * largest)  # X16
         residual = _worst((r / rows).max(axis=0), (np.abs(b) / rows).max(axis=0))
-        sizes = np.where(terms == 0, 1, terms)
-        termwise = _worst((r / sizes).max(axis=0), (np.abs(b) / sizes).max(axis=0))
-        loaded = _worst((np.where(b == 0, 0, r) / rows).max(axis=0), (np.abs(b) / rows).max(axis=0))
         return (_worst(r.max(axis=0), self._norm * largest + np.abs(b).max(axis=0)),
-                _worst(np.where(noise & self._mixed_units, 0, r), terms), residual,
-                _worst(r, terms), max(termwise, loaded))
+                _worst(np.where(noise & self._mixed_units, 0, r), terms), residual)
 
 
 def _measure(folder: Path, pairs: Iterable[Pair]) -> None:
@@ -84,14 +80,12 @@ def _honest(c: Json, componentwise: float, bound: float) -> Alarms:
 def right(run: Run) -> Alarms:
     found = answers(run)
     _measure(run.folder, ((system, file) for candidates, file in found for system in candidates))
-    unit_free = {c["x_file"] for job in run.jobs.values() for c in job.calls if "x_file" in c
-                 and any((each.get("doc") or {}).get("unit_free") for each in job.calls)}
     for (candidates, file), c in found.items():
         if not candidates:
             yield "R4", "an id that was never committed has an x", [c]
             continue
         errors, system = min((_measured[s, file], s) for s in candidates)
-        normwise, (componentwise, residual) = errors[0], errors[3:] if file in unit_free else errors[1:3]
+        normwise, componentwise, residual = errors
         bound = 100 * systems.order(system[0]) * EPSILON
         for promise, error, limit in (("R1", normwise, bound), ("R2", componentwise, bound),
                                       ("R3", residual, 0.01)):

@@ -147,7 +147,6 @@ class Call:
             entry["doc"] = {key: reply.get(key) for key in KEPT}
             entry["doc"]["attempts"] = [f"{each['method']} {each['precision']} {each['outcome']}"
                                         for each in reply.get("attempts", [])]
-            entry["doc"]["unit_free"] = any(each.get("unit_free") for each in reply.get("attempts", []))
             if reply["state"] == "running" and reply.get("phase") in ("factoring", "refining"):
                 self._record.on_moment("running", entry)
             if reply["state"] == "solved":
