@@ -13,6 +13,8 @@ namespace {
 
 // From here on, only FP64 factors can tell the condition, or measure the error of x.
 constexpr double kDoubtfulCondition = 1e11;
+// Of ‖y‖ / ‖c‖. Noise in place of a zero can hold a model, and then x is huge although every digit is right.
+constexpr double kSuspectSize = 1e11;
 constexpr std::string_view kAdviceOnUnits =
     "If the unknowns have very different units, state their typical sizes with --scales.";
 
@@ -121,6 +123,9 @@ class Search {
     }
     if (solved()) judge_forward_errors(candidates);
     if (solved()) deliver(columns, candidates);
+    for (const Candidate<E>& candidate : candidates) {
+      if (solved() && candidate.errors.size >= kSuspectSize) warn_of_huge_x(candidate);
+    }
   }
 
   void refine_and_judge_by_rough_factors(std::vector<Refinement<E>>& batch) {
@@ -302,6 +307,13 @@ class Search {
   void report(const Errors& errors) {
     answer_.backward_error = std::max(answer_.backward_error, errors.normwise);
     answer_.componentwise_error = std::max(answer_.componentwise_error, errors.componentwise);
+  }
+
+  void warn_of_huge_x(const Candidate<E>& candidate) {
+    answer_.warning = with_advice(
+        fmt::format("x solves the equations, but after scaling it is {:.0e} times right-hand side {}.",
+                    candidate.errors.size, candidate.rhs),
+        null_vector_);
   }
 
   void warn_of_few_digits() {

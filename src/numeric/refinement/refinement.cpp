@@ -249,9 +249,10 @@ bool Refinement<E>::about_to_arrive() const {
 // target, which costs a pass: so it does not begin with what looks like the last step.
 template <Entry E>
 void Refinement<E>::set_noise_aside(const std::vector<float>& row_errors) {
-  // Among many rows, the noise of some is over the target at every step. The last resort leaves those alone
-  // too.
-  const double noise_level = plain_from_ > 0 ? goal_.tolerable : goal_.target;
+  // Among many rows, the noise of some is over the target at every step. If that stalls, they are left too.
+  const bool stalls =
+      plain_from_ > 0 || (steps_.back().errors.has_vanishing_rows && !gaining(goal_.measure, 1));
+  const double noise_level = stalls ? goal_.tolerable : goal_.target;
   const auto worst_row = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });
   if (!(row_errors[worst_row - residual_.begin()] <= noise_level)) return;
   noise_.resize(residual_.size());

@@ -26,6 +26,7 @@ Findings worst_of(const Findings& one, const Findings& other) {
   Findings worst = one.forward_error_estimate > other.forward_error_estimate ? one : other;
   for (const auto error : {&Findings::backward_error, &Findings::componentwise_error})
     worst.*error = std::max(one.*error, other.*error);
+  if (worst.warning.empty()) worst.warning = one.warning + other.warning;
   worst.refinement_steps = std::max(one.refinement_steps, other.refinement_steps);
   worst.passes = one.passes + other.passes;
   return worst;

@@ -236,7 +236,11 @@ TEST(Units, DoNotMakeNoiseOfManyRoundingsHoldABeam) {
     const Problem beam = beam_on_rollers(40, 1e3, 0);
     for (Index j = beam.n - 3; const Index node : {0, 20, 39})
       beam.a(3 * node, j++) = node == 20 ? -3 * noise : noise;
-    EXPECT_NE(climb_ladder(side_by_side(Problem("dam", 90), beam)).verdict, Verdict::solved) << noise;
+    const Answer<double> answer = climb_ladder(side_by_side(Problem("dam", 90), beam));
+    if (answer.verdict != Verdict::solved) continue;
+    // Rollers that lean by so much do hold it, to the accuracy that is promised.
+    EXPECT_GE(noise, 1e-11);
+    EXPECT_THAT(answer.warning, testing::HasSubstr("missing supports"));
   }
 }
 

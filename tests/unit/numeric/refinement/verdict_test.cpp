@@ -6,6 +6,7 @@
 
 #include "tests/unit/numeric/refinement/exact.hpp"
 #include "tests/unit/numeric/refinement/ladder.hpp"
+#include "tests/unit/numeric/refinement/rough_system.hpp"
 #include "tests/unit/numeric/refinement/supports.hpp"
 
 namespace farsolve::numeric {
@@ -114,7 +115,9 @@ class Campaign {
 
   void check_answer(const std::string& name, const Findings& answer, double error) {
     ++counts["jobs solved"], counts["jobs solved with a warning"] += !answer.warning.empty();
-    counts["jobs solved with a warning, and twelve digits"] += !answer.warning.empty() && error < 1e-12;
+    if (!answer.warning.empty() && error < 1e-12)
+      ++counts[fmt::format("jobs solved to twelve digits, with a warning of {}",
+                           answer.warning.starts_with("Only") ? "few" : "a huge x")];
     EXPECT_LT(error, 0.1) << name;
     EXPECT_LE(error, 10 * answer.forward_error_estimate) << name;
     largest_error_ = std::max(largest_error_, error);
@@ -174,6 +177,26 @@ TEST(Verdict, OnUnitLoadsAndPatchTestsInSiUnitsIsSolvedByTheFirstFactorsWithNoWa
       EXPECT_LE(exact.error_of(answer.x), answer.forward_error_estimate);
     }
   }
+}
+
+// The more rows, the likelier that the rounding of some looks like an error.
+TEST(Verdict, OnAnXThatIsMostlyZeroKeepsTheFactorsAlthoughEveryProductHasNoise) {
+  Problem problem("dam", 600);
+  const auto x = Matrix<double>::zeros(problem.n, 10);
+  for (Index k = 0; k < x.cols; ++k) x(300 + k, k) = 0.3;
+  problem.aim_at(x);
+  RemoteSystem<double> system = roughly_factored(problem);
+  system.multiply = [multiply = system.multiply, seed = 0](View<const double> y,
+                                                           Summation summation) mutable {
+    const Products<double> sums = multiply(y, summation);
+    const Matrix<double> noise = gaussian(y.rows, y.cols, ++seed);
+    for (Index k = 0; summation == Summation::working && k < y.rows * y.cols; ++k)
+      sums.signed_sum.data[k] += 1.2 * kEpsilon * noise.data[k] * sums.absolute_sum.data[k];
+    return sums;
+  };
+  const Answer<double> answer = find_answer(system, problem.b);
+  ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+  EXPECT_LE(problem.errors_of(answer.x).guarded, 100 * kEpsilon);
 }
 
 TEST(Verdict, OnUnknownsThatTheEntriesSwampIsARefusalUntilTheirScalesAreStated) {
