@@ -969,7 +969,7 @@ components:
         growth: {$ref: "#/components/schemas/Measure"}
         max_multiplier: {$ref: "#/components/schemas/Measure"}
         refinement_steps: {type: integer}
-        warning: {type: string, description: "Of a solved job: that few digits can be trusted, or that x rests on tiny entries. Before that: that the model may be free to move."}
+        warning: {type: string, description: "Of a solved job: that few digits can be trusted, or that x is huge beside b. Before that: that the model may be free to move."}
         result_sha256: {type: string, nullable: true}
         created_at_s: {type: number, description: Unix time.}
         seconds:
@@ -1005,7 +1005,6 @@ components:
               outcome: {type: string}
               detail: {type: string}
               shuffled_columns: {type: boolean}
-              unit_free: {type: boolean, description: Whether its scales are those that do not depend on the units.}
               reused_factors: {type: boolean}
               passes: {type: integer, description: Products with the stored A.}
               growth: {$ref: "#/components/schemas/Measure"}

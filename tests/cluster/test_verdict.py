@@ -50,18 +50,19 @@ def test_unit_loads_and_patch_tests_in_si_units_are_solved_by_the_first_factors(
 
 
 def test_helpers_reach_the_same_verdict(new_cluster: NewCluster, example: Example, scratch: Path) -> None:
-    cluster = new_cluster(rtt_ms=0, workers=16, settings={"batch_bytes": 4 * 8 * 600})
-    a = np.load(example("dam", 600).a)
+    cluster = new_cluster(rtt_ms=0, settings={"batch_bytes": 4 * 8 * 3000})
+    a = np.load(example("dam", 3000).a)
     loads, patches = unit_loads_and_patch_tests(a, 12)
     system = System.of(scratch, a, loads)
-    job = cluster.ask("solve", system.a, system.b, output=system.x, method="low-rank", panel_width=32)
+    job = cluster.ask("solve", system.a, system.b, output=system.x, method="low-rank")
     check_loads(job, a, loads, patches, np.load(system.x))
     assert "batches of right-hand sides" in cluster.run("logs", job["id"]).stdout
 
-    coarse = ("solve", system.b, "-o", system.x, "--matrix-of", job["id"], "--entry-error", "1e-9", "--json")
+    coarse = ("solve", system.b, "-o", system.x, "--matrix-of", job["id"], "--entry-error", "1e-9", "--json",
+              "--method", "low-rank")
     assert "not determined" in cluster.run(*coarse).json["attempts"][0]["detail"]
     np.save(scratch / "scales.npy", 1 / np.abs(a).max(axis=0))
-    assert cluster.run(*coarse, method="low-rank", scales=scratch / "scales.npy").code == 0
+    assert cluster.run(*coarse, scales=scratch / "scales.npy").code == 0
 
 
 @pytest.mark.parametrize("transpose", [False, True])
