@@ -51,6 +51,7 @@ class Reference:
 
     info: int
     berr: float
+    ferr: float
     rcond: float
     errors: Errors
     residual: float
@@ -59,13 +60,13 @@ class Reference:
     def of(system: System) -> "Reference":
         threadpool_limits(1)  # beside a busy cluster, OpenBLAS's threads spin for seconds on each other
         a, b = np.load(system.a), np.load(system.b)
-        *_, x, rcond, _, berr, info = lapack.get_lapack_funcs("gesvx", (a, b))(a, b[:, None], fact="E")
-        return Reference(info, float(berr[0]), rcond, measure(system, x[:, 0]),
+        *_, x, rcond, ferr, berr, info = lapack.get_lapack_funcs("gesvx", (a, b))(a, b[:, None], fact="E")
+        return Reference(info, float(berr[0]), float(ferr[0]), rcond, measure(system, x[:, 0]),
                          relative_residual(system, x[:, 0]))
 
     @property
     def solved(self) -> bool:
-        return self.info == 0 and self.berr <= self.errors.bound and self.residual <= 1e-4
+        return self.info == 0 and self.berr <= self.errors.bound and self.residual <= 1e-4 and self.ferr < 0.1
 
 
 @dataclass(frozen=True)
