@@ -38,11 +38,11 @@ def test_scales_travel_behind_b_and_a_load_case_inherits_them(
 
 def test_other_scales_or_another_error_are_other_data(
         cluster: Cluster, system: System, scratch: Path) -> None:
-    stated = {"scales": scratch / "scales.npy", "entry_error": 1e-9}
+    stated: dict[str, object] = {"scales": scratch / "scales.npy", "entry_error": 1e-9}
     job = cluster.ask("submit", system.a, system.b, **stated)
     np.save(scratch / "other.npy", np.ones(N))
     assert cluster.run("submit", system.a, system.b, id=job["id"], **stated).code == 0
-    for other in ({"scales": stated["scales"]}, {"entry_error": 1e-9}, stated | {"entry_error": 1e-8},
+    for other in (stated | {"entry_error": None}, stated | {"scales": None}, stated | {"entry_error": 1e-8},
                   stated | {"scales": scratch / "other.npy"}):
         assert cluster.run("submit", system.a, system.b, id=job["id"], **other).code == 4, other
 
