@@ -61,8 +61,7 @@ class Faults {
   void damage_voters();
   void lose_voters();
   void rewind_voters();
-  void recover_if_asked();
-  void recover();
+  void restart_voters();
   void cut_all_power(Node& victim);
   void hide_in_move();
   void strike_helpers();
@@ -115,6 +114,7 @@ class Faults {
   void keep_restarting(Node& victim);
   void kill_coordinators();
   void wipe_all_workers();
+  void give_up_the_gone_if_awaited();
 
   // The cluster's shape.
   void drain_many();

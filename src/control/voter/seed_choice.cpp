@@ -1,0 +1,47 @@
+#include "control/voter/seed_choice.hpp"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+namespace farsolve::control {
+namespace {
+
+void drop_outvoted(Databases& databases, std::int64_t revision, std::size_t voters) {
+  std::map<std::uint64_t, std::vector<int>> backers;
+  std::size_t all = 0;
+  for (const auto& [voter, facts] : databases) {
+    if (facts.contents().contains(revision)) backers[facts.contents().at(revision)].push_back(voter), ++all;
+  }
+  for (const auto& [contents, alike] : backers) {
+    if (alike.size() == all || (2 * alike.size() >= voters && 2 * alike.size() > all)) continue;
+    for (const int voter : alike) databases.erase(voter);
+  }
+}
+
+auto freshness(const Databases::value_type& each) {
+  return std::pair(each.second.charter().number(), each.second.revision());
+}
+
+}  // namespace
+
+Databases candidates_among(const Databases& databases) {
+  Databases candidates = databases;
+  std::erase_if(candidates, [](const auto& each) { return each.second.revision() == 0; });
+  if (candidates.empty()) return {};
+  const auto latest = std::ranges::max_element(candidates, {}, freshness)->second.charter().token();
+  std::erase_if(candidates, [&](const auto& each) { return each.second.charter().token() != latest; });
+  return candidates;
+}
+
+std::optional<int> choose_seed(const Databases& candidates, std::size_t voters) {
+  Databases sound = candidates;
+  std::set<std::int64_t> revisions;
+  for (const auto& [voter, facts] : candidates) revisions.insert(facts.revision());
+  // Fewer have the later revisions, so the unsound must be out of the vote by then.
+  for (const std::int64_t revision : revisions) drop_outvoted(sound, revision, voters);
+  if (sound.empty()) return std::nullopt;
+  return std::ranges::max_element(sound, {}, freshness)->first;
+}
+
+}  // namespace farsolve::control
