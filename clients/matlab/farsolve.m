@@ -9,7 +9,8 @@ function [x, job] = farsolve(A, b, varargin)
 %   [X, JOB] = FARSOLVE(...) also returns the job's status, with its id and backward_error.
 %
 %   FARSOLVE(A, B, NAME, VALUE, ...) takes these options:
-%     id           names the job. Repeating a call with the same id and numbers sends only what is missing.
+%     id           names the job. Repeating a call with the same id and numbers is safe.
+%     run          names this attempt to hand over A. With the same id and run, a call sends only what is missing.
 %     method       'auto', 'low-rank' or 'dense'
 %     precision    'auto' or 'fp64'
 %     panel_width  columns per step

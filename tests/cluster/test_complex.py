@@ -86,7 +86,7 @@ def test_the_service_refuses_dtypes_that_do_not_fit(cluster: Cluster) -> None:
         assert cluster.request("PUT", "/v1/jobs/unfit", {"n": 4, **document}).status == 400
     assert cluster.request("PUT", "/v1/jobs/unfit", {"n": 4, "dtype": "complex128"}).status == 200
     as_real = cluster.request("POST", "/v1/jobs/unfit/commit", {"n": 4, "rhs_parts": ["0" * 64]})
-    assert as_real.status == 400 and "uploaded as complex128" in as_real.json["message"]
+    assert as_real.status == 400 and "for a complex128 one" in as_real.json["message"]
     cluster.ask("delete", "unfit")
 
 
@@ -100,8 +100,8 @@ def test_several_machines_generate_a_helmholtz_model_and_check_its_answer(
         cluster: Cluster, example: Example) -> None:
     n, system = 700, example("helmholtz", 700)
     for share in ("0/2", "1/2"):
-        cluster.ask("upload", id="helmholtz-in-shares", n=n, example="helmholtz", share=share)
-    cluster.ask("commit", "helmholtz-in-shares", system.b)
+        cluster.ask("upload", id="helmholtz-in-shares", n=n, example="helmholtz", share=share, run="r")
+    cluster.ask("commit", "helmholtz-in-shares", system.b, run="r")
     cluster.finish("helmholtz-in-shares", system)
     check_beside_numpy(system)
     assert cluster.ask("example", "helmholtz", n, check=system.x)["passed"]

@@ -12,7 +12,8 @@ assert(farsolve(A, b, 'id', job.id), x);
 R = single(real(A) + 20 * eye(n));
 assert(farsolve(@(rows) R(rows, :), 1i * b(:, 1), 'transpose', 'T'), double(R).' \ (1i * b(:, 1)), 1e-9);
 
-[~, coarse] = farsolve(R, b);
+[~, coarse] = farsolve(R, b, 'run', 'first', 'keep', '1h');
+assert(coarse.matrix.kept_until_s > 0);
 assert(coarse.entry_error, 2^-23, 1e-20);
 [~, coarse] = farsolve(R, b, 'entry_error', 1e-5);
 [~, later] = farsolve(coarse.id, single(b));
