@@ -245,6 +245,21 @@ The numbers are names, and only roughly an order.
 - 0320 [Are the changed tests as strict as before?](0320-are-the-tests-as-strict.md)
 - 0483 [A second reading of the fixes 0400 to 0431, and of the tests that they changed](0483-checking-the-fixes.md)
 
+## Generations, matrices, uploads and the verdict
+
+- 1000 [Generations: the workers agree on one history](1000-generations.md)
+- 1010 [etcd makes its own room](1010-etcd-makes-its-own-room.md)
+- 1011 [A member lives as long as its process](1011-a-member-lives-as-long-as-its-process.md)
+- 1012 [The seed of a new cluster](1012-the-seed-of-a-new-cluster.md)
+- 1020 [One record for each matrix](1020-one-record-for-each-matrix.md)
+- 1030 [Each run has an upload of its own](1030-each-run-has-an-upload-of-its-own.md)
+- 1040 [Two questions for the verdict](1040-two-questions-for-the-verdict.md)
+- 1060 [A name is given once](1060-a-name-is-given-once.md)
+- 1061 [Marks in place of the factors](1061-marks-in-place-of-factors.md)
+- 1062 [METIS without signals](1062-metis-without-signals.md)
+- 1063 [Files are read as they are meant, or refused](1063-files-are-read-as-meant-or-refused.md)
+- 1070 [Bulk traffic cost the cluster its quorum](1070-bulk-traffic-cost-the-quorum.md)
+
 ## The review of 0cc5034, bug by bug
 
 Up to 0663, an entry's last two digits are the bug's number. The later entries are about what was found on the way.
