@@ -6,19 +6,30 @@
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
+#include "core/validation.hpp"
+#include "node/jobs/shape.hpp"
 
 namespace farsolve::node {
 namespace {
 
+// A record comes from the voters, and a damaged one must fail the request, not every worker that reads it.
+Result<pb::Upload> checked(const pb::Upload& upload) {
+  return capture([&] {
+    validate(check_shape({upload.n(), 1, upload.dtype()}).ok(), "an upload has a possible shape");
+    validate(all_between(upload.homes(), 0, upload.workers_size()), "an upload's homes are its workers");
+    return upload;
+  });
+}
+
 void check_invariants(const pb::Job& job) {
   require(job.state() == pb::UPLOADING, "a sealed upload never changes");
-  require(job.uploads_size() <= kMostUploads, "a job has few uploads");
+  validate(job.uploads_size() <= kMostUploads, "a job has few uploads");
   std::set<std::string> runs;
   std::set<std::uint64_t> numbers;
   for (const pb::Upload& upload : job.uploads()) {
-    require(runs.insert(upload.run()).second, "a run has one upload");
-    require(numbers.insert(upload.number()).second, "two runs never share an upload");
-    require(upload.number() > 0 && upload.number() <= job.latest_upload(), "an upload's number is spent");
+    validate(runs.insert(upload.run()).second, "a run has one upload");
+    validate(numbers.insert(upload.number()).second, "two runs never share an upload");
+    validate(upload.number() > 0 && upload.number() <= job.latest_upload(), "an upload's number is spent");
   }
 }
 
@@ -51,10 +62,10 @@ Result<pb::Upload> upload_for(const pb::Job& job, const std::string& run) {
     pb::Upload sealed = job.uploads().empty() ? pb::Upload() : job.uploads(0);
     sealed.set_n(job.n());
     sealed.set_dtype(job.matrix().dtype());
-    return sealed;
+    return checked(sealed);
   }
   const auto found = std::ranges::find(job.uploads(), run, &pb::Upload::run);
-  if (found != job.uploads().end()) return *found;
+  if (found != job.uploads().end()) return checked(*found);
   if (!is_private_run(run))
     return error(Code::not_found, "There is no upload of the run '{}' in job {}.", run, job.id());
   return error(Code::not_found,

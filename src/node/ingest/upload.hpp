@@ -13,7 +13,7 @@
 //   2. No number is used twice under an id, and an upload never changes its run or its shape.
 //   3. A committed job has only the upload that its commit has sealed. One of data format 2 has none.
 //
-// Every change below asserts these. The store drops what belongs to no upload that the job lists.
+// Every change below checks these. The store drops what belongs to no upload that the job lists.
 //
 // Senders that name no run meet in the unnamed upload, whose rows may therefore be anybody's. They count
 // only if the commit names their digests, or a sender that is still there does: see shares.hpp.
