@@ -353,14 +353,9 @@ Room Store::room(const std::vector<std::string>& buckets) {
     sum.free += room.free();
     sum.stored += room.stored();
     sum.free_by_worker[name] = room.free();
-    sum.pages.push_back(
-        std::max<Index>(room.pages(), room.free() / kPageSize));  // not all releases count them
+    sum.pages.push_back(room.pages());
   }
   return sum;
-}
-
-bool Store::blobs_fit(Bytes size, const Room& room) const {
-  return fits_on_roomiest(size, kBlobBlockSize, room.free_by_worker, *parts_->peers.cluster_map());
 }
 
 Result<std::vector<std::string>> Store::buckets(const std::string& prefix,

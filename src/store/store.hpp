@@ -104,9 +104,6 @@ class Store {
 
   // Asks the workers, so both figures are fresh and agree. One that does not answer has no room.
   Room room(const std::vector<std::string>& buckets);
-  // Whether enough workers have room for their share of so many bytes. Few blocks fill the disks unevenly, so
-  // the sum says too little.
-  bool blobs_fit(Bytes size, const Room& room) const;
   // The sorted names of the buckets that start with `prefix`, on any worker that answers.
   // Fails unless all `witnesses`, and most live workers, do.
   Result<std::vector<std::string>> buckets(const std::string& prefix,

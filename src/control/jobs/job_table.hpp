@@ -11,6 +11,7 @@
 #include "control/etcd/key_value.hpp"
 #include "control/jobs/matrix_use.hpp"
 #include "control/jobs/pause.hpp"
+#include "core/api/claim.hpp"
 #include "core/error.hpp"
 #include "core/units.hpp"
 #include "farsolve/job.pb.h"
@@ -52,12 +53,8 @@ struct Allocation {
   Seconds dense_time{};  // expected
 };
 
-// A job that is being uploaded.
-struct Upload {
-  std::string id;
-  Revision touched = 0;
-  pb::Claim claim = {};
-};
+using Upload = OpenClaim;
+using farsolve::holds_room;
 
 // What the unfinished jobs ask of the disks.
 struct DiskDemand {
@@ -73,10 +70,6 @@ struct JobChanges {
 
 inline bool waits_for_dense_allocation(const pb::Job& job) {
   return job.state() == pb::QUEUED && job.has_reserved_for() && job.reserved_for() == pb::DENSE;
-}
-
-inline bool holds_room(const pb::Claim& claim) {
-  return claim.state() == pb::Claim::GRANTED || claim.state() == pb::Claim::STALLED;
 }
 
 // A larger shape sends an upload back into the line, where it usually gets its room at once, so it keeps what

@@ -6,6 +6,7 @@
 #include "control/jobs/job_table.hpp"
 #include "core/directory.hpp"
 #include "node/jobs/shape.hpp"
+#include "store/space/disks.hpp"
 #include "store/store.hpp"
 
 // The disk room that jobs need to end, even after a minority of the workers is lost. The survivors then take
@@ -17,9 +18,10 @@ namespace farsolve::node {
 Bytes spill_after_minority(std::vector<Bytes> matrix_sizes, std::vector<Member> workers,
                            double unevenness = 1);
 
+store::Disks disks_of(const Directory& directory);
+
 // For Store::keep_room(): what all the jobs that hold room need of each disk. It may be a few seconds old.
-std::function<Bytes()> promised_room(control::JobTable& table, const Directory& directory,
-                                     const store::Store& store);
+std::function<Bytes()> promised_room(control::JobTable& table, const Directory& directory);
 
 // For a job whose input is stored, before it is acknowledged: that may have taken more than was claimed.
 // Fails with no_space, and has caches evicted. Waits in a fiber.

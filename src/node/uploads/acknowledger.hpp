@@ -5,7 +5,7 @@
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
 #include "node/jobs/records.hpp"
-#include "node/uploads/claims.hpp"
+#include "node/uploads/provisional_claims.hpp"
 
 namespace farsolve::node {
 
@@ -49,7 +49,7 @@ class Acknowledger {
   store::Store& store_;
   Records& records_;
   const Settings& settings_;
-  Claims claims_;
+  ProvisionalClaims claims_;
   Instant eager_until_;
   std::optional<Instant> isolated_since_;
   Signal told_;

@@ -68,7 +68,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
-  store_.keep_room(promised_room(table_, members_, store_));
+  store_.keep_room(promised_room(table_, members_));
   store_.open().value();
   // First of all for a scanner that heard of this start while the store could not answer it yet.
   scope_.spawn([this] {

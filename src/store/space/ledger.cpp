@@ -1,0 +1,222 @@
+#include "store/space/ledger.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/api/dtype.hpp"
+
+namespace farsolve::store {
+namespace {
+
+// Enough to repair the loss of one worker in eight.
+constexpr Index kInputPerRepairRoom = 8;
+// Disks that cannot take this share of a matrix are full: every grant has left several times as much.
+constexpr Index kInputPerLastRoom = 32;
+// On the slow side, so that a job that takes snapshots has been expected to.
+constexpr double kFlopsPerThread = 5e9;
+
+Bytes with_margin(Bytes size) { return size + size / 8; }
+
+double entries_of(const pb::Claim& claim) {
+  return double(claim.matrix_size() / entry_bytes(claim.matrix_dtype()));
+}
+
+}  // namespace
+
+Line Line::of(const std::string& id, const std::vector<OpenClaim>& uploads,
+              std::vector<pb::Claim> committed) {
+  Line line{std::move(committed)};
+  line.stalled_ahead = !std::ranges::all_of(line.committed, holds_room);
+  for (bool ahead = true; const OpenClaim& upload : uploads) {
+    ahead = ahead && upload.id != id;
+    if (upload.id != id && holds_room(upload.claim)) line.granted.push_back(upload);
+    if (ahead && upload.claim.state() == pb::Claim::WAITING) line.waiting_ahead.push_back(upload);
+    if (ahead && upload.claim.state() == pb::Claim::STALLED) line.stalled_ahead = true;
+  }
+  return line;
+}
+
+std::vector<OpenClaim> Line::uploads() const {
+  std::vector<OpenClaim> all = granted;
+  all.insert(all.end(), waiting_ahead.begin(), waiting_ahead.end());
+  return all;
+}
+
+bool Line::has_stalled_upload() const {
+  return std::ranges::any_of(
+      granted, [](const OpenClaim& upload) { return upload.claim.state() == pb::Claim::STALLED; });
+}
+
+void Line::pass_those_that_wait() {
+  waiting_ahead.clear();
+  stalled_ahead = false;
+}
+
+// A job that is alone needs no room to spare, or the largest would never start.
+Bytes Ledger::needed(const pb::Claim& own) const {
+  require(std::ranges::all_of(line.granted, holds_room, &OpenClaim::claim) &&
+              std::ranges::none_of(line.waiting_ahead, holds_room, &OpenClaim::claim),
+          "an upload is counted once, as granted or as waiting");
+  std::vector<pb::Claim> others = line.committed;
+  Bytes copies = own.matrix_size(), whole = blobs_to_come(own);
+  for (const OpenClaim& upload : line.uploads()) {
+    copies += upload.claim.matrix_size();
+    others.push_back(upload.claim);
+  }
+  for (const auto& [bucket, size] : shared_matrices(own)) whole += size;
+  for (const pb::Claim& claim : others)
+    (lacks_room_for_parity(claim, settings) ? copies : whole) += claim.matrix_size() / kInputPerRepairRoom;
+  return disks.on_all(copies, Redundancy::two_copies) + disks.on_all(whole) + parity_to_come(own) +
+         room_to_run(own, others);
+}
+
+Bytes Ledger::needed_alone(const pb::Claim& own) const { return with({}).needed(own); }
+
+// The figures may be from before the committed jobs were stored.
+bool Ledger::is_ample(const pb::Claim& own) const {
+  const Bytes share_of_blobs = disks.on_each(blobs_to_come(own));
+  Bytes listed_free = 0;
+  for (const Member& worker : disks.takers()) {
+    if (worker.disk_free / 2 < share_of_blobs) return false;
+    listed_free += worker.disk_free;
+  }
+  return !line.stalled_ahead && listed_free / 2 >= needed(own) + held_by_committed();
+}
+
+std::vector<std::string> Ledger::buckets(const pb::Claim& own, bool with_shared) const {
+  std::vector<std::string> all(own.buckets().begin(), own.buckets().end());
+  for (const OpenClaim& upload : line.granted) std::ranges::copy(upload.claim.buckets(), back_inserter(all));
+  if (!with_shared) return all;
+  for (const auto& [bucket, size] : shared_matrices(own)) all.push_back(bucket);
+  return all;
+}
+
+std::optional<Bytes> Ledger::shortage(const pb::Claim& own, const Room& room) const {
+  require(disks.count() > 0, "room is asked of some worker");
+  const Bytes lacking = needed(own) - room.stored, blobs = blobs_to_come(own);
+  if (lacking <= room.free && disks.blobs_fit(blobs, room)) return std::nullopt;
+  return std::max(disks.on_each(blobs), with_margin(lacking) / disks.count());
+}
+
+std::optional<Bytes> Ledger::shortage_for_parity(const pb::Claim& own, const Room& room) const {
+  Bytes size = own.matrix_size();
+  for (const pb::Claim& other : line.committed) {
+    if (other.parity_deferred() && other.parity_granted()) size += other.matrix_size();
+  }
+  const Bytes parity = disks.parity_on_each(size), wanted = parity + parity / 2;
+  const auto has_it = [&](const auto& worker) { return worker.second >= wanted; };
+  return std::ranges::all_of(room.free_by_worker, has_it) ? std::nullopt : std::optional(wanted);
+}
+
+std::optional<Bytes> Ledger::shortage_for_copies(const pb::Claim& own, const Room& room) const {
+  const Bytes size = own.matrix_size() + own.matrix_size() / kInputPerRepairRoom;
+  if (room.free + room.stored >= disks.on_all(size, Redundancy::two_copies)) return std::nullopt;
+  return disks.on_each(size, Redundancy::two_copies);
+}
+
+std::optional<Bytes> Ledger::shortage_alone(const pb::Claim& own, bool is_committed, const Room& room) const {
+  const auto held_by = [this](const pb::Claim& claim, bool deferred) -> Bytes {
+    const Redundancy redundancy = deferred ? Redundancy::two_copies : Redundancy::full;
+    return holds_room(claim) ? disks.on_each(claim.matrix_size(), redundancy) : 0;
+  };
+  Bytes to_be_freed = is_committed ? -held_by(own, true) : 0;
+  for (const pb::Claim& claim : line.committed) to_be_freed += held_by(claim, claim.parity_deferred());
+
+  const Bytes on_each =
+      disks.on_each(own.matrix_size() + 2 * own.rhs_size()) + disks.spill_after_minority({own.matrix_size()});
+  Bytes total = 0;
+  for (const Member& worker : disks.takers()) total += worker.disk_total;
+  if (total < on_each * disks.count()) return 0;
+  if (room.free + room.stored >= (on_each - to_be_freed) * std::ssize(room.free_by_worker))
+    return std::nullopt;
+  return with_margin(on_each);
+}
+
+bool Ledger::is_hopeless(const pb::Claim& waiting, const Room& room) const {
+  return needed_alone(waiting) > room.free + room.stored + held_by_committed();
+}
+
+bool Ledger::could_have_room(const pb::Claim& waiting, const Room& room) const {
+  return line.committed.empty() || with({line.committed}).needed(waiting) <= room.free + room.stored;
+}
+
+bool Ledger::is_full(const pb::Claim& own, const Room& room) const {
+  const Bytes results = with({line.committed}).blobs_to_come({});
+  return disks.are_too_full_for(results + own.matrix_size() / kInputPerLastRoom, room);
+}
+
+bool Ledger::holds_room_for_parity(const pb::Claim& claim) const {
+  return claim.matrix_size() > 0 && holds_room(claim) && !lacks_room_for_parity(claim, settings);
+}
+
+// Their sizes by bucket, so that each counts once however many uploads share it.
+std::map<std::string, Bytes> Ledger::shared_matrices(const pb::Claim& own) const {
+  std::map<std::string, Bytes> sizes{{own.shared_bucket(), own.shared_size()}};
+  for (const OpenClaim& upload : line.uploads())
+    sizes[upload.claim.shared_bucket()] = upload.claim.shared_size();
+  sizes.erase("");
+  return sizes;
+}
+
+Bytes Ledger::held_by_committed() const {
+  Bytes sum = 0;
+  for (const pb::Claim& claim : line.committed) sum += disks.on_all(claim.matrix_size() + claim.rhs_size());
+  return sum;
+}
+
+// The size of every b and x that is not stored yet.
+Bytes Ledger::blobs_to_come(const pb::Claim& own) const {
+  Bytes size = 2 * own.rhs_size();
+  for (const pb::Claim& claim : line.committed) size += claim.rhs_size();
+  for (const OpenClaim& upload : line.uploads()) size += 2 * upload.claim.rhs_size();
+  return size;
+}
+
+// A matrix whose parity is deferred seldom comes to need it, so all such share room for the largest one's.
+Bytes Ledger::parity_to_come(const pb::Claim& own) const {
+  Bytes granted = 0, largest_deferred = 0;
+  const auto count = [&](const pb::Claim& claim) {
+    const Bytes size = claim.matrix_size();
+    lacks_room_for_parity(claim, settings) ? largest_deferred = std::max(largest_deferred, size)
+                                           : granted += size;
+  };
+  count(own);
+  for (const OpenClaim& upload : line.uploads()) count(upload.claim);
+  for (const pb::Claim& claim : line.committed) {
+    if (claim.parity_deferred()) count(claim), granted += claim.shared_size();
+  }
+  return disks.count() * disks.parity_on_each(granted + (line.keeps_room_for_parity ? largest_deferred : 0));
+}
+
+// For snapshots, and for what leaves the memory. Any job may turn out to be dense.
+Bytes Ledger::room_to_run(const pb::Claim& own, const std::vector<pb::Claim>& others) const {
+  Bytes largest_rhs = own.rhs_size();
+  std::vector<Bytes> all{own.matrix_size()}, saving;
+  for (const pb::Claim& claim : others) {
+    all.push_back(claim.matrix_size());
+    largest_rhs = std::max(largest_rhs, claim.rhs_size());
+    if (needs_snapshots(claim)) saving.push_back(claim.matrix_size());
+  }
+  // Half of the largest job, or else whatever of the running jobs' tiles half of the workers cannot hold.
+  const Bytes spill = std::max(std::ranges::max(all) / 2, disks.most_running(all) - disks.memory() / 2);
+  // See Disks::promised_on_each(). The usual share of x is counted with the blobs.
+  const Bytes on_survivor = disks.spill_after_minority(all) + largest_rhs;
+  const Bytes after_minority = disks.count() * on_survivor - disks.on_all(largest_rhs);
+  return disks.on_all(disks.most_running(saving)) + std::max(spill, after_minority) +
+         disks.count() * disks.rhs_spill(largest_rhs);
+}
+
+// An upload's listing says only that its senders can read their rows again. A small one gets parity anyway.
+bool lacks_room_for_parity(const pb::Claim& claim, const Settings& settings) {
+  return claim.parity_deferred() && !claim.parity_granted() &&
+         entries_of(claim) >= std::pow(double(settings.defer_parity_from_n), 2);
+}
+
+bool Ledger::needs_snapshots(const pb::Claim& claim) const {
+  double flops_per_s = 0;
+  for (const Member& worker : disks.takers()) flops_per_s += kFlopsPerThread * double(worker.threads);
+  const double flops = 2.0 / 3 * std::pow(entries_of(claim), 1.5) * products_per_entry(claim.matrix_dtype());
+  return flops > flops_per_s * settings.max_lost_work_s;
+}
+
+}  // namespace farsolve::store
