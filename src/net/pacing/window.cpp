@@ -9,7 +9,7 @@
 namespace farsolve::net::pacing {
 namespace {
 
-// The target is two round trips of the empty link, within these. A commit takes three or four round trips,
+// The target is three round trips of the empty link, within these. A commit takes three or four round trips,
 // and its caller waits 4.5 s. With less, the scheduling of a busy core would pass for a queue.
 constexpr Seconds kLeastTarget{0.2}, kMostTarget{0.5};
 constexpr double kMostGrowth = 4;  // in a round trip
@@ -19,7 +19,7 @@ constexpr Seconds kHalfLife{3};
 }  // namespace
 
 Seconds Window::target() const {
-  return std::clamp(2 * least_round_trip_.value_or(Seconds(0)), kLeastTarget, kMostTarget);
+  return std::clamp(3 * least_round_trip_.value_or(Seconds(0)), kLeastTarget, kMostTarget);
 }
 
 void Window::note_round_trip(Seconds round_trip) {
