@@ -16,6 +16,7 @@ namespace {
 
 // A second try, rather than one long one, because the kernel's gaps between SYNs double.
 constexpr int kConnectTries = 2;
+constexpr Seconds kFollowUpEvery{0.025};
 
 // Asio's default would hand the kernel only 64 KiB at a time.
 std::size_t as_much_as_possible(const ErrorCode& problem, std::size_t) { return problem ? 0 : kGiB; }
@@ -140,6 +141,7 @@ void Outbound::write() {
     writing_ = !writer_.empty();
     if (!writing_) {
       last_write_ = loop_.now();
+      follow_up();
       return writer_.release_batch();
     }
     unwritten_ = writer_.next_batch();
@@ -167,6 +169,12 @@ void Outbound::write_some(Bytes count) {
 void Outbound::write_after(Seconds delay) {
   loop_.cancel(timer_);
   timer_ = loop_.after(delay, guarded([this] { write(); }));
+}
+
+// The window grows only by acknowledgements that are seen in time, and the next burst will need it.
+void Outbound::follow_up() {
+  if (flow_ && flow_->follow_up(loop_.now()))
+    timer_ = loop_.after(kFollowUpEvery, guarded([this] { follow_up(); }));
 }
 
 void Outbound::fail(const ErrorCode& problem) {

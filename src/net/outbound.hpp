@@ -56,6 +56,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   void write();
   void write_some(Bytes count);
   void write_after(Seconds delay);
+  void follow_up();
   void fail(const ErrorCode& problem);
   void give_up(std::string_view why);
 

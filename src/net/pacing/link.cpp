@@ -73,6 +73,12 @@ void Flow::wrote() {
   written_ = granted_;
 }
 
+bool Flow::follow_up(Instant now) {
+  const std::lock_guard lock(link_->mutex_);
+  link_->poll(now);
+  return !grants_.empty();
+}
+
 void Flow::give_way() {
   const std::lock_guard lock(link_->mutex_);
   leave_line();

@@ -61,6 +61,8 @@ class Flow {
   // Write all that is granted, and then call wrote().
   Turn ask(Bytes wanted, Instant now);
   void wrote();
+  // For one that has nothing more to send. Returns whether some of its bytes are still in flight.
+  bool follow_up(Instant now);
   // For one that has asked in vain, and will not ask again soon.
   void give_way();
   // When it was granted the oldest bytes that are not acknowledged, or Instant::max().
