@@ -1,0 +1,25 @@
+# etcd waited for its core
+
+**Question for 256 machines.** One machine showed that deep queues cost the quorum, and that [a window](1070-bulk-traffic-cost-the-quorum.md) prevents it. It could not show that this was the only cause where
+a voter also shares one core with a worker, a client and the network's tunnel, and serves 256 workers. With the window, does any worker still lose the quorum at the full size?
+A smaller cluster has less load on each voter, and 64 machines never showed the fault.
+
+**They all did.** `day --burst 250000`, rows from every machine, 10 Gbit/s between sites, with pauses. Each machine timed a connection to another site every 2 s, and read etcd's `schedstat`.
+Then we changed the voters' niceness, and nothing else, and uploaded again on the same machines.
+
+| during the upload | round trip between sites, s: median; 99th percentile | etcd's threads in 10 s: ran; waited for the core | lost quorums | changes of coordinator | first byte until the job starts, s |
+|---|---|---|---|---|---|
+| the window alone | 0.04; 0.09 to 0.16 | about 1; 6 to 19 | 2,093 | 6 | 337 |
+| **and voters at niceness −15** | 0.04; 0.11 at most | about 1.4; 1 to 6 | **0** | **0** | under 170 |
+
+So the queues were short, and our first guess was at best half of the story. etcd needed 15 to 23% of the core during an upload, and the voter's proxy 8%. The tunnel runs at niceness −10,
+the host took up to a quarter, and the rest was shared equally among the voter, the worker and the client. Each call that timed out then made a new TLS connection.
+The first job was verified after 528 s; it lost no quorum in its solve and parity, which came after the change. We ended the second after its upload.
+
+**Choice.** A voter sets its niceness, and that of its session if it leads one, since Linux may divide a core among sessions first. Making workers nicer would need no privilege, but they would then yield to every
+other program too. We did not run the niceness without the window on 256 machines, so we do not know that the window is needed at 10 Gbit/s. On narrower links it is.
+
+**What it costs.** In one sample, the worker and the client on a voter's machine each had 4% of the core. Each part still costs a read of etcd, which four voters confirm.
+
+**Question for the closing run.** Is `dam` of 250,000, sent by one site's 64 machines over these links, with pauses and a crash, verified with no lost quorum? There the three links out of that site are full
+for minutes, which they were not here, and the counts of parts, senders and workers are those of the full size. One machine has neither the 1.6 TB of disk nor the voters' load.
