@@ -14,9 +14,11 @@ from common import ROOT, TAKEN, Example, NewCluster
 import farsolve
 from farsolve_lab import Cluster, System, wait_until
 from farsolve_lab.command import Json, Running
+from farsolve_lab.holds import hold, release, release_all
 
 N = 1280
 SLOWLY = {"method": "low-rank", "panel_width": 16}  # each step waits for the links
+HELD_AT = 2  # the step at which a job waits for its fault
 DEFERRING = {"defer_parity_from_n": 0, "low_rank_from_n": 0}
 MINORITY = ["worker1", "worker4", "worker6"]
 pytestmark = pytest.mark.wan
@@ -45,6 +47,7 @@ def wipe_both_copies(cluster: Cluster, system: System) -> None:
     holders = holders_of_first_row(cluster, system)
     assert len(holders) == 2
     cluster.wipe(*holders)
+    release_all()
     cluster.restart(*holders)
 
 
@@ -84,6 +87,7 @@ def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
         submit: Callable[[Cluster, System, str], None]) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    hold("job", HELD_AT)
     with ThreadPoolExecutor() as thread:
         submitted = thread.submit(submit, cluster, system, "job")
         await_window(cluster, "job")
@@ -97,6 +101,7 @@ def test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost(
         new_cluster: NewCluster, example: Example, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    hold("job", HELD_AT)
     first_run = cluster.start("submit", system.a, system.b, id="job", **SLOWLY)
     await_window(cluster, "job")
     first_run.kill()
@@ -114,12 +119,14 @@ def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, exam
     cluster = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300})
     system, other = example("dam", N), example("random", N)
     for job_id in "solved", "lost":
+        hold(job_id, HELD_AT)
         client = cluster.start("submit", system.a, system.b, id=job_id, **SLOWLY)
         await_window(cluster, job_id)
         client.kill()
         if job_id == "solved":
             assert cluster.ask("cluster")["protection"]["unacknowledged_jobs"] == 1
             assert cluster.run("submit", other.a, other.b, id=job_id).code == TAKEN
+            release(job_id)
             cluster.finish(job_id, system)
             cluster.watch(job_id, lambda job: job["acknowledged"])
             system = example("bridge", N)
@@ -160,7 +167,7 @@ def staying(cluster: Cluster, system: System) -> list[Running]:
 def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_job_for_its_own(
         new_cluster: NewCluster, example: Example, start: Callable[[Cluster, System], list[Running]]) -> None:
     cluster, system = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300}), example("dam", N)
-    cluster.shape(rtt_ms=300)  # or its passes take a second in all, and a job that is solved keeps its id
+    hold("job", HELD_AT)
     clients = start(cluster, system)
     await_window(cluster, "job")
     cluster.watch("job", lambda job: job["step"] > 0)
@@ -168,7 +175,6 @@ def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_j
         client.process.send_signal(signal.SIGSTOP)
     try:
         wipe_both_copies(cluster, system)
-        cluster.shape(rtt_ms="25-40")
         job = cluster.watch("job", lambda job: job["state"] in ("uploading", "solved"))
         assert job["state"] == "uploading", "the job ended before the fault"
         cluster.solve(example("random", N), id="job")
@@ -188,23 +194,22 @@ def test_senders_that_stay_learn_that_a_job_was_acknowledged_with_other_rows(new
     assert [sender.wait().code for sender in senders] == [TAKEN, TAKEN]
 
 
-@pytest.mark.parametrize("stays", [True, False])
-def test_a_commit_does_not_take_the_rows_of_a_sender_that_has_gone(new_cluster: NewCluster, example: Example,
-                                                                   stays: bool) -> None:
+def test_a_commit_does_not_take_the_rows_of_a_sender_that_has_gone(new_cluster: NewCluster,
+                                                                   example: Example) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
-    gone = cluster.start("upload", example("bridge", N).a, id="job", n=N, share="1/2", stay=stays)
+    gone = cluster.start("upload", example("bridge", N).a, id="job", n=N, share="1/2", stay=True)
     cluster.watch("job", lambda job: job["fraction"] == 0.5)
-    gone.kill() if stays else gone.wait().checked()
+    gone.kill()
     first = cluster.start("upload", system.a, id="job", n=N, share="0/2", stay=True)
     wait_until(lambda: cluster.status("job")["fraction"] == 1, "all rows to arrive")
     refusal = cluster.request("POST", "/v1/jobs/job/assemble")
     assert f"rows {N // 2}-{N - 1} of A (counting from 0) have no sender" in str(refusal.json)
 
     late = cluster.start("upload", system.a, id="job", n=N, share="1/2", stay=True)
-    assert cluster.run("commit", "job", system.b).code == TAKEN
-    assert cluster.status("job")["state"] == "uploading"
-    first.kill()
-    late.kill()
+    cluster.ask("commit", "job", system.b)
+    first.wait().checked()
+    late.wait().checked()
+    cluster.finish("job", system)
 
 
 def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: NewCluster,
@@ -253,8 +258,6 @@ def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(new_clu
                                for each in ("command", "call")), "both commits to be put off")
         cluster.wipe(*cluster.voters())
         cluster.restart(*cluster.voters(), *holders)
-        wait_until(lambda: cluster.run("cluster", json=True).json.get("recovering"), "the workers to notice")
-        wait_until(lambda: cluster.run("recover").code == 0, "the recovery")
         command.wait().checked()
         assert call.result().status().acknowledged
 

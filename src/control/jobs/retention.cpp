@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
-#include "control/etcd/lineage.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/provisional.hpp"
 #include "core/runtime/fiber.hpp"
@@ -14,6 +13,12 @@ namespace {
 
 // Reads from the voters, as a hint or with their confirmation.
 using Look = std::function<Outcome(const std::vector<Read>&)>;
+
+// A committed job of data format 2 lists no upload.
+bool is_of_dropped_upload(const BucketName& bucket, const pb::Job& job) {
+  if (job.uploads().empty() && job.state() != pb::UPLOADING) return false;
+  return std::ranges::count(job.uploads(), bucket.upload, &pb::Upload::number) == 0;
+}
 
 // Of the parts of A that no matrix's record names.
 Retention of_upload(const pb::JobRecord& record, const Settings& settings) {
@@ -26,7 +31,9 @@ Retention of_upload(const pb::JobRecord& record, const Settings& settings) {
 Retention of_matrix(const std::string& bucket, const BucketName& name, const pb::JobRecord& record,
                     const Matrix& matrix, const Settings& settings) {
   const Retention sealed = tenure_of(matrix, settings, time_for_expiry_s()).retention;
-  const Retention unsealed = of_upload(record, settings);
+  const Retention unsealed = name.kind == "matrix" && is_of_dropped_upload(name, record.job())
+                                 ? Retention::drop
+                                 : of_upload(record, settings);
   // A manifest is small, and its parts are useless without it.
   if (name.kind == "manifest")
     return std::min(sealed, unsealed) == Retention::drop ? Retention::drop : Retention::keep;
@@ -41,18 +48,12 @@ Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& se
   return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
 }
 
-bool may_need_comparing(const pb::Job& job) {
-  if (job.state() == pb::DELETED || !job.assembled() || job.contested()) return false;
-  const double age_s = this_runtime().cluster_time_s() - job.timing().ended_at_s();
-  return (!job.compared() || awaits_acknowledgement(job)) && age_s < 2 * kTimeToCompareS;
-}
-
 Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Look& look,
                  const Settings& settings) {
   const pb::Job& job = record.job();
-  const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) && !awaits_more_room(job)
-                                                       : has_given_up_room(job);
-  if (bucket.kind == "rhs" && lacks_room && job.claim().starts_afresh()) return Retention::cache;
+  // Data format 2 had "declared" buckets, which nothing reads.
+  if ((bucket.kind == "rhs" && is_of_dropped_upload(bucket, job)) || bucket.kind == "declared")
+    return Retention::drop;
   const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch";
   if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return Retention::keep;
@@ -60,8 +61,6 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
     return Retention::keep;
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
-  if (bucket.kind == "declared")
-    return may_need_comparing(job) ? Retention::keep : beside_matrix(job, look, settings);
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
     return beside_matrix(job, look, settings);
@@ -73,36 +72,43 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
 }
 
 Retention judge(const std::string& bucket, const BucketName& name, const Look& look,
-                const std::string& lineage, const Settings& settings) {
+                const Settings& settings) {
   const bool is_matrix = name.kind == "matrix" || name.kind == "manifest";
-  std::vector<Read> reads{{KeyRange::only(kLineageKey)}, {KeyRange::only(kJobs.key(name.job_id))}};
+  std::vector<Read> reads{{KeyRange::only(kJobs.key(name.job_id))}};
   if (is_matrix)
     reads.insert(reads.end(), {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}});
   const Outcome seen = look(reads);
-  if (decode<pb::Lineage>(seen.single(0)).id() != lineage || awaits_recovery(seen.single(0)))
-    return Retention::keep;
-  const auto record = decode<pb::JobRecord>(seen.single(1));
+  const auto record = decode<pb::JobRecord>(seen.single(0));
   if (!is_matrix) return of_job(name, record, look, settings);
-  if (seen.single(2).value != kMatricesAgree)
+  if (seen.single(1).value != kMatricesAgree)
     throw Failure(error(Code::unavailable, "The records of the matrices are being restored."));
-  return of_matrix(bucket, name, record, matrix_in(seen.reads[3]), settings);
+  return of_matrix(bucket, name, record, matrix_in(seen.reads[2]), settings);
 }
 
 }  // namespace
 
-Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
-                               const Settings& settings, Retention confirm_from) {
+std::vector<std::string> input_buckets(const pb::Job& job) {
+  std::vector<std::string> buckets;
+  for (const auto kind : {"matrix", "rhs"}) {
+    if (job.uploads().empty()) buckets.push_back(bucket_name(kind, job.id()));
+    for (const pb::Upload& upload : job.uploads())
+      buckets.push_back(bucket_name(kind, job.id(), upload.number()));
+  }
+  return buckets;
+}
+
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,
+                               Retention confirm_from) {
   const auto name = parse_bucket_name(bucket);
   if (!name || name->kind == "record" || name->kind == "recovery") return Retention::keep;
-  if (lineage.empty()) return error(Code::unavailable, "This worker has not joined the cluster yet.");
   return capture([&] {
     // A hint is enough to keep something, but not to lose it.
     const Look peek = [&](const std::vector<Read>& reads) { return etcd.peek(reads).value(); };
     const Look confirm = [&](const std::vector<Read>& reads) {
       return etcd.commit({.reads = reads}).value();
     };
-    const Retention hint = judge(bucket, *name, peek, lineage, settings);
-    return hint < confirm_from ? hint : judge(bucket, *name, confirm, lineage, settings);
+    const Retention hint = judge(bucket, *name, peek, settings);
+    return hint < confirm_from ? hint : judge(bucket, *name, confirm, settings);
   });
 }
 

@@ -222,11 +222,12 @@ class SpecialFaults(OrdinaryFaults):
             time.sleep(15)
             for _ in range(6):
                 job, system = self.admin.fresh(), self._system("random:100:1", columns=0)
-                self.admin.ask("upload", job, system, "--example", "random", "--seed", 1, "--n", 100, via=via)
+                self.admin.ask("upload", job, system, "--example", "random", "--seed", 1, "--n", 100,
+                               "--run", "only", via=via)
                 self._signal((pids[name] for name in short), signal.SIGSTOP)
                 copies = [self.copy_disk(name, "etcd") for name in short]
                 self._signal((pids[name] for name in short), signal.SIGCONT)
-                entry = self.admin.ask("commit", job, system, via=via, timeout=10)
+                entry = self.admin.ask("commit", job, system, "--run", "only", via=via, timeout=10)
                 if entry["code"] == 0 and entry["t1"] - entry["t0"] < 0.95:
                     break
             self._signal((pids[name] for name in self.voters), signal.SIGKILL)
@@ -235,6 +236,7 @@ class SpecialFaults(OrdinaryFaults):
         self.strike("kill", self.nodes)
         self.put_back(copies)
         self.destroyed(short)
+        self.note["rebuilt"] = True
         self.lab.heal()
         self.restart([name for name in self.nodes if name not in late])
         time.sleep(20)
@@ -256,9 +258,6 @@ class SpecialFaults(OrdinaryFaults):
             self.restart(self.voters + empty)
             time.sleep(15)
             self.admin.ask("solve", job, self._system("plain:100:2"), pinned=0, timeout=20)
-        self.heal()
-        self.within(30, lambda: self.cluster().get("recovering"))
-        self.note["recovered"] = self.within(120, lambda: self.lab.run("recover", timeout=90).code == 0)
         self.settle()
 
     # Workers that come and go

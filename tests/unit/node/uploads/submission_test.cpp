@@ -9,11 +9,6 @@ class Submissions : public testing::TestWithParam<int> {
   // The voters are replaced by empty ones, and the job table is rebuilt from the store.
   void lose_the_voters() {
     cluster.etcd.rebuild();
-    ASSERT_TRUE(world::eventually([&] {
-      return cluster.formed() &&
-             cluster.once_at("b2", [](Worker& w) -> Result<bool> { return w.members().quorum().recovering; })
-                 .value();
-    }));
     const auto recovered = cluster.at("b2", [](Worker& worker) { return worker.records().recover(); });
     ASSERT_TRUE(recovered) << recovered.error().message;
   }
@@ -170,7 +165,9 @@ TEST(LoadCases, GetTheMatrixThatTheyNameWhateverRivalsNameMeanwhile) {
       };
       cluster.at("a1", [&](Worker& worker) { return worker.table().update(id, lapse); }).value();
       side_by_side(
-          [&] { EXPECT_EQ(cluster.commit("a1", load)->matrix().bucket(), bucket_name("matrix", "named")); },
+          [&] {
+            EXPECT_EQ(parse_bucket_name(cluster.commit("a1", load)->matrix().bucket())->job_id, "named");
+          },
           [&] {
             sleep_for(round / 5 * Seconds(0.01));
             side_by_side([&] { begin("other"); },
