@@ -33,6 +33,7 @@ The test in CI, one client with n = 4,500 at 40 Mbit/s, has a queue of 2.5 s wit
 | **and polling until a burst's last byte is acknowledged** | 38, 60, 164 | 236 | 186, 198, 265 | 236 |
 
 On a quiet machine, in four alternating runs of `bench/run solve -n 16000 --pin --mbit 10000`, the upload took 4.3 to 4.5 s without the window and 4.2 to 4.6 with it, and the solve 9.6 to 10.4 and 9.6 to 10.0.
+With 1% of the packets lost, an upload took 11.1 s without it and 9.0 with it, and with 10% lost, 17.8 and 20.0: one run each, on a busy machine.
 
 **Wrong guess.** We blamed the target for the slower bursts. But nobody looked at a burst's last acknowledgements until the next burst, so they seemed to have taken a second, and opened nothing.
 
