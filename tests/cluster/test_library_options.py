@@ -1,5 +1,6 @@
 """Options reach the job from Python and from C as they do from the command line."""
 
+import time
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +11,7 @@ import pytest
 from common import new_id
 
 import farsolve
-from farsolve_lab import Cluster, System
+from farsolve_lab import Cluster, System, wait_until
 
 pytestmark = pytest.mark.usefixtures("configured")
 
@@ -104,3 +105,31 @@ def test_a_job_gets_no_ending_of_another_input_than_its_own() -> None:
     for call in job.status, job.wait, job.result:
         with pytest.raises(farsolve.IdTaken):
             call()
+
+
+def submit_in_c(keep: str) -> farsolve.Job:
+    job = c.Job(job_id := new_id(), N, c.REAL)
+    job.set("keep", keep)
+    job.put(0, 0, A)
+    job.commit(B)
+    assert "kept_until_s" in job.get("matrix")
+    return farsolve.attach(job_id)
+
+
+@pytest.mark.parametrize("submit", [submit_in_c, lambda keep: farsolve.submit(A, B, keep=keep)])
+def test_a_matrix_is_kept_for_as_long_as_is_asked(submit: Any) -> None:
+    kept, freed = submit("30d"), submit("none")
+    matrix = kept.wait().matrix
+    assert matrix.stored and matrix.kept_until_s == pytest.approx(time.time() + 30 * 86400, abs=3600)
+    assert "stored until" in kept.report()
+    wait_until(lambda: not freed.status().matrix.stored, "the matrix to be freed")
+    assert np.allclose(A @ freed.result(), B)
+    kept.delete()
+
+
+@pytest.mark.parametrize("keep", ["7", "forever", 7, True])
+def test_a_bad_time_to_keep_is_refused_before_the_upload(keep: Any) -> None:
+    with pytest.raises(farsolve.InvalidInput, match="keep"):
+        farsolve.submit(A, B, id=(job_id := new_id()), keep=keep)
+    with pytest.raises(farsolve.NoSuchJob):
+        farsolve.attach(job_id)

@@ -6,13 +6,19 @@
 #include "client/rows/steady_rows.hpp"
 #include "client/upload/upload.hpp"
 #include "clients/c/calls/inputs.hpp"
+#include "core/api/keep.hpp"
 
 namespace farsolve::c_library {
 namespace {
 
 using client::Wanted;
 
-std::string text(const Json& request, const char* key) { return request.value(key, ""); }
+std::string text(const Json& request, const char* key) {
+  const Json given = request.value(key, Json());
+  if (given.is_null()) return "";
+  if (given.is_string()) return given;
+  throw Failure(error(Code::invalid, "{} must be a string, and not {}", key, client::encode(given)));
+}
 
 Seconds poll_interval(const Json& request) { return Seconds(request.value("watched", false) ? 0.25 : 2); }
 
@@ -53,6 +59,8 @@ Json submit(Call& call, const Json& given) {
   submission.scales = scales.get();
   if (const Json& stated = request.at("entry_error"); !stated.is_null())
     submission.entry_error = stated.get<double>();
+  submission.keep = text(request, "keep");
+  if (!submission.keep.empty()) parse_keep(submission.keep).value();
   submission.label = text(request, "label");
   submission.first_pass = [&] {
     client::read_through(*b, {0, b->rows()});

@@ -12,13 +12,13 @@ from .client import Client, attach, estimate, share_of_rows, solve, submit
 from .errors import (Error, IdTaken, Inaccurate, InvalidInput, JobCancelled, JobFailed, NoSuchJob, NotAllowed,
                      OverQuota, SingularMatrix, Timeout, Unavailable)
 from .job import Job
-from .status import Attempt, Recovery, Status
+from .status import Attempt, MatrixStatus, Recovery, Status
 
 __version__ = "0.1.0"
 
 __all__ = [
     "solve", "submit", "attach", "estimate", "share_of_rows",
-    "Client", "Job", "Status", "Attempt", "Recovery",
+    "Client", "Job", "Status", "Attempt", "Recovery", "MatrixStatus",
     "Error", "InvalidInput", "JobFailed", "SingularMatrix", "Inaccurate", "JobCancelled", "Unavailable",
     "Timeout", "IdTaken", "NoSuchJob", "NotAllowed", "OverQuota", "LinAlgError", "LinAlgWarning",
 ]

@@ -51,10 +51,10 @@ class Client:
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
               conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-              label: str = "", timeout: float | None = None) -> Array:
+              keep: str | None = None, label: str = "", timeout: float | None = None) -> Array:
         """As farsolve.solve."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
         with ExitStack() as open_files:
             system = _open_system(a, b, scales, open_files)
             if 0 in (shape := system["b"].shape or ()):
@@ -65,10 +65,10 @@ class Client:
     def submit(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
                conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-               label: str = "", timeout: float | None = None) -> Job:
+               keep: str | None = None, label: str = "", timeout: float | None = None) -> Job:
         """As farsolve.submit."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
         with ExitStack() as open_files:
             job = acknowledge(self._session, id, _open_system(a, b, scales, open_files), options, deadline)
         return job
@@ -119,10 +119,10 @@ class Client:
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
                scales: Numbers | None = None, entry_error: float | None = None, run: str | None = None,
-               label: str = "", timeout: float | None = None) -> Job:
+               keep: str | None = None, label: str = "", timeout: float | None = None) -> Job:
         """Adds b to the rows that were uploaded in `run`, and returns once the job is acknowledged."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
         options["run"] = run or self._own_runs.get(id, "")
         try:
             with ExitStack() as open_files:
@@ -171,7 +171,7 @@ class Client:
 def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
           precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
           conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-          label: str = "", timeout: float | None = None,
+          keep: str | None = None, label: str = "", timeout: float | None = None,
           progress: bool | None = None) -> Array:
     """Solves Ax = b on the cluster, and returns the verified x.
 
@@ -195,6 +195,9 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "aut
         Each unknown's typical size. State it if a refusal blames the units.
     entry_error : float, optional
         The relative error of the entries of a and b. By default it is that of their dtype.
+    keep : str, optional
+        For how long after the job's end its matrix stays stored, against your quota, such as "7d".
+        "none" frees it at once. By default it stays while there is room.
     label : str, optional
         Your own words for the job, shown wherever it is listed.
     timeout : float, optional
@@ -223,19 +226,19 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "aut
     with Client(progress=progress) as client:
         return client.solve(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
                             transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                            label=label, timeout=timeout)
+                            keep=keep, label=label, timeout=timeout)
 
 
 def submit(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
            precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
            conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-           label: str = "", timeout: float | None = None,
+           keep: str | None = None, label: str = "", timeout: float | None = None,
            progress: bool | None = None) -> Job:
     """Uploads as solve does, and returns once the job is acknowledged. From then on it cannot be lost."""
     with Client(progress=progress) as client:
         return client.submit(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
                              transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                             label=label, timeout=timeout)
+                             keep=keep, label=label, timeout=timeout)
 
 
 def attach(id: str, *, progress: bool | None = None) -> Job:

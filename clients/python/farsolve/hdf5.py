@@ -10,7 +10,8 @@ from typing import Any
 
 from .sources import File, PathLike, Sliced, Source
 
-NETCDF_MARKS = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned"}
+NETCDF_MARKS = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "valid_min",
+                "valid_max", "valid_range"}
 
 
 def is_dataset(given: object) -> bool:

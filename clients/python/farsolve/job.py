@@ -120,11 +120,11 @@ class Job:
     def submit(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
                conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-               label: str = "", timeout: float | None = None) -> Job:
+               keep: str | None = None, label: str = "", timeout: float | None = None) -> Job:
         """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again."""
         deadline = Deadline(timeout)
-        options = {**job_options(method, precision, panel_width, transpose, conjugate, entry_error, label),
-                   "matrix_of": self.id}
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
+        options["matrix_of"] = self.id
         with self._concerned():
             status = self._status(deadline)
         with ExitStack() as open_files:
@@ -137,12 +137,12 @@ class Job:
     def solve(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
               conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-              label: str = "", timeout: float | None = None) -> Array:
+              keep: str | None = None, label: str = "", timeout: float | None = None) -> Array:
         """submit, and then its result."""
         deadline = Deadline(timeout)
         job = self.submit(b, id=id, method=method, precision=precision, panel_width=panel_width,
                           transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                          label=label, timeout=timeout)
+                          keep=keep, label=label, timeout=timeout)
         return job.result(deadline.remaining_s())
 
     def _concerned(self) -> AbstractContextManager[None]:
@@ -182,7 +182,7 @@ class Job:
 
 
 def job_options(method: Method, precision: Precision, panel_width: int | None, transpose: bool,
-                conjugate: bool, entry_error: float | None, label: str) -> Json:
+                conjugate: bool, entry_error: float | None, keep: str | None, label: str) -> Json:
     """Checked here, since the service sees them only after the upload."""
     if precision not in ("auto", "fp64"):
         raise InvalidInput(f"precision is 'auto' or 'fp64', and not {precision!r}")
@@ -202,7 +202,7 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
     if entry_error is not None and not 0 <= entry_error < 1:
         raise InvalidInput(f"entry_error is relative: from 0 to under 1, such as 1e-6, and not {entry_error}")
     return {"method": method, "precision": precision, "panel_width": int(panel_width or 0),
-            "transpose": bool(transpose), "conjugate": bool(conjugate), "label": label,
+            "transpose": bool(transpose), "conjugate": bool(conjugate), "keep": keep, "label": label,
             "entry_error": None if entry_error is None else float(entry_error)}
 
 

@@ -1,5 +1,6 @@
 """What the service says of a job. docs/openapi.yaml describes each field."""
 
+import time
 from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeVar
 
@@ -47,6 +48,21 @@ class Recovery:
 
 
 @dataclass(frozen=True)
+class MatrixStatus:
+    """Whether the job's matrix is still stored, and until which Unix time, in Status.matrix."""
+
+    stored: bool = False
+    kept_until_s: float | None = None
+
+    def __str__(self) -> str:
+        if not self.stored:
+            return "not stored"
+        if self.kept_until_s is None:
+            return "stored while a job needs it"
+        return time.strftime("stored until %Y-%m-%d %H:%M UTC", time.gmtime(self.kept_until_s))
+
+
+@dataclass(frozen=True)
 class Status:
     """str() of it is the report. A measure that is not known yet is None."""
 
@@ -84,10 +100,12 @@ class Status:
     acknowledged: bool = True  # a large job may start before it is
     scales: bool = False  # whether they were stated
     entry_error: float | None = None  # that A's entries are taken to have
+    matrix: MatrixStatus = MatrixStatus()
 
     @staticmethod
     def of(document: Json) -> "Status":
         return _filled(Status, {**document, "document": document,
+                                "matrix": _filled(MatrixStatus, document["matrix"]),
                                 "attempts": [_filled(Attempt, each) for each in document["attempts"]],
                                 "recoveries": [_filled(Recovery, each) for each in document["recoveries"]]})
 
@@ -110,7 +128,7 @@ class Status:
         lines = [("label", self.label), ("reason", self.reason), ("WARNING", self.warning),
                  ("system", f"{equation}n = {self.n}, "
                             f"{self.rhs_count} right-hand side{'s' * (self.rhs_count != 1)}"),
-                 ("stored at", ", ".join(self.stored_at_sites))]
+                 ("stored at", ", ".join(self.stored_at_sites)), ("matrix", str(self.matrix))]
         if self.state == "uploading":
             lines.append(("progress", f"{int(100 * (self.fraction or 0))}% of A has arrived"))
         if self.state in ("running", "paused"):
