@@ -190,17 +190,11 @@ def test_what_the_caller_has_not_flushed_is_not_missed(scratch: Path, libver: st
         assert_is_of_model(solve_model(file), 2)
 
 
-def test_a_dataset_that_netcdf_has_packed_means_what_its_path_does(scratch: Path) -> None:
-    def outcome(a: Any) -> object:
-        try:
-            return farsolve.solve(a, B, id=job_id).tolist()
-        except farsolve.InvalidInput as refusal:
-            return str(refusal)
-
-    job_id = new_id()
-    with h5py.File(file := model(scratch / "model.h5", 1), "r+") as root:
-        root["K"].attrs["scale_factor"] = 0.5
-        assert outcome(root["K"]) == outcome(f"{file}:/K,order=C")
+@pytest.mark.parametrize("libver", [None, "latest"])
+def test_a_dataset_that_netcdf_has_packed_is_unpacked(scratch: Path, libver: str | None) -> None:
+    with h5py.File(model(scratch / "model.h5", 1, libver), "r+") as root:
+        root.attrs["_NCProperties"], root["K"].attrs["scale_factor"] = "version=2", 0.5
+        assert_is_of_model(farsolve.solve(root["K"], root["f"]), 2)
 
 
 def test_a_name_need_not_be_utf8(scratch: Path) -> None:

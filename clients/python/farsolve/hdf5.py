@@ -11,7 +11,7 @@ from typing import Any
 from .sources import File, PathLike, Sliced, Source
 
 NETCDF_MARKS = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "valid_min",
-                "valid_max", "valid_range"}
+                "valid_max", "valid_range", "_NCProperties", "_Netcdf4Dimid", "_Netcdf4Coordinates"}
 
 
 def is_dataset(given: object) -> bool:
@@ -50,7 +50,7 @@ def _is_octaves(file: Any) -> bool:
 def _is_plain(dataset: Any) -> bool:
     """Numbers, all of which were written to this file."""
     if (dataset.shape is None or dataset.dtype.kind not in "biufc" or dataset.is_virtual or dataset.external
-            or NETCDF_MARKS.intersection(dataset.attrs)):
+            or NETCDF_MARKS.intersection([*dataset.attrs, *dataset.file.attrs])):
         return False
     if dataset.file.mode != "r":
         dataset.flush()
@@ -95,6 +95,7 @@ def _on_disk(file: Any, open_files: ExitStack) -> str:
         return _path_of(file)
     path = os.path.join(open_files.enter_context(tempfile.TemporaryDirectory()), "copy.h5")
     with sys.modules["h5py"].File(path, "w") as copy:
+        copy.attrs.update(file.attrs)
         for name in file:
             file.copy(name, copy)
     return path

@@ -53,6 +53,7 @@ class MatrixStatus:
 
     stored: bool = False
     kept_until_s: float | None = None
+    pinned: bool = False  # by some job's `keep`
 
     def __str__(self) -> str:
         if not self.stored:
