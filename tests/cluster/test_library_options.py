@@ -102,9 +102,9 @@ def test_a_client_that_has_sent_two_versions_of_its_rows_can_begin_again() -> No
 def test_a_job_gets_no_ending_of_another_input_than_its_own() -> None:
     job = farsolve.submit(A, B)
     job.id = farsolve.submit(2 * A, B).id  # as if a recovery had given its id to other numbers
-    for call in job.status, job.wait, job.result:
+    for call in "status", "wait", "result":
         with pytest.raises(farsolve.IdTaken):
-            call()
+            getattr(job, call)()
 
 
 def submit_in_c(keep: str) -> farsolve.Job:
