@@ -12,7 +12,7 @@ namespace farsolve::control {
 // Those that hold the A and b that were sent under its id.
 std::vector<std::string> input_buckets(const pb::Job& job);
 
-// The store's policy, from the job table. `lineage` is Membership::lineage(). Waits in a fiber.
+// The store's policy, from the job table. `etcd` is Generations::believed(). Waits in a fiber.
 //
 //   rhs, snapshot      kept until the job ends, but a snapshot is a cache while the job's x lacks room
 //   matrix             as its record and its uses say; until the commit, as its upload's claim does
@@ -22,9 +22,9 @@ std::vector<std::string> input_buckets(const pb::Job& job);
 //   record             kept, since a deleted job's is its tombstone
 //
 // The matrix and rhs of an upload that its job no longer lists are dropped.
-// Everything is kept while a rebuilt etcd has not been reconciled with the store.
+// Fails, so that everything is kept, until this worker has joined a generation.
 // An answer that asks for more than `confirm_from` does is only a hint, which spares the voters a write.
-Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
-                               const Settings& settings, Retention confirm_from = Retention::keep_copies);
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const Settings& settings,
+                               Retention confirm_from = Retention::keep_copies);
 
 }  // namespace farsolve::control

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "farsolve/voter.pb.h"
+
+// Which of the founders' old databases a new cluster starts from. Workers take its keys only as hints.
+namespace farsolve::control {
+
+using Databases = std::map<int, pb::DatabaseFacts>;  // by voter
+
+// Those that can be read and are from the latest cluster.
+Databases candidates_among(const Databases& databases);
+
+// The freshest candidate that is sound. etcd has no checksums on its database, and damage in a seed would
+// be every voter's. So where databases differ at one revision, only those are sound that outnumber the rest,
+// and are more than a minority of all the configured voters.
+std::optional<int> choose_seed(const Databases& candidates, std::size_t voters);
+
+}  // namespace farsolve::control
