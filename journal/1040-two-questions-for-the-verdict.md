@@ -22,7 +22,8 @@ We computed three figures with an explicit inverse, in the user's units, as the 
 - **Chosen:** the worst case in the equilibrated norm, and for coarse entries in the user's norm too. For float64 in the user's norm, the standard deviation under independent errors of ε/4. It comes from one row of the inverse, so it is not a random sample.
   It decides only the refusal. A warning from it would be false for every patch test.
 
-The cheap normwise bound comes first, so a job that had no warning takes the passes that it took. With float32 that needed a higher level for the warning, or every job would have had one.
+The cheap normwise bound comes first, so a job that had no warning takes the passes that it took. At n = 4,000, before and after, low-rank and dense: `dam`, `bridge` and `helmholtz` 5 and 3, and `thin-walled` 6 and 4.
+With float32 that needed a higher level for the warning, or every job would have had one.
 
 ## What the check against 113 bits found
 
@@ -52,7 +53,7 @@ The price: a beam whose rollers lean by 1e-11 is solved, and was refused. Its nu
 
 ## Low-rank factors and 2⁵³
 
-They called a model free from a condition of 1.4e14. Now they need ‖S‖₁‖e‖₁/‖Se‖₁ ≥ 2⁵³, which true floating bodies reach in as few passes. A body with noise of 4e-14 reaches 4e15, and now costs a dense solve.
+They called a model free from a condition of 1.4e14. Now they need ‖S‖₁‖e‖₁/‖Se‖₁ ≥ 2⁵³, which `unsupported-balanced` of 10,000 reaches (5e16) in 10 passes, where it took 7. The full size was not tried. A body with noise of 4e-14 reaches 4e15, and now costs a dense solve.
 
 ## Where the scales are kept
 
