@@ -28,7 +28,8 @@ Roster earlier_roster(const Survey& survey) {
 bool is_stranger(const std::string& name, const Survey& survey, const Roster& earlier) {
   const pb::Standing& standing = survey.answers.at(name).standing();
   return !is_blank(standing) && ((earlier.contains(name) && earlier.at(name).given_up()) ||
-                                 !descends_from(survey.latest.root().line(), standing.joined()));
+                                 !descends_from(survey.latest.root().line(), standing.joined()) ||
+                                 is_later(standing, survey.latest));
 }
 
 // The earlier roster says who is a member, and etcd where each is now.
