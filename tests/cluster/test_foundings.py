@@ -7,7 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from common import NO_SUCH_JOB, TAKEN, UNAVAILABLE, WIDTH, Example, NewCluster
+from common import NO_SUCH_JOB, TAKEN, UNAVAILABLE, Example, NewCluster
 from voting import (cluster_id, copy_disks, database, etcd_status, etcdctl, has_sample, leader, member_ids,
                     overwrite, put_disks_back, replaced, under_load, wait_for_revisions)
 
@@ -69,7 +69,7 @@ def test_after_all_nodes_are_killed_a_job_resumes_from_its_checkpoint(new_cluste
     decisions = Decisions(cluster, example)
     decisions.make()
     with holds.held("job", 4):
-        cluster.submit(system, id="job", panel_width=WIDTH)
+        cluster.submit(system, id="job", panel_width=16)
         reached = cluster.watch("job", lambda job: job["checkpoint_step"] > 1)["checkpoint_step"]
         everybody = cluster.voters() + cluster.workers()
         cluster.kill(*everybody)
@@ -262,7 +262,7 @@ def test_every_job_outlives_the_loss_of_half_or_all_of_the_voters(new_cluster: N
     decisions, old = Decisions(cluster, example), cluster_id(cluster)
     decisions.make()
     with holds.held("unfinished", 2):
-        cluster.submit(unfinished, id="unfinished", panel_width=WIDTH)
+        cluster.submit(unfinished, id="unfinished", panel_width=16)
         cluster.wipe(*cluster.voters()[:lost])
         cluster.restart(*cluster.voters()[:lost], *cluster.workers())
         await_other_cluster(cluster, "voter8", old)

@@ -38,7 +38,7 @@ def test_without_a_quorum_jobs_pause_and_submissions_are_refused(new_cluster: Ne
     cluster = new_cluster()
     system, refused = example("random", 300, 1), example("random", 50)
     with holds.held("job", 2):
-        cluster.submit(system, id="job", panel_width=WIDTH)
+        cluster.submit(system, id="job", panel_width=16)
         cluster.cut("site3", "site4")
     waiting = cluster.start("wait", "job")
     assert cluster.watch("job", lambda job: job["state"] == "paused")["reason"]
@@ -64,7 +64,7 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
     cluster.solve(deleted, id="deleted")
     cluster.ask("delete", "deleted")
     with holds.held("unfinished", 2):
-        cluster.submit(unfinished, id="unfinished", panel_width=WIDTH)
+        cluster.submit(unfinished, id="unfinished", panel_width=16)
         cluster.submit(deleted, id="cancelled")
         cluster.ask("cancel", "cancelled")
         cluster.wipe(*cluster.voters())

@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from common import TAKEN, WIDTH, Example, NewCluster
+from common import TAKEN, Example, NewCluster
 from preloading import BUILT, preload
 from voting import (cluster_id, copy_disks, database, etcd_process, etcd_status, etcdctl, has_sample, leader,
                     member_ids, overwrite, put_disks_back, replaced, under_load, voting, wait_for_revisions)
@@ -42,7 +42,7 @@ def test_a_rolling_restart_stops_no_job_and_never_shrinks_the_quorum(new_cluster
         return before[voter] not in seats
 
     with under_load(cluster, example), holds.held("held", 2):
-        cluster.submit(system, id="held", panel_width=WIDTH)
+        cluster.submit(system, id="held", panel_width=16)
         cluster.watch("held", lambda job: job["step"] > 0)
         for voter, witness in zip(voters, voters[1:] + voters):
             before = member_ids(cluster)
