@@ -23,7 +23,7 @@ add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/comp
 set_source_files_properties(
   src/numeric/kernels/simd/avx2_kernels.cpp src/numeric/kernels/simd/avx512_kernels.cpp
   src/numeric/kernels/elimination.cpp src/numeric/kernels/complex_kernels.cpp
-  src/numeric/low_rank/compression/packing.cpp
+  src/numeric/low_rank/compression/packing.cpp src/numeric/refinement/doubled_products.cpp
   PROPERTIES COMPILE_OPTIONS -ffp-contract=off SKIP_PRECOMPILE_HEADERS ON)
 add_layer(src/examples FOLDERS . bem families USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.
@@ -39,7 +39,7 @@ if(ipsec_mb)
 endif()
 add_layer(src/net/pacing USES core)
 add_layer(src/net USES tls pacing)
-add_layer(src/store FOLDERS coding local remote repair . USES core)
+add_layer(src/store FOLDERS coding space local remote repair . USES core)
 add_layer(src/matrix USES numeric store)
 add_layer(src/control FOLDERS etcd voter membership matrices jobs accounts USES net PkgConfig::grpc)
 add_layer(src/scheduler USES lu control)
