@@ -61,7 +61,7 @@ std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile
     }
     if (is_hdf5(*file)) return open_hdf5(file, name, wanted, columns);
   }
-  return open_array(file, name, wanted).value();
+  return open_array(file, name, wanted, columns).value();
 }
 
 // A name that says nothing of a format may be that of anything, so only an earlier x is replaced.
@@ -119,9 +119,9 @@ Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wa
 }
 
 Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
-                                              Wanted wanted) {
+                                              Wanted wanted, Index columns) {
   return capture([&] {
-    if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted);
+    if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted, columns);
     const std::string start = start_of(*file);
     if (start.empty()) refuse(*file, "is empty, and so not a .npy file nor any other array");
     if (const Signature* known = signature_of(start); known && !known->advice.empty())
@@ -129,7 +129,7 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
     if (!name.dataset.empty())
       refuse(*file, "is not read as HDF5, .npz or a MAT-file, so it has no dataset '{}'", name.dataset);
     const auto text = start_of_text(*file);
-    if (text && !is_matrix_market(*text)) return open_table(*file, name, wanted);
+    if (text && !is_matrix_market(*text)) return open_table(*file, name, wanted, columns);
     if (name.is_table()) refuse(*file, "is no table of text; leave out delimiter=, decimal= and columns=");
     if (text) return open_matrix_market(*file, name, wanted);
     if (!start.starts_with(kNpyMagic)) {

@@ -16,7 +16,7 @@ namespace farsolve::client {
 Result<std::unique_ptr<RowSource>> open_array(const std::string& name, Wanted wanted, Index columns = 0);
 // The same for bytes that may be in memory, if they are not HDF5.
 Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
-                                              Wanted wanted);
+                                              Wanted wanted, Index columns = 0);
 
 // See NpyHeader. Files of other formats have none.
 std::string note_in(const std::string& name);

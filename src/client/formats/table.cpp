@@ -1,6 +1,8 @@
 #include "client/formats/table.hpp"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 
 #include "client/formats/cells.hpp"
 #include "client/formats/flat_array.hpp"
@@ -12,13 +14,54 @@ namespace {
 
 constexpr std::size_t kLongestLine = 16 * kMiB, kMostQuoted = 40, kNumbersAtOnce = 1 << 17;
 
-bool is_comment_or_blank(std::string_view line) {
-  const std::size_t first = line.find_first_not_of(" \t");
-  // A spreadsheet's errors begin as comments do.
-  const bool is_error = line.starts_with("#N/A") || line.starts_with("#DIV/0!") ||
-                        line.starts_with("#VALUE!") || line.starts_with("#REF!");
-  return line.find_first_not_of(" \t,;\"") == line.npos || (line.find_first_of("#%!") == first && !is_error);
+constexpr Index kFewestToTell = 3, kAmpleToTell = 1 << 21;  // that numbers are labels
+
+// Such as #N/A, #DIV/0!, #NAME? and #WERT!, which begin as comments do.
+bool begins_with_spreadsheet_error(std::string_view line) {
+  const std::size_t end = line.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ/0", 1);
+  return line.starts_with("#N/A") ||
+         (line.starts_with('#') && end > 1 && end < line.size() && (line[end] == '!' || line[end] == '?'));
 }
+
+bool is_comment_or_blank(std::string_view line) {
+  return line.find_first_not_of(" \t,;\"") == line.npos ||
+         (line.find_first_of("#%!") == line.find_first_not_of(" \t") && !begins_with_spreadsheet_error(line));
+}
+
+// 0, 1, 2 and so on, as pandas heads columns that have no names.
+bool are_positions(std::span<const std::string_view> cells) {
+  Index position = 0;
+  for (const std::string_view cell : cells) {
+    if (cell != std::to_string(position++)) return false;
+  }
+  return true;
+}
+
+// Whether the values of a column may be the numbers of its rows, however they are written.
+class Numbering {
+ public:
+  void add(const CellValue& value) {
+    is_whole_ &= value.real >= 0 && value.real == std::floor(value.real) && value.imaginary.value_or(0) == 0;
+    if (is_whole_ && std::ssize(numbers_) < kAmpleToTell) numbers_.push_back(value.real);
+  }
+  bool counts() const { return is_whole_ && is_count(numbers_); }
+  bool is_likely() const {
+    if (!is_whole_ || std::ssize(numbers_) < kFewestToTell) return false;
+    if (std::ranges::adjacent_find(numbers_, std::greater_equal()) == numbers_.end()) return true;
+    std::vector<double> sorted = numbers_;
+    std::ranges::sort(sorted);
+    return is_count(sorted);
+  }
+
+ private:
+  static bool is_count(const std::vector<double>& numbers) {
+    const auto skips = [](double one, double next) { return next != one + 1; };
+    return numbers.front() <= 1 && std::ranges::adjacent_find(numbers, skips) == numbers.end();
+  }
+
+  bool is_whole_ = true;
+  std::vector<double> numbers_;
+};
 
 // One way to read the file.
 class Reading {
@@ -39,13 +82,16 @@ class Reading {
         if (line.size() == kLongestLine) refuse(*file_, "has more than 16 MiB on line {}", line_);
       }
       if (!text.at_end()) text.take();
-      if (is_comment_or_blank(line)) continue;
+      const bool is_empty_cell = cols == 1 && line == "\"\"";
+      if (is_comment_or_blank(line) && !is_empty_cell) continue;
       split_into_cells(line, delimiter_.sign, cells);
+      // It would look like a row once columns= has left the index out.
+      const bool heads_an_index = cells.size() > 1 && cells[0].empty() && !text.at_end() &&
+                                  text.peek() != delimiter_.sign &&
+                                  are_positions(std::span(cells).subspan(1));
       keep_chosen(cells);
-      if (rows == 0 && is_heading(cells)) continue;
-      if (rows++ == 0)
-        cols = std::ssize(cells),
-        first_line = fmt::format("{:?} on line {}", line.substr(0, kMostQuoted), line_);
+      if (rows == 0 && (is_heading(cells) || heads_an_index)) continue;
+      if (rows++ == 0) begin_with(line, cells);
       parse(cells, row);
       take(row);
     }
@@ -65,17 +111,27 @@ class Reading {
     return fmt::format("delimiter={},decimal={}", delimiter_.word, decimal_.word);
   }
 
-  // A first column that may number the rows is never taken for a load case unasked. It is left out if it has
-  // no heading and counts, as in files from pandas and R.
-  Index columns_of_labels() const {
-    constexpr Index kFewestToTell = 3;
+  // A leading column that may number the rows is never taken for a load case unasked. It is left out if it
+  // has no heading and counts, as in files from pandas and R. If all columns are needed, none holds labels.
+  Index columns_of_labels(Index needed) const {
     if (columns_ || cols == 1) return 0;
-    if (first_counts_ && first_is_unnamed_) return 1;
-    if (!first_is_unnamed_ && !(first_counts_ && rows >= kFewestToTell)) return 0;
+    const Index labels = first_is_unnamed_ && leading_[0].counts();
+    if (cols - labels == 1 || cols - labels == needed) return labels;
+    if (!(first_is_unnamed_ && labels == 0) && !leading_[labels].is_likely()) return labels;
     refuse(*file_,
-           "has a first column that may only number its rows; add columns=2-{0} to its name to leave that "
-           "out, or columns=1-{0} to keep it",
-           cols);
+           "has a {0} column that may only number its rows; add columns={1}-{3} to its name to leave that "
+           "out, or columns={2}-{3} to keep it",
+           labels == 0 ? "first" : "second", labels + 2, labels + 1, cols);
+  }
+
+  // Where each line is a load case, no length shows that there is one too many or too few.
+  void check_first_line_is_certain() const {
+    if (heading_or_row_.cells != std::size_t(cols)) return;
+    refuse(
+        *file_,
+        "has numbers on line {} that may be a heading or a load case; put # before a heading, or else mend "
+        "the line, and put a heading of words above it",
+        heading_or_row_.line);
   }
 
   Index rows = 0, cols = 0;
@@ -87,6 +143,13 @@ class Reading {
     if (!columns_) return;
     cells.resize(std::min(std::ssize(cells), columns_->last));
     cells.erase(cells.begin(), cells.begin() + std::min(std::ssize(cells), columns_->first - 1));
+  }
+
+  void begin_with(std::string_view line, const std::vector<std::string_view>& cells) {
+    cols = std::ssize(cells);
+    first_line = fmt::format("{:?} on line {}", line.substr(0, kMostQuoted), line_);
+    if (doubtful_heading_.line == 0 && cols >= kFewestToTell && are_positions(cells))
+      heading_or_row_ = {line_, cells.size()};
   }
 
   // A row that is wrongly taken for a heading leaves too few for A. But if the last heading looks like a row
@@ -105,11 +168,12 @@ class Reading {
     doubtful_heading_ = {line_, std::ranges::any_of(cells, is_fraction) ? cells.size() : 0};
     numbers_ += doubtful_heading_.cells > 0;
     first_is_unnamed_ = !cells.empty() && cells[0].empty();
+    const auto is_number = [&](std::string_view cell) { return parse_cell(cell, decimal_.sign).has_value(); };
+    heading_or_row_ = {line_, std::ranges::any_of(cells, is_number) ? cells.size() : 0};
     return true;
   }
 
   void parse(const std::vector<std::string_view>& cells, std::vector<CellValue>& row) {
-    const double above = row.empty() ? -1 : row[0].real;
     row.clear();
     for (const std::string_view cell : cells) {
       if (cell.empty()) refuse(*file_, "has an empty cell on line {}; write 0 if that is meant", line_);
@@ -125,7 +189,7 @@ class Reading {
     if (const Index due = columns_ ? columns_->last - columns_->first + 1 : cols; std::ssize(row) != due)
       refuse(*file_, "has {} numbers on line {}, where {} are due; write 0 in an empty cell", row.size(),
              line_, due);
-    first_counts_ &= row[0].real > above && cells[0].find_first_not_of("0123456789") == cells[0].npos;
+    for (std::size_t k = 0; k < leading_.size() && k + 1 < row.size(); ++k) leading_[k].add(row[k]);
   }
 
   const ByteSource* file_;
@@ -136,8 +200,9 @@ class Reading {
   struct {
     Index line = 0;
     std::size_t cells = 0;
-  } doubtful_heading_;
-  bool first_is_unnamed_ = false, first_counts_ = true;  // of the columns
+  } doubtful_heading_, heading_or_row_;
+  bool first_is_unnamed_ = false;  // of the columns
+  std::array<Numbering, 2> leading_;
 };
 
 // It has read the file.
@@ -169,9 +234,14 @@ Reading only_reading(const ByteSource& file, const ArrayName& name) {
 
 }  // namespace
 
-std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& name, Wanted wanted) {
+std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& name, Wanted wanted,
+                                      Index columns) {
   const Reading table = only_reading(file, name);
-  const Index labels = table.columns_of_labels();
+  const Index labels = table.columns_of_labels(wanted != Wanted::matrix ? 0
+                                               : columns > 0            ? columns
+                                                                        : table.rows);
+  if (wanted == Wanted::rhs && labels == 0 && name.by_columns.value_or(table.rows == 1))
+    table.check_first_line_is_certain();
   const bool is_complex = table.is_complex;
   FlatArray array{Encoding::named(is_complex ? "complex128" : "float64").value(),
                   {table.rows, table.cols - labels}};

@@ -61,7 +61,7 @@ TEST(Tables, ACharacterThatIsCutBetweenTwoReadsIsJoined) {
 TEST(Tables, WhatHasTwoMeaningsIsRefusedUntilTheNameTells) {
   EXPECT_THAT(read("1,5\n2,25\n"), HasSubstr("several ways, beginning with \"1,5\" on line 1"));
   EXPECT_EQ(read("1,5\n2,25\n", "delimiter=semicolon,decimal=comma"), "1.5; 2.25");
-  EXPECT_EQ(read("1,5\n2,25\n0,0\n", "delimiter=comma,decimal=point"), "1 5; 2 25; 0 0");
+  EXPECT_EQ(read("1,5\n2,25\n1,0\n", "delimiter=comma,decimal=point"), "1 5; 2 25; 1 0");
   EXPECT_THAT(read("1.250\n-310\n"), HasSubstr("several ways"));
   EXPECT_THAT(read("1.250,25\n3.100,50\n"), HasSubstr("decimal=comma for 1 on a line"));
   EXPECT_EQ(read("1.250\n-310\n", "decimal=comma"), "1250; -310");
@@ -81,6 +81,30 @@ TEST(Tables, NoCellIsPassedOver) {
     EXPECT_THAT(read(text), HasSubstr("on line 2")) << text;
   for (const char* first : {"n/a", "", "about 3"})
     EXPECT_THAT(read("dead,wind\n"s + first + ",2.5\n3.5,4.5\n"), HasSubstr("on line 2")) << first;
+}
+
+TEST(Tables, TheNumbersOfRowsAreNeverALoadCase) {
+  for (const char* text : {"1.0e+00 0.5\n2.0e+00 2\n3.0e+00 3\n", "node,f\n101.0,0.5\n105.0,2\n106.0,3\n",
+                           "node,f\n3,0.5\n1,2\n2,3\n", ",0\n4,0.5\n9,2\n7,3\n"}) {
+    EXPECT_THAT(read(text), HasSubstr("columns=2-2")) << text;
+    EXPECT_EQ(read(text, "columns=2-2"), "0.5; 2; 3") << text;
+  }
+  EXPECT_THAT(read(",node,f\n0,101,0.5\n1,105,2\n2,106,3\n"), HasSubstr("columns=3-3"));
+}
+
+TEST(Tables, NumbersAreNotTakenForLabels) {
+  EXPECT_THAT(read(",Loads\n100,0.5\n200,2\n300,3\n"), HasSubstr("columns=1-2 to keep"));
+  EXPECT_EQ(read(",0\n,0.5\n", "columns=2"), "0; 0.5");
+  EXPECT_EQ(read("1 2 3\n4 5 6\n7 8 10\n", "order=C", Wanted::matrix), "1 2 3; 4 5 6; 7 8 10");
+}
+
+TEST(Tables, NoLineIsLostOrGainedWhereTheLengthOfBCannotShowIt) {
+  for (const char* first : {"1,NA,3", "0,1,2", "#NUM!,1.5,2.5", "#NAME?,1.5,2.5", "#WERT!,1.5,2.5"})
+    EXPECT_THAT(read(first + "\n0.5,1.5,2.5\n"s, "order=F"), HasSubstr("on line 1")) << first;
+  EXPECT_THAT(read("1,NA,3\n0.5,1.5,2.5\n"), HasSubstr("on line 1"));
+  EXPECT_THAT(read("0\n0.5\n\"\"\n2.5\n"), HasSubstr("on line 3"));  // pandas' heading, and its NaN
+  EXPECT_EQ(read("a,b,c\n0,1,2\n0.5,1.5,2.5\n", "order=F"), "0 0.5; 1 1.5; 2 2.5");
+  EXPECT_EQ(read(",0,1,2\n0,0.5,1.5,2.5\n"), "0.5; 1.5; 2.5");
 }
 
 TEST(MatrixMarket, HarmlessDialectsAreRead) {
