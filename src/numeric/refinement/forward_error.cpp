@@ -175,11 +175,17 @@ class Inquiry {
   double level_of_interest(Norm norm) const { return takes_typical(norm) ? kUndetermined : level_; }
 
   void ask_what_the_entries_can_do(Norm norm) {
+    if (coarsest(system_.entry_errors) == 0) return;
     std::vector<Doubt*> open;
     for (Doubt& doubt : doubts_) {
-      if (!(doubt.bound[norm] <= level_of_interest(norm))) open.push_back(&doubt);
+      if (!(doubt.bound[norm] <= level_of_interest(norm))) {
+        open.push_back(&doubt);
+      } else if (norm == kWeighted && !takes_typical(norm)) {
+        // The estimate is in this norm, so the bound stands in for what is not measured.
+        doubt.found->estimate = std::max(doubt.found->estimate, double(doubt.bound[norm]));
+      }
     }
-    if (open.empty() || coarsest(system_.entry_errors) == 0) return;
+    if (open.empty()) return;
     const Matrix<E> rows = most_sensitive_rows(open, norm);
     system_.compute([&] {
       for (Index k = 0; k < rows.cols; ++k) ask_for_change(*open[k], norm, rows.column(k));
