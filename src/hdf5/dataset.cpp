@@ -42,10 +42,12 @@ std::optional<Parts> complex_parts(hid_t type) {
   return std::nullopt;
 }
 
-bool has_narrow_floats(hid_t type) {
-  if (H5Tget_class(type) != H5T_COMPOUND) return H5Tget_class(type) == H5T_FLOAT && H5Tget_size(type) < 8;
-  return has_narrow_floats(Handle(H5Tget_member_type(type, 0))) ||
-         has_narrow_floats(Handle(H5Tget_member_type(type, 1)));
+template <class Float>
+bool has_floats_narrower_than(hid_t type) {
+  if (H5Tget_class(type) != H5T_COMPOUND)
+    return H5Tget_class(type) == H5T_FLOAT && H5Tget_size(type) < sizeof(Float);
+  return has_floats_narrower_than<Float>(Handle(H5Tget_member_type(type, 0))) ||
+         has_floats_narrower_than<Float>(Handle(H5Tget_member_type(type, 1)));
 }
 
 // Long integers stay so, for the client to check that float64 holds them.
@@ -136,10 +138,16 @@ Description describe(hid_t dataset, const std::string& name, bool by_columns) {
         "compound of r and i, or of real and imag",
         name);
   }
+  const Handle type(H5Dget_type(dataset));
+  if (has_floats_narrower_than<float>(type))
+    refuse(
+        "has '{}' in half precision, which has three digits at most; convert it to float32, and state "
+        "--entry-error",
+        name);
   Description description{
       .rank = std::ssize(size), .element = *element_of(dataset), .by_columns = by_columns};
   std::ranges::copy(size, description.size.begin());
-  description.is_float32 = has_narrow_floats(Handle(H5Dget_type(dataset)));
+  description.is_float32 = has_floats_narrower_than<double>(type);
   description.grain = grain_of(dataset, description, name);
   return description;
 }

@@ -58,7 +58,6 @@ FORMS: dict[str, Callable[[Array], Any]] = {
     "a field of packed records": lambda a: np.rec.fromarrays([a > 0, a])["f1"],
     "big-endian": lambda a: a.astype(">f8"),
     "float32": lambda a: a.astype(np.float32),
-    "float16": lambda a: a.astype(np.float16),
     "long double": lambda a: a.astype(np.longdouble),
     "int8": lambda a: a.astype(np.int8),
     "lists": lambda a: a.tolist(),

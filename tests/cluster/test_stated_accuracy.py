@@ -6,6 +6,7 @@ import h5py
 import numpy as np
 import pytest
 
+import farsolve
 from farsolve_lab import Cluster, System
 from farsolve_lab.system import Array
 
@@ -78,3 +79,27 @@ def test_single_precision_is_known_however_the_matrix_comes(
         cluster.ask("upload", scratch / "rows.npy", id=shared, n=N, first_row=first, run="r")
     assert cluster.ask("commit", shared, system.b, scales=scratch / "scales.npy",
                        run="r")["entry_error"] == SINGLE
+
+
+@pytest.mark.usefixtures("configured")
+def test_half_precision_never_passes_for_single(cluster: Cluster, system: System, scratch: Path) -> None:
+    half, b = np.load(system.a).astype("f2"), np.load(system.b)
+    with h5py.File(scratch / "A.h5", "w") as file:
+        file["real"], file["complex"] = half, np.rec.fromarrays([half, half], names="r,i")
+    for name in "real", "complex":
+        reply = cluster.run("submit", f"{scratch}/A.h5:{name},order=C", system.b)
+        assert reply.code == 2 and "--entry-error" in reply.stderr
+    for a in half, iter([half[:1].astype("f4"), half[1:]]):
+        with pytest.raises(farsolve.InvalidInput, match="entry_error"):
+            farsolve.solve(a, b)
+
+
+def test_the_estimate_covers_what_single_precision_does_to_x(cluster: Cluster, scratch: Path) -> None:
+    """Two rows are nearly alike, and the unknown that feels it has a small column."""
+    random = np.random.default_rng(3)
+    for gap in 5e-5, 1e-4, 2e-4:
+        a = np.eye(600) - random.uniform(0.9, 1, (600, 600)) / 700
+        a[1] = 0.7 * a[0] + gap * a[1]
+        system = System.of(scratch, a.astype("f4"), a.sum(axis=1))
+        job = cluster.ask("solve", system.a, system.b, output=system.x)
+        assert np.abs(np.load(system.x) - 1).max() <= job["forward_error_estimate"], gap

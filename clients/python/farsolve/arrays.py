@@ -17,12 +17,15 @@ COMPLEX = np.dtype("<c16")
 def travels_as(dtype: np.dtype[Any], name: str) -> np.dtype[Any]:
     if dtype.kind not in "biufc":
         raise InvalidInput(f"{name} must be a dense array of numbers, and its dtype is {dtype}")
+    if dtype.type is np.float16:
+        raise InvalidInput(f"{name} is float16, which has three digits; convert it to float32, and state "
+                           "entry_error=1e-3")
     return COMPLEX if dtype.kind == "c" else REAL
 
 
 def is_single(dtype: np.dtype[Any]) -> bool:
-    """Whether its numbers have been rounded to single precision, or further."""
-    return dtype.kind in "fc" and bool(np.finfo(dtype).bits <= 32)
+    """Whether its numbers have been rounded to single precision."""
+    return dtype.kind in "fc" and bool(np.finfo(dtype).bits == 32)
 
 
 def as_array(given: ArrayLike, name: str) -> Array:
