@@ -252,13 +252,16 @@ The numbers are names, and only roughly an order.
 - 1011 [A member lives as long as its process](1011-a-member-lives-as-long-as-its-process.md)
 - 1012 [The seed of a new cluster](1012-the-seed-of-a-new-cluster.md)
 - 1020 [One record for each matrix](1020-one-record-for-each-matrix.md)
+- 1021 [A ledger of disk room](1021-a-ledger-of-disk-room.md)
 - 1030 [Each run has an upload of its own](1030-each-run-has-an-upload-of-its-own.md)
 - 1040 [Two questions for the verdict](1040-two-questions-for-the-verdict.md)
+- 1050 [Python on the C library](1050-python-on-the-c-library.md)
 - 1060 [A name is given once](1060-a-name-is-given-once.md)
 - 1061 [Marks in place of the factors](1061-marks-in-place-of-factors.md)
 - 1062 [METIS without signals](1062-metis-without-signals.md)
 - 1063 [Files are read as they are meant, or refused](1063-files-are-read-as-meant-or-refused.md)
 - 1070 [Bulk traffic cost the cluster its quorum](1070-bulk-traffic-cost-the-quorum.md)
+- 1071 [etcd waited for its core](1071-etcd-waited-for-its-core.md)
 
 ## The review of 0cc5034, bug by bug
 
