@@ -12,9 +12,15 @@ foreach(suite ${suites})
   add_executable(${suite}_test ${sources})
   target_link_libraries(${suite}_test PRIVATE ${suite} examples world GTest::gmock GTest::gtest_main)
   use_precompiled_headers(${suite}_test)
-  foreach(shard RANGE 3)  # the longest suite takes minutes in one process
+  set(shards 4)
+  if(suite STREQUAL node)  # it takes as long as all the others together, many times over
+    set(shards 24)
+  endif()
+  math(EXPR last "${shards} - 1")
+  foreach(shard RANGE ${last})
     add_test(NAME ${suite}.${shard} COMMAND ${suite}_test --gtest_brief=1)
-    set_tests_properties(${suite}.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+    set_tests_properties(${suite}.${shard} PROPERTIES COST ${shards}
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${shard}")
   endforeach()
 endforeach()
 

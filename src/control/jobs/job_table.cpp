@@ -1,6 +1,7 @@
 #include "control/jobs/job_table.hpp"
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <set>
 
@@ -57,7 +58,13 @@ void apply_in_epoch(Draft& draft, const std::string& id, Epoch epoch, const JobT
     throw Failure(error(Code::invalid, "Only a new epoch changes a job's epoch."));
 }
 
-Epoch epoch_in(const Entry& counter) { return counter.value.empty() ? 0 : std::stoll(counter.value); }
+Epoch epoch_in(const Entry& counter) {
+  const std::string_view text = counter.value;
+  Epoch epoch = text.empty() ? 0 : -1;
+  const bool whole = std::from_chars(text.begin(), text.end(), epoch).ptr == text.end();
+  validate(whole && is_below(epoch, kLargestNumber), "the highest epoch is a number");
+  return epoch;
+}
 
 void take_allocation(pb::Job& job, const Allocation& allocation) {
   job.set_first_epoch(job.epoch());
