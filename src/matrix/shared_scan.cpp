@@ -16,7 +16,7 @@ Index parts_per_group(const Shape& shape, Bytes room) {
 }  // namespace
 
 // One group is read while each thread works on another.
-SharedScan::SharedScan(const StoredRows& rows, Index threads, Bytes memory)
+SharedScan::SharedScan(const Rows& rows, Index threads, Bytes memory)
     : rows_(rows),
       most_groups_(threads + 1),
       parts_per_group_(parts_per_group(rows.shape(), memory / kMemoryPerScan / most_groups_)) {}

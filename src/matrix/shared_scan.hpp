@@ -4,16 +4,16 @@
 #include <map>
 #include <memory>
 
-#include "matrix/stored_rows.hpp"
+#include "matrix/rows.hpp"
 
 namespace farsolve::matrix {
 
-// Products with the same stored rows, which come at any time. Each read of a part serves all that wait for
+// Products with the same rows, which come at any time. Each read of a part serves all that wait for
 // it.
 class SharedScan {
  public:
   // The parts of `rows` do not matter. It must outlive this.
-  SharedScan(const StoredRows& rows, Index threads, Bytes memory);
+  SharedScan(const Rows& rows, Index threads, Bytes memory);
 
   // By part: its rows of R·A·X, followed by those of R·|A|·|X|. All callers have one scaling. Waits in a
   // fiber, and throws Failure.
@@ -39,7 +39,7 @@ class SharedScan {
   template <numeric::Entry E>
   void work_on(const Group& group, const numeric::Scaling& scaling);
 
-  const StoredRows& rows_;
+  const Rows& rows_;
   const Index most_groups_, parts_per_group_;
   std::list<std::shared_ptr<Product>> products_;
   Index groups_ = 0;  // under way

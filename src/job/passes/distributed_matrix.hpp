@@ -2,7 +2,7 @@
 
 #include "job/group/worker_group.hpp"
 #include "job/passes/hedged_pass.hpp"
-#include "matrix/stored_rows.hpp"
+#include "matrix/rows.hpp"
 #include "numeric/stated_scaling.hpp"
 
 namespace farsolve::job {

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "core/api/parts.hpp"
-#include "core/validation.hpp"
+#include "matrix/sources/stored.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -32,23 +31,8 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
   std::vector<std::string> asked;
   for (const Member& worker : workers_to_ask(services.directory, exclusions)) asked.push_back(worker.name);
   std::vector<wire::StoredBlock> parts;
-  Buffer manifest;
-  std::vector<store::Holding> holdings;
-  side_by_side([&] { manifest = services.store.get_blob(job.matrix().manifest()).value(); },
-               [&] { holdings = services.store.inventory(job.matrix().bucket(), asked).value(); });
-  for (const Digest& digest : digests_in(manifest.view())) {
-    wire::StoredBlock& block = parts.emplace_back();
-    block.set_index(std::ssize(parts) - 1);
-    block.set_digest(digest);
-  }
-  const Index rows_per_part = job.matrix().rows_per_part();
-  validate(rows_per_part > 0 && std::ssize(parts) == ceil_div(job.n(), rows_per_part),
-           "the manifest lists the matrix's parts");
-  for (const store::Holding& holding : holdings) {
-    const Index part = holding.id.index;
-    if (is_below(part, std::ssize(parts)) && parts[part].digest() == holding.id.digest)
-      parts[part] = encode(holding);
-  }
+  for (const matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked))
+    parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
   return parts;
 }
 

@@ -48,7 +48,7 @@ Buffer merge_columns(Index n, const std::vector<Buffer>& encoded) {
 
 }  // namespace
 
-InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, matrix::StoredRows rows,
+InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, matrix::Rows rows,
                          const std::optional<numeric::Scaling>& scaling, Load load)
     : services_(services),
       peers_(peers),
@@ -111,8 +111,7 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
 
 Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
   validate(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
-  const matrix::StoredRows rows(services_.store, rows_.shape(), decode(request.parts()),
-                                services_.directory.self().threads);
+  const matrix::Rows rows = rows_.others(decode(request.parts()));
   Results results;
   const auto read = [&] {
     const Buffer shared = broadcast_.receive(request.shared(), payload);
@@ -131,8 +130,7 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::multiply(const matrix::StoredRows& rows, const Buffer& x_bytes,
-                                           Index stream) {
+InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes, Index stream) {
   validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
   if (x.cols > numeric::kFewColumns || stream != kCoordinatorsStream)
@@ -144,8 +142,7 @@ InputReader::Results InputReader::multiply(const matrix::StoredRows& rows, const
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::multiply_doubled(const matrix::StoredRows& rows,
-                                                   const Buffer& x_bytes) const {
+InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, const Buffer& x_bytes) const {
   validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
   Results results;
@@ -162,7 +159,7 @@ InputReader::Results InputReader::multiply_doubled(const matrix::StoredRows& row
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::find_neighbours(const matrix::StoredRows& rows,
+InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows,
                                                   const Buffer& encoded_balancing) const {
   using namespace numeric::low_rank;
   const numeric::Scaling balancing = decode_scaling(encoded_balancing.view(), rows.shape().n);
@@ -180,7 +177,7 @@ InputReader::Results InputReader::find_neighbours(const matrix::StoredRows& rows
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::measure_rows(const matrix::StoredRows& rows,
+InputReader::Results InputReader::measure_rows(const matrix::Rows& rows,
                                                const Buffer& encoded_scaling) const {
   const numeric::Scaling scaling = decode_scaling(encoded_scaling.view(), rows.shape().n);
   Results results;
@@ -212,12 +209,12 @@ With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& reques
   return found;
 }
 
-matrix::StoredRows InputReader::rows_with(const wire::PlacedParts& orphans) const {
+matrix::Rows InputReader::rows_with(const wire::PlacedParts& orphans) const {
   std::vector<matrix::Part> parts = rows_.parts();
   for (const auto& orphan : orphans.parts()) {
     if (std::ranges::count(orphan.readers(), peers_.self()) > 0) parts.push_back(decode(orphan.block()));
   }
-  return {services_.store, rows_.shape(), std::move(parts), services_.directory.self().threads};
+  return rows_.others(std::move(parts));
 }
 
 // Every branch has sums of the full length. They are fetched a few at a time and added at once, so that a

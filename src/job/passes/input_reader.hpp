@@ -33,10 +33,10 @@ class InputReader {
   using Load = std::function<With<wire::InputRead>(const wire::InputPass&, const Buffer& payload)>;
 
   // `scaling` must outlive it, and be set by a pass before the first product.
-  InputReader(const Services& services, Peers& peers, Epoch epoch, matrix::StoredRows rows,
+  InputReader(const Services& services, Peers& peers, Epoch epoch, matrix::Rows rows,
               const std::optional<numeric::Scaling>& scaling, Load load);
 
-  const matrix::StoredRows& rows() const { return rows_; }
+  const matrix::Rows& rows() const { return rows_; }
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
   Buffer release_sums(const wire::FetchSums& request);
   Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
@@ -45,17 +45,17 @@ class InputReader {
  private:
   using Results = std::map<Index, Buffer>;  // by part
   template <numeric::Entry E>
-  Results multiply(const matrix::StoredRows& rows, const Buffer& x_bytes, Index stream);
+  Results multiply(const matrix::Rows& rows, const Buffer& x_bytes, Index stream);
   template <numeric::Entry E>
-  Results multiply_doubled(const matrix::StoredRows& rows, const Buffer& x_bytes) const;
+  Results multiply_doubled(const matrix::Rows& rows, const Buffer& x_bytes) const;
   template <numeric::Entry E>
-  Results find_neighbours(const matrix::StoredRows& rows, const Buffer& encoded_balancing) const;
+  Results find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing) const;
   template <numeric::Entry E>
-  Results measure_rows(const matrix::StoredRows& rows, const Buffer& encoded_scaling) const;
+  Results measure_rows(const matrix::Rows& rows, const Buffer& encoded_scaling) const;
   With<wire::InputRead> measure_columns(const wire::InputPass& request, const Buffer& encoded_scaling) const;
   template <numeric::Entry E>
   wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
-  matrix::StoredRows rows_with(const wire::PlacedParts& orphans) const;
+  matrix::Rows rows_with(const wire::PlacedParts& orphans) const;
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
                                 const Buffer& payload);
   With<wire::InputRead> combine(wire::InputPass::Task task,
@@ -64,7 +64,7 @@ class InputReader {
   const Services& services_;
   Peers& peers_;
   const Epoch epoch_;
-  const matrix::StoredRows rows_;
+  const matrix::Rows rows_;
   const std::optional<numeric::Scaling>& scaling_;
   const Load load_;
   Broadcast broadcast_{peers_};

@@ -9,7 +9,7 @@
 #include "farsolve/solve.pb.h"
 #include "lu/dense/layout/placement.hpp"
 #include "lu/dense/layout/tile.hpp"
-#include "matrix/stored_rows.hpp"
+#include "matrix/rows.hpp"
 #include "numeric/scaling.hpp"
 #include "store/store.hpp"
 

@@ -1,5 +1,6 @@
 #include "job/coordinator/low_rank/analyse.hpp"
 
+#include "matrix/sources/stored.hpp"
 #include "numeric/low_rank/compression/sample.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 
@@ -29,7 +30,7 @@ std::vector<Buffer> equilibrate_twice(DistributedMatrix& matrix) {
 
 bool looks_compressible(const Services& services, const Input& input, const matrix::Shape& shape) {
   const std::vector<matrix::Part> parts = input.sample(ceil_div(kSampleRows, shape.rows_per_part));
-  const matrix::StoredRows rows(services.store, shape, parts, std::ssize(parts));
+  const matrix::Rows rows(matrix::stored_source(services.store, shape), parts, std::ssize(parts));
   std::vector<Buffer> pieces(parts.size());
   rows.for_each_part(
       [&](const matrix::Part& part) { pieces[part.index - parts[0].index] = rows.read(part); });

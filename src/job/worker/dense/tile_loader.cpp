@@ -37,8 +37,8 @@ std::map<Index, std::vector<Order>> orders_by_group(const wire::InputPass& reque
 
 }  // namespace
 
-TileLoader::TileLoader(const Services& services, Peers& peers, const matrix::StoredRows& rows,
-                       Factors& factors, const wire::Prepare& plan)
+TileLoader::TileLoader(const Services& services, Peers& peers, const matrix::Rows& rows, Factors& factors,
+                       const wire::Prepare& plan)
     : services_(services),
       peers_(peers),
       rows_(rows),

@@ -8,7 +8,7 @@ namespace farsolve::job {
 // Fills the dense method's tiles: it scales the rows that this worker reads, and deals them to their holders.
 class TileLoader {
  public:
-  TileLoader(const Services& services, Peers& peers, const matrix::StoredRows& rows, Factors& factors,
+  TileLoader(const Services& services, Peers& peers, const matrix::Rows& rows, Factors& factors,
              const wire::Prepare& plan);
 
   // See InputReader::Load.
@@ -22,7 +22,7 @@ class TileLoader {
 
   const Services& services_;
   Peers& peers_;
-  const matrix::StoredRows& rows_;
+  const matrix::Rows& rows_;
   Factors& factors_;
   const lu::Layout& layout_;
   const wire::Prepare& plan_;

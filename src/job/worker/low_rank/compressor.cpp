@@ -24,7 +24,7 @@ void check(const wire::SkeletonRows& rows, const Tiling& tiling) {
 
 }  // namespace
 
-Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::StoredRows& rows,
+Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::Rows& rows,
                        Factors& factors)
     : services_(services), peers_(peers), epoch_(epoch), rows_(rows), factors_(factors) {}
 

@@ -10,8 +10,7 @@ namespace farsolve::job::low_rank {
 // If it sent only sketches, it reads its parts once more, for the rows that are in a skeleton.
 class Compressor {
  public:
-  Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::StoredRows& rows,
-             Factors& factors);
+  Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::Rows& rows, Factors& factors);
 
   // By the rows' largest entries, and by their sums.
   Buffer equilibrate() const;
@@ -49,7 +48,7 @@ class Compressor {
   const Services& services_;
   Peers& peers_;
   const Epoch epoch_;
-  const matrix::StoredRows& rows_;
+  const matrix::Rows& rows_;
   Factors& factors_;
   std::vector<Bytes> row_sizes_;          // by strip, once the gathering has begun
   std::map<Index, Skeletons> skeletons_;  // by strip

@@ -1,5 +1,7 @@
 #include "job/worker/session/epoch_session.hpp"
 
+#include "matrix/sources/stored.hpp"
+
 namespace farsolve::job {
 namespace {
 
@@ -16,7 +18,8 @@ EpochSession::EpochSession(const Services& services, JobLog log, Peers peers, He
       peers_(std::move(peers)),
       factors_(factors),
       input_(services, peers_, epoch(),
-             {services.store, std::move(shape), std::move(parts), services.directory.self().threads},
+             {matrix::stored_source(services.store, std::move(shape)), std::move(parts),
+              services.directory.self().threads},
              factors.scaling,
              [this](const auto& request, const Buffer& payload) { return load(request, payload); }) {}
 

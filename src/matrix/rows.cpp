@@ -1,4 +1,4 @@
-#include "matrix/stored_rows.hpp"
+#include "matrix/rows.hpp"
 
 #include "core/api/parts.hpp"
 #include "core/validation.hpp"
@@ -11,25 +11,25 @@ constexpr Index kRowsPerTile = 4;  // of the product's kernel
 
 }  // namespace
 
-StoredRows::StoredRows(store::Store& store, Shape shape, std::vector<Part> parts, Index threads)
-    : store_(store), shape_(std::move(shape)), parts_(std::move(parts)), threads_(threads) {
+Rows::Rows(std::shared_ptr<const Source> source, std::vector<Part> parts, Index threads)
+    : source_(std::move(source)), shape_(source_->shape()), parts_(std::move(parts)), threads_(threads) {
   validate(is_below(shape_.n - 1, kMaxOrder) && shape_.rows_per_part > 0, "a matrix has rows");
   for (const Part& part : parts_) validate(is_below(part.index, shape_.parts()), "a part is in the matrix");
 }
 
-void StoredRows::for_each_part(const std::function<void(const Part&)>& visit) const {
+void Rows::for_each_part(const std::function<void(const Part&)>& visit) const {
   for_each_index(std::ssize(parts_), threads_ + 2, [&](Index i) { visit(parts_[i]); }).value();
 }
 
-Buffer StoredRows::read(const Part& part) const {
-  const Buffer bytes = store_.get(id_of(part), part.holders).value();
+Buffer Rows::read(const Part& part) const {
+  const Buffer bytes = source_->read(part);
   validate(bytes.size() == shape_.rows_in(part.index) * shape_.row_size(), "a stored part has all its rows");
   return bytes;
 }
 
 // With few columns, the time goes on moving the rows, so they are used while the cache has them.
 template <numeric::Entry E>
-Buffer StoredRows::multiply(const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) const {
+Buffer Rows::multiply(const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) const {
   const Index rows = shape_.rows_in(part.index);
   const Buffer product = Buffer::allocate(rows * x.cols * kSumBytes<E>);
   const numeric::ProductViews<E> sums = sums_in<E>(product, rows);
@@ -43,13 +43,13 @@ Buffer StoredRows::multiply(const Part& part, const numeric::Scaling& scaling, n
                               sums.signed_sum.row_range(first, end), sums.absolute_sum.row_range(first, end));
   };
   const Bytes stride = row_bytes * round_up(ceil_div(kCachedBytes, row_bytes), kRowsPerTile);
-  store_.scan(id_of(part), part.holders, stride, multiply_stretch).value();
+  source_->scan(part, stride, multiply_stretch);
   validate(end == rows, "every row is multiplied");
   return product;
 }
 
 #define INSTANTIATE(E) \
-  template Buffer StoredRows::multiply<E>(const Part&, const numeric::Scaling&, numeric::In<E>) const;
+  template Buffer Rows::multiply<E>(const Part&, const numeric::Scaling&, numeric::In<E>) const;
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

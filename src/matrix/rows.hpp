@@ -1,34 +1,14 @@
 #pragma once
 
 #include <functional>
-#include <string>
+#include <memory>
 #include <vector>
 
-#include "core/api/dtype.hpp"
+#include "core/runtime/fiber.hpp"
+#include "matrix/sources/source.hpp"
 #include "numeric/refinement/products.hpp"
-#include "store/store.hpp"
 
-// A stored matrix. It knows no job and no epoch.
 namespace farsolve::matrix {
-
-// How a matrix lies in the store: block p of the bucket is part p, which is a run of whole rows.
-struct Shape {
-  std::string bucket;
-  Index n = 0;
-  Index rows_per_part = 1;
-  Dtype dtype = pb::FLOAT64;
-
-  Index parts() const { return ceil_div(n, rows_per_part); }
-  Index first_row(Index part) const { return std::min(n, part * rows_per_part); }
-  Index rows_in(Index part) const { return first_row(part + 1) - first_row(part); }
-  Bytes row_size() const { return n * entry_bytes(dtype); }
-};
-
-struct Part {
-  Index index = 0;
-  Digest digest;
-  std::vector<std::string> holders;  // of whole copies
-};
 
 // A part's product, as it is sent: its rows of R·A·X, followed by those of R·|A|·|X|.
 template <numeric::Entry E>
@@ -44,9 +24,11 @@ numeric::ProductViews<E> sums_in(const Buffer& product, Index rows) {
 
 // Some parts of a matrix: usually those that one worker reads from its own disk. Calls wait in a fiber, and
 // throw Failure.
-class StoredRows {
+class Rows {
  public:
-  StoredRows(store::Store& store, Shape shape, std::vector<Part> parts, Index threads);
+  Rows(std::shared_ptr<const Source> source, std::vector<Part> parts, Index threads);
+  // Of the same matrix.
+  Rows others(std::vector<Part> parts) const { return {source_, std::move(parts), threads_}; }
 
   const Shape& shape() const { return shape_; }
   const std::vector<Part>& parts() const { return parts_; }
@@ -63,10 +45,8 @@ class StoredRows {
   Buffer multiply(const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) const;
 
  private:
-  store::BlockId id_of(const Part& part) const { return {shape_.bucket, part.index, part.digest}; }
-
-  store::Store& store_;
-  const Shape shape_;
+  const std::shared_ptr<const Source> source_;
+  const Shape& shape_;  // the source's
   const std::vector<Part> parts_;
   const Index threads_;
 };

@@ -1,0 +1,50 @@
+#include "matrix/sources/stored.hpp"
+
+#include "core/api/parts.hpp"
+#include "core/validation.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+class StoredSource final : public Source {
+ public:
+  StoredSource(store::Store& store, Shape shape) : store_(store), shape_(std::move(shape)) {}
+
+  const Shape& shape() const override { return shape_; }
+  Buffer read(const Part& part) const override { return store_.get(id_of(part), part.holders).value(); }
+  void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
+    store_.scan(id_of(part), part.holders, stride, scanner).value();
+  }
+
+ private:
+  store::BlockId id_of(const Part& part) const { return {shape_.bucket, part.index, part.digest}; }
+
+  store::Store& store_;
+  const Shape shape_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Source> stored_source(store::Store& store, Shape shape) {
+  return std::make_shared<StoredSource>(store, std::move(shape));
+}
+
+std::vector<Part> locate_stored(store::Store& store, const pb::StoredMatrix& matrix, Index n,
+                                const std::vector<std::string>& workers) {
+  Buffer manifest;
+  std::vector<store::Holding> holdings;
+  side_by_side([&] { manifest = store.get_blob(matrix.manifest()).value(); },
+               [&] { holdings = store.inventory(matrix.bucket(), workers).value(); });
+  std::vector<Part> parts;
+  for (const Digest& digest : digests_in(manifest.view())) parts.push_back({std::ssize(parts), digest, {}});
+  validate(matrix.rows_per_part() > 0 && std::ssize(parts) == ceil_div(n, matrix.rows_per_part()),
+           "the manifest lists the matrix's parts");
+  for (const store::Holding& holding : holdings) {
+    const Index part = holding.id.index;
+    if (is_below(part, std::ssize(parts)) && parts[part].digest == holding.id.digest)
+      parts[part].holders = holding.holders;
+  }
+  return parts;
+}
+
+}  // namespace farsolve::matrix
