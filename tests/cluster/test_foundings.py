@@ -2,6 +2,8 @@
 
 import os
 import re
+import shutil
+import subprocess
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -12,6 +14,7 @@ from voting import (cluster_id, copy_disks, database, etcd_status, etcdctl, has_
                     overwrite, put_disks_back, replaced, under_load, wait_for_revisions)
 
 import farsolve
+from farsolve_audit.soak.disks import own_mounts
 from farsolve_lab import Cluster, holds, wait_until
 from farsolve_lab.command import Running
 
@@ -129,6 +132,42 @@ def test_the_two_voters_of_a_single_site_keep_their_database_through_each_restar
         for voter in cluster.voters():
             await_other_cluster(cluster, voter, old)
             assert has_sample(cluster, voter, b"all-is-sound")
+
+
+@pytest.mark.parametrize("ballast_mb", [0, 70])
+def test_voters_come_back_on_full_disks(new_cluster: NewCluster, example: Example, ballast_mb: int) -> None:
+    """With the ballast, the database is too large to be copied."""
+    def trial() -> None:
+        try:
+            own_mounts()
+        except (OSError, subprocess.CalledProcessError):
+            pytest.skip("small disks need the privilege to mount")
+        cluster = new_cluster(sites=2, workers=2)
+        cluster.kill(*cluster.voters())
+        disks = [node.data_dir for node in cluster.nodes("voter")[1:]]
+        for disk in disks:
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=250m", "none", disk], check=True)
+        cluster.restart(*cluster.voters())
+        decisions = Decisions(cluster, example)
+        decisions.make()
+        etcdctl(cluster, "voter1", "put", "sample", "all-is-sound")
+        voter = cluster.node("voter1")
+        for key in range(ballast_mb):
+            subprocess.run(cluster.inside(voter.site, voter.etcdctl("put", f"ballast{key}")),
+                           input=b"x" * 10**6, check=True)
+
+        cluster.kill(*cluster.voters(), *cluster.workers())
+        for disk in disks:
+            Path(disk, "filler").write_bytes(bytes(max(0, shutil.disk_usage(disk).free - 10**7)))
+        cluster.restart(*cluster.voters(), *cluster.workers())
+        decisions.check()
+        assert has_sample(cluster, "voter1", b"all-is-sound") == (ballast_mb == 0)
+        before = member_ids(cluster)
+        cluster.restart("voter2")
+        assert replaced(cluster, before) == {"voter2"}
+
+    with ThreadPoolExecutor(1) as thread_with_mounts:
+        thread_with_mounts.submit(trial).result()
 
 
 def test_foundings_that_are_cut_short_lose_no_database(new_cluster: NewCluster) -> None:

@@ -86,6 +86,7 @@ void EtcdHost::run(const Start& start) {
 EtcdLaunch EtcdHost::prepare(const Start& start) {
   files_.clear_member_folder();
   files_.clear_scratch();
+  files_.make_room(start.charter.seed().size());
   EtcdLaunch launch{.self = voters_.self(),
                     .folder = files_.member_folder(),
                     .run_folder = files_.run_folder(),

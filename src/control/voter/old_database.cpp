@@ -43,6 +43,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
     files.clear_scratch();
     const Status replayed = capture([&] {
       const auto tail = files.tail_of_old_log();
+      files.make_room();
       if (tail.empty()) return;
       const std::filesystem::path copy = etcd_.emplace(loop, files, self, own).folder / kEtcdDatabase;
       for (const pb::etcd::Txn& request : tail) etcd_->run(request);
@@ -53,6 +54,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
     etcd_.reset();
     files.clear_scratch();
     const Status opened = capture([&] {
+      files.make_room();
       facts_ = files.facts_of_old_database();
       if (facts_.size() == 0) return;
       etcd_.emplace(loop, files, self, own);

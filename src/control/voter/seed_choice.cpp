@@ -44,4 +44,11 @@ std::optional<int> choose_seed(const Databases& candidates, std::size_t voters) 
   return std::ranges::max_element(sound, {}, freshness)->first;
 }
 
+bool have_room(const Databases& founders, std::int64_t size, std::size_t voters) {
+  const auto has_room = [&](const auto& each) {
+    return !each.second.has_largest_seed() || each.second.largest_seed() >= size;
+  };
+  return 2 * std::size_t(std::ranges::count_if(founders, has_room)) > voters;
+}
+
 }  // namespace farsolve::control

@@ -18,4 +18,7 @@ Databases candidates_among(const Databases& databases);
 // and are more than a minority of all the configured voters.
 std::optional<int> choose_seed(const Databases& candidates, std::size_t voters);
 
+// Whether a majority of the voters could start from a seed of that size, for all that is known.
+bool have_room(const Databases& founders, std::int64_t size, std::size_t voters);
+
 }  // namespace farsolve::control

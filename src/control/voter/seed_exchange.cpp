@@ -56,10 +56,10 @@ void SeedExchange::complete(pb::Charter& charter) {
   for (const auto& [voter, facts] : databases)
     charter.set_number(std::max(charter.number(), facts.charter().number() + 1));
 
-  databases = candidates_among(databases);
+  const Databases founders = std::exchange(databases, candidates_among(databases));
   examine(databases);
   const auto chosen = choose_seed(candidates_among(databases), voters_.all.size());
-  if (!chosen) return;
+  if (!chosen || !have_room(founders, databases[*chosen].size(), voters_.all.size())) return;
   charter.mutable_seed()->set_voter(*chosen);
   charter.mutable_seed()->set_size(databases[*chosen].size());
   charter.mutable_seed()->set_checksum(databases[*chosen].checksum());

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 const fs::path kMember = "etcd", kOld = "old-etcd", kScratch = "scratch", kDamaged = "damaged-etcd";
 const fs::path kCharter = "charter";
 constexpr Index kDamagedFoldersKept = 3;
+constexpr Bytes kNewLog = 2 * 64'000'000;  // etcd allocates two files at its start
 
 void rearrange(const std::function<void()>& body) {
   try {
@@ -57,6 +58,23 @@ void VoterFiles::clear_member_folder() const {
     }
     remove_all(member);
   });
+}
+
+// A seed is on the disk twice: as it was fetched, and as it was restored.
+Bytes VoterFiles::largest_seed() { return (disk_.space().free - kNewLog) / 2; }
+
+void VoterFiles::make_room(Bytes seed) {
+  for (const fs::path& old : {kOld / kEtcdLog, kOld}) {
+    if (largest_seed() >= std::max(seed, size_of_old_database())) return;
+    spdlog::warn("This voter's disk is short of room, so it keeps no {}", old.string());
+    disk_.remove(old).value();
+  }
+}
+
+Bytes VoterFiles::size_of_old_database() const {
+  std::error_code missing;
+  const auto size = file_size(old_database(), missing);
+  return missing ? 0 : Bytes(size);
 }
 
 void VoterFiles::set_damaged_member_aside() const {
@@ -103,8 +121,8 @@ pb::DatabaseFacts VoterFiles::facts_of_old_database() {
   pb::DatabaseFacts facts;
   const auto charter = load_sealed(disk_, kOld / kCharter);
   if (charter && !parse_bounded(charter.value(), *facts.mutable_charter())) facts.clear_charter();
-  std::error_code missing;
-  if (const auto size = file_size(old_database(), missing); !missing) facts.set_size(Bytes(size));
+  facts.set_size(size_of_old_database());
+  facts.set_largest_seed(largest_seed());
   facts.set_checksum(checksum_of_pieces(facts.size(), std::bind_front(&VoterFiles::read_old_database, this)));
   return facts;
 }

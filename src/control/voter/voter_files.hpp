@@ -27,6 +27,10 @@ class VoterFiles {
 
   // While no member runs: makes room for the next, and keeps the best database. Never waits.
   void clear_member_folder() const;
+  // While no etcd runs. A new member matters more than old files: so where the disk lacks room for one with
+  // that seed, or with the old database's size, the old log goes, and then the old database.
+  void make_room(Bytes seed = 0);
+  Bytes largest_seed();
   void set_damaged_member_aside() const;
   void note_vote(const pb::Charter& charter);
   // Returns the file.
@@ -43,6 +47,8 @@ class VoterFiles {
   void drop_old_database();
 
  private:
+  Bytes size_of_old_database() const;
+
   const std::filesystem::path root_;
   FolderDisk disk_;
 };
