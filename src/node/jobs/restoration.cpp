@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "node/jobs/shape.hpp"
@@ -74,15 +75,26 @@ class Restorer {
         jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
     inheritance_.etcd.commit({.erasures = {control::KeyRange::only(control::kMatricesAgreeKey)}}).value();
     table_.begin_generation(control::number_of(inheritance_.generation)).value();
+    // A job gets its readers with its first write, since the next founding may ask table_is_later_than().
+    for (pb::Job& job : jobs_) {
+      if (set_readers_.contains(job.id())) set_readers_.at(job.id())(job).value();
+    }
     table_.restore_all(std::move(jobs_)).value();
-    for_each_index(std::ssize(amendments_), kWidth, [&](Index i) {
-      table_.update(amendments_[i].first, amendments_[i].second).value();
-    }).value();
+    amend({set_readers_.begin(), set_readers_.end()});
+    amend(amendments_);
     for (const auto& [id, item] : items_) outcome_.items.push_back(item);
     return std::move(outcome_);
   }
 
  private:
+  using Amendments = std::vector<std::pair<std::string, control::JobTable::Change>>;
+
+  void amend(const Amendments& amendments) {
+    for_each_index(std::ssize(amendments), kWidth, [&](Index i) {
+      table_.update(amendments[i].first, amendments[i].second).value();
+    }).value();
+  }
+
   bool counts(const StoredRecord& record) const {
     return inheritance_.counts(record.stamp.generation(), item_of(record));
   }
@@ -113,7 +125,7 @@ class Restorer {
     const auto shares = std::ranges::stable_partition(records, std::not_fn(is_of_shares));
     const pb::Job* job =
         shares.begin() == records.begin() ? listed : settle({records.begin(), shares.begin()}, listed);
-    if (job && !shares.empty()) settle_shares(shares, *job);
+    if (job && !shares.empty()) settle_shares(shares, *job, listed);
   }
 
   // The records that count form one chain, of which the last is kept. Only imports, and data formats 1 and 2,
@@ -134,6 +146,13 @@ class Restorer {
       if (!continues(kept->job, record.job))
         continues(record.job, kept->job) ? void(kept = &record) : overruled.push_back(record.job);
       is_contested |= record.job.contested() && record.job.input_digest() == kept->job.input_digest();
+    }
+    // If its writer stopped halfway, a covered fault can take it. Then the earlier ones must still count.
+    const Index tolerance = kept->block.tolerance;
+    for (const StoredRecord& record : records) {
+      if (tolerance < std::min(inheritance_.most_lost, record.block.tolerance) &&
+          continues(kept->job, record.job))
+        outcome_.items.push_back(item_of(record));
     }
     const std::string& id = kept->job.id();
     if (is_contested)
@@ -163,16 +182,33 @@ class Restorer {
     return listed && continues(*listed, job) ? listed : &record.job;
   }
 
-  void settle_shares(std::span<const StoredRecord> records, const pb::Job& job) {
+  // The latest record decides, but a share that the table has ended since stays ended: on full disks that may
+  // not be on record for long.
+  void settle_shares(std::span<const StoredRecord> records, const pb::Job& job, const pb::Job* listed) {
     const StoredRecord& latest = *std::ranges::max_element(
         records, {}, [](const StoredRecord& record) { return record.stamp.revision(); });
     if (job.state() == pb::DELETED || latest.job.timing().created_at_s() != job.timing().created_at_s())
       return;
     outcome_.items.push_back(item_of(latest));
-    if (std::ranges::equal(job.shared_with(), latest.job.shared_with())) return;
-    amendments_.emplace_back(job.id(), [readers = latest.job.shared_with()](pb::Job& stored) {
+    auto readers = latest.job.shared_with();
+    const auto is_unlisted = [&](const std::string& reader) {
+      return listed && std::ranges::count(listed->shared_with(), reader) == 0;
+    };
+    if (std::ranges::any_of(readers, is_unlisted) && table_is_later_than(latest))
+      readers.erase(std::remove_if(readers.begin(), readers.end(), is_unlisted), readers.end());
+    if (std::ranges::equal(job.shared_with(), readers)) return;
+    set_readers_[job.id()] = [readers](pb::Job& stored) {
       return *stored.mutable_shared_with() = readers, Status();
-    });
+    };
+  }
+
+  // A record of an earlier generation was entered when the table's own was founded.
+  bool table_is_later_than(const StoredRecord& shares) {
+    const control::Fence then{.ballot = shares.stamp.generation()}, own{.ballot = inheritance_.generation};
+    if (then.ballot != control::last_of(inheritance_.line)) return true;
+    const control::Read job{control::KeyRange::only(control::kJobs.key(shares.job.id()))};
+    return own.raw(inheritance_.etcd.commit({.reads = {job}})->single(0).modified) >
+           then.raw(control::Revision(shares.stamp.revision()));
   }
 
   store::Store& store_;
@@ -181,7 +217,8 @@ class Restorer {
   std::map<std::string, pb::Job> listed_;
   std::map<std::string, std::uint64_t> items_;  // by id
   std::vector<pb::Job> jobs_;                   // to be entered
-  std::vector<std::pair<std::string, control::JobTable::Change>> amendments_;
+  std::map<std::string, control::JobTable::Change> set_readers_;
+  Amendments amendments_;
   Restoration outcome_;
 };
 

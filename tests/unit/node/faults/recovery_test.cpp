@@ -1042,6 +1042,52 @@ TEST_P(RewoundVoters, DoNotReviveAShare) {
   });
 }
 
+TEST_P(RewoundVoters, DoNotReviveAShareThatWasEndedOnFullDisks) {
+  cluster.run([&] {
+    solve();
+    const auto share = [&](const std::string& reader, bool shared) {
+      return cluster.once_at("a1", [&](Worker& w) { return w.jobs().share("job", reader, shared); });
+    };
+    for (const char* reader : {"ann", "bob"}) share(reader, true).value();
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().total); });
+    for (int pages = 0; share("carl", pages % 2 == 0); ++pages) ASSERT_LT(pages, 100);
+    for (const char* reader : {"bob", "carl"})
+      EXPECT_THAT(share(reader, false).error().message, HasSubstr("the change is made"));
+    for (int i = 0; i < 2; ++i) {
+      cluster.etcd.roll_back(cluster.etcd.snapshot());
+      sleep_for(kUntilAllIsQuiet);
+      EXPECT_THAT(listed()->shared_with(), ElementsAre("ann"));
+    }
+  });
+}
+
+TEST_P(RewoundVoters, DoNotFreeAnIdWithTheFewDisksThatHadItsLastRecord) {
+  cluster.settings.founding_workers = 5;
+  cluster.run([&] {
+    solve();
+    pb::Job tombstone;
+    tombstone.set_id("job"), tombstone.set_input_digest(listed()->input_digest());
+    tombstone.set_state(pb::DELETED), tombstone.set_recorded_state(pb::DELETED);
+    const auto write_halfway = [&](Worker& worker) {
+      const std::string bytes = record_bytes(tombstone, worker.members().generation());
+      store::BlockId block = record_on_file(tombstone).value();
+      block.digest = sha256(bytes);
+      worker.store().put(block, Buffer::copy_of(bytes), {}, {}, store::Redundancy::two_copies).value();
+      const auto blocks = worker.store().inventory(block.bucket).value();
+      return Result(std::ranges::find(blocks, block, &store::Holding::id)->holders);
+    };
+    const Names holders = cluster.at("a1", write_halfway).value();
+    ASSERT_EQ(holders.size(), 2);
+    cluster.etcd.rebuild();
+    ASSERT_EQ(listed()->state(), pb::DELETED);
+    each(holders, &world::Node::wipe);
+    each(holders, &world::Node::restart);
+    lose_the_voters();
+    const auto job = listed();
+    EXPECT_TRUE(job) << job.error().message;
+  });
+}
+
 TEST_P(RewoundVoters, KeepSharesAndDrainsThatTheyNeverKnew) {
   cluster.run([&] {
     solve();
