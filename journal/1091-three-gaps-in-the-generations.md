@@ -4,8 +4,8 @@ An independent check read the code against its invariants. Each of these has a t
 
 ## Voters needed free room to come back
 
-A new member allocates 128 MB of log, and the old member's was kept until the new one had voted. On a nearly full disk etcd died at each start, for ever. A voter that resumed from its disk had needed no new log.
-A worker on the same file system leaves 256 MiB, so full workers and a database of about 100 MB would have been enough.
+A new member allocates 128 MB of log, and the old member's was kept until the new one had voted. On a nearly full disk etcd died at each start. A voter that resumed from its disk had needed no new log.
+A worker on the same file system leaves 256 MiB, so by calculation full workers and a database of about 100 MB would have been enough.
 
 Now the old log, and then the old database, give way to a new member. Each founder also says how large a seed it has room for, and a seed that no majority can take is not chosen.
 Without that, one voter with room would offer its database at every founding, and the others would fail to restore it. A file that reserves the room was not built: it would have to grow with the database.
@@ -25,6 +25,6 @@ The model has one write-once slot, so it could not show this. Now the root also 
 
 ## What held
 
-40 faults on two local clusters, of four sites and of two, under the clients of [1090](1090-real-power-cuts.md): kills of every node, also several in one founding; a minority down, wiped or rolled back, alone and with
+37 faults on two local clusters, of four sites and of two, under the clients of [1090](1090-real-power-cuts.md): kills of every node, also several in one founding; a minority down, wiped or rolled back, alone and with
 all voters wiped or rolled back; rolling restarts; and two `recover --without` at once, one through a worker that was then frozen, followed by two imports at once. None of 760 acknowledged steps was lost or undone.
 A `recover` that meets a rival can end with exit 3, and has to be repeated.
