@@ -1,5 +1,6 @@
 #include "lab/inventory.hpp"
 
+#include <arpa/inet.h>
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
@@ -31,6 +32,15 @@ toml::table parse(const std::filesystem::path& file) {
   }
 }
 
+bool is_host(const std::string& text) {
+  const auto fits_a_name = [](unsigned char c) {
+    return std::isalnum(c) || c == '.' || c == '-' || c == '_';
+  };
+  in6_addr address;
+  return (!text.empty() && std::ranges::all_of(text, fits_a_name)) ||
+         ::inet_pton(AF_INET6, text.c_str(), &address) == 1;
+}
+
 Inventory read_inventory(const std::filesystem::path& file) {
   const toml::table document = parse(file);
   const toml::table* sites = document["sites"].as_table();
@@ -44,6 +54,11 @@ Inventory read_inventory(const std::filesystem::path& file) {
       reject(file, fmt::format("give site {} a list of one or more hosts", site.str()));
     }
     for (const toml::node& host : *hosts) {
+      if (!is_host(host.ref<std::string>())) {
+        reject(file,
+               fmt::format("'{}' in site {} is not a host; give a name or an IP address, without a port",
+                           host.ref<std::string>(), site.str()));
+      }
       inventory.hosts_by_site[std::string(site.str())].push_back(host.ref<std::string>());
     }
   }
