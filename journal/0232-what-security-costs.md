@@ -1,6 +1,6 @@
 # What security costs
 
-The figures are in [results-earlier.md](../docs/results-earlier.md#security-on-and-off). The aim was at most 10%.
+The figures are in [1140](1140-cases-that-were-not-timed-again.md#security-on-and-off). The aim was at most 10%.
 
 **Three rounds disagreed.** The solve cost nothing in the first, 23 to 24% in the second, and 10% in the third. During the second, the workers' own rehearsals measured anything from 64 to 88 Gflop/s,
 with security on or off. That makes the host a suspect, but every FP64 run with security was slower than every one without, so we do not discard it.

@@ -35,6 +35,6 @@ It lives in a library context of its own, where gRPC cannot pick it up. etcd's p
 
 **Its price** is those last two rows, a library of 13 MB, and 200 lines of ours between two cryptographic libraries. We did not find out why a handshake costs more.
 
-**What failed.** We assumed that the quiet machines of the [comparison](../docs/results-earlier.md#security-on-and-off) had AVX-512, and did not look first. They had none, so round 4 ran OpenSSL's cipher, and
+**What failed.** We assumed that the quiet machines of the [comparison](1140-cases-that-were-not-timed-again.md#security-on-and-off) had AVX-512, and did not look first. They had none, so round 4 ran OpenSSL's cipher, and
 `transport_bench` there gave 1.46 to 1.51 CPU-s per GB without the library and 1.43 to 1.57 with it. By medians, security cost 11 to 13% of the upload, 13% of `dam` and 3% of FP64. Single pairs of
 solves ranged from 1 to 18%, so three runs cannot tell 7% from 13%. The aim stays missed on such processors. They do have vector AES, of half the width, so a library that uses that is the next thing to measure.

@@ -4,7 +4,7 @@
 each with "earlier" and "older" runs among the newest. A reader could not tell what the system does now.
 
 **Choice.** One commit, one idle machine, one sitting, and one page: [the results](../docs/results.md). What they replace is in [0350](0350-earlier-timings.md).
-Cases that did not fit in the 41 minutes have [a page of their own](../docs/results-earlier.md), which says so. We chose many cases once over a few cases
+Cases that did not fit in the 41 minutes have [a page of their own](1140-cases-that-were-not-timed-again.md), which says so. We chose many cases once over a few cases
 three times, except beside HPL. So a verdict within a tenth of its limit is not safe either way. `bench/run --write` now records the commit.
 
 **What moved.**

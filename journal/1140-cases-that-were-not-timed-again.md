@@ -1,6 +1,6 @@
 # Cases that were not timed again
 
-[The results](results.md) are of the finished system. This page has the newest figures for the cases that were not repeated there. **They are of older
+[The results](../docs/results.md) are of the finished system. This page has the newest figures for the cases that were not repeated there. **They are of older
 commits, and all but the first section predate security.** That section has the only alternating runs with security on and off.
 Each is of 16 pinned workers in four sites 25 to 40 ms apart, on a virtual machine with 32 EPYC cores unless it
 says otherwise. numpy checked every answer. Times are in seconds, and WAN is the solve's bytes on the links, divided by the matrix's.
@@ -32,10 +32,10 @@ Seconds, in alternating runs, with one matrix of each kind. Each round had a fre
 Round 4 took two machines, one for each matrix. On both, the first large upload was slow, and it was one with security off.
 
 **Security costs about 10% here, and often a little more: the aim of at most 10% is missed.** A profile finds 5.5 s of encryption and copying on each worker's one core, in 63 s.
-It does not explain round 2, in which the cores' own speed wandered by a quarter ([journal 0232](../journal/0232-what-security-costs.md)).
+It does not explain round 2, in which the cores' own speed wandered by a quarter ([journal 0232](0232-what-security-costs.md)).
 
 Since 0904932, processors with AVX-512 and vector AES get a faster cipher. **Round 4's machines had no AVX-512, so the table does not show it.** On a busy Xeon it took 37% off the
-processor time of cryptography in a job. What that saves of a job's time has not been measured on a quiet machine ([journal 0233](../journal/0233-a-faster-cipher.md)).
+processor time of cryptography in a job. What that saves of a job's time has not been measured on a quiet machine ([journal 0233](0233-a-faster-cipher.md)).
 
 ## 1, 2 and 10 Gbit/s a pair, n = 32,000
 
@@ -83,7 +83,7 @@ At 1a4cea8, on a Xeon, with `--set max_lost_work_s=20 --disturb cut-site --at 0.
 the matrix. The cut at 25% took the coordinator with it; the job resumed from step 15, lost 6.7 s, passed its old step after 16.6 s and
 ended after 82.3 s. The run with the cut at 90% was stopped from outside before it ended, and gave no figures.
 
-A crash at 25% and 50% was never timed with this budget. A wipe at 50% and a late cut have only [older runs](../journal/0350-earlier-timings.md#older-runs).
+A crash at 25% and 50% was never timed with this budget. A wipe at 50% and a late cut have only [older runs](0350-earlier-timings.md#older-runs).
 
 ## Little memory
 
@@ -120,7 +120,7 @@ bench/run solve -n 32000 --precision fp64 --pin --load-cases 1000     # commit c
 ```
 
 They were solved correctly in 96.9 s, of which 94.6 went to refinement. With the later solves they still took about 100 s
-([journal 0303](../journal/0303-many-right-hand-sides.md)).
+([journal 0303](0303-many-right-hand-sides.md)).
 
 ## Growth
 
@@ -134,5 +134,5 @@ bench/run solve -n 16000 -d 64 --precision fp64     # and so on
 | n = 32,000 | not measured | 603 (755 in the run at c12959c) | 601 |
 
 This is the largest entry of U for the equilibrated matrix, whose own entries are at most 2; `dam` at n = 32,000 has
-8.1. The [journal's plot](../journal/0021-growth.png) has the table's values, halved. The runs with d = 64 and 1,024
+8.1. The [journal's plot](0021-growth.png) has the table's values, halved. The runs with d = 64 and 1,024
 were made at b5c42c1, unpinned on a busy machine, so their times are not given.
