@@ -123,10 +123,14 @@ GROWTH = """
 import sys, farsolve, h5py, numpy
 def blocks():
     return (numpy.eye(50, 8000, first) for first in range(0, 8000, 50))
+def raw():
+    with open(sys.argv[1] + ".bin", "wb") as numbers:
+        numbers.writelines(blocks())
+    return numbers.name + ":dtype=float64,order=C"
 def peak_mib():
     return int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) // 1024
 file = h5py.File(sys.argv[1], "w")
-dataset = file.create_dataset("A", (8000, 8000), float)
+dataset = file.create_dataset("A", (8000, 8000), float, chunks=eval(sys.argv[3]))
 for index, block in enumerate(blocks()):
     dataset[50 * index:50 * index + 50] = block
 before = peak_mib()
@@ -137,7 +141,10 @@ print(peak_mib() - before)
 
 def test_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(sites=3, workers=3)
-    for a in "blocks", "dataset", "sys.argv[1] + ':order=C'":
-        growth = run(sys.executable, "-c", GROWTH, scratch / "A.h5", a, FARSOLVE_CONFIG=str(cluster.config))
-        print(a, growth.stdout)
-        assert int(growth.stdout) < 256 + 2 * 64, a
+    path = "sys.argv[1] + ':order=C'"
+    for a, chunks in [("blocks", None), ("dataset", None), ("raw()", None), (path, None),
+                      (path, (50, 8000))]:
+        growth = run(sys.executable, "-c", GROWTH, scratch / "A.h5", a, chunks,
+                     FARSOLVE_CONFIG=str(cluster.config))
+        print(a, chunks, growth.stdout)
+        assert int(growth.stdout) < 256 + 2 * 64, (a, chunks)

@@ -23,10 +23,11 @@ constexpr Index kMostReaders = 4;
 Index whole_grains(Index most, Index grain) { return std::max<Index>(1, most / grain) * grain; }
 
 template <class Entry>
-void transpose(const Window& window, const double* by_columns, double* by_rows) {
-  numeric::transpose<Entry>(
-      {reinterpret_cast<const Entry*>(by_columns), window.rows, window.cols, window.rows},
-      {reinterpret_cast<Entry*>(by_rows), window.cols, window.rows, window.cols});
+Buffer by_rows(const Window& window, const Buffer& by_columns) {
+  const Buffer turned = Buffer::allocate(by_columns.size());
+  numeric::transpose<Entry>({by_columns.as<const Entry>().data(), window.rows, window.cols, window.rows},
+                            {turned.as<Entry>().data(), window.cols, window.rows, window.cols});
+  return turned;
 }
 
 // A few rows may be a little of every column, or of many compressed chunks. So rows are fetched a band at a
@@ -97,16 +98,14 @@ class Bands {
     const Index readers = std::clamp<Index>(kWindowsAtOnce / (rows * width_ * entry_), 1, kMostReaders);
     in_parallel(ceil_div(layout_.cols, width_), readers, [&](Index i) {
       const Window window{first_row, rows, i * width_, std::min(width_, layout_.cols - i * width_)};
-      thread_local std::vector<double> stored, turned;
-      stored.resize(rows * window.cols * numbers_per_entry(layout_.dtype));
-      array_.read(window, stored);
+      // Each band has new threads, and malloc would keep a window in the heap of every one.
+      Buffer numbers = Buffer::allocate(rows * window.cols * entry_);
+      array_.read(window, numbers.as<double>());
       if (layout_.by_columns) {
-        turned.resize(stored.size());
-        (layout_.dtype == pb::FLOAT64 ? transpose<double> : transpose<std::complex<double>>)(window,
-                                                                                             stored.data(),
-                                                                                             turned.data());
+        numbers = layout_.dtype == pb::FLOAT64 ? by_rows<double>(window, numbers)
+                                               : by_rows<std::complex<double>>(window, numbers);
       }
-      band->windows.write(rows * window.first_col * entry_, bytes_of(layout_.by_columns ? turned : stored));
+      band->windows.write(rows * window.first_col * entry_, numbers.view());
     });
     return band;
   }

@@ -1,9 +1,9 @@
 #include "client/rows/row_source.hpp"
 
 #include <algorithm>
-#include <vector>
 
 #include "client/rows/parallel.hpp"
+#include "core/buffer.hpp"
 
 namespace farsolve::client {
 
@@ -15,10 +15,10 @@ void scan_rows(const RowSource& source, RowRange range,
   const Index threads = std::min(readers, threads_within_memory(height * row_size));
   in_parallel(ceil_div(range.end - range.first, height), threads, [&](Index i) {
     const Index first_row = range.first + i * height;
-    thread_local std::vector<double> rows;
-    rows.resize(std::min(height, range.end - first_row) * source.numbers_per_row());
-    source.read(first_row, rows);
-    visit(first_row, rows);
+    // Not from malloc, which would keep it in each thread's heap when the scan is over.
+    const Buffer rows = Buffer::allocate(std::min(height, range.end - first_row) * row_size);
+    source.read(first_row, rows.as<double>());
+    visit(first_row, rows.as<const double>());
   });
 }
 
