@@ -312,10 +312,6 @@ def test_a_commit_after_a_refused_upload_is_a_repetition_only_if_the_numbers_are
             path, body = ((f"pieces?run=r&n={N}", hashlib.sha256(piece).digest() + piece) if first_row
                           else (f"matrix/0?run=r&n={N}&sha256={hashlib.sha256(part).hexdigest()}", part))
             assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}", body).status == 409
-            digest = hashlib.sha256(hashlib.sha256(part).digest()).hexdigest()
-            sent: dict[str, object] = ({"piece_headers": [body[:88].hex()]} if first_row
-                                       else {"parts": [0], "sha256": digest})
-            cluster.request("POST", f"/v1/jobs/{job_id}/compare", {"run": "r", "n": N, **sent})
         else:
             with refused(c.CONFLICT, "takes no more"):
                 job = c.Job(job_id, N, c.REAL, run="r")
@@ -812,6 +808,12 @@ assert os.wait()[1] == 0 and np.allclose(job.solve(a.sum(axis=1)), 1)""", new_id
     assert outcome.returncode == 0 and "before a fork" in outcome.stdout
 
 
+def library_of(source: str, folder: Path, *linked: str) -> str:
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "slow.so", *linked], input=source,
+                   text=True, check=True)
+    return str(folder / "slow.so")
+
+
 SLOW_LOCKS = """
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -833,9 +835,7 @@ int pthread_rwlock_wrlock(pthread_rwlock_t* lock) {
 def test_children_that_are_forked_while_parts_are_being_sent_find_nothing_locked(
         scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """The parent's threads are made to linger in OpenSSL's locks, so that most forks come at a bad time."""
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", scratch / "slow.so"], input=SLOW_LOCKS,
-                   text=True, check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(scratch / "slow.so"))
+    monkeypatch.setenv("LD_PRELOAD", library_of(SLOW_LOCKS, scratch))
     assert run_caller("""
 import signal
 a = np.eye(200) + 1
@@ -862,24 +862,41 @@ for _ in range(4):
     assert np.allclose(job.solve(a.sum(axis=1)), 1)""").returncode == 0
 
 
-def test_nor_does_one_that_is_forked_during_a_handshake_of_the_python_package() -> None:
+SLOW_HANDSHAKES = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <pthread.h>
+#include <unistd.h>
+
+volatile int handshake_begun;
+static pthread_mutex_t in_openssl = PTHREAD_MUTEX_INITIALIZER;
+
+int SSL_do_handshake(void* session) {
+  int (*real)(void*) = dlsym(RTLD_NEXT, "SSL_do_handshake");
+  pthread_mutex_lock(&in_openssl);
+  handshake_begun = 1;
+  usleep(200000);
+  const int outcome = real(session);
+  pthread_mutex_unlock(&in_openssl);
+  return outcome;
+}"""
+
+
+def test_nor_does_one_that_is_forked_during_a_handshake_of_the_python_package(
+        scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("LD_PRELOAD", library_of(SLOW_HANDSHAKES, scratch, "-Wl,--no-as-needed", "-lssl"))
     assert run_caller("""
-import farsolve, signal, threading
+import ctypes, farsolve, signal, threading
+from farsolve_lab import wait_until
+begun = ctypes.c_int.in_dll(ctypes.CDLL(None), "handshake_begun")
 client = farsolve.Client(via="worker1")
-
-def shake_hands():
-    while True:
-        client.cluster()
-        client.close()
-
-for _ in range(4):
-    threading.Thread(target=shake_hands, daemon=True).start()
-for _ in range(30):
-    if os.fork() == 0:
-        signal.alarm(120)
-        client.cluster()
-        os._exit(0)
-    assert os.wait()[1] == 0""").returncode == 0
+threading.Thread(target=client.jobs).start()
+wait_until(lambda: begun.value, "a handshake", every_s=0.001)
+if os.fork() == 0:
+    signal.alarm(120)
+    client.jobs()
+    os._exit(0)
+assert os.wait()[1] == 0""").returncode == 0
 
 
 def test_the_library_holds_at_most_256_mb_for_many_threads_and_two_jobs(

@@ -89,8 +89,14 @@ Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, 
     check_index(part.index, parts.count());
     check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
                parts.dtype);
-    const store::Redundancy redundancy =
-        store_matrix_part(admit(part.job_id, part.run, parts.n, parts.dtype), part, home_site);
+    const auto admitted = capture([&] { return admit(part.job_id, part.run, parts.n, parts.dtype); });
+    if (!admitted && admitted.error().code == Code::conflict) {
+      pb::Share late;
+      late.add_parts(part.index);
+      late.set_digest(sha256(part.digest));
+      note_refused({part.job_id, parts, part.run}, late);
+    }
+    const store::Redundancy redundancy = store_matrix_part(admitted.value(), part, home_site);
     if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
   });
 }
@@ -124,6 +130,13 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
   if (to->job.state() != pb::UPLOADING) return to.value();
   touch_now_and_then(id);
   return find(claims_.obtain(to->job));
+}
+
+// Its sender may die, or go on to commit, without asking for the comparison.
+void Uploads::note_refused(const RunOfJob& of, const pb::Share& share) {
+  if (!is_named_run(of.run)) return;
+  const auto compared = compare(of, share);
+  if (!compared && compared.error().code == Code::unavailable) throw Failure(compared.error());
 }
 
 store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& part,
@@ -193,7 +206,14 @@ Uploads::Admitted Uploads::admit_pieces(const RunOfJob& to) {
 
 Status Uploads::put_pieces(const RunOfJob& to, const Buffer& body) {
   return capture([&] {
-    const Admitted admitted = admit_pieces(to);
+    const auto admission = capture([&] { return admit_pieces(to); });
+    if (!admission && admission.error().code == Code::conflict) {
+      pb::Share late;
+      for (const PieceRecord& record : PieceRecord::split(body, to.parts))
+        late.mutable_piece_headers()->append(record.copy_of_header().bytes().view());
+      note_refused(to, late);
+    }
+    const Admitted admitted = admission.value();
     std::vector<PieceRecord> records;
     offload(Lane::io, [&] {
       records = PieceRecord::split(body, to.parts);

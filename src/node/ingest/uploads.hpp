@@ -135,6 +135,7 @@ class Uploads {
 
   Admitted admit(const std::string& id, const std::string& run, Index n, std::optional<Dtype> matrix_dtype);
   Admitted admit_pieces(const RunOfJob& to);
+  void note_refused(const RunOfJob& of, const pb::Share& share);
   store::Redundancy store_matrix_part(const Admitted& to, const Part& part, const std::string& home_site);
   void store_assembled_part(const UploadKey& upload, const Part& part);
   store::Redundancy store_part(const Admitted& to, const Part& part, const std::string& kind,
