@@ -1,6 +1,7 @@
 #include "control/accounts/account_edits.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "core/api/job_id.hpp"
@@ -69,6 +70,21 @@ void spare_first_admin(const std::string& name) {
   throw Failure(error(Code::invalid, "the user {} is always an admin; revoke its tokens instead", name));
 }
 
+// A removal counts as one.
+bool demote_too(pb::Accounts& accounts, const pb::Accounts& other) {
+  std::map<std::string_view, std::int64_t> demotions;
+  for (const std::string& name : other.former_names()) demotions[name] = 1;
+  for (const pb::User& user : other.users()) demotions[user.name()] = user.demotions();
+  bool any = false;
+  for (pb::User& user : *accounts.mutable_users()) {
+    if (demotions[user.name()] <= user.demotions()) continue;
+    user.set_demotions(demotions[user.name()]);
+    user.set_admin(false);
+    any = true;
+  }
+  return any;
+}
+
 }  // namespace
 
 Status check_user_name(const std::string& name) {
@@ -94,7 +110,8 @@ bool is_retired(const pb::Accounts& accounts, const Digest& token) {
 }
 
 bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
-  if (std::ranges::equal(accounts.retired(), other.retired())) return false;
+  const bool demoted = demote_too(accounts, other);
+  if (std::ranges::equal(accounts.retired(), other.retired())) return demoted;
   std::set<std::string> known(accounts.retired().begin(), accounts.retired().end());
   const int before = accounts.retired_size();
   for (const std::string& start : other.retired()) {
@@ -102,7 +119,7 @@ bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
     accounts.add_retired(start);
     drop_tokens(accounts, start);
   }
-  return accounts.retired_size() > before;
+  return demoted || accounts.retired_size() > before;
 }
 
 pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
@@ -117,7 +134,11 @@ pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
 }
 
 void set_admin(pb::Accounts& accounts, const std::string& name, bool admin) {
-  existing(accounts, name).set_admin(admin);
+  pb::User& user = existing(accounts, name);
+  // The name of one who never had a token may go to somebody else.
+  if (user.admin() && !admin && (user.tokens_size() > 0 || user.lost_a_token()))
+    user.set_demotions(user.demotions() + 1);
+  user.set_admin(admin);
   if (admin) return;
   spare_first_admin(name);
   keep_a_way_in(accounts);

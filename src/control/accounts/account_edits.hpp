@@ -16,7 +16,7 @@ Status check_user_name(const std::string& name);
 Error name_is_spent(const std::string& name);
 // Whether the token with this digest was ever revoked, alone or with its user.
 bool is_retired(const pb::Accounts& accounts, const Digest& token);
-// Revokes what the other copy has revoked. Returns whether any of that was news.
+// Revokes the tokens and rights that the other copy has revoked. Returns whether any of that was news.
 bool retire_too(pb::Accounts& accounts, const pb::Accounts& other);
 
 // Adds the user if need be, but never under a former user's name.

@@ -434,14 +434,12 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ALateRecord, testing::Range(1, 4));
 TEST_P(LostVoters, ARefusedSendersCommitIsStillRefusedAfterTheRecovery) {
   System own = system.in_run("run");
   own.submission.matrix_parts.reset();
-  pb::Share rival;
-  rival.add_parts(0);
-  rival.set_digest(sha256("other numbers"));
+  const Part rival = System("job", 24, 2).in_run("run").parts.front();
   cluster.run([&] {
     cluster.upload("a1", own).value();
     cluster.commit("a1", own).value();
     cluster.result("a1", "job").value();
-    const auto send = [&](Worker& worker) { return worker.uploads().compare({"job", {24}, "run"}, rival); };
+    const auto send = [&](Worker& worker) { return worker.uploads().put_matrix_part(rival); };
     ASSERT_EQ(cluster.at("b1", send).error().code, Code::conflict);
     ASSERT_FALSE(cluster.commit("b1", own));
     lose_the_voters();
@@ -657,6 +655,52 @@ TEST_P(LostVotersAfterGrowth, NothingThatWasTakenAwayBetweenTheRecoveriesComesBa
   });
 }
 
+TEST_P(LostVotersAfterGrowth, AnOverlookedDemotionOutlastsEveryLaterChangeButAPromotion) {
+  before_growth = [&] {
+    for (const char* user : {"admin", "bob", "cy", "eve"}) give_token(user, user, true);
+    give_token("dan", "dan");
+  };
+  after_growth = [&] {
+    for (const char* user : {"bob", "cy"})
+      change([&](pb::Accounts& all) { control::set_admin(all, user, false); });
+    change([](pb::Accounts& all) { control::remove_user(all, "eve"); });
+  };
+  cluster.run([&] {
+    grow_lose_and_force();
+    change([](pb::Accounts& all) { control::enrol(all, "bob").set_max_unfinished_jobs(3); });
+    revoke("cy", "a guess");
+    change([](pb::Accounts& all) { control::set_admin(all, "dan", true); });
+    give_token("eve", "eve 2", true), give_token("fay", "fay", true);
+    expect_all_back_with_the_newcomers();
+    for (const char* user : {"bob", "cy"}) EXPECT_THAT(callers(user), ElementsAre(user));
+    EXPECT_THAT(callers("eve 2"), ElementsAre("eve"));
+    for (const std::string user : {"admin", "dan", "fay"})
+      EXPECT_THAT(callers(user), ElementsAre(user + ", an admin"));
+  });
+}
+
+// Worker d1 misses a removal and a demotion, and is imported first.
+TEST_P(LostVotersAfterGrowth, WhatOnlyAnOutdatedCopyHasDoesNotComeBack) {
+  before_growth = [&] { give_token("admin", "admin's", true), give_token("cy", "cy's", true); };
+  after_growth = [&] {
+    give_token("bob", "bob's", true);
+    each({"d1"}, &world::Node::crash);
+    change([](pb::Accounts& all) { all.mutable_users()->RemoveLast(); });
+    change([](pb::Accounts& all) { control::set_admin(all, "cy", false); });
+  };
+  cluster.run([&] {
+    grow_lose_and_force();
+    for (const Names& names : {Names{"d1"}, Names{"a2", "b2", "c2", "d2"}}) {
+      each(names, &world::Node::restart);
+      sleep_for(kUntilAllIsQuiet);
+      recover({.force = true, .imports = {names.begin(), names.end()}}).value();
+      sleep_for(kUntilAllIsQuiet);
+      EXPECT_THAT(callers("bob's"), ElementsAre("nobody"));
+    }
+    EXPECT_THAT(callers("cy's"), ElementsAre("cy"));
+  });
+}
+
 TEST_P(LostVotersAfterGrowth, WhatOnlyTheImportedKnewToBeRevokedIsRevoked) {
   before_growth = [&] { give_token("admin", "admin's", true), give_token("bob", "bob's", true); };
   after_growth = [&] { change([](pb::Accounts& all) { control::remove_user(all, "bob"); }); };
@@ -760,16 +804,14 @@ class RewoundVoters : public LostVoters {
 TEST_P(RewoundVoters, DoNotForgetThatASenderWasRefused) {
   System own = system.in_run("run");
   own.submission.matrix_parts.reset();
-  pb::Share rival;
-  rival.add_parts(0);
-  rival.set_digest(sha256("other numbers"));
+  const Part rival = System("job", 24, 2).in_run("run").parts.front();
   cluster.run([&] {
     cluster.upload("a1", own).value();
     cluster.commit("a1", own).value();
     cluster.result("a1", "job").value();
     sleep_for(kUntilAllIsQuiet);
     const Snapshot old = cluster.etcd.snapshot();
-    const auto send = [&](Worker& worker) { return worker.uploads().compare({"job", {24}, "run"}, rival); };
+    const auto send = [&](Worker& worker) { return worker.uploads().put_matrix_part(rival); };
     ASSERT_EQ(cluster.at("b1", send).error().code, Code::conflict);
     cluster.etcd.roll_back(old);
     sleep_for(kUntilAllIsQuiet);
