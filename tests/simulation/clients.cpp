@@ -119,7 +119,11 @@ void Clients::run_client_task(const ClientTask& client_task) {
     }
     // Parts must be sent again, or the unfinished upload went with the job table.
     const Code code = job.error().code;
-    if (code != Code::corrupt && !is_upload_gone(job.error()) &&
+    // Otherwise only another run, or an id that comes free, takes an upload away.
+    const bool may_be_dropped =
+        client_task.in_shares || client_task.stays ||
+        std::ranges::count(scenario_.client_tasks, client_task.id, &ClientTask::id) > 1;
+    if (code != Code::corrupt && !(may_be_dropped && is_upload_gone(job.error())) &&
         (code != Code::not_found || rebuilds == cluster_.etcd_rebuilds()))
       return check_refusal(client_task, job.error());
   }
