@@ -9,6 +9,7 @@ import random
 import signal
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -77,6 +78,32 @@ def test_a_job_survives_a_kill_in_any_other_phase(trial: Trial, phase: str, vict
         victim = strike_in_phase(trial, phase, signal.SIGKILL, victim_of)
     trial.verify(left_down=[victim])
     assert victim_of is bystander or trial.outcome(phase).get("recoveries"), "the kill came too late"
+
+
+@pytest.mark.wan
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_a_job_survives_the_loss_of_its_coordinator_while_x_is_on_its_way(
+        trial: Trial, number: signal.Signals) -> None:
+    """No hold point lies inside the store's write, so long round trips stretch it."""
+    def holds_x(segment: Path) -> bool:
+        with suppress(FileNotFoundError):
+            return f"result.{b'job'.hex()}".encode() in segment.read_bytes()
+        return False
+
+    strike = send(trial, number)
+    with holds.held("job", "storing"):
+        trial.submit("job", 600, options=["--precision", "fp64", *ON_ALL_SITES]).result()
+        victim = holds.await_coordinator("job")
+        trial.cluster.shape(rtt_ms=300)
+        holds.hold("job", "publishing")
+        wait_until(lambda: any(map(holds_x, trial.cluster.folder.glob("data/worker*/store/*.segment"))),
+                   "x to reach a disk", every_s=0.01)
+        strike(victim)
+    trial.cluster.shape(rtt_ms="25-40")
+    assert trial.outcome("job", via=bystander({"coordinator": victim})).get("recoveries")
+    trial.cluster.local("restart" if number == signal.SIGKILL else "resume", victim)
+    wait_until(lambda: is_whole(trial.recorder), "it to rejoin")
+    trial.verify()
 
 
 def test_a_second_crash_during_recovery_is_ordinary(trial: Trial) -> None:

@@ -3,6 +3,7 @@
 import functools
 import io
 import os
+import resource
 import threading
 import warnings
 from collections.abc import Callable, Iterator
@@ -225,6 +226,30 @@ def test_a_bad_file_is_a_value_error_in_the_command_lines_words(
     with pytest.raises(farsolve.InvalidInput, match="a.mat|nonsense") as raised:
         farsolve.solve(a, b)
     assert str(raised.value) in cluster.run("submit", a, b).stderr
+
+
+@pytest.mark.parametrize("word", ["1_0", "1,5", "1.5\0", "0x10", "1e"])
+def test_a_word_that_is_not_a_number_is_refused(scratch: Path, word: str) -> None:
+    (file := scratch / "A").write_text(f"%%MatrixMarket matrix array real general\n1 1\n{word}\n")
+    with pytest.raises(farsolve.InvalidInput, match="number"):
+        farsolve.submit(file, [1])
+
+
+def test_a_small_text_is_converted_although_tmpdir_is_missing(
+        scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TMPDIR", str(scratch / "missing"))
+    assert_is_of_model(farsolve.solve(matrix_market(scratch / "A", A), B), 1)
+
+
+def test_a_lack_of_scratch_space_is_an_error_and_no_signal(scratch: Path) -> None:
+    n, usual = 2100, resource.getrlimit(resource.RLIMIT_FSIZE)
+    (file := scratch / "A").write_text(f"%%MatrixMarket matrix array real general\n{n} {n}\n" + "1\n" * n * n)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (4 * n * n, usual[1]))
+    try:
+        with pytest.raises(farsolve.InvalidInput, match="scratch space.*set TMPDIR"):
+            farsolve.submit(file, np.ones(n))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, usual)
 
 
 def test_a_call_leaves_the_warning_filters_of_other_threads_alone() -> None:

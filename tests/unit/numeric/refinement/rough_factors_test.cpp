@@ -161,6 +161,21 @@ TEST(RoughFactors, ProveAFloatingBodySingularInAboutThePassesOfASolve) {
   }
 }
 
+TEST(RoughFactors, SolveNoFloatingBodyWhoseNoiseIsTooLargeForThatProof) {
+  Problem problem = with_noise(Problem("unsupported-unbalanced", 600), 4e-14);
+  const auto expect_doubted = [](const auto& model) {
+    const auto answer = solve_roughly(model);
+    EXPECT_THAT(answer.verdict, testing::AnyOf(Verdict::singular, Verdict::ill_conditioned));
+    EXPECT_THAT(answer.reason, HasSubstr("free to move"));
+    EXPECT_LE(answer.passes, 11);
+  };
+  expect_doubted(problem);
+  expect_doubted(with_phases(problem));
+  expect_doubted(side_by_side(Problem("dam", 250), problem));
+  problem.aim_at(gaussian(600, 1, 1));
+  expect_doubted(problem);
+}
+
 TEST(RoughFactors, OnlySuspectABarelySupportedBody) {
   for (const double deviation : {1e-10, 1e-9}) {
     Problem problem = with_noise(Problem("unsupported-balanced", 600), deviation);

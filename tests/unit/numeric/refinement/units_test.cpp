@@ -1,6 +1,7 @@
 // With its scales stated, a system has the same verdict and the same answer in any units.
 #include <gmock/gmock.h>
 
+#include "tests/unit/numeric/refinement/exact.hpp"
 #include "tests/unit/numeric/refinement/ladder.hpp"
 #include "tests/unit/numeric/refinement/supports.hpp"
 
@@ -166,6 +167,14 @@ TEST(Units, DoNotMakeAFloatingBodyPass) {
   }
 }
 
+// With a random load, x is huge beside most of it.
+TEST(Units, DoNotExcuseALargeResidualInALoadedEquationOfAnIllConditionedMatrix) {
+  for (Problem problem : {Problem("vandermonde", 40, 40), Problem("kahan", 600, 600)}) {
+    problem.b = gaussian(problem.n, 1, 1);
+    EXPECT_THAT(climb_ladder(problem).verdict, testing::AnyOf(Verdict::singular, Verdict::undetermined));
+  }
+}
+
 // The equilibrium of a beam on three vertical rollers, whose normals have cos 90° in place of zero.
 // The unknowns are each segment's two forces and moment, and the reactions.
 Problem beam_on_rollers(Index nodes, double sideways, double down) {
@@ -217,6 +226,12 @@ TEST(Units, DoNotMakeRoundingNoiseHoldABeam) {
 TEST(Units, DoNotMakeRoundingNoiseHoldABeamWhoseScalesAreNotStated) {
   const Problem dam("dam", 90), tied = Units(102, 0, 40, 1).of(constrained(dam, Constraints::ties));
   for (const auto& [sideways, down] : {std::pair(1e3, 1e3), {1e3, 0}, {1e-3, 1e3}, {0, 1e3}}) {
+    const Problem carried = with_distributed_support(beam_on_rollers(40, sideways, down));
+    for (const Problem& model :
+         {resting_on(dam, beam_on_rollers(5, sideways, down)), carried, side_by_side(dam, carried)}) {
+      for (const bool transpose : {false, true})
+        EXPECT_NE(climb_ladder(Units(model.n, 40, 0, 1).of(model), {transpose}).verdict, Verdict::solved);
+    }
     for (const auto& [nodes, rows, columns] :
          {std::tuple(5, 40, 0), {40, 40, 0}, {5, 0, 40}, {40, 0, 40}, {5, 40, 40}}) {
       const Problem beam = Units(3 * nodes, rows, columns, 1).of(beam_on_rollers(nodes, sideways, down));
@@ -236,10 +251,13 @@ TEST(Units, DoNotMakeNoiseOfManyRoundingsHoldABeam) {
     const Problem beam = beam_on_rollers(40, 1e3, 0);
     for (Index j = beam.n - 3; const Index node : {0, 20, 39})
       beam.a(3 * node, j++) = node == 20 ? -3 * noise : noise;
-    const Answer<double> answer = climb_ladder(side_by_side(Problem("dam", 90), beam));
+    const Problem model = side_by_side(Problem("dam", 90), beam);
+    const Answer<double> answer = climb_ladder(model);
     if (answer.verdict != Verdict::solved) continue;
     // Rollers that lean by so much do hold it, to the accuracy that is promised.
     EXPECT_GE(noise, 1e-11);
+    EXPECT_TRUE(model.is_trusted_by_lapack());
+    EXPECT_LE(ExactSolution(model).error_of(answer.x), std::min(1e-10, answer.forward_error_estimate));
     EXPECT_THAT(answer.warning, testing::HasSubstr("missing supports"));
   }
 }
