@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/membership/generations.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -128,7 +129,9 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   plan.electors = plan.needs_all_intact ? plan.roster : earlier;
   if (plan.needs_all_intact && !plan.absent.empty())
     return must_wait(fmt::format("no word from {}", fmt::join(plan.absent, ", ")));
-  if (orders.force) return plan;
+  // An import only adds to a generation that is already serving, and `force` means nothing there.
+  if (orders.force || (!orders.imports.empty() && is_founded_on(survey.cluster, survey.generation)))
+    return plan;
   const Status whole = check_none_forgotten(survey, plan, earlier, founding_workers);
   if (!whole) return whole.error();
   return plan;

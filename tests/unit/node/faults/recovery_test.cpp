@@ -693,7 +693,7 @@ TEST_P(LostVotersAfterGrowth, WhatOnlyAnOutdatedCopyHasDoesNotComeBack) {
     for (const Names& names : {Names{"d1"}, Names{"a2", "b2", "c2", "d2"}}) {
       each(names, &world::Node::restart);
       sleep_for(kUntilAllIsQuiet);
-      recover({.force = true, .imports = {names.begin(), names.end()}}).value();
+      take_back(names);
       sleep_for(kUntilAllIsQuiet);
       EXPECT_THAT(callers("bob's"), ElementsAre("nobody"));
     }
