@@ -9,7 +9,7 @@ to an existing test since 35cd599, and asked whether the new one is as strict, o
 |---|---|---|
 | a replaced coordinator may write to a running job | it wakes while its successor runs | caught |
 | an x that was not verified is published | bits flipped in memory, and during refinement | caught by both |
-| no fence at all | it wakes after a cancellation | missed: the job table also refuses any change to an ended job |
+| no fence at all | it wakes after a cancellation | harmless, since the job table also refuses any change to an ended job. Without both, caught |
 | a job fails if its coordinator dies while x is half stored | a kill at the hold point `storing` | **missed**; the restored test catches it |
 | a fork does not wait for OpenSSL | the restored fork during a handshake | caught |
 
