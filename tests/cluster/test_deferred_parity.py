@@ -194,6 +194,37 @@ def test_senders_that_stay_learn_that_a_job_was_acknowledged_with_other_rows(new
     assert [sender.wait().code for sender in senders] == [TAKEN, TAKEN]
 
 
+def test_a_sender_that_has_sent_rows_again_succeeds_though_the_matrix_is_freed(new_cluster: NewCluster,
+                                                                               example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    sender, other = (cluster.start("upload", system.a, id="job", n=N, share=share, stay=True)
+                     for share in ("0/2", "1/2"))
+    wait_until(lambda: "staying" in sender.said() and "staying" in other.said(), "the rows to be sent")
+    hold("job", HELD_AT)
+    commit = cluster.start("commit", "job", system.b, keep="none", **SLOWLY)
+    await_window(cluster, "job")
+    holders = holders_of_first_row(cluster, system)
+    cluster.wipe(*holders)
+    cluster.restart(*holders)
+    via = next(name for name in cluster.workers() if name not in holders)
+
+    def ask(method: str, route: str, body: Json | bytes = b"") -> Json:
+        return cluster.request(method, f"/v1/jobs/job{route}", body, via=via).json
+
+    wait_until(lambda: ask("PUT", "", {"n": N})
+               and ask("GET", "/acknowledgement").get("parts_requested_at_s"), "the loss to be found")
+    wait_until(lambda: len(ask("GET", "/parts").get("matrix", [])) == 32, "the rows to be sent again")
+    sender.process.send_signal(signal.SIGSTOP)
+    try:
+        release_all()
+        commit.wait().checked()
+        cluster.finish("job", system)
+        wait_until(lambda: "matrix_parts" not in ask("GET", "/acknowledgement?parts=1"), "A to be freed")
+    finally:
+        sender.process.send_signal(signal.SIGCONT)
+    assert [sender.wait().code, other.wait().code] == [0, 0]
+
+
 def test_a_commit_does_not_take_the_rows_of_a_sender_that_has_gone(new_cluster: NewCluster,
                                                                    example: Example) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)

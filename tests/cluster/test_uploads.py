@@ -346,6 +346,20 @@ def test_senders_that_stay_are_not_held_up_by_the_rows_of_one_that_was_killed(
     cluster.finish(job_id, system)
 
 
+@pytest.mark.parametrize("run", [None, "monday"])
+def test_only_a_named_commit_passes_for_a_repetition(cluster: Cluster, scratch: Path,
+                                                     run: str | None) -> None:
+    """Without a name, it may as well be the commit of a changed matrix, whose senders have yet to begin."""
+    job_id, system = new_id(), System.of(scratch, A, B)
+    sender = cluster.start("upload", system.a, id=job_id, n=80, stay=True, run=run)
+    wait_until(lambda: "staying" in sender.said(), "its rows to be sent")
+    cluster.ask("commit", job_id, system.b, run=run)
+    sender.wait().checked()
+    again = cluster.run("commit", job_id, system.b, run=run)
+    assert (again.code, "--run" in again.stderr) == ((0, False) if run else (4, True))
+    cluster.finish(job_id, system)
+
+
 def test_a_submission_leaves_the_upload_of_a_matrix_that_only_begins_alike(cluster: Cluster,
                                                                            scratch: Path) -> None:
     job_id, system = new_id(), System.of(scratch, A, B)

@@ -131,6 +131,7 @@ void BlockUpload::take(const MatrixPiece& piece, const ArrayView& entries) {
   const Index part = piece.part(cut_);
   join();
   is_flushed_ = false;
+  uploader_.extend_share();
   recognised_input_ = nullptr;
   recognised_parts_.clear();
   if (entries.size() == cut_.size(part)) {

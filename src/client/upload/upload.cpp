@@ -184,6 +184,14 @@ Error taken_meanwhile(const std::string& id) {
                id);
 }
 
+// A commit without a run means the rows of the senders that are there now, and may be ahead of them.
+Error committed_earlier(const std::string& id) {
+  return error(Code::conflict,
+               "job {} had been committed already, and without --run nothing shows that it has the rows that "
+               "this commit means; if it is a repetition, wait for the job, and otherwise choose another id",
+               id);
+}
+
 // Fails with corrupt if the job has lost some of its input. No outage is a reason to give up.
 Json await_acknowledgement(Failover& cluster, const Submission& submission, Json job,
                            const UploadObserver& observer) {
@@ -210,6 +218,7 @@ Json await_acknowledgement(Failover& cluster, const Submission& submission, Json
 struct Tries {
   Json input;                // of its first commit
   bool has_aborted = false;  // an unnamed upload that held two matrices
+  bool has_seen_it_uploading = false;
 };
 
 Result<Json> submit_once(Failover& cluster, Submission submission, const UploadObserver& observer,
@@ -245,6 +254,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
         uploader.learn_what_is_stored();
     });
     if (!opened) return drop_if_invalid(opened.error()), opened.error();
+    tries.has_seen_it_uploading |= uploader.job().at("state") == "uploading";
     if (parts.empty()) {
       if (!submission.matrix_of.empty()) matrix_dtype = uploader.matrix_dtype();
       const RowSource& b = matrix_dtype == pb::COMPLEX128 ? complex_rhs : *submission.rhs;
@@ -300,6 +310,8 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
     std::string missing;
     for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {
       const auto job = submit_once(cluster, submission, observer, tries);
+      if (job && has_rows_at_stake && submission.run.empty() && !tries.has_seen_it_uploading)
+        throw Failure(committed_earlier(submission.id));
       if (job || job.error().code != Code::incomplete || !has_senders_that_stay(cluster, submission))
         return job.value();
       const Instant now = std::chrono::steady_clock::now();

@@ -85,7 +85,7 @@ void Uploader::open(const Json& shape) {
   resumed_ = plan_.at("resumed").get<bool>();
   closed_ = !plan_.at("takes_parts").get<bool>();
   run_ = shape.at("run");
-  met_other_numbers_ = finished_in_time_ = false;
+  met_other_numbers_ = false;
   stored_.clear();
 }
 
@@ -199,7 +199,6 @@ void Uploader::send(Part& part, std::string_view bytes) {
 
 // `request` comes with only its body.
 void Uploader::put(const Part& part, Request request) {
-  finished_in_time_ = false;
   if (!needed(part)) return;
   if (stops_at_other_numbers_ && part.kind == "matrix" && holds_any(part.index) &&
       plan_.at("job").at("state") == "uploading") {
@@ -218,7 +217,6 @@ void Uploader::put(const Part& part, Request request) {
 }
 
 void Uploader::send_pieces(const Buffer& all) {
-  finished_in_time_ = false;
   std::vector<PieceRecord> records = PieceRecord::split(all, cut());
   const Endpoint home = home_of(records.front().piece().part(cut()));
   const std::string query = fmt::format("?run={}&n={}&dtype={}", escape(run_), cut().n, name_of(cut().dtype));
@@ -259,12 +257,12 @@ bool Uploader::is_whole_matrix(const PartDigests& whole) const {
 
 Json Uploader::finish() {
   const Json job = cluster_.call({"POST", path_ + "/compare", share_documents(run_, cut()).front()}).value();
-  if (!is_committed(job)) finished_in_time_ = !closed_ && job.at("upload") == number();
+  if (!is_committed(job)) finished_in_ = !closed_ && job.at("upload") == number() ? number() : "";
   return job;
 }
 
 bool Uploader::went_into(const Json& job) const {
-  return finished_in_time_ && job.at("upload") == number() && job.at("assembled") == true;
+  return job.at("upload") == finished_in_ && job.at("assembled") == true;
 }
 
 void Uploader::compare(const Json& job, const PartDigests& whole) {
@@ -279,10 +277,11 @@ void Uploader::compare(const Json& job, const PartDigests& whole) {
     }
     reply.value();
   }
+  found_in_ = job.at("input_sha256");
 }
 
 void Uploader::confirm(const Json& job, const PartDigests& whole) {
-  if (!went_into(job)) compare(job, whole);
+  if (!went_into(job) && (!is_committed(job) || job.at("input_sha256") != found_in_)) compare(job, whole);
 }
 
 std::vector<std::string> Uploader::matrix_of(const Json& job) {

@@ -85,6 +85,9 @@ class Uploader {
   // Sends those that are needed of piece records that have the same home.
   void send_pieces(const Buffer& records);
 
+  // Its sender has taken on numbers that it had not sent before.
+  void extend_share() { finished_in_.clear(), found_in_.clear(); }
+
   // During the rest, nobody may be sending. This sender's share is the parts in `whole`, and all its pieces.
 
   // Returns the job as it stands now that all has been sent.
@@ -95,7 +98,7 @@ class Uploader {
   // Whether the job's matrix was put together from an upload that had all of the share by then.
   bool went_into(const Json& job) const;
   // These fail with conflict unless the job, which has been committed, has the share's numbers. The second
-  // spares the comparison if the share went into the job.
+  // spares the comparison if the share went into the job, or has been found in it.
   void compare(const Json& job, const PartDigests& whole);
   void confirm(const Json& job, const PartDigests& whole);
   // The digests of the parts of that job's matrix, unless the cache has dropped them.
@@ -126,7 +129,9 @@ class Uploader {
   std::string piece_headers_;  // end to end
   bool stops_at_other_numbers_ = false;
   std::atomic<bool> met_other_numbers_ = false;
-  std::atomic<bool> finished_in_time_ = false;  // while the upload that it opened was not sealed
+  // What is known of the share must outlast sending it again, since the matrix may be freed at the job's end.
+  std::string finished_in_;  // the upload that had all of it before it was sealed
+  std::string found_in_;     // the input that it was compared with
   std::atomic<bool> resumed_ = false, closed_ = false;
   std::atomic<Index> sent_ = 0;  // parts and pieces
 };
