@@ -173,6 +173,14 @@ bool Store::has_piece_of(const std::string& bucket, Index index) const {
   return next && next->index == index;
 }
 
+std::optional<BlockId> Store::whole_copy_of(const std::string& bucket, Index index) const {
+  std::optional key = LocalStore::Key{index};
+  while ((key = parts_->local_store.key_after(bucket, key)) && key->index == index) {
+    if (const BlockId id{bucket, index, key->digest}; has_whole_copy(id)) return id;
+  }
+  return std::nullopt;
+}
+
 bool Store::has_whole_copy(const BlockId& id) const {
   return std::ranges::any_of(parts_->local_store.pieces_of(id), &Shape::whole, &Piece::shape);
 }

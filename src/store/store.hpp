@@ -52,6 +52,8 @@ class Store {
   // Never waits.
   bool has_piece_of(const std::string& bucket, Index index) const;
   bool has_whole_copy(const BlockId& id) const;
+  // Some block with this index, of which this worker has a whole copy.
+  std::optional<BlockId> whole_copy_of(const std::string& bucket, Index index) const;
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
   // Silent workers get the whole failure timeout unless the blocks have parity to spare for them.
   Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full,

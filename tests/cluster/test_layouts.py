@@ -126,6 +126,21 @@ def test_an_overlap_with_different_numbers_is_named(layout: Layout, late: bool) 
         job.commit(b)
 
 
+def test_also_if_both_holders_of_the_later_piece_are_down(new_cluster: NewCluster, scratch: Path,
+                                                          monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster, (a, b) = new_cluster(), random_system()
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    cluster.ask("upload", System.of(scratch, a, b).a, id="job", n=N, run="r")
+    job = c.Job("job", N, c.REAL, run="r")
+    job.put(100, 200, a[100:101, 200:201] + 1)
+    job.flush()
+    holders = [node.name for node in cluster.nodes("worker") if any(Path(node.data_dir).glob("pieces/*"))]
+    assert len(holders) == 2
+    cluster.kill(*holders)
+    with refused(c.CONFLICT, "different numbers in row"):
+        job.commit(b)
+
+
 @pytest.mark.parametrize("dtype, order", [(float, c.ROW_MAJOR), (complex, c.COL_MAJOR)])
 def test_a_callback_fills_the_matrix_as_a_rereadable_sender(cluster: Cluster, dtype: type,
                                                             order: int) -> None:

@@ -29,7 +29,7 @@ class PartAssembly {
 
   std::vector<Region> gaps() const { return regions_that_are(kMissing); }
   std::vector<Region> conflicts() const { return regions_that_are(kContested); }
-  // The part, if there are neither.
+  // The part, if there are no gaps. Where pieces conflict, it has the numbers that came first.
   const Buffer& bytes() const { return bytes_; }
 
  private:

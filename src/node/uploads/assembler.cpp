@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "control/jobs/retention.hpp"
+#include "core/api/part_assembly.hpp"
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
@@ -149,12 +150,35 @@ void Assembler::stage(const UploadKey& upload, const std::vector<PieceRecord>& r
   }).value();
 }
 
+// A piece that contradicts a stored part must be as hard to lose as that, or a commit could take the earlier
+// numbers for the only ones.
+void Assembler::store_if_other_version(const UploadKey& upload, Index part,
+                                       const std::vector<PieceRecord>& records) {
+  const auto stored = store_.whole_copy_of(upload.bucket(), part);
+  if (!stored) return;
+  const auto permit = memory_.acquire(std::max(upload.parts.size(part), kLeastPartCost));
+  const Result<Buffer> earlier = store_.get(*stored);
+  if (!earlier) throw Failure({Code::unavailable, earlier.error().message});
+  Buffer bytes;
+  Digest digest;
+  offload(Lane::io, [&] {
+    PartAssembly version(upload.parts, part);
+    for (const PieceRecord& record : records) {
+      if (record.piece().part(upload.parts) == part) version.add(record.piece(), record.numbers());
+    }
+    version.add(MatrixPiece::whole(upload.parts, part), earlier->as<const double>());
+    if (!version.conflicts().empty()) bytes = version.bytes(), digest = sha256(bytes.view());
+  });
+  if (!digest.empty()) store_part_(upload, part, digest, bytes);
+}
+
 void Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records) {
   const UploadKey upload = UploadKey::parse(request.upload());
-  stage(upload, records);
-  if (!request.assembles()) return;
+  if (!request.assembles()) return stage(upload, records);
   std::set<Index> parts;
   for (const PieceRecord& record : records) parts.insert(record.piece().part(upload.parts));
+  for (const Index part : parts) store_if_other_version(upload, part, records);
+  stage(upload, records);
   for (const Index part : parts) {
     Progress& progress = progress_[upload.name()][part];
     if (!request.backup().empty()) progress.backups.insert(request.backup());

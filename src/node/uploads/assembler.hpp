@@ -57,6 +57,7 @@ class Assembler {
   Status hold_at(const std::string& worker, const pb::HoldPieces& request,
                  const std::vector<PieceRecord>& records);
   void stage(const UploadKey& upload, const std::vector<PieceRecord>& records);
+  void store_if_other_version(const UploadKey& upload, Index part, const std::vector<PieceRecord>& records);
   void hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records);
   void assemble_in_background(const UploadKey& upload, Index part);
   pb::PartAssembled assemble(const pb::AssemblePart& request);
