@@ -3,6 +3,8 @@
 import time
 import uuid
 
+import c_library as c
+import numpy as np
 import pytest
 from common import NOT_ALLOWED, Example
 
@@ -50,9 +52,38 @@ def test_a_kept_matrix_counts_against_the_quota(cluster: Cluster, example: Examp
     for words in [system.a, system.b], [system.b, "--matrix-of", "cached", "--keep", "1d"]:
         refusal = user.run("submit", *words)
         assert refusal.code == NOT_ALLOWED and "quota" in refusal.stderr
+    assert {job["state"] for job in user.run("list", json=True).json} == {"solved"}
     for job in "pinned", "again":
         user.ask("delete", job)
     user.solve(system)
+
+
+def test_so_do_the_loads_that_are_kept_with_scales(cluster: Cluster, example: Example) -> None:
+    (_, user), = new_users(cluster, 1, max_stored_gb=0.003)
+    system = example("random", 100)
+    np.save(system.b, np.ones((100, 1000)))  # 0.8 MB, and so is x
+    np.save(scales := system.b.with_name("scales.npy"), np.ones(100))
+    user.solve(system, id="scaled", scales=scales)
+    refusal = user.run("submit", system.a, system.b)
+    assert refusal.code == NOT_ALLOWED and "take 1.60 MB" in refusal.stderr
+    user.ask("delete", "scaled")
+    user.solve(system)
+
+
+def test_a_load_case_tells_nothing_of_the_entries_of_another_users_matrix(
+        cluster: Cluster, example: Example, monkeypatch: pytest.MonkeyPatch) -> None:
+    (owner_name, owner), (reader_name, reader) = new_users(cluster, 2)
+    system = example("random", 100)
+    owner.solve(system, id="first")
+    owner.ask("share", "first", reader_name)
+    reader.ask("solve", system.b, "-o", system.x, matrix_of=f"{owner_name}/first", id="mine")
+    owner.ask("unshare", "first", reader_name)
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(reader.config))
+    for factor in 2, 1:
+        job = c.Job("mine", 100, c.REAL)
+        job.put(0, 0, factor * np.load(system.a)[:1, :1])
+        with pytest.raises(c.Refusal, match="other rows"):
+            job.result(np.load(system.x))
 
 
 @pytest.mark.parametrize("ending", ["unshare", "delete"])
@@ -70,6 +101,7 @@ def test_the_owner_of_a_matrix_decides_at_each_use(cluster: Cluster, example: Ex
     reader.ask("submit", system.b, matrix_of=shared, id="mine")
     reader.ask("submit", system.b, matrix_of="mine", id="next")
     assert reader.run("submit", system.b, matrix_of=shared, keep="1d").code == NOT_ALLOWED
+    assert "uploading" not in {job["state"] for job in reader.run("list", json=True).json}
     reader.ask("share", "mine", third_name)
     assert third.run("submit", system.b, matrix_of=f"{reader_name}/mine").code == NOT_ALLOWED
 

@@ -6,6 +6,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/jobs/job_table.hpp"
+#include "control/jobs/retention.hpp"
 #include "core/api/dtype.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/parts.hpp"
@@ -118,7 +119,8 @@ pb::Charge charge_of(const std::optional<pb::Job>& job) {
     if (ended) charge.set_matrix_until_s(pinned_until_s(*job));
   }
   const pb::Claim& claim = job->claim();
-  charge.set_stored_bytes(ended ? matrix + job->result().size()
+  const Bytes outcome = job->result().size() + (keeps_rhs_with_result(*job) ? job->rhs().size() : 0);
+  charge.set_stored_bytes(ended ? matrix + outcome
                                 : std::max(matrix + 2 * claim.rhs_size(), claim.earlier_size()));
   charge.set_unfinished_jobs(ended ? 0 : 1);
   return charge;

@@ -64,7 +64,7 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
     return beside_matrix(job, look, settings);
-  if (bucket.kind == "rhs" && job.has_scales() && job.state() == pb::SOLVED) return Retention::keep;
+  if (bucket.kind == "rhs" && keeps_rhs_with_result(job)) return Retention::keep;
   if (bucket.kind == "rhs" || saves_work || bucket.kind == "panel" || bucket.kind == "rehearsal")
     return Retention::drop;
   if (bucket.kind == "result" && job.state() == pb::DELETED) return Retention::drop;

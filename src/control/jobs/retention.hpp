@@ -12,6 +12,11 @@ namespace farsolve::control {
 // Those that hold the A and b that were sent under its id.
 std::vector<std::string> input_buckets(const pb::Job& job);
 
+// A job's scales lie behind its b. Load cases inherit them, and so does a repetition of a load case.
+inline bool keeps_rhs_with_result(const pb::Job& job) {
+  return job.has_scales() && job.state() == pb::SOLVED;
+}
+
 // The store's policy, from the job table. `etcd` is Generations::believed(). Waits in a fiber.
 //
 //   rhs, snapshot      kept until the job ends, but a snapshot is a cache while the job's x lacks room

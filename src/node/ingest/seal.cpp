@@ -4,6 +4,7 @@
 
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/retention.hpp"
+#include "core/api/job_id.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "node/ingest/uploads.hpp"
@@ -23,6 +24,11 @@ constexpr Seconds kLongestAssembly{10};
 Error begun_again(const std::string& id) {
   probe("node.upload_begun_again");
   return error(Code::unavailable, "the upload of job {} was begun again during the commit", id);
+}
+
+// Of a load case: the matrix is gone, or it may not be pinned.
+bool is_refusal_of_matrix(const Error& problem) {
+  return problem.code == Code::not_found || problem.code == Code::denied || problem.code == Code::over_quota;
 }
 
 void enqueue(pb::Job& job, const Submission& submission, const StoredInput& input) {
@@ -156,7 +162,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     if (job.input_digest() != input_digest(named, manifest)) throw Failure(taken(id));
     return commit_again(job, named);
   });
-  if (!outcome && outcome.error().code == Code::not_found && !submission.matrix_of.empty())
+  if (!outcome && is_refusal_of_matrix(outcome.error()) && !submission.matrix_of.empty())
     std::ignore = capture([&] { close_load_case(submission); });
   return outcome;
 }
@@ -256,8 +262,8 @@ pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
   return job;
 }
 
-// Its matrix is gone. It expires at once, since a cancelled id could not be submitted again with A. An upload
-// that has, or had, a matrix of its own stays.
+// It was refused, and would hold the matrix and a place in the quota. It expires at once, since a cancelled
+// id could not be submitted again. An upload that has, or had, a matrix of its own stays.
 void Uploads::close_load_case(const Submission& submission) {
   for (int tries = 0; tries < kTriesToClose; ++tries) {
     // The listing comes first: if the job changes after it, so does the listing, and then nothing expires.
@@ -288,6 +294,9 @@ Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {
 bool Uploads::has_share(const pb::Job& job, const MatrixParts& parts, const pb::Share& share) {
   if (share.parts().empty() && share.piece_headers().empty()) return true;
   if (parts.n != job.n() || parts.dtype != job.matrix().dtype()) return false;
+  // Or a load case would let its user try out single entries, even once the matrix is no longer shared.
+  if (!share.piece_headers().empty() && owner_of(control::matrix_id_of(job)) != owner_of(job.id()))
+    return false;
   // The digest of a share that is the whole matrix is that of its manifest.
   const pb::Blob& manifest = job.matrix().manifest();
   if (share.piece_headers().empty() && manifest.digests_size() == 1 && manifest.digests(0) == share.digest())

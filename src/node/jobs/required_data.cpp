@@ -1,5 +1,6 @@
 #include "node/jobs/required_data.hpp"
 
+#include "control/jobs/retention.hpp"
 #include "core/api/parts.hpp"
 #include "node/jobs/job_cache.hpp"
 #include "node/jobs/records.hpp"
@@ -41,6 +42,8 @@ std::vector<pb::StoreRequired> required_by(const pb::Job& job) {
     required.push_back(blocks_of(record->bucket, record->index, 1));
   if (job.state() == pb::SOLVED && !job.result().digests().empty())
     required.push_back(blocks_of(job.result()));
+  if (control::keeps_rhs_with_result(job) && control::is_acknowledged(job))
+    required.push_back(blocks_of(job.rhs()));
   if (control::has_ended(job.state()) || job.has_provisional()) return required;
   std::ranges::move(matrix_of(job), std::back_inserter(required));
   if (!job.rhs().digests().empty()) required.push_back(blocks_of(job.rhs()));
