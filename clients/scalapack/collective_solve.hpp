@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdio>
+#include <cstdlib>
 #include <string>
 #include <vector>
 
@@ -138,7 +139,11 @@ class CollectiveSolve {
   // The root makes up the id.
   int open() {
     const auto open_once = [&](const char* id) {
-      const int code = job_ ? FARSOLVE_OK : farsolve_open(id, a_.rows, a_.type, &job_);
+      int code = job_ ? FARSOLVE_OK : farsolve_open(id, a_.rows, a_.type, &job_);
+      // With a pin, p?getrs never finds A gone. It is off, since nothing tells when a program is done with a
+      // matrix, so one that solves many would fill the disks. Turn it on for p?getrs (journal/1100).
+      if (const char* const keep = std::getenv("FARSOLVE_KEEP"); code == FARSOLVE_OK && keep && *keep)
+        code = farsolve_set(job_, "keep", keep);
       return code == FARSOLVE_OK ? farsolve_set(job_, "run", name_) : code;  // a new id has only this run
     };
     if (const int code = agree(grid_.is_root() ? open_once(nullptr) : FARSOLVE_OK); code != FARSOLVE_OK)

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import textwrap
+import uuid
 from pathlib import Path
 
 import numpy as np
@@ -154,6 +155,15 @@ def test_after_the_stand_in_a_program_gets_the_right_x_or_an_error_and_nans() ->
     assert np.isnan(ours["pivot"][1])
     for name in "own-gecon", "own-getri":
         assert ours[name][0] == 0 and ours[name][1] == pytest.approx(theirs[name][1])
+
+
+def test_the_stand_in_can_pin_the_matrix_that_it_overwrites(cluster: Cluster) -> None:
+    user = cluster.add_user(f"u{uuid.uuid4().hex[:8]}")
+    setting = f"export FARSOLVE_CONFIG={user.config} FARSOLVE_KEEP"
+    assert "keep is none, or a time" in run(f"{setting}=7; {EXAMPLES['circle_scalapack.f90']}", 1).stderr
+    run(f"{setting}=7d; mpiexec.mpich -n 1 ./a.out")
+    assert [job["matrix"]["pinned"] for job in user.run("list", json=True).json if "/" not in job["id"]] == [
+        True]
 
 
 def test_the_stand_in_sets_info_and_says_why_if_it_has_no_cluster() -> None:
