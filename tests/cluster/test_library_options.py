@@ -133,3 +133,16 @@ def test_a_bad_time_to_keep_is_refused_before_the_upload(keep: Any) -> None:
         farsolve.submit(A, B, id=(job_id := new_id()), keep=keep)
     with pytest.raises(farsolve.NoSuchJob):
         farsolve.attach(job_id)
+
+
+def test_earlier_rows_of_a_client_do_not_stand_in_for_an_upload_that_failed(cluster: Cluster) -> None:
+    client, job_id, b = farsolve.Client(cluster.config), new_id(), np.ones(N)
+    top, bottom = slice(0, N // 2), slice(N // 2, N)
+    client.upload(2 * A[top], id=job_id, n=N, rows=top)
+    with pytest.raises(farsolve.InvalidInput, match="NaN"):
+        client.upload(np.nan * A[top], id=job_id, n=N, rows=top)
+    client.upload(A[bottom], id=job_id, n=N, rows=bottom)
+    with pytest.raises(farsolve.InvalidInput, match="latest upload of row 0"):
+        client.commit(job_id, b)
+    client.upload(2 * A[top], id=job_id, n=N, rows=top)
+    assert np.allclose(np.vstack([2 * A[top], A[bottom]]) @ client.commit(job_id, b).result(), b)

@@ -47,6 +47,7 @@ class Client:
                  progress: bool | None = None) -> None:
         self._session = Session(config, via, progress)
         self._own_runs: dict[str, str] = {}  # by id, for rows that name no run and do not stay
+        self._owed_rows: dict[str, set[int]] = {}  # by such a run: those whose latest upload did not finish
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
@@ -107,14 +108,18 @@ class Client:
             return
         if stay and isinstance(a_rows, Iterator):
             raise InvalidInput("to stay, it must be able to read the rows again: give an array or a function")
+        owed: set[int] = set()
         if not run and not stay:
             run = self._own_runs.setdefault(id, _new_run())
+            owed = self._owed_rows.setdefault(run, owed)
+            owed.update(rows)
         elif not run:
             self._own_runs.pop(id, None)
         with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
             self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows), run=run or "",
                                sources={"A": open_matrix(a_rows, open_files, (len(rows), n))},
                                stay=bool(stay), deadline=deadline, progress=self._session.progress)
+        owed.difference_update(rows)
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
@@ -124,6 +129,10 @@ class Client:
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
         options["run"] = run or self._own_runs.get(id, "")
+        # The run may hold an earlier version of them.
+        if (owed := self._owed_rows.get(options["run"])) and self.attach(id).status().state == "uploading":
+            raise InvalidInput(f"the latest upload of row {min(owed)} has not succeeded, so {len(owed)} rows "
+                               "count as missing; upload them and commit again")
         try:
             with ExitStack() as open_files:
                 job = acknowledge(self._session, id, open_loads(b, scales, open_files), options, deadline)
