@@ -23,7 +23,7 @@ Two rules are applied only by `check`. `resumes.attempt` would blame a test that
 **Wrong guess.** That a cluster whose nodes are all live says how many workers it can lose. Under load the report is often "still counting", and
 four of seven planned wipes were skipped in the first rehearsal. The runs now ask up to four times, and wipe no more workers than the report allows.
 
-**On separate machines** ([the counts](../docs/audit.md#the-finished-system-on-separate-machines)) the rules missed the first real fault. A worker spun for
+**On separate machines** ([the counts](1120-the-log-of-past-audits.md#the-finished-system-on-separate-machines)) the rules missed the first real fault. A worker spun for
 three minutes, jobs went on without it, and the next planned kill cured it. We saw it only because a wipe was skipped for a node that was not live. That
 gave `resumes.rejoins`, which then found a second such worker. Both were restarted by the plan before we had a stack: stop the faults first, and then look.
 

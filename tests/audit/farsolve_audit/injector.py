@@ -51,7 +51,8 @@ class Injector:
             self.kill, self.restart, self.short_pause, self.long_pause, self.kill_everything, self.cut,
             self.cut_one_way, self.split, self.flap, self.full_disk, self.zombie_coordinator, self.wipe,
             self.wipe_after_acknowledgement, self.roll_back, self.corrupt]
-        kinds = [kind for kind in kinds if not only or kind.__name__ in only]
+        if only:
+            kinds = [kind for kind in (*kinds, self.restart_voters) if kind.__name__ in only]
         dealer = random.Random(self._seed)
         deadline = time.monotonic() + duration_s
         while True:
@@ -89,6 +90,13 @@ class Injector:
         self._cluster.kill(*everyone)
         self._hold("kill_everything", everyone, [EVERY_WORKER], seconds=1)
         self._cluster.restart(*self._draw.sample(everyone, len(everyone)))
+
+    def restart_voters(self) -> None:
+        """The workers run on, and must found a generation."""
+        self._cluster.kill(*self._voters)
+        self._hold("restart_voters", self._voters, [EVERY_WORKER], seconds=self._draw.uniform(0, 5))
+        self._cluster.restart(*self._voters)
+        self._second_blow(spared=[])
 
     def cut(self) -> None:
         self._cut("cut", one_way=False)

@@ -10,6 +10,7 @@ from farsolve_lab import Json
 from . import systems
 from .answers import answers, right
 from .evidence import Run, acknowledges, state
+from .matrix_stories import PIN
 from .record import ENDED
 from .rules import JOB_RULES, RUN_RULES
 
@@ -48,6 +49,8 @@ def counts(run: Run) -> Json:
         answers_checked=len({(c["job"], file) for (_, file), c in checked.items()}),
         answers_by_order=dict(sorted(orders.items())),
         answers_from_c=sum(c["library"] == "c" and "x" in c for c in run.calls),
+        pins=sum(any(PIN[1] in c["words"] for c in job.accepted) for job in jobs),
+        seconds_to_settle=[round(entry["t1"] - entry["t0"]) for entry in run.of_kind("settled")],
         solved_unacknowledged=sum(doc["state"] == "solved" and not doc["acknowledged"] for doc in docs),
         ends=Counter(doc["state"] for doc in docs), recoveries=sum(len(doc["recoveries"]) for doc in docs),
         methods=Counter(" > ".join(dict.fromkeys(a.split()[0] for a in doc["attempts"])) for doc in docs))

@@ -139,6 +139,10 @@ class Client:
         if self.watch(job, lambda doc, code: doc.get("state") in ENDED or code == 5, self.patience_s):
             self.insist("result", job)
 
+    def try_load_case(self, base: str, system: System, *words: str) -> Json:
+        return self.ask("submit", self.fresh(matrix=False), self.system(system[0]), *words, base=base,
+                        timeout=30)
+
     def retire(self, job: str) -> None:
         if job in self.user.jobs:
             while self.insist("wait", job)["code"] == 3 and not self.world.over.is_set():

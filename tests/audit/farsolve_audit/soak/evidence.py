@@ -32,6 +32,11 @@ def acknowledges(call: Json) -> bool:
     return call["code"] == 0 and ("--stay" in call["words"] or call["library"] == "c")
 
 
+def option(call: Json, name: str) -> str | None:
+    words = call["words"]
+    return words[words.index(name) + 1] if name in words else None
+
+
 def first(calls: Iterable[Json]) -> Json | None:
     listed = list(calls)
     return min(listed, key=lambda call: call["t1"]) if listed else None
@@ -53,6 +58,18 @@ class Job:
 
     def after(self, call: Json | None) -> list[Json]:
         return [c for c in self.alive if c["t0"] > call["t1"]] if call else []
+
+    def may_be_shared(self, call: Json) -> bool:
+        """With that call's user, at some moment of the call."""
+        def changes(op: str) -> list[Json]:
+            return [c for c in self.calls
+                    if c["op"] == op and c["user"] == self.owner and call["user"] in c["words"]]
+
+        def undone(share: Json) -> bool:
+            return share["code"] == 0 and any(u["code"] == 0 and share["t1"] < u["t0"] < u["t1"] < call["t0"]
+                                              for u in changes("unshare"))
+
+        return any(share["t0"] < call["t1"] and not undone(share) for share in changes("share"))
 
 
 class Run:

@@ -125,15 +125,17 @@ class Means:
         self.record.add(kind="protection", t0=self.record.now(), figures=figures)
         return figures["tolerance"] if figures.get("complete") and not figures["unreadable"] else 0
 
-    def serves(self) -> bool:
-        view = self.cluster()
+    def serves(self, avoid: Iterable[str] = ()) -> bool:
+        view = self.cluster(avoid)
         return bool(view.get("quorum")) and not view.get("recovering")
 
     def settle(self) -> None:
         """After a fault that may have made the voters start anew. That must take no operator."""
         self.heal()
+        began = self.record.now()
         time.sleep(5)
-        self.within(90, lambda: all(self.serves() for _ in range(6)))
+        serves = self.within(90, lambda: all(self.serves() for _ in range(6)))
+        self.record.add(kind="settled", t0=began, t1=self.record.now(), serves=serves)
 
     def repaired(self) -> bool:
         view = self.cluster()

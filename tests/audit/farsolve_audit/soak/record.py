@@ -25,7 +25,7 @@ ENDED = ("solved", "failed", "cancelled")
 SENDS = ("solve", "submit", "commit")
 KEPT = ("state acknowledged input_sha256 result_sha256 reason pause stored_at_sites checkpoint_step "
         "backward_error componentwise_error forward_error_estimate warning recoveries takes_parts stalls "
-        "phase coordinator").split()
+        "phase coordinator matrix").split()
 FORMS = {"": "", "T": "--transpose", "H": "--transpose --conjugate"}
 ROOT = Path(__file__).parents[4]
 

@@ -1,4 +1,4 @@
-"""The rules of docs/promise-list.md, but for `right`, which is in answers.py."""
+"""The rules of docs/promise-list.md, but for those of answers.py and matrix_rules.py."""
 
 import signal
 
@@ -6,6 +6,7 @@ from farsolve_lab import Json
 
 from . import systems
 from .evidence import NEVER, READS, Alarms, Job, Run, acknowledges, blind, first, state
+from .matrix_rules import MATRIX_RULES
 from .record import ENDED, SENDS
 
 
@@ -88,9 +89,10 @@ def _rivals(job: Job, c: Json) -> list[Json]:
 
 def no_false_conflict(job: Job, run: Run) -> Alarms:
     for c in (c for c in job.calls if c["code"] == 4 and c["t1"] < job.stopping):
-        # Abandoned rows may stand in the way of rows and pieces (X22), but not of a whole system.
+        # Rows that nobody commits may stand in the way only of senders and commits that name no run.
         entire = c["op"] in ("solve", "submit") and c["library"] != "c"
-        rivals = [o for o in _rivals(job, c) if o["op"] in SENDS or not entire]
+        has_run = c["op"] in ("solve", "submit") or "--run" in c["words"]
+        rivals = [o for o in _rivals(job, c) if o["op"] in SENDS or not has_run]
         its_own = job.accepted and job.systems == {tuple(c["system"])} and job.ack and job.ack["t1"] < c["t0"]
         if entire and its_own or not rivals:
             yield "O4", "exit 4, though the id has no other data", [c]
@@ -158,20 +160,12 @@ def no_quorum(job: Job, run: Run) -> Alarms:
 
 
 def private(job: Job, run: Run) -> Alarms:
-    def undone(share: Json, c: Json) -> bool:
-        return share["code"] == 0 and any(u["op"] == "unshare" and u["code"] == 0 and share["t1"] < u["t0"]
-                                          and u["t1"] < c["t0"] for u in job.calls)
-
-    def shared(c: Json) -> bool:
-        return any(s["op"] == "share" and s["user"] == job.owner and s["t0"] < c["t1"] and not undone(s, c)
-                   for s in job.calls)
-
     for c in job.all + run.on_base[job.name]:
         if c["user"] != job.owner and c["code"] not in (3, 5) and not c.get("killed"):
-            if not ((c["op"] in READS or c["base"]) and shared(c)):
-                yield "I2" if shared(c) else "I1", f"{c['user']} could {c['op']}", [c]
+            if not ((c["op"] in READS or c["base"]) and job.may_be_shared(c)):
+                yield "I2" if job.may_be_shared(c) else "I1", f"{c['user']} could {c['op']}", [c]
     for c in (c for user, lists in run.lists.items() if user not in (job.owner, "admin") for c in lists):
-        if job.name in c["listed"] and not shared(c):
+        if job.name in c["listed"] and not job.may_be_shared(c):
             yield "I1", f"{c['user']} has it listed", [_brief(c)]
 
 
@@ -225,6 +219,15 @@ def recovers(run: Run) -> Alarms:
         yield "L3", "the cluster did not become whole after healing", run.of_kind("end")
 
 
+def unattended(run: Run) -> Alarms:
+    for entry in run.of_kind("settled"):
+        if not entry["serves"]:
+            yield "G1", "the cluster did not come back by itself", [entry]
+    for c in run.calls:
+        if c["op"] == "recover" and c["code"] not in ((0,) if c.get("settled") else (0, 3)):
+            yield "G2", f"recover exited with {c['code']}", [c]
+
+
 def goes_on(run: Run) -> Alarms:
     for fault in run.faults:
         began, ended = fault["t0"] + fault.get("grace_s", 0), fault["t1"]
@@ -236,5 +239,5 @@ def goes_on(run: Run) -> Alarms:
 
 JOB_RULES = (two_sites, not_lost, result_kept, ends, one_answer, whole, one_outcome, one_input,
              no_false_conflict, stays_deleted, only_asked, solvable, singular, checkpoint, lost_work,
-             no_quorum, private, exit_code)
-RUN_RULES = (commands, no_crash, recovers, goes_on)
+             no_quorum, private, exit_code, *MATRIX_RULES)
+RUN_RULES = (commands, no_crash, recovers, unattended, goes_on)

@@ -14,6 +14,7 @@ from farsolve_lab import Cluster
 
 from . import disks, ordinary_faults, special_faults
 from .client import Client, User, World
+from .matrix_stories import MATRIX_STORIES, PIN
 from .means import Skipped
 from .profiles import PROFILES, SMALL_MATRICES, UPLOADS, Profile
 from .record import ENDED, Record
@@ -55,6 +56,8 @@ def _users(lab: Cluster, profile: Profile) -> dict[str, User]:
              (0, 0, 0, 0, 0, 1, 3, 12, profile.many[1])),
         User("small", lab.add_user("small"), small),
         User("guest", lab.add_user("guest"), small),
+        User("keeper", lab.add_user("keeper"), ["dam:660:1", *small[:6]], 10),
+        User("reader", lab.add_user("reader"), small),
         User("coder", lab.add_user("coder"), [*small[:6], "dam:660:1", "random:660:1"], 60,
              (0, 0, 3, 20))]  # C cannot tell one column from a vector
     return {user.name: user for user in users}
@@ -74,6 +77,8 @@ def _actors(world: World, plan: Plan) -> list[Actor]:
         roles.append(("mid", uploads, 1))
     if special := [story for story in plan.stories or SPECIAL if story != "none"]:
         roles.append(("coder", {story: 4 if story == "mixed_units" else 1 for story in special}, 0.5))
+    roles += [("keeper", MATRIX_STORIES, 1), ("keeper", dict(load_case=1, read=3), 2),
+              ("reader", dict(borrow_again=1, read=1), 4)]
     return [Actor(world, world.users[user], f"{plan.seed} {number}", stories, rest_s)
             for number, (user, stories, rest_s) in enumerate(roles)]
 
@@ -127,6 +132,12 @@ def _read_back(world: World, faults: SpecialFaults, seconds: float) -> None:
         fresh, system = clients["small"], ["dam:300:1", OWN_LOAD, ""]
         list(pool.map(lambda via: fresh.ask("solve", fresh.fresh(), system, via=via, last=True),
                       world.workers))
+        keeper = clients["keeper"]
+        pins = {entry["job"]: entry["system"] for entry in record.entries
+                if entry.get("job") in keeper.user.jobs and PIN[1] in entry["words"]}
+        deleted = {entry["job"] for entry in record.entries if entry.get("op") == "delete"}
+        list(pool.map(lambda job: keeper.ask("solve", keeper.fresh(matrix=False), keeper.system(pins[job][0]),
+                                             base=job, pinned=0, last=True), set(pins) - deleted))
     lost = any(entry.get("last") and entry["op"] == "result" and entry["code"] for entry in record.entries)
     whole = faults.within(0 if lost else min(180, seconds), faults.repaired)
     faults.survey()

@@ -14,12 +14,12 @@ import numpy as np
 
 from farsolve_lab.processes import process_group
 
-from . import disks
+from . import disks, generation_faults
 from .means import Skipped
-from .ordinary_faults import OrdinaryFaults
 from .systems import CORRECTION, System, matrix_file
 
 GROUPS = {
+    "generations": generation_faults.KINDS,
     "repair": ("dead_disks", "scanner_away", "wipe_in_outage"),
     "voters": ("flip_key", "flip_state", "flip_in_blackout", "lose_last_writes", "empty_workers_first"),
     "members": ("drain_sites", "drain_half", "grow", "retire"),
@@ -30,7 +30,7 @@ GROUPS = {
 }
 
 
-class SpecialFaults(OrdinaryFaults):
+class SpecialFaults(generation_faults.GenerationFaults):
     file_system: disks.FileSystem | None = None
 
     def _system(self, matrix: str = "plain:100:1", form: str = "", columns: int = 60) -> System:

@@ -6,16 +6,17 @@ import time
 from collections.abc import Mapping
 
 from . import systems
-from .client import Client, User, World
+from .client import User, World
+from .matrix_stories import MatrixStories
 from .record import ENDED, Call
 from .systems import OWN_LOAD, System
 
 # The stories of the user `coder`, which --stories picks from.
-SPECIAL = ("pieces", "pieces_and_a_rival", "abandoned_rows", "mixed_units")
+SPECIAL = ("pieces", "pieces_and_a_rival", "abandoned_rows", "two_runs", "mixed_units")
 LAYOUTS = ("halves", "columns", "tiles", "rows")
 
 
-class Actor(Client):
+class Actor(MatrixStories):
     def __init__(self, world: World, user: User, seed: object, stories: Mapping[str, float],
                  rest_s: float) -> None:
         super().__init__(world, user, seed)
@@ -162,11 +163,11 @@ class Actor(Client):
 
     def share(self) -> None:
         job, system = self.known()
-        guest = Client(self.world, self.world.users["guest"], self.random.random())
+        guest = self._as("guest")
         if job and self.ask("share", job, None, guest.user.name)["code"] == 0:
             guest.ask("result", job)
             guest.ask("delete", job)
-            guest.ask("submit", guest.fresh(matrix=False), guest.system(system[0]), base=job, timeout=30)
+            guest.try_load_case(job, system)
             self.insist("unshare", job, None, guest.user.name)
             guest.ask("result", job, pinned=1)
 
@@ -218,6 +219,20 @@ class Actor(Client):
                     pinned=0)["code"] == 0:
             if self.ask("commit", job, new, "--run", "new", timeout=20)["code"] == 0:
                 self.follow(job)
+
+    def two_runs(self) -> None:
+        """Two runs send different matrices under one id at once, and both commit. One may lack a share."""
+        job, load = self.fresh(), f"{self.random.randrange(1, 10**9)}:0:r"
+        runs, shares = [["dam:660:1", load, ""], ["random:660:2", load, ""]], ["0/3", "1/3", "2/3"]
+        work = [(system, share) for system in runs for share in shares]
+        for call in [self._send(job, system, share, stays=False)
+                     for system, share in self.random.sample(work, self.random.choice([5, 5, 6]))]:
+            call.wait()
+        for _ in range(2):
+            for call in [self.start("commit", job, system, "--run", system[0]) for system in runs]:
+                self.note(call.wait())
+        if job in self.user.jobs:
+            self.follow(job)
 
     def mixed_units(self) -> None:
         """A transposed job whose equations have different units, by itself or on a stored matrix."""
