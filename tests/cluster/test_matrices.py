@@ -34,6 +34,18 @@ def test_status_says_whether_the_matrix_is_stored_and_until_when(cluster: Cluste
         "cached": True, "pinned": True, "freed": False}
 
 
+def test_a_load_case_on_an_upload_that_broke_off_is_told_to_send_the_matrix(
+        cluster: Cluster, example: Example) -> None:
+    (_, user), = new_users(cluster, 1)
+    system = example("random", 100)
+    user.ask("upload", system.a, id="broken", n=100, share="0/2", run="first")
+    for command in "status", "cancel":
+        assert not (user.ask(command, "broken")["matrix"] or {}).get("stored")
+        refusal = user.run("submit", system.b, matrix_of="broken", id="case")
+        assert refusal.code == 5 and "submit it again with A.npy" in refusal.stderr
+    user.solve(system, id="case")
+
+
 @pytest.mark.parametrize("keep", ["7", "-1d", "forever", ""])
 def test_a_bad_time_to_keep_is_refused(cluster: Cluster, example: Example, keep: str) -> None:
     system = example("random", 100)

@@ -283,8 +283,7 @@ void Clients::check_refusal(const ClientTask& client_task, const Error& refusal)
   // An ended job's matrix is only a cache.
   const bool evictable = refusal.code == Code::not_found && scenario_.fault_level == FaultLevel::storm;
   const Known& owner = known_[client_task.matrix_of];
-  const bool never_stored = owner.too_large && !owner.acknowledged &&
-                            (refusal.code == Code::not_found || says(Code::invalid, "no matrix to share"));
+  const bool never_stored = owner.too_large && !owner.acknowledged && refusal.code == Code::not_found;
   const bool has_no_owner = withdrawn(client_task.matrix_of) || never_stored;
   expect(!client_task.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", client_task.id,
          refusal.message);

@@ -223,11 +223,7 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const Sender& sender)
 
 pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
   const pb::Job job = table_.get(owner).value();
-  if (job.state() == pb::DELETED)
-    throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", owner));
-  if (job.input_digest().empty()) {
-    throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", owner));
-  }
+  check_has_matrix(job, owner).value();
   // Its id could still be bound to other data, whose commit would erase these parts.
   if (job.has_provisional() && !control::has_ended(job.state()))
     throw Failure(error(Code::unavailable, "job {} can share its matrix once it is acknowledged", owner));

@@ -38,6 +38,15 @@ Status check_user(const std::string& user) {
                kMaxUserLength);
 }
 
+Status check_has_matrix(const pb::Job& job, const std::string& name) {
+  if (job.state() == pb::DELETED) return error(Code::not_found, "job {} was deleted, with its matrix", name);
+  if (!job.input_digest().empty()) return {};
+  return error(Code::not_found,
+               "job {} has no matrix to share, since its upload was not finished; finish that first, or "
+               "submit it again with A.npy",
+               name);
+}
+
 Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers) {
   Bytes most = 0;
   for (const Member& worker : workers) most = std::max(most, job::rhs_spill(rhs_size, worker.memory));

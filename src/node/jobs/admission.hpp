@@ -13,6 +13,9 @@ namespace farsolve::node {
 
 Status check_job_id(const std::string& id);
 Status check_user(const std::string& user);
+// For a load case on this job, which its caller knows by that name. Fails with not_found, as if there were no
+// such job: an upload that is not committed may be dropped at any time, or be given any matrix.
+Status check_has_matrix(const pb::Job& job, const std::string& name);
 
 // What each of the workers needs free for b and x while they are solved for, since any may coordinate.
 Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers);

@@ -61,11 +61,7 @@ std::string job_to_read(const Caller& caller, const std::string& name, Jobs& job
 
 std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jobs) {
   const pb::Job job = jobs.confirmed(job_to_read(caller, name, jobs)).value();
-  if (job.state() == pb::DELETED)
-    throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", name));
-  // It could be given any matrix after this check.
-  if (job.input_digest().empty())
-    throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", name));
+  check_has_matrix(job, name).value();
   if (!is_lent_by_owner(caller, job, jobs)) {
     throw Failure(error(Code::denied, "the matrix of job {} is another user's, who does not share it with {}",
                         name, caller.name));
