@@ -10,7 +10,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kLookInterval{2}, kRestAfterSweep{10}, kRoutineSweep{3600};
+constexpr Seconds kLookInterval{2}, kRestAfterSweep{10}, kExpiryInterval{120}, kRoutineSweep{3600};
 constexpr Index kInventoriesAtOnce = 4;
 
 bool has_gaps(const pb::Matrix& record, store::Store& store, const std::vector<std::string>& witnesses) {
@@ -33,6 +33,18 @@ void sweep(control::MatrixTable& matrices, store::Store& store, const Directory&
   for (const auto& [id, matrix] : gapped) matrices.record_loss(id, matrix, settings);
   for (const auto& [id, matrix] : matrices.list()) {
     if (matrix.uses.empty()) matrices.forget_if_unused(id);
+  }
+}
+
+// No write marks the end of a matrix's time, and the workers' routine questions come at random.
+void announce_expiries(control::MatrixTable& matrices, store::Store& store, const Settings& settings) {
+  const double now_s = control::time_for_expiry_s();
+  // The looks overlap, so that a missed one or a new coordinator leaves no gap.
+  const double earlier_s = now_s - 3 * kExpiryInterval.count();
+  for (const auto& [id, matrix] : matrices.list()) {
+    const Retention earlier = tenure_of(matrix, settings, earlier_s).retention;
+    if (matrix.record && earlier != tenure_of(matrix, settings, now_s).retention)
+      store.reconsider(matrix.record->stored().bucket());
   }
 }
 
@@ -64,9 +76,13 @@ std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTab
 void keep_matrices(const control::Membership& members, control::JobTable& table, store::Store& store,
                    const Settings& settings) {
   std::uint64_t swept = 0;  // the hash of the membership at the time
-  for (Instant swept_at = now();; sleep_for(kLookInterval)) {
+  for (Instant swept_at = now(), announced_at = now();; sleep_for(kLookInterval)) {
     if (!members.is_coordinator()) continue;
     const auto restored = capture([&] { return table.make_matrices_agree(); });
+    if (now() - announced_at >= kExpiryInterval) {
+      announced_at = now();
+      std::ignore = capture([&] { announce_expiries(table.matrices(), store, settings); });
+    }
     if (!restored || restored.value() || now() - swept_at > kRoutineSweep) swept = 0;
     const std::uint64_t latest = store::ClusterMap(members.workers()).membership_hash();
     if (!restored || swept == latest || !std::ranges::all_of(members.workers(), &Member::live)) continue;

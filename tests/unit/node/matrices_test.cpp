@@ -141,6 +141,19 @@ TEST_F(Matrices, APinOutlivesAMinorityAtItsAcknowledgementAndThenFullDisks) {
   });
 }
 
+TEST_F(Matrices, AllLeaveTheDisksSoonAfterTheirTime) {
+  cluster.run([&] {
+    std::vector<std::string> buckets;
+    for (const char* id : {"a", "b", "c", "d", "e", "f", "g", "h"})
+      buckets.push_back(solve(id).matrix().bucket());
+    sleep_for(Seconds(1000 + 135));
+    for (const std::string& each : buckets) {
+      bucket = each;
+      EXPECT_TRUE(parts().empty()) << each;
+    }
+  });
+}
+
 TEST_F(Matrices, ALoadCasePinsACacheWithParityAndItCountsOnce) {
   cluster.run([&] {
     solve("job");
