@@ -84,8 +84,10 @@ class Call:
                                 words=[str(word) for word in words], base=base, via=via, timeout=timeout,
                                 library=library, t0=record.now(), **notes)
         self._out, self._err = (tempfile.TemporaryFile("w+", errors="replace") for _ in range(2))
+        # A frozen client in our own session would get SIGHUP when the shell that started the soak ends.
         self._process = subprocess.Popen([*program, *map(str, line)], stdin=subprocess.DEVNULL,
-                                         stdout=self._out, stderr=self._err, env=_environment(lab))
+                                         stdout=self._out, stderr=self._err, env=_environment(lab),
+                                         start_new_session=True)
         self._watcher = threading.Thread(target=self._watch, daemon=True)
         self._watcher.start()
 
