@@ -1,6 +1,7 @@
 // The faults that strike the network.
 #include <spdlog/spdlog.h>
 
+#include "control/membership/generations.hpp"
 #include "tests/simulation/faults/faults.hpp"
 
 namespace farsolve::simulation {
@@ -18,13 +19,20 @@ void Faults::remove_if_too_many(const std::string& site) {
   if (2 * lost.size() <= cluster_.workers().size()) return;
   sleep_for(a_while());
   note("removal", names_of(lost), true);
+  control::Orders orders;
+  for (const Node* gone : lost) orders.without.insert(gone->name());
+  const auto give_up = [orders](node::Worker& worker) { return worker.records().recover(orders); };
   for (const Node* gone : lost) {
     cluster_.drained().insert(gone->name());
     cluster_.removed().insert(gone->name());
     const auto remove = [gone](node::Worker& worker) { return worker.members().remove(gone->name()); };
     for (;; sleep_for(Seconds(1))) {
-      const Status removed = cluster_.ask(*rng_.pick(cluster_.workers()), remove);
+      Node& asked = *rng_.pick(cluster_.workers());
+      const Status removed = cluster_.ask(asked, remove);
       if (removed || removed.error().code == Code::not_found) break;
+      // The voters have started anew meanwhile, and the rest are too few to found a generation.
+      if (removed.error().message == control::founding_pending().message)
+        std::ignore = cluster_.ask(asked, give_up);
     }
   }
 }
