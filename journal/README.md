@@ -262,6 +262,10 @@ The numbers are names, and only roughly an order.
 - 1063 [Files are read as they are meant, or refused](1063-files-are-read-as-meant-or-refused.md)
 - 1070 [Bulk traffic cost the cluster its quorum](1070-bulk-traffic-cost-the-quorum.md)
 - 1071 [etcd waited for its core](1071-etcd-waited-for-its-core.md)
+- 1090 [Real power cuts](1090-real-power-cuts.md)
+- 1091 [Three gaps in the generations](1091-three-gaps-in-the-generations.md)
+- 1120 [The log of past audits](1120-the-log-of-past-audits.md)
+- 1121 [Auditing generations and matrices](1121-auditing-generations-and-matrices.md)
 
 ## The review of 0cc5034, bug by bug
 
