@@ -34,6 +34,7 @@ Each ran once, on 16 workers (the storm on 8), on 32 cores with a load average o
 | 10ed8be9 | soak, `generations` | 112001 | 4 | 101; 77 | none |
 | 953497fe | soak, `voters power uploads` | 112002 | 8 | 176; 133 | none |
 | 953497fe | soak, `generations` among wipes and splits | 112003 | 13 | 153; 118 | the L2 above |
+| 536e832b | soak, the ordinary faults | 112004 | 14 | 334; 270 | none |
 | 536e832b | storm, with `restart_voters` | 112005 | 15 | 71; 56 | none |
 
 In the soaks the cluster was seen to serve again, with no operator, 7 to 34 s after healing. That includes a wait of 5 s before the first look.
