@@ -119,7 +119,11 @@ void Clients::run_client_task(const ClientTask& client_task) {
     }
     // Parts must be sent again, or the unfinished upload went with the job table.
     const Code code = job.error().code;
-    if (code != Code::corrupt && !is_upload_gone(job.error()) &&
+    // Otherwise only another run, or an id that comes free, takes an upload away.
+    const bool may_be_dropped =
+        client_task.in_shares || client_task.stays ||
+        std::ranges::count(scenario_.client_tasks, client_task.id, &ClientTask::id) > 1;
+    if (code != Code::corrupt && !(may_be_dropped && is_upload_gone(job.error())) &&
         (code != Code::not_found || rebuilds == cluster_.etcd_rebuilds()))
       return check_refusal(client_task, job.error());
   }
@@ -283,8 +287,7 @@ void Clients::check_refusal(const ClientTask& client_task, const Error& refusal)
   // An ended job's matrix is only a cache.
   const bool evictable = refusal.code == Code::not_found && scenario_.fault_level == FaultLevel::storm;
   const Known& owner = known_[client_task.matrix_of];
-  const bool never_stored = owner.too_large && !owner.acknowledged &&
-                            (refusal.code == Code::not_found || says(Code::invalid, "no matrix to share"));
+  const bool never_stored = owner.too_large && !owner.acknowledged && refusal.code == Code::not_found;
   const bool has_no_owner = withdrawn(client_task.matrix_of) || never_stored;
   expect(!client_task.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", client_task.id,
          refusal.message);
