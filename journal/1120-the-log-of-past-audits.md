@@ -283,7 +283,7 @@ The profiles ran for 600 s, again in the form that the soak had at 0cc5034.
 - `lose_last_writes` lost 2.05 s, where it aims at under one, as it overshot at 50e9911. So a rollback of under a second is still untried here.
 - Nothing here tries [bug 36](0636-a-half-cut-site-stops-everybody.md), and the groups `repair`, `members`, `uploads` and `power` were not repeated.
 
-**Afterwards, at 5f3cb2a, the `links` soak broke C4** (seed 940213, two faults, 353 requests; a developer ran it). While the coordinator's site lacked two links, no job that was submitted after the first 20 s
+**Afterwards, at 5f3cb2a, the `links` soak broke C4** (seed 940213, two faults, 353 requests). While the coordinator's site lacked two links, no job that was submitted after the first 20 s
 was solved in time. No other rule was broken. It was [the rest of bug 36](0636-a-half-cut-site-stops-everybody.md), and the same seed holds since that was fixed.
 
 **At 9d5c3f0, one of six runs broke a rule.** Each ran once, two at a time, on 32 cores with a load average of mostly 90 to 165. The profiles ran for 600 s, in the form that the soak had at 0cc5034.
@@ -409,7 +409,7 @@ With its first commit, 6885bfa, the three profiles and a soak ran five minutes m
 | the same, with `repair`, `uploads` and `power` | 970905 | 582 | 6 | 150 | 130 |
 | `storm` | 970906 | 300 | 32 | 106 | 85 |
 
-**At 15d1fb3 and 2c7fb93 there was no alarm** in these runs. A further one with a tester's own faults (971204) raised five about a voter that had been started on another voter's disk; its etcd ended, and the cluster healed.
+**At 15d1fb3 and 2c7fb93 there was no alarm** in these runs. A further one with extra faults (971204) raised five about a voter that had been started on another voter's disk; its etcd ended, and the cluster healed.
 Of the 77 jobs that failed at 2c7fb93, 66 were refused as singular or floating, ten had forced `--method low-rank`, and one had an x outside FP64's range.
 Testers with scripts of their own found two wrong answers after repeated losses of the voters, [0991](0991-an-old-lineage-solved-another-job.md) and [0946](0946-a-late-record-replaced-a-job.md), which these runs cannot reach.
 
