@@ -268,6 +268,7 @@ The numbers are names, and only roughly an order.
 - 1110 [Are the replaced tests as strict?](1110-are-the-replaced-tests-as-strict.md)
 - 1120 [The log of past audits](1120-the-log-of-past-audits.md)
 - 1121 [Auditing generations and matrices](1121-auditing-generations-and-matrices.md)
+- 1130 [An independent check of the verdict and the readers](1130-a-check-of-the-verdict-and-the-readers.md)
 - 1140 [Cases that were not timed again](1140-cases-that-were-not-timed-again.md)
 - 1141 [Past runs of the simulation and the fuzzers](1141-past-seeds-and-fuzzing.md)
 - 1142 [Past runs on separate machines, and past estimates](1142-past-runs-on-machines.md)
