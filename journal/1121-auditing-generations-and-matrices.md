@@ -36,5 +36,7 @@ Each ran once, on 16 workers (the storm on 8), on 32 cores with a load average o
 | 953497fe | soak, `generations` among wipes and splits | 112003 | 13 | 153; 118 | the L2 above |
 | 536e832b | soak, the ordinary faults | 112004 | 14 | 334; 270 | none |
 | 536e832b | storm, with `restart_voters` | 112005 | 15 | 71; 56 | none |
+| e6deacd2 | soak, `generations` among wipes and rollbacks | 112006 | 12 | 183; 143 | none |
+| e6deacd2 | soak, `tight_disks lose_two_links dead_disks drain_half retire` | 112007 | 5 | 175; 150 | none |
 
 In the soaks the cluster was seen to serve again, with no operator, 7 to 34 s after healing. That includes a wait of 5 s before the first look.
