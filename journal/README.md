@@ -262,6 +262,7 @@ The numbers are names, and only roughly an order.
 - 1063 [Files are read as they are meant, or refused](1063-files-are-read-as-meant-or-refused.md)
 - 1070 [Bulk traffic cost the cluster its quorum](1070-bulk-traffic-cost-the-quorum.md)
 - 1071 [etcd waited for its core](1071-etcd-waited-for-its-core.md)
+- 1080 [Hold points, and a quicker suite](1080-hold-points-and-a-quicker-suite.md)
 - 1090 [Real power cuts](1090-real-power-cuts.md)
 - 1091 [Three gaps in the generations](1091-three-gaps-in-the-generations.md)
 - 1100 [An independent check of uploads and matrices](1100-a-check-of-uploads-and-matrices.md)

@@ -60,7 +60,7 @@ def prometheus(config: Path) -> Iterator[Query]:
 @pytest.mark.wan
 def test_prometheus_scrapes_every_worker_and_a_cut_site_fires_its_alert(
         new_cluster: NewCluster, scratch: Path, example: Example) -> None:
-    cluster = new_cluster()
+    cluster = new_cluster(settings={"disk_mb": 2000})  # the machine's own disk may deserve an alert
     cluster.solve(example("random", 300))
     config = configure(cluster, scratch / "prometheus")
     subprocess.run(["promtool", "check", "config", config], check=True)

@@ -37,7 +37,8 @@ def test_a_rolling_restart_under_load_loses_no_job(new_trial: NewTrial) -> None:
 
 
 def test_no_node_may_stop_until_the_one_before_it_is_back(new_cluster: NewCluster, example: Example) -> None:
-    cluster = new_cluster(workers=4)
+    # A cache keeps its second copies only on disks that are half free, which the machine's own may not be.
+    cluster = new_cluster(workers=4, settings={"disk_mb": 2000})
     cluster.solve(example("random", 100))
     for gone in ("worker2", "voter3"):
         cluster.ask("may-stop", gone, wait=True, timeout=120)

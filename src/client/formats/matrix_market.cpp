@@ -18,7 +18,7 @@ namespace {
 
 constexpr std::size_t kLongestWord = 1024, kNumbersAtOnce = 1 << 17;
 constexpr std::string_view kBanner = "matrixmarket", kBeforeBanner = "% \t\n";
-// Of a sparse b, with its zeros. No job takes more.
+// Of a sparse b, with its zeros. It is held in memory.
 constexpr Index kMostSparseEntries = 1 << 26;
 
 std::string in_lower_case(std::string_view text) {
