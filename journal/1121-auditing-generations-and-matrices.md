@@ -40,3 +40,33 @@ Each ran once, on 16 workers (the storm on 8), on 32 cores with a load average o
 | e6deacd2 | soak, `tight_disks lose_two_links dead_disks drain_half retire` | 112007 | 5 | 175; 150 | none |
 
 In the soaks the cluster was seen to serve again, with no operator, 7 to 34 s after healing. That includes a wait of 5 s before the first look.
+
+## An independent check after the last fixes
+
+Each ran once at 904e0772, with `--seconds 150`, on six cores of a busy machine. The first three are the audit of 0cc5034 again.
+
+| run | seed | faults | jobs acknowledged; answers checked | alarms |
+|---|---|---|---|---|
+| `small` | 208471 | 7 | 84; 54 | none |
+| `grind` | 208472 | 9 | 87; 57 | none |
+| `default` | 208473 | 5 | 78; 56 | none |
+| soak, `generations` | 208474 | 4 | 110; 82 | none |
+
+In the soak the cluster served again by itself after 7 to 10 s. The rules caught all 37 forgeries of the `small` record.
+The simulation's 17 campaigns kept every promise on the fresh seeds 5100000 to 5100039.
+
+The tests that changed after 02b964a0 were checked by reading. Their earlier failures were not reproduced.
+
+| change | verdict |
+|---|---|
+| `disk_mb` in the test of alerts | The test was wrong: it demanded no alert, and a disk with less than a tenth free deserves one. Its assertions are the same. |
+| `disk_mb` in the test of `may-stop` | The test was wrong: a worker that is down with a cache's last copy must not be let go. Its assertions are the same, and a unit test covers that objection. Second copies go below half a disk free or 16 GiB, whichever is less, so a large disk must be much more than half full. |
+| the simulated operator's `recover --without` | It excuses no stall under a covered fault. It runs only once a site with more than half of the workers is lost for good, which needed an operator already, and it names only that site's workers. No check was relaxed. |
+| a vanished upload in the simulation; late senders; the fork in a handshake; the client's memory; units; the soak's rules | As strict, or stricter. |
+| float16 is no longer among Python's forms | It is refused now. The changelog says so, and the refusal has a test. |
+| a table's first column is 1, 2, 1 in place of 1, 2, 0 | The old column is now refused as possible row numbers. The test is of delimiters, and is as strict. |
+| the test of a worker that counts no pages is deleted (68a79ade) | Its subject is gone. Workers of 35cd599 already report their pages. |
+
+A reading of the changes to `src/` and `clients/` after fbff9695 found no broken promise, and one weakness.
+`FolderDisk::space` reports no free space if it cannot ask the file system, and `VoterFiles::make_room` then deletes the voter's old database as if the disk were full.
+At worst that costs checkpoints and unacknowledged uploads, as any loss of the voters' disks does.
