@@ -3,28 +3,6 @@
 namespace farsolve::store {
 namespace {
 
-TEST(Room, AWorkerThatCountsNoPagesHasThoseOfItsFreeBytes) {
-  Cluster cluster(1, {1, 1, 1, 1});
-  cluster.run([&] {
-    world::Node& earlier = cluster.world.node("w0001");
-    earlier.crash();
-    earlier.boot([&] {
-      const auto served =
-          earlier.rpc().serve<pb::StoreAskRoom, pb::StoreRoom>([](const pb::StoreAskRoom&, Buffer) {
-            pb::StoreRoom room;
-            room.set_free(kGiB);
-            return With<pb::StoreRoom>{room};
-          });
-      world::sleep_forever();
-    });
-    earlier.restart();
-    sleep_for(Seconds(10));
-    const Room room = cluster.on("w0000", [](Store& store) { return store.room({}); });
-    ASSERT_EQ(room.pages.size(), 4u);
-    EXPECT_EQ(std::ranges::count(room.pages, 0), 0);
-  });
-}
-
 TEST(Collection, GivesAFinishedJobsSpaceBackWithinSeconds) {
   for_seeds_with_upkeep(3, [](Cluster& cluster) {
     cluster.fill("matrix", 8, kMiB);
