@@ -23,3 +23,11 @@ other program too. We did not run the niceness without the window on 256 machine
 
 **Question for the closing run.** Is `dam` of 250,000, sent by one site's 64 machines over these links, with pauses and a crash, verified with no lost quorum? There the three links out of that site are full
 for minutes, which they were not here, and the counts of parts, senders and workers are those of the full size. One machine has neither the 1.6 TB of disk nor the voters' load.
+
+**The closing run**, at `a34158e`. The job started 220 s after its first byte and was answered at 421 s. By 430 s it was acknowledged and x was fetched; the exact time of the acknowledgement was in the record that we did not get.
+The logs of 251 machines have **no lost quorum and no change of coordinator**, and none of their commands had to be repeated. One request to open the upload was refused as unavailable, and its client carried on.
+While the links were full, a new connection between sites took 0.04 s at the median. About one in a hundred took over 0.2 s, and the longest 2.1 s.
+
+**What failed.** The independent check has no result. Two machines vanished within seconds of the answer, and three more some nine minutes later, when idle. No other had less than 2.1 GB of memory available.
+`bench/machines day` waits for every machine's residuals before it prints any, and we gave the machines back before we saw why it was silent. No machine reported a failed check, but that is not a verification.
+The benchmark should give a lost machine's rows to the others, as `bench/machines run` does, and x should be fetched before the machines go. The run has to be repeated.
