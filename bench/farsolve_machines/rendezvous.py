@@ -4,10 +4,13 @@ import json
 import socket
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any
 
 PORT = 10999
 TIMEOUT_S = 7200
+PROBE_PERIOD_S, LOST_AFTER_S = 5, 60
+TCP_USER_TIMEOUT = getattr(socket, "TCP_USER_TIMEOUT")  # unknown to Debian's mypy
 
 
 class Line:
@@ -15,13 +18,27 @@ class Line:
 
     def __init__(self, connection: socket.socket) -> None:
         connection.settimeout(TIMEOUT_S)
-        self._file = connection.makefile("rw")
+        self._connection, self._file = connection, connection.makefile("rw")
 
     def send(self, document: Any) -> None:
         print(json.dumps(document), file=self._file, flush=True)
 
     def receive(self) -> Any:
         return json.loads(self._file.readline())
+
+    def ask(self, document: Any) -> Any:
+        """None if the other machine is lost. One that is only slow still answers TCP's probes."""
+        with suppress(OSError, json.JSONDecodeError):
+            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, PROBE_PERIOD_S)
+            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, PROBE_PERIOD_S)
+            self._connection.setsockopt(socket.IPPROTO_TCP, TCP_USER_TIMEOUT, 1000 * LOST_AFTER_S)
+            self.send(document)
+            return self.receive()
+
+    def dismiss(self) -> None:
+        with suppress(OSError):
+            self.send(None)
 
 
 class Leader:

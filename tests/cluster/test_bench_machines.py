@@ -29,9 +29,9 @@ def has_senders(folder: Path) -> bool:
 
 @pytest.fixture
 def on_every_machine(scratch: Path) -> Iterator[OnEveryMachine]:
-    def run(*words: object) -> str:
+    def run(*words: object, hosts: list[str] = HOSTS) -> str:
         commands = [Running(BENCH, "--program", program(), "--folder", scratch / host, "--host", host, *words)
-                    for host in HOSTS]
+                    for host in hosts]
         try:
             return "".join(command.wait().checked().stdout for command in commands)
         finally:
@@ -45,8 +45,8 @@ def on_every_machine(scratch: Path) -> Iterator[OnEveryMachine]:
     wait_until(lambda: not has_senders(scratch), "the senders to end")
 
 
-def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
-        on_every_machine: OnEveryMachine, scratch: Path) -> None:
+@pytest.fixture(autouse=True)
+def started(on_every_machine: OnEveryMachine, scratch: Path) -> None:
     sites = "\n".join(f'site{number} = ["{host}"]' for number, host in enumerate(HOSTS))
     inventory, plan = scratch / "inventory.toml", scratch / "plan"
     inventory.write_text(f'data_dir = "{scratch}/data"\n[sites]\n{sites}\n')
@@ -54,6 +54,9 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     (plan / "ca.key").unlink()
     on_every_machine("start", plan)
 
+
+def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
+        on_every_machine: OnEveryMachine, scratch: Path) -> None:
     assert "'verified': True" in on_every_machine("run", "job", "dam", 900, "--pause-all")
     record = json.loads((scratch / HOSTS[0] / "job.json").read_text())
     assert sorted(machine["host"] for machine in record["machines"]) == HOSTS
@@ -65,3 +68,18 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
                                                   "--sent-from", "users-sites")
     alone = Running(BENCH, "--program", program(), "--folder", scratch / HOSTS[0], "send", "one", "dam", 500)
     assert json.loads(alone.wait().checked().stdout)["verified"]
+
+
+def test_the_rows_of_a_machine_lost_in_the_check_are_checked_by_another(
+        on_every_machine: OnEveryMachine, scratch: Path) -> None:
+    fatal = scratch / "fatal"
+    fatal.write_text(f'#!/bin/sh\n[ "$2" = example ] || exec "{program()}" "$@"\nkill -KILL $PPID\n')
+    fatal.chmod(0o755)
+    *others, lost = HOSTS
+    day = "day", "--burst", 500, "--calm", "--sent-from", "one-site"  # the victim leaves no sender behind
+    victim = Running(BENCH, "--program", fatal, "--folder", scratch / lost, "--host", lost, *day)
+    try:
+        report = on_every_machine(*day, hosts=others)
+    finally:
+        victim.kill()
+    assert "verified: 1 of 1" in report and "machines lost: 1" in report

@@ -38,9 +38,27 @@ class DayLeader:
             jobs = [job | promise for job, promise in zip(jobs, promises)]
             list(listening)
         cluster = self._machine.ask("cluster")
-        self._participants.announce([job["id"] for job in jobs if job["status"].get("state") == "solved"])
-        return {"day": asdict(self._day), "jobs": jobs, "cluster": cluster,
-                "machines": [line.receive() for line in lines]}
+        solved = [job["id"] for job in jobs if job["status"].get("state") == "solved"]
+        return {"day": asdict(self._day), "jobs": jobs, "cluster": cluster, **self._have_checked(solved)}
+
+    def _have_checked(self, solved: list[str]) -> dict[str, Any]:
+        """Each machine checks a share of the rows. A lost machine's share goes to another."""
+        lines = self._participants.lines()
+        unchecked = [{"jobs": solved, "share": f"{i}/{len(lines)}"} for i in range(len(lines))]
+        figures, residuals = {}, []
+        with ThreadPoolExecutor(len(lines)) as threads:
+            while given := dict(zip(lines, unchecked)):
+                for line, answer in zip(given, threads.map(Line.ask, given, given.values())):
+                    if answer:
+                        unchecked.remove(given[line])
+                        residuals.append(answer.pop("residuals"))
+                        figures[line] = answer
+                    else:
+                        lines.remove(line)
+        for line in lines:
+            line.dismiss()
+        return {"machines": list(figures.values()), "residuals": residuals,
+                "machines_lost": len(self._machine.workers) - len(lines)}
 
     def _clock_s(self) -> float:
         return time.monotonic() - self._origin

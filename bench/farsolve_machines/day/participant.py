@@ -62,14 +62,16 @@ class Participant:
             samples, crashes = threads.submit(self._sample), threads.submit(self._disturb)
             try:
                 list(uploaders.map(self._upload, [job for job in self._arrivals if not job.matrix_of]))
-                solved = self._leader.receive()
+                wanted = self._leader.receive()
             finally:
                 self._over.set()
-        residuals = {each.id: self._check(each) for each in self._arrivals if each.id in solved}
-        upsets = {name: count - before[name] for name, count in self._upsets().items()}
-        self._leader.send({"worker": self._machine.worker, "samples": samples.result(),
-                          "crashes": crashes.result(), "residuals": residuals,
-                           "upsets": upsets})
+        while wanted:
+            residuals = {job.id: self._check(job, wanted["share"])
+                         for job in self._arrivals if job.id in wanted["jobs"]}
+            upsets = {name: count - before[name] for name, count in self._upsets().items()}
+            self._leader.send({"worker": self._machine.worker, "samples": samples.result(),
+                               "crashes": crashes.result(), "residuals": residuals, "upsets": upsets})
+            wanted = self._leader.receive()
 
     def _upsets(self) -> dict[str, int]:
         log = self._machine.worker_log.read_text(errors="replace")
@@ -148,10 +150,10 @@ class Participant:
                     return True
         return False
 
-    def _check(self, job: Arrival) -> Any:
+    def _check(self, job: Arrival, share: str) -> Any:
         """None if the answer cannot be had, or is wrong in this share."""
         machine, x_file = self._machine, self._machine.folder / "x.npy"
         with suppress(SystemExit):
             machine.ask("--via", machine.worker, "result", job.id, "-o", x_file)
             return machine.ask("example", job.example, job.n, "--seed", job.seed, "--check", x_file,
-                               "--rhs", write_load(machine.folder, job), "--share", home_share(machine))
+                               "--rhs", write_load(machine.folder, job), "--share", share)

@@ -38,7 +38,7 @@ def jobs_ahead(job: Record, jobs: list[Record]) -> int:
 
 
 def _verdict(job: Record, record: Record) -> Record:
-    shares = [machine["residuals"].get(job["id"]) for machine in record["machines"]]
+    shares = [share.get(job["id"]) for share in record["residuals"]]
     return combined_verdict([share for share in shares if share], job["n"])
 
 
@@ -114,6 +114,7 @@ def summary(record: Record) -> dict[str, str]:
         "median job, s": f"{statistics.median(map(_took_s, jobs)):.0f}",
         "factorisations an hour": f"{3600 * factored / max(job['ended_s'] for job in jobs):.0f}",
         "the same, while there was work": f"{3600 * factored / _busy_s(jobs):.0f}",
+        "machines lost": str(record["machines_lost"]),
         "crashes": str(sum(len(machine["crashes"]) for machine in record["machines"])),
         **{name: str(sum(machine["upsets"][name] for machine in record["machines"]))
            for name in record["machines"][0]["upsets"]},
