@@ -31,3 +31,16 @@ While the links were full, a new connection between sites took 0.04 s at the med
 **What failed.** The independent check has no result. Two machines vanished within seconds of the answer, and three more some nine minutes later, when idle. No other had less than 2.1 GB of memory available.
 `bench/machines day` waits for every machine's residuals before it prints any, and we gave the machines back before we saw why it was silent. No machine reported a failed check, but that is not a verification.
 The benchmark should give a lost machine's rows to the others, as `bench/machines run` does, and x should be fetched before the machines go. The run has to be repeated.
+
+**The run repeated**, at `ef72ace` with `--seed 4`, on other machines. **It was verified, with no lost quorum and no change of coordinator** in the logs of all 256 workers, and no command was repeated.
+The job started after 185 s, was answered at 400 s and acknowledged at 404 s, and x was fetched by 407 s. The rows, generated again, gave a componentwise error of 4.6e-17 against a bound of 5.6e-9,
+and a normwise one of 2.2e-27. The gate had said 4.7e-17. The check took about 25 s.
+
+The solve took 215 s: 71 loading, 80 factoring and 51 refining. The crash came 18 s into the ordering of the unknowns, which began again 3 s later, so it cost about 21 s.
+The job's status reports only 1.1 s of lost work for it; we did not look into why. The first estimate of the time left was 39% too short.
+
+**Why machines vanished is still unknown.** None did this time, but we kept them for only a minute after the answer. We had suspected the check's memory. By its code it holds 4 MiB of rows and a few vectors,
+and in samples 3 s apart no machine had less than 2.1 GB available, so that is unlikely. Seen from its host, with the page cache, the fullest machine did hold all its memory during the refinement, and the median one 71%.
+
+`day` now gives a lost machine's rows to another. A machine is lost when its connection closes, or answers none of TCP's probes for 60 s; a limit on the check's own time would also drop slow machines.
+The run above did not have this change. It was tried on one machine only, with a killed participant, and with one connection whose link was taken down, which was given up after 62 s.
