@@ -31,7 +31,19 @@ the program and the libraries then took 22 processor-minutes. That is one run, a
 | two tests of Ctrl-C | A shell's background job ignores SIGINT, and so did the clients. |
 | split products | `dam` of 6,000 goes low rank, which splits nothing. The test failed only where most workers gain from splitting. The first guess, that the job had only some of the workers, was wrong. |
 | no alert on a healthy cluster | By reading: the machine's own disk was over 90% full. The workers now have a size of their own. |
-| `may-stop` for a worker that is down | On a disk that is over half full, a cache has one copy, and `may-stop` now rightly objects. Shown on a small file system. The same cure. |
+| `may-stop` for a worker that is down | On a disk with less than half and less than 16 GiB free, a cache has one copy, and `may-stop` now rightly objects. Shown on a small file system. The same cure. |
+
+## The schedule
+
+The tests on real clusters now run 11 at once on 32 cores, not 7, with the fault trials first. The node's unit tests have 24 shards, not 4.
+
+| run, with a warm cache | lint, unit tests, simulation and sanitizers, minutes | tests on real clusters, minutes |
+|---|---|---|
+| 1,090 tests, 6 at once, under a load of 50 to 80 | | 29 |
+| 1,230 tests, 11 at once, beside an audit | 6 | 16 |
+
+**The aim of 15 minutes is missed.** The cluster tests' own times add up to some 10,000 s, and only three of the first run's took over 100 s, so the order gains little.
+What is left is to run more at once, and to let more tests share a cluster. We tried neither: hosts that withhold half of their processors have failed the suite before.
 
 ## On a clean machine
 
