@@ -17,6 +17,7 @@ BENCH = ROOT / "bench/machines"
 HOSTS = [f"127.251.{os.getpid() % 256}.{site}" for site in (1, 2, 3, 4)]
 
 OnEveryMachine = Callable[..., str]
+pytestmark = pytest.mark.xdist_group("machines")  # two processes may draw the same hosts
 
 
 def has_senders(folder: Path) -> bool:
