@@ -388,7 +388,7 @@ C4 was judged in three cuts of 50 s, and held.
 | `storm` | 970706 | 300 | 30 | 136 | 117 |
 
 **At ee37fd6 there was no alarm,** at a load of up to 130. Of the 53 jobs that failed, 45 had a singular or floating submission, and eight had forced `--method low-rank` on a matrix that it cannot take.
-Testers with scripts of their own found more at that commit, above all [lost jobs after three changes of the voters' disks](0980-a-lineages-id-came-back.md).
+Independent checks found more at that commit, above all [lost jobs after three changes of the voters' disks](0980-a-lineages-id-came-back.md).
 
 | run | seed | seconds | faults | jobs acknowledged | answers checked |
 |---|---|---|---|---|---|
@@ -411,7 +411,7 @@ With its first commit, 6885bfa, the three profiles and a soak ran five minutes m
 
 **At 15d1fb3 and 2c7fb93 there was no alarm** in these runs. A further one with extra faults (971204) raised five about a voter that had been started on another voter's disk; its etcd ended, and the cluster healed.
 Of the 77 jobs that failed at 2c7fb93, 66 were refused as singular or floating, ten had forced `--method low-rank`, and one had an x outside FP64's range.
-Testers with scripts of their own found two wrong answers after repeated losses of the voters, [0991](0991-an-old-lineage-solved-another-job.md) and [0946](0946-a-late-record-replaced-a-job.md), which these runs cannot reach.
+Independent checks found two wrong answers after repeated losses of the voters, [0991](0991-an-old-lineage-solved-another-job.md) and [0946](0946-a-late-record-replaced-a-job.md), which these runs cannot reach.
 
 | commit | run | seed | faults | jobs acknowledged | answers checked |
 |---|---|---|---|---|---|
