@@ -20,6 +20,16 @@ struct Certificate {
 template <Entry E>
 using Multiply = std::function<Products<E>(View<const E> x, Summation)>;
 
+// A compressed copy F of S = R·A·C, in the same scales as the factors. It only proposes iterates: nothing is
+// judged by it, so a wrong one costs time and no more.
+template <Entry E>
+struct FineCopy {
+  // op(F)·Y, summed in FP64, for a Y with entries near 1 or below. Any call may give nothing, and then the
+  // stored input serves from there on.
+  std::function<std::optional<Matrix<E>>(Op, View<const E> y)> multiply;
+  double accuracy;  // about ‖F·y − S·y‖ / ‖|S||y|‖
+};
+
 // A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
 // columns than for one, and may throw.
 template <Entry E>
@@ -56,6 +66,7 @@ struct RemoteSystem {
   // The factors were computed in other scales, in which their errors may be small, and yet large in these.
   bool rescaled = false;
   EntryErrors entry_errors = {};
+  std::optional<FineCopy<E>> fine = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }

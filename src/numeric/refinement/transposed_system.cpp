@@ -51,6 +51,7 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
                                const Multiply<E>& multiply_adjoint) {
   RemoteSystem<E> adjoint = system;
   adjoint.scaling = scaling;
+  adjoint.fine.reset();
   adjoint.rescaled = system.scaling.col_exponents != scaling.row_exponents ||
                      system.scaling.row_exponents != scaling.col_exponents;
   // The factors are of S = R·A·C. For T = R'·Aᴴ·C', T⁻¹ = (R/C')·S⁻ᴴ·(C/R').
