@@ -3,7 +3,7 @@
 namespace farsolve::numeric::low_rank {
 namespace {
 
-// The rows, or the columns. If B = R'·A·C' is factored, then S⁻¹ = (C'/C)·B⁻¹·(R'/R).
+// The rows, or the columns. But for the permutations, S⁻¹ = (C'/C)·T⁻¹·W·(R'/R).
 struct Side {
   Side(const Analysis& analysis, bool rows) : order(rows ? analysis.tiling.rows : analysis.tiling.columns) {
     const auto exponents = rows ? &Scaling::row_exponents : &Scaling::col_exponents;
@@ -16,29 +16,51 @@ struct Side {
   std::vector<double> factors;
 };
 
+template <class To, class From>
+Matrix<To> converted(View<const From> from) {
+  const Matrix<To> to(from.rows, from.cols);
+  for (Index j = 0; j < from.cols; ++j)
+    std::transform(from.column(j), from.column(j) + from.rows, to.column(j), [](From x) { return To(x); });
+  return to;
+}
+
 }  // namespace
 
 template <Entry E>
-Matrix<LowPrecision<E>> Analysis::to_positions(Op op, View<const E> b) const {
+Matrix<E> Analysis::into_tiled(Op op, View<const E> b) const {
   const Side side(*this, op == Op::plain);
-  const Matrix<LowPrecision<E>> y(b.rows, b.cols);
+  const Matrix<E> y(b.rows, b.cols);
   for (Index j = 0; j < b.cols; ++j) {
-    for (Index i = 0; i < b.rows; ++i) y(i, j) = LowPrecision<E>(b(side.order[i], j) * side.factors[i]);
+    for (Index i = 0; i < b.rows; ++i) y(i, j) = b(side.order[i], j) * side.factors[i];
   }
+  if (op == Op::plain) untying.apply<E>(op, 0, y);
   return y;
 }
 
 template <Entry E>
-Matrix<E> Analysis::from_positions(Op op, View<const LowPrecision<E>> y) const {
+Matrix<E> Analysis::out_of_tiled(Op op, Matrix<E> y) const {
+  if (op == Op::adjoint) untying.apply<E>(op, 0, y);
   const Side side(*this, op != Op::plain);
   const Matrix<E> x(y.rows, y.cols);
   for (Index j = 0; j < y.cols; ++j) {
-    for (Index i = 0; i < y.rows; ++i) x(side.order[i], j) = E(y(i, j)) * side.factors[i];
+    for (Index i = 0; i < y.rows; ++i) x(side.order[i], j) = y(i, j) * side.factors[i];
   }
   return x;
 }
 
+template <Entry E>
+Matrix<LowPrecision<E>> Analysis::to_positions(Op op, View<const E> b) const {
+  return converted<LowPrecision<E>, E>(into_tiled<E>(op, b));
+}
+
+template <Entry E>
+Matrix<E> Analysis::from_positions(Op op, View<const LowPrecision<E>> y) const {
+  return out_of_tiled<E>(op, converted<E, LowPrecision<E>>(y));
+}
+
 #define INSTANTIATE(E)                                                                 \
+  template Matrix<E> Analysis::into_tiled<E>(Op, View<const E>) const;                 \
+  template Matrix<E> Analysis::out_of_tiled<E>(Op, Matrix<E>) const;                   \
   template Matrix<LowPrecision<E>> Analysis::to_positions<E>(Op, View<const E>) const; \
   template Matrix<E> Analysis::from_positions<E>(Op, View<const LowPrecision<E>>) const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)

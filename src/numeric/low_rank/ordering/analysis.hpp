@@ -2,15 +2,24 @@
 
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/ordering/tiling.hpp"
+#include "numeric/low_rank/ordering/untying.hpp"
 #include "numeric/scaling.hpp"
 
 namespace farsolve::numeric::low_rank {
 
-// All that is decided about a matrix before it is compressed.
+// All that is decided about a matrix before it is compressed. What is tiled and factored is
+// T = W·(R'·A·C')[tiling.rows, tiling.columns], where R' and C' are the balancing and W is the untying.
 struct Analysis {
   Scaling scaling;    // gives the S that refinement and the gate work with, as for dense factors
-  Scaling balancing;  // by the rows' sums: gives the matrix that is tiled and factored
+  Scaling balancing;  // by the rows' sums
   Tiling tiling;
+  Untying untying = {};
+
+  // For any copy of the tiled matrix T: op(S)⁻¹ = out_of ∘ op(T)⁻¹ ∘ into.
+  template <Entry E>
+  Matrix<E> into_tiled(Op op, View<const E> b) const;
+  template <Entry E>
+  Matrix<E> out_of_tiled(Op op, Matrix<E> y) const;  // overwrites y
 
   // What the sweeps through the factors start from, given B; and op(S)⁻¹·B, given what they end with.
   template <Entry E>

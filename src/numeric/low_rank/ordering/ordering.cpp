@@ -1,5 +1,6 @@
 #include "numeric/low_rank/ordering/ordering.hpp"
 
+#include <map>
 #include <queue>
 
 #include "numeric/low_rank/compression/compression.hpp"
@@ -122,6 +123,30 @@ Index cut_of(const Tiling& tiling, std::span<const Neighbour> neighbours) {
   return cut;
 }
 
+// METIS numbers its clusters as it halves them.
+void halve(std::vector<Index>& depths, Index first, Index end, Index depth) {
+  if (end - first < 2) return;
+  const Index middle = first + (end - first) / 2;
+  depths[middle - 1] = depth;
+  halve(depths, first, middle, depth + 1), halve(depths, middle, end, depth + 1);
+}
+
+Tiling with_groups(Tiling tiling, std::span<const Neighbour> neighbours) {
+  Groups& groups = tiling.groups = {tiling.starts, std::vector<Index>(tiling.blocks() - 1)};
+  halve(groups.depths, 0, groups.size(), 0);
+  const std::vector<Index> position_of = inverse_of(tiling.columns);
+  std::map<std::pair<Index, Index>, Index> weights;
+  for (Index position = 0; position < tiling.n(); ++position) {
+    const Index own = tiling.block_of(position);
+    for (const Neighbour& other : neighbours_of(neighbours, tiling.rows[position])) {
+      const Index theirs = tiling.block_of(position_of[other.column]);
+      if (theirs != own) ++weights[std::minmax(own, theirs)];
+    }
+  }
+  for (const auto& [pair, weight] : weights) groups.contacts.push_back({pair.first, pair.second, weight});
+  return tiling;
+}
+
 }  // namespace
 
 Tiling choose_tiling(std::span<const Neighbour> neighbours, Index width) {
@@ -148,9 +173,9 @@ Tiling choose_tiling(std::span<const Neighbour> neighbours, Index width) {
     if (another || position - clustered.starts.back() == widest) clustered.starts.push_back(position);
   }
   clustered.starts.push_back(n);
-  return double(cut_of(natural, neighbours)) <= kNearlyAsCompact * double(cut_of(clustered, neighbours))
-             ? natural
-             : clustered;
+  const bool keep =
+      double(cut_of(natural, neighbours)) <= kNearlyAsCompact * double(cut_of(clustered, neighbours));
+  return with_groups(keep ? natural : clustered, neighbours);
 }
 
 }  // namespace farsolve::numeric::low_rank
