@@ -17,7 +17,8 @@ add_subdirectory(proto)
 add_layer(src/core FOLDERS . api runtime disk
           USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
                tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
-add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/compression low_rank/ordering low_rank
+add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/compression low_rank/ordering
+          low_rank/skeleton low_rank
           USES core PkgConfig::openblas PkgConfig::lapacke ${metis})
 # What a replay repeats must round alike on every CPU, so the compiler may not fuse operations as it sees fit.
 set_source_files_properties(
