@@ -40,6 +40,8 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("defer_parity_s", settings.defer_parity_s, 0);
   visit("twins", settings.twins, 0);
   visit("ring_size", settings.ring_size, 0);
+  visit("skeleton_levels", settings.skeleton_levels, 0);
+  visit("skeleton_from_n", settings.skeleton_from_n, 0);
   visit("least_slabs", settings.least_slabs, 1);
   visit("chunk_bytes", settings.chunk_bytes, 64);
   visit("batch_bytes", settings.batch_bytes, 8);

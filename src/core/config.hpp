@@ -53,6 +53,8 @@ struct Settings {
   Index sketch_from_n = 60'000;      // below this order, rows are gathered whole to be compressed
   Index defer_parity_from_n = 8000;  // below this order, each part gets its parity as it arrives
   double defer_parity_s = 900;       // that parity yields to its job's low-rank solve; 0 puts it first
+  Index skeleton_levels = 2;         // of skeleton rounds before the tournament LU; 0 has none
+  Index skeleton_from_n = 0;         // below this order there are none; 0 leaves it to the cost model
   Index twins = 1;                   // 0 holds each low-rank column and slab once
   Index ring_size = 0;               // the workers that hold one copy of the low-rank columns; 0 is up to 32
   Index least_slabs = 1;             // of finished low-rank factors; there are more if memory needs them

@@ -17,9 +17,22 @@ Analysis decode_analysis(Index n, const Buffer& bytes) {
   return analysis;
 }
 
+void encode_holders(const Holders& holders, google::protobuf::RepeatedPtrField<wire::Holders>& encoded) {
+  for (const std::vector<lu::WorkerId>& workers : holders) assign(encoded.Add()->mutable_workers(), workers);
+}
+
+Holders decode_holders(const google::protobuf::RepeatedPtrField<wire::Holders>& encoded, Index workers) {
+  Holders holders;
+  for (const wire::Holders& some : encoded) {
+    validate(all_below(some.workers(), workers), "holders are in the worker group");
+    holders.emplace_back(some.workers().begin(), some.workers().end());
+  }
+  return holders;
+}
+
 wire::StartTeam encode_team(const Team& team) {
   wire::StartTeam message;
-  for (const auto& holders : team.holders) assign(message.add_holders()->mutable_workers(), holders);
+  encode_holders(team.holders, *message.mutable_holders());
   message.set_finished(team.finished);
   for (const Slab& slab : team.slabs) {
     wire::StartTeam::Slab& encoded = *message.add_slabs();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/protocol/wire.hpp"
+#include "lu/holders.hpp"
 #include "lu/low_rank/team.hpp"
 #include "numeric/low_rank/ordering/analysis.hpp"
 
@@ -9,10 +10,14 @@ namespace farsolve::job::low_rank {
 
 using namespace numeric::low_rank;
 using namespace lu::low_rank;
+using lu::Holders;
 
 // Decoding throws Failure.
 Buffer encode_analysis(const Analysis& analysis);
 Analysis decode_analysis(Index n, const Buffer& bytes);
+
+void encode_holders(const Holders& holders, google::protobuf::RepeatedPtrField<wire::Holders>& encoded);
+Holders decode_holders(const google::protobuf::RepeatedPtrField<wire::Holders>& encoded, Index workers);
 
 wire::StartTeam encode_team(const Team& team);
 Team decode_team(const wire::StartTeam& message, Index columns, Index workers);

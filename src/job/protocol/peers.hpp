@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/runtime/rpc.hpp"
+#include "job/protocol/liveness.hpp"
 #include "job/protocol/wire.hpp"
 #include "lu/dense/layout/placement.hpp"
 
@@ -21,6 +22,18 @@ inline constexpr Seconds kLeastPollInterval{0.25};
 inline Seconds poll_interval(Index worker_group) {
   return std::clamp(Seconds(worker_group / 200.0), kLeastPollInterval, Seconds(4));
 }
+
+// One of several workers that can give the same answer. It is asked once each of those before it has failed,
+// is lost, or has been silent for so long. With no time at all, it is asked along with them.
+struct Candidate {
+  WorkerId worker;
+  Seconds after;
+};
+
+struct Patience {
+  Seconds quiet;                 // with a worker that answers no ping
+  Seconds longest = kUntilDone;  // with one that does
+};
 
 // The workers of one epoch, as one of them sees the others. Counts the bytes that cross between sites.
 class Peers {
@@ -60,6 +73,21 @@ class Peers {
     return reply;
   }
 
+  // Runs `body` for the candidates in turn, until one returns. A busy worker answers pings, so a queue causes
+  // no duplicate work, and nobody need know how long the work takes. Fails as the last does once all have
+  // failed or are lost, and at once with a conflict.
+  Result<Buffer> ask_any(std::span<const Candidate> candidates, const std::function<Buffer(WorkerId)>& body,
+                         Seconds longest = kUntilDone);
+  Result<Buffer> ask_any(std::span<const WorkerId> workers, Patience patience,
+                         const std::function<Buffer(WorkerId)>& body);
+  // See Liveness.
+  void probe(WorkerId worker, Seconds interval);
+  Seconds silence(WorkerId worker) const { return liveness_->silence((*this)[worker].address()); }
+
+  bool is_near(WorkerId worker) const { return (*this)[worker].site() == (*this)[self_].site(); }
+  // This worker, then those of its site, then the others.
+  std::vector<WorkerId> nearest_first(std::vector<WorkerId> workers) const;
+
   template <class Message>
   void tell(WorkerId to, const Message& message, Buffer payload, Priority priority) {
     count(to, message, payload);
@@ -68,7 +96,7 @@ class Peers {
 
  private:
   void count(WorkerId other, const google::protobuf::Message& message, const Buffer& payload) {
-    if ((*this)[other].site() != (*this)[self_].site()) wan_bytes_ += message.ByteSizeLong() + payload.size();
+    if (!is_near(other)) wan_bytes_ += message.ByteSizeLong() + payload.size();
   }
 
   Rpc* rpc_;
@@ -77,6 +105,7 @@ class Peers {
   Bytes wan_bytes_ = 0;
   std::set<WorkerId> lost_;
   std::shared_ptr<Signal> lost_changed_ = std::make_shared<Signal>();
+  std::shared_ptr<Liveness> liveness_ = std::make_shared<Liveness>(*rpc_);
 };
 
 }  // namespace farsolve::job

@@ -68,38 +68,6 @@ RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Check
   return recovered;
 }
 
-void deal_strips(const WorkerGroup& worker_group, const RecoveredState& recovered, const Tiling& tiling,
-                 wire::Compress& request) {
-  const std::vector<lu::WorkerSlot> worker_slots = worker_group.worker_slots();
-  std::vector<WorkerId> takers;
-  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
-    if (worker_slots[worker].threads > 0) takers.push_back(worker);
-  }
-  std::vector<Index> dealt(worker_group.size());
-  for (const auto& [strip, gatherer] : recovered.gatherers) ++dealt[gatherer.first];
-  for (Index strip = 0; strip < tiling.blocks(); ++strip) {
-    if (const auto held = recovered.compressors.find(strip); held != recovered.compressors.end()) {
-      request.add_compressors(held->second);
-      continue;
-    }
-    request.add_missing_strips(strip);
-    if (const auto begun = recovered.gatherers.find(strip); begun != recovered.gatherers.end()) {
-      const auto& [worker, gathered] = begun->second;
-      validate(all_below(gathered.rows(), tiling.width(strip)), "a gathered row is in its strip");
-      request.mutable_gathered()->resize(tiling.n());
-      for (const Index row : gathered.rows()) (*request.mutable_gathered())[tiling.starts[strip] + row] = 1;
-      request.add_compressors(worker);
-      continue;
-    }
-    const WorkerId taker = std::ranges::min(takers, {}, [&](WorkerId worker) {
-      return std::pair(double(dealt[worker] + 1) / double(worker_slots[worker].threads),
-                       worker == worker_group.self());
-    });
-    request.add_compressors(taker);
-    ++dealt[taker];
-  }
-}
-
 std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_group, const pb::Job& job) {
   const auto& team = job.low_rank_allocation().team();
   std::vector<lu::WorkerSlot> worker_slots = worker_group.worker_slots();

@@ -17,10 +17,6 @@ struct RecoveredState {
 // Takes the longest history that extends the checkpoint, and whose panels some worker has.
 RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Checkpoint& checkpoint);
 
-// Gives each strip a worker, and says which strips and rows they lack.
-void deal_strips(const WorkerGroup& worker_group, const RecoveredState& recovered, const Tiling& tiling,
-                 wire::Compress& request);
-
 // With those marked that the queue has reserved for the job's team.
 std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_group, const pb::Job& job);
 

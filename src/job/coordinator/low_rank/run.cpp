@@ -1,6 +1,5 @@
 #include "job/coordinator/low_rank/run.hpp"
 
-#include <numeric>
 #include <set>
 
 #include "core/probe.hpp"
@@ -15,8 +14,6 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-// Of A's entries. With more, the dense method is quicker.
-constexpr double kMostEntries = 0.6;
 // Of the budget for lost work, the most by which the checkpoint may lag.
 constexpr double kMostLag = 0.4;
 constexpr const char* kOrdering = "ordering the unknowns";
@@ -116,6 +113,7 @@ Run::Run(const EpochContext& context)
       checkpoint_(services_, job_journal_, worker_group_),
       recovered_(find_recovered_state(worker_group_, checkpoint_)),
       history_(recovered_.history),
+      compression_(services_, job_journal_, worker_group_, matrix_, recovered_),
       traffic_before_(job_journal_.job().traffic()),
       poll_replies_(worker_group_.size()),
       known_panels_(worker_group_.size()) {
@@ -134,11 +132,6 @@ EpochRun::Ending Run::work() {
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   return std::move(*ending);
-}
-
-void Run::begin_activity(const char* activity) {
-  job_journal_.job().mutable_progress()->set_activity(activity);
-  log().info("Now {}", activity);
 }
 
 EpochRun::Ending Run::solve() {
@@ -219,7 +212,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
                        carried_.analysis_scales == scales &&
                        (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
-    begin_activity(kOrdering);
+    job_journal_.begin_activity(kOrdering);
     if (auto flaw = job_journal_.job().has_scales() ? find_flaw(matrix_) : std::nullopt) return flaw;
     auto analysis =
         has_special_scales() ? analyse(matrix_, width, special_scales()) : analyse(matrix_, width);
@@ -248,64 +241,32 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   return std::nullopt;
 }
 
-// Forms the team too, since its size depends on the compressed matrix's, and only new columns need strips.
-std::optional<AttemptFailure> Run::compress() {
-  pb::Attempt& attempt = job_journal_.attempt();
-  const auto form = [&] {
-    for (const Holdings& holdings : recovered_.holdings) {
-      for (const ColumnState& column : holdings.columns)
-        validate(column.number < tiling().blocks(), "a column is in the matrix");
-    }
-    validate(first_step() <= tiling().blocks(), "a panel is in the matrix");
-    return form_team(worker_slots_for_team(worker_group_, job_journal_.job()), recovered_.holdings,
-                     tiling().blocks(), first_step(), team_size(services_.settings, worker_group_, attempt),
-                     worker_group_.self());
-  };
-  wire::Compress request;
-  const bool measured = attempt.compressed_bytes() > 0;
-  if (!measured || needs_strips(form(), recovered_))
-    deal_strips(worker_group_, recovered_, tiling(), request);
-  compressors_.assign(request.compressors().begin(), request.compressors().end());
-  if (measured && request.missing_strips().empty()) request.clear_compressors();
-  if (measured && !request.missing_strips().empty()) probe("low_rank.compressed_strip_again");
-  if (!request.gathered().empty()) probe("low_rank.kept_gathered_rows");
-
-  if (!request.compressors().empty() || std::ssize(recovered_.with_analysis) < worker_group_.size()) {
-    if (!request.compressors().empty()) begin_activity("compressing the matrix");
-    const wire::Compressed size = ask_to_compress(request);
-    const double share = double(size.entries()) / double(tiling().n() * tiling().n());
-    if (share > kMostEntries && scheduler::may_go_dense(job_journal_.job()))
-      return AttemptFailure{"incompressible",
-                            fmt::format("the compressed matrix has {:.0f}% of its entries", 100 * share)};
-    if (!measured) attempt.set_compressed_bytes(size.bytes());
+Team Run::plan_team() {
+  for (const Holdings& holdings : recovered_.holdings) {
+    for (const ColumnState& column : holdings.columns)
+      validate(column.number < tiling().blocks(), "a column is in the matrix");
   }
-  team_ = form();
-  factors_.emplace(worker_group_.peers(), job_journal_.epoch(), team_->slabs, *carried_.analysis, history_);
-  return std::nullopt;
+  validate(first_step() <= tiling().blocks(), "a panel is in the matrix");
+  return form_team(worker_slots_for_team(worker_group_, job_journal_.job()), recovered_.holdings,
+                   tiling().blocks(), first_step(),
+                   team_size(services_.settings, worker_group_, job_journal_.attempt()),
+                   worker_group_.self());
 }
 
-wire::Compressed Run::ask_to_compress(const wire::Compress& common) {
-  std::vector<WorkerId> workers(worker_group_.size());
-  std::iota(workers.begin(), workers.end(), 0);
-  const bool all_have_it = std::ssize(recovered_.with_analysis) == worker_group_.size();
-  const BroadcastTree tree = matrix_.share(all_have_it ? Buffer() : encoded_analysis_, workers);
-  wire::Compressed all;
-  worker_group_.each([&](WorkerId worker) {
-    wire::Compress request = common;
-    const Buffer payload = tree.address(worker, *request.mutable_shared());
-    const wire::Compressed own =
-        worker_group_.peers().call<wire::Compressed>(worker, request, payload)->message;
-    all.set_bytes(all.bytes() + own.bytes());
-    all.set_entries(all.entries() + own.entries());
-  });
-  return all;
+// Only new columns need strips.
+std::optional<AttemptFailure> Run::compress() {
+  const bool needed = job_journal_.attempt().compressed_bytes() == 0 || needs_strips(plan_team(), recovered_);
+  if (auto attempt_failure = compression_.run(tiling(), encoded_analysis_, needed)) return attempt_failure;
+  team_ = plan_team();
+  factors_.emplace(worker_group_.peers(), job_journal_.epoch(), team_->slabs, *carried_.analysis, history_);
+  return std::nullopt;
 }
 
 void Run::start_team() {
   wire::StartTeam plain = encode_team(*team_);
   plain.set_epoch(job_journal_.epoch());
   plain.set_compressed_bytes(job_journal_.attempt().compressed_bytes());
-  assign(plain.mutable_compressors(), compressors_);
+  encode_holders(compression_.holders(), *plain.mutable_strips());
   wire::StartTeam with_checkpoint = plain;
   for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();
   const std::set<WorkerId> slab_holders = slab_holders_of(*team_);
@@ -406,11 +367,10 @@ bool Run::carry_on(const Fault& fault) {
   if (!team_ || !survives(*team_, worker_group_.lost())) return false;
   // If most are out of reach, the cut is more likely around the coordinator.
   if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
-  const auto is_lost = [this](WorkerId worker) { return worker_group_.is_lost(worker); };
   for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
     const bool may_need_tiles =
-        !is_lost(worker) && has_columns(*team_, worker) && !poll_replies_[worker].has_tiles();
-    if (may_need_tiles && std::ranges::any_of(compressors_, is_lost)) return false;
+        !worker_group_.is_lost(worker) && has_columns(*team_, worker) && !poll_replies_[worker].has_tiles();
+    if (may_need_tiles && !compression_.survives()) return false;
   }
   probe("low_rank.carried_on");
   JobLog{job_journal_.job().id(), job_journal_.epoch()}.warn("Going on, although {}", fault.cause);

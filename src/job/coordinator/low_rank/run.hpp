@@ -1,7 +1,7 @@
 #pragma once
 
 #include "job/coordinator/epoch/epoch_run.hpp"
-#include "job/coordinator/low_rank/plan.hpp"
+#include "job/coordinator/low_rank/compression.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
 
 namespace farsolve::job::low_rank {
@@ -25,13 +25,12 @@ class Run final : public EpochRun {
   void update_progress() override;
   Status commit() override { return checkpoint_.commit(); }
 
-  void begin_activity(const char* activity);
   Ending solve();
   void prepare(const std::vector<std::vector<wire::StoredBlock>>& parts);
   void record_recovery(const Fault& fault, Index step_before);
   std::optional<AttemptFailure> obtain_analysis();
   std::optional<AttemptFailure> compress();
-  wire::Compressed ask_to_compress(const wire::Compress& common);
+  Team plan_team();
   void start_team();
   Ending factor_and_refine();
   void estimate_time_left();
@@ -46,9 +45,9 @@ class Run final : public EpochRun {
   Checkpoint checkpoint_;
   const RecoveredState recovered_;
   History history_;
+  Compression compression_;
   std::map<Index, wire::PanelReport> reports_;  // by step
   Buffer encoded_analysis_;
-  std::vector<WorkerId> compressors_;
   std::optional<Team> team_;
   std::optional<DistributedFactors> factors_;
 

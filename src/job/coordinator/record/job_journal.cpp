@@ -1,6 +1,9 @@
 #include "job/coordinator/record/job_journal.hpp"
 
+#include "core/runtime/log.hpp"
+
 namespace farsolve::job {
+
 JobJournal::JobJournal(const Services& services, const std::string& job_id,
                        const control::Allocation& allocation)
     : services_(services),
@@ -36,6 +39,11 @@ void JobJournal::start_attempt(const pb::Attempt& attempt, Index steps,
   progress.set_steps(steps);
   entries_.clear();
   append(first_entry, 0).value();
+}
+
+void JobJournal::begin_activity(const std::string& activity) {
+  job_.mutable_progress()->set_activity(activity);
+  JobLog{job_.id(), epoch()}.info("Now {}", activity);
 }
 
 // A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.

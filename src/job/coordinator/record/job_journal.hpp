@@ -33,6 +33,8 @@ class JobJournal {
   // Saves the record with it. After a failure, the next entry takes its place.
   Status append(const google::protobuf::Message& entry, Index checkpoint_step);
   void save();
+  // Shows it in the progress, and logs it.
+  void begin_activity(const std::string& activity);
 
  private:
   Status copy_into(pb::Job& stored, Index checkpoint_step) const;

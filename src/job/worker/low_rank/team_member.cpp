@@ -1,6 +1,7 @@
 #include "job/worker/low_rank/team_member.hpp"
 
 #include "core/probe.hpp"
+#include "job/worker/low_rank/strip_tiles.hpp"
 #include "numeric/low_rank/substitution.hpp"
 
 namespace farsolve::job::low_rank {
@@ -20,7 +21,8 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
       timeline_(timeline),
       plan_(plan),
       job_id_(std::move(job_id)),
-      team_(decode_team(plan, tiling_.blocks(), peers.size())) {
+      team_(decode_team(plan, tiling_.blocks(), peers.size())),
+      strips_(decode_holders(plan.strips(), peers.size())) {
   check_holdings();
   for (const wire::GroupMember& peer : peers.all()) worker_slots_.push_back({.site = peer.site()});
   const auto replica_of = [&](Index column) {
@@ -49,7 +51,7 @@ TeamMember::~TeamMember() = default;
 // It may have restarted, or made room for another job, since it said what it had. Others would wait for ever.
 void TeamMember::check_holdings() const {
   for (Index i = 0; i < tiling_.blocks(); ++i) {
-    const bool owes_strip = i < plan_.compressors_size() && plan_.compressors(i) == peers_.self();
+    const bool owes_strip = i < std::ssize(strips_) && std::ranges::count(strips_[i], peers_.self()) > 0;
     const bool owes_panel = i < team_.finished && std::ranges::count(team_.holders[i], peers_.self()) > 0;
     if ((owes_strip && !factors_.strips.contains(i)) || (owes_panel && !factors_.panels.contains(i)))
       throw Failure(error(Code::unavailable, "{} has lost its tiles", peers_[peers_.self()].name()));
@@ -73,29 +75,17 @@ void TeamMember::await_room(Bytes more) {
 }
 
 void TeamMember::fetch_tiles(const std::vector<Index>& columns) {
-  validate(plan_.compressors_size() == tiling_.blocks() && all_below(plan_.compressors(), peers_.size()),
-           "a new column's tiles are with peers");
+  validate(std::ssize(strips_) == tiling_.blocks(), "a new column's tiles are with peers");
   // They stay as they came until the last is unpacked.
   const double packed = double(plan_.compressed_bytes()) * double(columns.size()) / double(tiling_.blocks());
   await_room(Bytes(std::clamp(packed * (1 + 32.0 / factors_.attempt.bits()), 0.0, 0x1p60)));
-  std::vector<wire::GetStripTiles> requests(peers_.size());
-  for (Index strip = 0; strip < tiling_.blocks(); ++strip)
-    requests[plan_.compressors(strip)].add_strips(strip);
-  std::vector<std::map<Index, PackedTiles>> tiles(columns.size());  // of each column, by strip
-  for_each_index(peers_.size(), peers_.size(), [&](WorkerId compressor) {
-    wire::GetStripTiles& request = requests[compressor];
-    if (request.strips().empty()) return;
-    request.set_epoch(plan_.epoch());
-    assign(request.mutable_columns(), columns);
-    auto reply = peers_.call<wire::Done>(compressor, request);
-    for (; !reply; reply = peers_.call<wire::Done>(compressor, request)) sleep_for(kRetryInterval);
-    const auto pieces = split_buffers(reply->payload, request.strips_size() * std::ssize(columns));
-    for (std::size_t i = 0; i < pieces.size(); ++i)
-      tiles[i % columns.size()].emplace(request.strips(int(i / columns.size())), pieces[i]);
+  std::vector<std::vector<Buffer>> tiles(tiling_.blocks());  // by strip
+  for_each_index(tiling_.blocks(), tiling_.blocks(), [&](Index strip) {
+    tiles[strip] = fetch_strip_tiles(peers_, plan_.epoch(), strips_[strip], strip, columns);
   }).value();
   for (std::size_t j = 0; j < columns.size(); ++j) {
     std::vector<PackedTiles> column;
-    for (auto& [strip, tile] : tiles[j]) column.push_back(std::move(tile));
+    for (const std::vector<Buffer>& strip : tiles) column.emplace_back(strip[j]);
     engine_.supply(columns[j], std::move(column));
   }
   has_tiles_ = true;

@@ -50,6 +50,7 @@ class TeamMember {
   const Tiling& tiling_ = factors_.tiling();
   Engine& engine_ = *factors_.engine;
   const Team team_;
+  const Holders strips_;
   std::vector<lu::WorkerSlot> worker_slots_;
   PanelFetcher fetcher_{peers_};
   std::vector<wire::PanelReport> reports_;  // of the panels that were finished here in this epoch
