@@ -183,7 +183,7 @@ paths:
                 rhs_count: {type: integer, minimum: 1, default: 1}
                 dtype: {$ref: "#/components/schemas/Dtype"}
                 matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
-                matrix_float32: {type: boolean, default: false, description: "This sender's entries of A were in single precision before it widened them."}
+                matrix_rounding: {type: number, default: 0, description: "The relative error to which this sender's entries of A were rounded before it widened them, such as 2^-23 for float32."}
                 scales: {type: boolean, default: false, description: As in the commit.}
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
@@ -902,8 +902,8 @@ components:
         user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
         scales: {type: boolean, default: false, description: "The parts of b have n more entries of its dtype at their end: each unknown's typical size, real and above zero."}
         entry_error: {type: number, minimum: 0, maximum: 1, exclusiveMaximum: true, description: "The relative error of A's and b's entries. Without it, that which matrix_of has stated, or else that of their types."}
-        matrix_float32: {type: boolean, description: "A was in single precision. Without it, it was if any sender has said so."}
-        rhs_float32: {type: boolean, default: false, description: b was in single precision.}
+        matrix_rounding: {type: number, description: "The relative error to which A was rounded. Without it, the largest that a sender has stated."}
+        rhs_rounding: {type: number, default: 0, description: The same for b.}
         transpose: {type: boolean, default: false, description: Solve A^T x = b.}
         conjugate: {type: boolean, default: false, description: "With transpose: solve A^H x = b."}
         label: {$ref: "#/components/schemas/Label"}

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <optional>
 
+#include "core/api/accuracy.hpp"
+
 namespace farsolve::hdf5 {
 namespace {
 
@@ -85,6 +87,14 @@ void check_filters(hid_t creation, const std::string& name) {
   }
 }
 
+// Packing leaves errors of one size in all entries, small and large. Those of a row add up at random.
+double rounding_of(hid_t dataset, Index rows) {
+  const Handle type(H5Dget_type(dataset));
+  if (H5Tget_class(type) != H5T_INTEGER) return has_floats_narrower_than<double>(type) ? kFloat32Rounding : 0;
+  if (!Conventions::is_packed(dataset)) return 0;
+  return std::min(0.5, std::ldexp(std::sqrt(double(rows)), -int(H5Tget_precision(type))));
+}
+
 Pair grain_of(hid_t dataset, const Description& description, const std::string& name) {
   const Handle creation(H5Dget_create_plist(dataset));
   if (H5Pget_layout(creation) != H5D_CHUNKED) return {1, 1};
@@ -147,7 +157,7 @@ Description describe(hid_t dataset, const std::string& name, bool by_columns) {
   Description description{
       .rank = std::ssize(size), .element = *element_of(dataset), .by_columns = by_columns};
   std::ranges::copy(size, description.size.begin());
-  description.is_float32 = has_floats_narrower_than<double>(type);
+  description.rounding = rounding_of(dataset, description.size[0]);
   description.grain = grain_of(dataset, description, name);
   return description;
 }

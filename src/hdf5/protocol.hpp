@@ -34,7 +34,7 @@ struct Description {
   Pair grain = {1, 1};  // a chunk, if reading any of it costs as much as all
   Element element = Element::float64;
   Index by_columns = 0;  // 1 if its writer means the transpose, as MATLAB does
-  Index is_float32 = 0;  // 1 if its floats are narrower than float64
+  double rounding = 0;   // see client::RowSource
 };
 
 struct Selection {

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import h5py
+import netCDF4
 import numpy as np
 import pytest
 
@@ -79,6 +80,27 @@ def test_single_precision_is_known_however_the_matrix_comes(
         cluster.ask("upload", scratch / "rows.npy", id=shared, n=N, first_row=first, run="r")
     assert cluster.ask("commit", shared, system.b, scales=scratch / "scales.npy",
                        run="r")["entry_error"] == SINGLE
+
+
+@pytest.mark.parametrize("name", ["A.csv:order=C", "A.mtx", "A.nc:order=C"])
+@pytest.mark.parametrize("support", [0, 1])
+def test_the_rounding_of_text_and_of_packing_does_not_hold_a_floating_body(
+        cluster: Cluster, system: System, scratch: Path, name: str, support: float) -> None:
+    a = np.random.default_rng(3).uniform(-1, 0, (N, N)) / N
+    a += np.diag(support - a.sum(axis=1))
+    np.savetxt(scratch / "A.csv", a, "%.7e", ",")
+    np.savetxt(scratch / "A.mtx", a.T.ravel(), "%.8f", comments="",
+               header=f"%%MatrixMarket matrix array real general\n{N} {N}")
+    with netCDF4.Dataset(scratch / "A.nc", "w") as file:
+        packed = file.createVariable("A", "i4", [file.createDimension(side, N) for side in "ij"])
+        packed.scale_factor = abs(a).max() / 2e9
+        packed[:] = a
+    np.save(system.b, a @ np.arange(N))
+    reply = cluster.run("solve", f"{scratch}/{name}", system.b, output=system.x)
+    if support:
+        assert reply.code == 0 and np.allclose(np.load(system.x), np.arange(N), atol=1e-4)
+    else:
+        assert reply.code == 1 and "not determined" in reply.stdout + reply.stderr
 
 
 @pytest.mark.usefixtures("configured")

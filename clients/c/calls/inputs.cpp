@@ -2,6 +2,7 @@
 
 #include "client/rows/array_view.hpp"
 #include "client/rows/steady_rows.hpp"
+#include "core/api/accuracy.hpp"
 
 namespace farsolve::c_library {
 namespace {
@@ -21,7 +22,7 @@ class CallersRows final : public RowSource {
   Index cols() const override { return is_vector() ? 1 : shape_.at(1); }
   bool is_vector() const override { return shape_.size() == 1; }
   Dtype dtype() const override { return dtype_; }
-  bool is_float32() const override { return input_.at("float32"); }
+  double rounding() const override { return input_.at("float32") ? kFloat32Rounding : 0; }
 
   Access access() const override {
     const std::string name = input_.value("access", "");

@@ -5,6 +5,8 @@
 #include <bit>
 #include <cstring>
 
+#include "core/api/accuracy.hpp"
+
 namespace farsolve::client {
 namespace {
 
@@ -33,7 +35,8 @@ struct Known {
 };
 
 template <class Element, Dtype dtype = pb::FLOAT64>
-constexpr Encoding kOf = {sizeof(Element), dtype, widen<Element>, std::is_same_v<Element, float>};
+constexpr Encoding kOf = {sizeof(Element), dtype, widen<Element>,
+                          std::is_same_v<Element, float> ? kFloat32Rounding : 0};
 
 constexpr Known kKnown[] = {
     {"f8", "float64", kOf<double>},     {"c16", "complex128", kOf<double, pb::COMPLEX128>},

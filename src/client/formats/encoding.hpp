@@ -20,7 +20,7 @@ struct Encoding {
   Bytes number_size = 0;
   Dtype dtype = pb::FLOAT64;  // once decoded
   bool (*widen)(std::span<double>, bool big_endian) = nullptr;
-  bool is_float32 = false;
+  double rounding = 0;  // see RowSource
   bool big_endian = false;
 };
 

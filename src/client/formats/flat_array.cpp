@@ -25,7 +25,7 @@ ArrayLayout layout_of(const ByteSource& file, const FlatArray& array) {
           by_columns,
           by_columns ? kColumnGrain : 1,
           1,
-          array.encoding.is_float32};
+          array.encoding.rounding};
 }
 
 class StoredFlat final : public StoredArray {

@@ -85,7 +85,7 @@ ArrayLayout layout_of(const hdf5::Description& dataset, const ArrayName& name) {
           by_columns,
           by_columns ? round_up(kColumnGrain, dataset.grain[1]) : dataset.grain[0],
           dataset.grain[!by_columns],
-          dataset.is_float32 != 0};
+          dataset.rounding};
 }
 
 class Hdf5Array final : public StoredArray {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <vector>
 
+#include "client/formats/digits.hpp"
 #include "client/formats/flat_array.hpp"
 #include "client/formats/scratch.hpp"
 #include "client/formats/sparse_rows.hpp"
@@ -149,7 +150,7 @@ Header read_header(Words& words, const ByteSource& file) {
 // The entries as they are listed. The format has one on each line, column after column. With several on a
 // line, the writer may as well have meant rows.
 std::shared_ptr<const Scratch> read_entries(const ByteSource& file, const Header& header, Words& words,
-                                            const ArrayName& name) {
+                                            const ArrayName& name, Digits& digits) {
   // Each entry takes two characters at least, and a skew-symmetric file lists only those below the diagonal.
   if (header.rows - 1 > file.size() / header.cols || header.cols > file.size())
     refuse(file, "is truncated: {} bytes cannot hold {} x {} entries", file.size(), header.rows, header.cols);
@@ -167,6 +168,7 @@ std::shared_ptr<const Scratch> read_entries(const ByteSource& file, const Header
                        fmt::format("the entries that share line {} are of one row", line),
                        "they are of one column");
     }
+    digits.add(numbers);
     entries->write(done, bytes_of(numbers));
   }
   if (name.by_columns == false && !shares_lines) refuse(file, "states its own order; leave out order=");
@@ -200,8 +202,9 @@ std::unique_ptr<RowSource> read_sparse(const ByteSource& file, const Header& hea
 
 class MatrixMarketArray final : public StoredArray {
  public:
-  MatrixMarketArray(const Header& header, std::shared_ptr<const Scratch> entries)
-      : StoredArray({entries->name(), header.rows, header.cols, false, header.dtype, true, kColumnGrain}),
+  MatrixMarketArray(const Header& header, std::shared_ptr<const Scratch> entries, double rounding)
+      : StoredArray({entries->name(), header.rows, header.cols, false, header.dtype, true, kColumnGrain, 1,
+                     rounding}),
         header_(header),
         width_(numbers_per_entry(header.dtype)),
         entries_(std::move(entries)) {}
@@ -243,13 +246,15 @@ class MatrixMarketArray final : public StoredArray {
 };
 
 std::unique_ptr<RowSource> read_array(const ByteSource& file, const Header& header, Words& words,
-                                      const ArrayName& name) {
-  if (name.by_columns != false)
-    return rows_of(std::make_unique<MatrixMarketArray>(header, read_entries(file, header, words, name)));
-  if (header.symmetry != Symmetry::general)
+                                      const ArrayName& name, Wanted wanted) {
+  if (name.by_columns == false && header.symmetry != Symmetry::general)
     refuse(file, "lists a triangle, which is read only column after column");
-  return open_flat(read_entries(file, header, words, name),
-                   {Encoding::named(name_of(header.dtype)).value(), {header.rows, header.cols}});
+  Digits digits;
+  const auto entries = read_entries(file, header, words, name, digits);
+  Encoding encoding = Encoding::named(name_of(header.dtype)).value();
+  if (wanted == Wanted::matrix && !header.integers) encoding.rounding = digits.rounding();
+  if (name.by_columns == false) return open_flat(entries, {encoding, {header.rows, header.cols}});
+  return rows_of(std::make_unique<MatrixMarketArray>(header, entries, encoding.rounding));
 }
 
 }  // namespace
@@ -267,7 +272,8 @@ std::unique_ptr<RowSource> open_matrix_market(const ByteSource& file, const Arra
            "is a sparse Matrix Market file, and farsolve solves dense systems; use a sparse solver, or "
            "save scipy.io.mmread(file).toarray()");
   }
-  auto rows = header.is_sparse ? read_sparse(file, header, words) : read_array(file, header, words, name);
+  auto rows =
+      header.is_sparse ? read_sparse(file, header, words) : read_array(file, header, words, name, wanted);
   if (!words.next().empty()) words.reject("comes after the last entry");
   return rows;
 }

@@ -143,7 +143,7 @@ class StoredRows final : public RowSource {
   Index cols() const override { return array_->layout.cols; }
   bool is_vector() const override { return array_->layout.is_vector; }
   Dtype dtype() const override { return array_->layout.dtype; }
-  bool is_float32() const override { return array_->layout.is_float32; }
+  double rounding() const override { return array_->layout.rounding; }
   void read(Index first_row, std::span<double> out) const override {
     if (array_->layout.by_columns || array_->layout.grain_rows > 1) return bands_.read(first_row, out);
     array_->read({first_row, std::ssize(out) / numbers_per_row(), 0, cols()}, out);

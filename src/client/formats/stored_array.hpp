@@ -21,7 +21,7 @@ struct ArrayLayout {
   bool by_columns = false;
   // Windows that are made of whole grains cost no more than their share of the file.
   Index grain_rows = 1, grain_cols = 1;
-  bool is_float32 = false;
+  double rounding = 0;  // see RowSource
 };
 
 // So many rows make the reads from each column long enough.

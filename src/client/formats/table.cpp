@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "client/formats/cells.hpp"
+#include "client/formats/digits.hpp"
 #include "client/formats/flat_array.hpp"
 #include "client/formats/scratch.hpp"
 #include "client/formats/text.hpp"
@@ -117,7 +118,10 @@ class Reading {
     if (columns_ || cols == 1) return 0;
     const Index labels = first_is_unnamed_ && leading_[0].counts();
     if (cols - labels == 1 || cols - labels == needed) return labels;
-    if (!(first_is_unnamed_ && labels == 0) && !leading_[labels].is_likely()) return labels;
+    if (!(first_is_unnamed_ && labels == 0) && !leading_[labels].is_likely()) {
+      check_no_later_column_counts(labels);
+      return labels;
+    }
     refuse(*file_,
            "has a {0} column that may only number its rows; add columns={1}-{3} to its name to leave that "
            "out, or columns={2}-{3} to keep it",
@@ -134,11 +138,31 @@ class Reading {
         heading_or_row_.line);
   }
 
+  // Above too few values, such a line would make up for the one that is missing.
+  void check_first_line_is_no_count() const {
+    if (columns_ || cols != 1 || rows < kFewestToTell || first_row_[0].real != double(rows) ||
+        !first_is_integer_ || !has_fractions_)
+      return;
+    refuse(*file_,
+           "begins with {0}, which may be a count, and has only {1} more numbers; if it is a value, write it "
+           "as {0}.0",
+           rows, rows - 1);
+  }
+
   Index rows = 0, cols = 0;
   bool is_complex = false;
   std::string first_line;
 
  private:
+  void check_no_later_column_counts(Index labels) const {
+    const auto counting = std::find(counts_.begin() + labels, counts_.end(), true);
+    if (rows < kFewestToTell || counting == counts_.end()) return;
+    refuse(*file_,
+           "has a column {} that may only number its rows; name those that hold the numbers, as in "
+           "{}:columns={}-{}, which keeps it",
+           counting - counts_.begin() + 1, file_->name(), labels + 1, cols);
+  }
+
   void keep_chosen(std::vector<std::string_view>& cells) const {
     if (!columns_) return;
     cells.resize(std::min(std::ssize(cells), columns_->last));
@@ -147,6 +171,7 @@ class Reading {
 
   void begin_with(std::string_view line, const std::vector<std::string_view>& cells) {
     cols = std::ssize(cells);
+    first_is_integer_ = cols > 0 && cells[0].find_first_not_of("0123456789") == cells[0].npos;
     first_line = fmt::format("{:?} on line {}", line.substr(0, kMostQuoted), line_);
     if (doubtful_heading_.line == 0 && cols >= kFewestToTell && are_positions(cells))
       heading_or_row_ = {line_, cells.size()};
@@ -181,6 +206,7 @@ class Reading {
       if (!value)
         refuse(*file_, "has {:?} on line {}, which is not a number", cell.substr(0, kMostQuoted), line_);
       row.push_back(*value);
+      has_fractions_ |= cell.find(decimal_.sign) != cell.npos;
       is_complex |= value->imaginary.has_value();
       const double parts[] = {value->real, value->imaginary.value_or(0)};
       hash_ = 31 * hash_ + std::hash<std::string_view>()(bytes_of(parts));
@@ -190,6 +216,12 @@ class Reading {
       refuse(*file_, "has {} numbers on line {}, where {} are due; write 0 in an empty cell", row.size(),
              line_, due);
     for (std::size_t k = 0; k < leading_.size() && k + 1 < row.size(); ++k) leading_[k].add(row[k]);
+    if (rows == 1) first_row_ = row, counts_.assign(row.size(), true);
+    for (std::size_t k = 0; k < row.size(); ++k) {
+      const double first = first_row_[k].real;
+      if ((first != 0 && first != 1) || row[k].real != first + double(rows - 1) || row[k].imaginary)
+        counts_[k] = false;
+    }
   }
 
   const ByteSource* file_;
@@ -201,8 +233,11 @@ class Reading {
     Index line = 0;
     std::size_t cells = 0;
   } doubtful_heading_, heading_or_row_;
-  bool first_is_unnamed_ = false;  // of the columns
+  bool first_is_unnamed_ = false;                          // of the columns
+  bool first_is_integer_ = false, has_fractions_ = false;  // of the cells, as they are written
   std::array<Numbering, 2> leading_;
+  std::vector<CellValue> first_row_;
+  std::vector<bool> counts_;  // for each column, whether it does so in order
 };
 
 // It has read the file.
@@ -242,6 +277,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
                                                                         : table.rows);
   if (wanted == Wanted::rhs && labels == 0 && name.by_columns.value_or(table.rows == 1))
     table.check_first_line_is_certain();
+  table.check_first_line_is_no_count();
   const bool is_complex = table.is_complex;
   FlatArray array{Encoding::named(is_complex ? "complex128" : "float64").value(),
                   {table.rows, table.cols - labels}};
@@ -255,7 +291,9 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   const auto scratch = std::make_shared<Scratch>(file.name(), entries * array.encoding.entry_size());
   std::vector<double> numbers;
   Bytes written = 0;
+  Digits digits;
   const auto flush = [&] {
+    digits.add(numbers);
     scratch->write(written, bytes_of(numbers));
     written += std::ssize(numbers) * kNumberBytes;
     numbers.clear();
@@ -270,6 +308,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   });
   flush();
   if (!reading.agrees_with(table)) refuse_as_changed(file.name());
+  if (wanted == Wanted::matrix) array.encoding.rounding = digits.rounding();
   return open_flat(scratch, array);
 }
 

@@ -13,7 +13,7 @@ class ComplexRows final : public RowSource {
   Index cols() const override { return source_.cols(); }
   bool is_vector() const override { return source_.is_vector(); }
   Dtype dtype() const override { return pb::COMPLEX128; }
-  bool is_float32() const override { return source_.is_float32(); }
+  double rounding() const override { return source_.rounding(); }
 
   void read(Index first_row, std::span<double> out) const override {
     if (source_.dtype() == pb::COMPLEX128) return source_.read(first_row, out);

@@ -17,8 +17,8 @@ class RowSource {
   // Whether its shape is (rows), not (rows, 1).
   virtual bool is_vector() const { return false; }
   virtual Dtype dtype() const { return pb::FLOAT64; }
-  // Whether its numbers were rounded to single precision before they were widened.
-  virtual bool is_float32() const { return false; }
+  // The relative error of the form that its numbers had before they were widened, such as float32, or zero.
+  virtual double rounding() const { return 0; }
   Index numbers_per_row() const { return cols() * numbers_per_entry(dtype()); }
 
   // Rows that a program computes come `in_order`: one thread reads at a time, and to go back costs as much as

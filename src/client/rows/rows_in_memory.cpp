@@ -12,7 +12,7 @@ void RowsInMemory::add(const RowSource& other) {
   if (other.rows() != rows() || other.cols() != cols_ || other.dtype() != dtype_) {
     throw Failure(error(Code::invalid, "the files of b differ in shape or dtype"));
   }
-  is_float32_ |= other.is_float32();
+  rounding_ = std::max(rounding_, other.rounding());
   scan_rows(other, {0, rows()}, [&](Index first_row, std::span<const double> rows) {
     for (Index i = 0; i < std::ssize(rows); ++i) numbers_[first_row * numbers_per_row() + i] += rows[i];
   });

@@ -16,7 +16,7 @@ class RowsInMemory final : public RowSource {
   Index cols() const override { return cols_; }
   bool is_vector() const override { return is_vector_; }
   Dtype dtype() const override { return dtype_; }
-  bool is_float32() const override { return is_float32_; }
+  double rounding() const override { return rounding_; }
   void read(Index first_row, std::span<double> out) const override;
 
   std::span<double> numbers() { return numbers_; }
@@ -28,7 +28,7 @@ class RowsInMemory final : public RowSource {
   Index cols_;
   bool is_vector_;
   Dtype dtype_;
-  bool is_float32_ = false;
+  double rounding_ = 0;
 };
 
 }  // namespace farsolve::client

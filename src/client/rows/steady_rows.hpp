@@ -24,7 +24,7 @@ class SteadyRows final : public RowSource {
   bool is_vector() const override { return rows_->is_vector(); }
   Dtype dtype() const override { return rows_->dtype(); }
   Access access() const override { return rows_->access(); }
-  bool is_float32() const override { return rows_->is_float32(); }
+  double rounding() const override { return rows_->rounding(); }
   void read(Index first_row, std::span<double> out) const override;
   void drop_cache() const override { rows_->drop_cache(); }
   void check_unchanged() const override;

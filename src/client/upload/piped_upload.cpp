@@ -138,9 +138,8 @@ class PipeReader {
     if (rows > most_rows) refuse("has rows up to {}, past n = {}", next_row_ + rows, n);
     if (rows == 0) return;
     const Dtype dtype = stretch.encoding.dtype;
-    if (blocks_ && stretch.encoding.is_float32 && !is_float32_)
-      refuse("goes on in single precision after double");
-    is_float32_ |= stretch.encoding.is_float32;
+    if (blocks_ && stretch.encoding.rounding > rounding_) refuse("goes on in single precision after double");
+    rounding_ = std::max(rounding_, stretch.encoding.rounding);
     expected_ = (next_row_ + rows - upload_.first_row) * n * entry_bytes(dtype);
     const Index lines = stretch.by_columns ? n : rows, length = stretch.by_columns ? rows : n;
     const Bytes line_size = length * stretch.encoding.entry_size();
@@ -169,7 +168,7 @@ class PipeReader {
       const Json shape = {{"n", upload_.n},
                           {"dtype", name_of(block.dtype)},
                           {"user", upload_.user},
-                          {"matrix_float32", is_float32_}};
+                          {"matrix_rounding", rounding_}};
       UploadObserver observer = observer_;
       observer.on_progress = [this](Bytes done, Bytes) {
         observer_.on_progress(done, std::max(done, expected_.load()));
@@ -189,7 +188,7 @@ class PipeReader {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> opened_{nullptr, std::fclose};
   FileStamp stamp_ = {};
   Index next_row_;
-  bool is_float32_ = false;
+  double rounding_ = 0;
   std::atomic<Bytes> expected_ = 0;    // as far as the pipe has told
   std::optional<BlockUpload> blocks_;  // from the first rows on, which tell the dtype
 };

@@ -23,7 +23,7 @@ class RowSender {
         upload_(upload),
         shape_({{"n", upload.rows->cols()},
                 {"dtype", name_of(upload.rows->dtype())},
-                {"matrix_float32", upload.rows->is_float32()},
+                {"matrix_rounding", upload.rows->rounding()},
                 {"user", upload.user},
                 {"run", upload.run},
                 {"rereadable", bool(upload.stay)},

@@ -110,7 +110,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
                 {"label", submission.label}};
   if (is_dense) shape["dense"] = true;
   if (has_scales) shape["scales"] = true;
-  if (submission.matrix) shape["matrix_float32"] = submission.matrix->is_float32();
+  if (submission.matrix) shape["matrix_rounding"] = submission.matrix->rounding();
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
   return shape;
 }
@@ -122,7 +122,7 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, bool has_
   document["rereadable"] = is_rereadable(submission);
   document["rhs_is_vector"] = submission.rhs->is_vector();
   if (!submission.keep.empty()) document["keep"] = submission.keep;
-  document["rhs_float32"] = submission.rhs->is_float32();
+  document["rhs_rounding"] = submission.rhs->rounding();
   if (submission.entry_error) document["entry_error"] = *submission.entry_error;
   document["method"] = submission.method;
   document["precision"] = submission.fp64_only ? "fp64" : "auto";

@@ -69,7 +69,7 @@ void unbind(pb::Job& job) {
   upload.set_has_scales(job.has_scales());
   upload.set_dtype(job.dtype());
   upload.mutable_matrix()->set_dtype(job.matrix().dtype());
-  upload.mutable_matrix()->set_float32(job.matrix().float32());
+  upload.mutable_matrix()->set_rounding(job.matrix().rounding());
   upload.set_rereadable(job.rereadable());
   upload.set_sent_in_pieces(job.sent_in_pieces());
   upload.set_latest_upload(job.latest_upload());

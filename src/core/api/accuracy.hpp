@@ -8,6 +8,8 @@
 // What a user may state about the numbers, for the verdict.
 namespace farsolve {
 
+inline constexpr double kFloat32Rounding = 0x1p-23;
+
 inline Status check_entry_error(double entry_error) {
   if (entry_error >= 0 && entry_error < 1) return {};
   return error(Code::invalid, "the entry error is relative: from 0 to under 1, such as 1e-6, and not {}",

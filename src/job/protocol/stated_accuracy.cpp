@@ -7,10 +7,9 @@ namespace farsolve::job {
 
 numeric::EntryErrors entry_errors_of(const pb::Job& job) {
   if (job.matrix().has_entry_error()) return {job.matrix().entry_error(), job.matrix().entry_error()};
-  numeric::EntryErrors errors;
-  if (job.matrix().float32()) errors.of_matrix = std::numeric_limits<float>::epsilon();
-  if (job.options().rhs_float32()) errors.of_rhs = std::numeric_limits<float>::epsilon();
-  return errors;
+  const numeric::EntryErrors least;
+  return {std::max(least.of_matrix, job.matrix().rounding()),
+          std::max(least.of_rhs, job.options().rhs_rounding())};
 }
 
 std::vector<double> read_scales(store::Store& store, const pb::Job& job) {

@@ -116,10 +116,13 @@ HttpReply Api::create(const HttpRequest& request) {
   const Shape shape = parse_shape(json);
   const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
                     label = json.value("label", "");
-  const Sender sender{json.value("rereadable", false),    json.value("run", ""),
-                      json.value("dense", false),         json.value("by_homes", false),
-                      json.value("admit_only", false),    request.check_client_waits,
-                      json.value("matrix_float32", false)};
+  const Sender sender{json.value("rereadable", false),
+                      json.value("run", ""),
+                      json.value("dense", false),
+                      json.value("by_homes", false),
+                      json.value("admit_only", false),
+                      request.check_client_waits,
+                      parse_rounding(json, "matrix_rounding").value_or(0)};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {

@@ -214,7 +214,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
 
 void Uploads::join(pb::Job& job, const MatrixParts& parts, const Sender& sender) {
   pb::Upload& upload = open_upload(job, sender.run, parts, sender.rereadable);
-  if (sender.float32) upload.set_float32(true);
+  upload.set_rounding(std::max(upload.rounding(), sender.rounding));
   // Once, so that the shares fit together whichever workers come and go.
   if (!sender.by_homes || !upload.homes().empty()) return;
   for (const Member& worker : takers(members_)) upload.add_workers(worker.name);

@@ -58,7 +58,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   *job.mutable_options() = submission.options;
   pb::StoredMatrix& matrix = *job.mutable_matrix() = input.matrix;
   if (submission.matrix_of.empty()) {
-    matrix.set_float32(submission.matrix_float32.value_or(sealed.float32()));
+    matrix.set_rounding(submission.matrix_rounding.value_or(sealed.rounding()));
     matrix.set_fingerprint(submission.fingerprint);
   }
   if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());

@@ -36,7 +36,7 @@ struct Sender {
   bool admit_only = false;  // it does not know its run yet, and opens no upload
   // Throws Failure if it has hung up, and so may have opened another upload since.
   std::function<void()> check_waits = [] {};
-  bool float32 = false;  // its entries of A were in single precision
+  double rounding = 0;  // of its entries of A, before they were widened
 };
 
 // What a request says of the upload that it is for.

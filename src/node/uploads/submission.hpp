@@ -24,10 +24,10 @@ struct Submission {
   bool rereadable =
       false;  // its client stays until the acknowledgement, so the commit need not wait for that
   std::string run = {};
-  bool assembled = false;                   // matrix_parts are a Completion's
-  Digest fingerprint = {};                  // see pb::StoredMatrix
-  std::uint64_t upload = 0;                 // the number of the run's, which the commit fills in
-  std::optional<bool> matrix_float32 = {};  // or else it is what the upload's senders have said
+  bool assembled = false;                      // matrix_parts are a Completion's
+  Digest fingerprint = {};                     // see pb::StoredMatrix
+  std::uint64_t upload = 0;                    // the number of the run's, which the commit fills in
+  std::optional<double> matrix_rounding = {};  // or else it is what the upload's senders have said
 };
 
 // Whether it agrees with itself.

@@ -28,9 +28,9 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
   shape.set_rhs_count(job.rhs_count());
   shape.set_dtype(job.dtype());
   shape.mutable_matrix()->set_dtype(job.matrix().dtype());
-  shape.mutable_matrix()->set_float32(job.matrix().float32());
+  shape.mutable_matrix()->set_rounding(job.matrix().rounding());
   if (job.matrix().has_entry_error()) shape.mutable_matrix()->set_entry_error(job.matrix().entry_error());
-  shape.mutable_options()->set_rhs_float32(job.options().rhs_float32());
+  shape.mutable_options()->set_rhs_rounding(job.options().rhs_rounding());
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
     for (const wire::RhsRange& rhs_range : worker_group.surviving()[worker].iterates())
       backups_[decode(rhs_range)].push_back(worker);

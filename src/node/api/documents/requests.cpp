@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/api/accuracy.hpp"
 #include "core/api/keep.hpp"
 #include "core/api/method.hpp"
 #include "core/api/run.hpp"
@@ -99,6 +100,13 @@ bool is_fp64_only(const std::string& precision) {
   throw Failure(error(Code::invalid, "precision is auto or fp64"));
 }
 
+std::optional<double> parse_rounding(const Json& document, const char* key) {
+  if (!document.contains(key)) return std::nullopt;
+  const double rounding = document[key].get<double>();
+  check_entry_error(rounding).value();
+  return rounding;
+}
+
 Shape parse_shape(const Json& document) {
   const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
   return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
@@ -132,10 +140,10 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
     submission.options.set_keep_s(parse_keep(document.value("keep", "")).value());
   submission.options.set_transpose(document.value("transpose", false));
   submission.options.set_conjugate(document.value("conjugate", false));
-  if (document.contains("matrix_float32")) submission.matrix_float32 = document["matrix_float32"].get<bool>();
+  submission.matrix_rounding = parse_rounding(document, "matrix_rounding");
   if (document.contains("entry_error"))
     submission.options.set_entry_error(document["entry_error"].get<double>());
-  submission.options.set_rhs_float32(document.value("rhs_float32", false));
+  submission.options.set_rhs_rounding(parse_rounding(document, "rhs_rounding").value_or(0));
   submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
   if (const auto method =
           parse_method(document.value("method", "auto"), submission.options.fp64_only()).value())

@@ -23,6 +23,7 @@ Json parse_document(std::string_view text);
 Bytes most_parsed_size(std::string_view text);
 Digest parse_digest(const std::string& hex);
 bool is_fp64_only(const std::string& precision);
+std::optional<double> parse_rounding(const Json& document, const char* key);
 Shape parse_shape(const Json& document);
 pb::Share parse_share(const Json& document);
 Submission parse_submission(const std::string& job_id, const Json& document);
