@@ -269,6 +269,7 @@ Json Cluster::describe() const {
   return {{"sites", names},
           {"hosts", hosts},
           {"links", links},
+          {"client_mbit", wan_ ? wan_->client_mbit() : 0},
           {"emulation", wan_ ? wan_->mechanism() : "none"},
           {"not_emulated", not_emulated_},
           {"worker_cores", worker_cores_},

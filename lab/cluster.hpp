@@ -22,7 +22,8 @@ struct ClusterSpec {
   pid_t owner = 0;  // the cluster ends when this process does
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WanShape, least_rtt_ms, most_rtt_ms, mbit, queue_ms, loss_percent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WanShape, least_rtt_ms, most_rtt_ms, mbit, queue_ms, loss_percent,
+                                   client_mbit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, workers_per_site, wan, settings, pin, voters_share_cores,
                                    wan_only, memory_cap_mb, owner)
 

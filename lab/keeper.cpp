@@ -80,7 +80,7 @@ class Keeper {
     if (verb == "resume") return cluster_->signal(names, SIGCONT);
     if (verb == "cut") return cut(names, request.at("one_way"), request.at("keep_clients"));
     if (verb == "heal") return cluster_->heal();
-    if (verb == "shape") return reshape(request.at("changes"));
+    if (verb == "shape") return reshape(request.at("changes"), names);
     if (verb == "down") return stop();
     throw Failure(error(Code::invalid, "this cluster's keeper does not know \"{}\"", verb));
   }
@@ -104,7 +104,13 @@ class Keeper {
     cluster_->wan().cut(cut);
   }
 
-  void reshape(const Json& changes) { cluster_->wan().reshape(changed(cluster_->wan().shape(), changes)); }
+  void reshape(const Json& changes, const Words& sites) {
+    std::optional<std::pair<int, int>> between;
+    if (!sites.empty()) between = {cluster_->site_number(sites.at(0)), cluster_->site_number(sites.at(1))};
+    if (between && between->first == between->second)
+      throw Failure(error(Code::invalid, "--between takes two different sites"));
+    cluster_->wan().reshape([&](const WanShape& shape) { return changed(shape, changes); }, between);
+  }
 
   int site(const Json& request) const { return cluster_->site_number(request.at("site")); }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -16,6 +17,7 @@ struct WanShape {
   double mbit = 2000;  // for each pair, each way
   double queue_ms = 250;
   double loss_percent = 0;
+  double client_mbit = 0;  // for all clients outside the sites together, each way. Zero is no cap
 };
 
 struct Cut {
@@ -31,8 +33,8 @@ struct LinkReport {
   std::optional<Bytes> most_queued;
 };
 
-// Each site is a network namespace with a link to every other site, and a direct cable to this machine's
-// own namespace, where clients run. Sites are numbered from 0.
+// Each site is a network namespace with a link to every other site, and a cable to a hub. One more cable
+// joins the hub to this machine's own namespace, where clients run. Sites are numbered from 0.
 class Wan {
  public:
   Wan(int slot, int sites, const WanShape& shape);
@@ -41,10 +43,12 @@ class Wan {
   std::string host_for_clients(int site) const { return cable_host(site, 2); }
   const Descriptor& network_namespace(int site) const { return namespaces_.at(site); }
   std::string_view mechanism() const { return netem_ ? "netem" : "user space"; }
-  const WanShape& shape() const { return shape_; }
+  double client_mbit() const { return client_mbit_; }
   std::vector<LinkReport> links() const;
 
-  void reshape(const WanShape& shape);
+  // Changes the links between two sites, or else all.
+  void reshape(const std::function<WanShape(const WanShape&)>& change,
+               std::optional<std::pair<int, int>> between = {});
   // Cuts add up, until heal().
   void cut(const Cut& cut);
   void heal();
@@ -52,11 +56,12 @@ class Wan {
  private:
   using Route = std::pair<int, int>;  // from, to
 
-  // The clients' end of a site's cable. The kernel would remove it too, but only some time after the site.
+  // The clients' end of their cable. The kernel would remove it too, but only some time after the hub.
   class Cable {
    public:
-    Cable(std::string device, const Descriptor& site);
+    Cable(std::string device, const Descriptor& hub);
     ~Cable() { remove(); }
+    const std::string& device() const { return device_; }
 
    private:
     void remove() const;
@@ -68,13 +73,17 @@ class Wan {
   void add_site(int site);
   void join(int near, int far);
   LinkShape shape_of(Route route) const;
+  void shape_links() const;
+  void cap_clients(double mbit);
   void route_to_clients(std::string_view verb, int site) const;
 
   int slot_;
   bool netem_;
-  WanShape shape_;
+  std::map<Route, WanShape> shapes_;
+  double client_mbit_ = 0;
+  const Descriptor hub_;
+  const Cable cable_;
   std::vector<Descriptor> namespaces_;
-  std::vector<std::unique_ptr<Cable>> cables_;
   std::map<Route, std::unique_ptr<Link>> links_;
   std::set<Route> cut_routes_;
   std::set<int> cut_from_clients_;

@@ -24,6 +24,7 @@ def cluster_options(parser: Parser) -> None:
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--rtt-ms", default="25-40")
     parser.add_argument("--mbit", type=float, default=2000)
+    parser.add_argument("--client-mbit", type=float, help="the cap on the sender's own link")
     parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
     # Gains: steadier timings, since busy links take up to 7.7 cores (journal/0070). The gain itself was not
     # measured. Off, since it needs more cores than workers. Turn it on for timings on such a machine.

@@ -25,6 +25,7 @@ class Case:
     pin: bool
     memory_cap_mb: int | None
     scratch: Path | None
+    client_mbit: float | None = None
     n: int = 8000
     example: str = "random"
     method: str | None = None  # an older program knows no --method
@@ -50,6 +51,8 @@ class Case:
                  f"precision {self.precision}",
                  f"{self.workers} {'pinned ' * self.pin}workers in {self.sites} sites", f"{self.rtt_ms} ms",
                  f"{self.mbit:g} Mbit/s a pair", *self.settings]
+        if self.client_mbit:
+            parts.append(f"{self.client_mbit:g} Mbit/s from the client")
         if self.memory_cap_mb:
             parts.append(f"at most {self.memory_cap_mb} MB a worker")
         return ", ".join(parts)
@@ -72,7 +75,7 @@ class Case:
             try:
                 cluster.up(dict(setting.split("=", 1) for setting in self.settings), sites=self.sites,
                            workers=self.workers, rtt_ms=self.rtt_ms, mbit=self.mbit, pin=self.pin,
-                           memory_cap_mb=self.memory_cap_mb, wan_only=wan_only)
+                           memory_cap_mb=self.memory_cap_mb, client_mbit=self.client_mbit, wan_only=wan_only)
                 info = cluster.info()
                 if info["not_emulated"]:
                     raise SystemExit(f"The figures would mislead. Not emulated: {info['not_emulated']}")

@@ -184,7 +184,7 @@ void across_sites(std::string_view transport, double round_trip_ms, void (*time)
     return std::make_unique<Peer>(transport, lab::Wan::host_for_nodes(site) + ":0");
   };
   const auto a = peer_at(0), b = peer_at(1);
-  fmt::print("{} ms, {} Mbit/s\n", round_trip_ms, wan.shape().mbit);
+  fmt::print("{} ms, {} Mbit/s\n", round_trip_ms, wan.links().front().shape.bytes_per_s * 8 / 1e6);
   a->run([&] { time(*a, *b, wan); });
 }
 

@@ -19,7 +19,7 @@ struct Options {
   int sites = 4;
   int workers = 16;
   std::optional<std::string> rtt_ms;
-  std::optional<double> mbit, queue_ms, loss_percent;
+  std::optional<double> mbit, queue_ms, loss_percent, client_mbit;
   lab::ClusterSpec spec;
   bool one_way = false;
   bool keep_clients = false;
@@ -31,6 +31,7 @@ lab::Json shape_changes(const Options& options) {
   if (options.mbit) changes["mbit"] = *options.mbit;
   if (options.queue_ms) changes["queue_ms"] = *options.queue_ms;
   if (options.loss_percent) changes["loss_percent"] = *options.loss_percent;
+  if (options.client_mbit) changes["client_mbit"] = *options.client_mbit;
   if (!options.rtt_ms) return changes;
   std::smatch bounds;
   if (!std::regex_match(*options.rtt_ms, bounds,
@@ -123,6 +124,10 @@ class LocalCommand {
     command
         ->add_option("--loss", options_.loss_percent, "The percentage of packets that are lost; at first 0")
         ->check(CLI::Range(0.0, 100.0));
+    command
+        ->add_option("--client-mbit", options_.client_mbit,
+                     "The cap on this machine's clients together, each way; at first 0, for none")
+        ->check(CLI::Range(0.0, 0.0) | CLI::Range(1.0, 1e6));
   }
 
   void add_lifecycle() {
@@ -197,7 +202,11 @@ class LocalCommand {
     cut->add_flag("--one-way", options_.one_way, "Lose only what these sites send");
     cut->add_flag("--keep-clients", options_.keep_clients, "Let clients still reach these sites");
     add_request("heal", "End all cuts");
-    add_shape_options(add_request("shape", "Change the links' round trips, caps, queues or losses"));
+    CLI::App* shape = add_request("shape", "Change the links' round trips, caps, queues or losses");
+    shape->add_option("--between", options_.names, "Only between these two sites")
+        ->expected(2)
+        ->allow_extra_args(false);
+    add_shape_options(shape);
   }
 
   void up() const {

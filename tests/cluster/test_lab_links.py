@@ -95,6 +95,22 @@ def test_bandwidth_between_sites_is_capped_and_counted(sites: Sites) -> None:
     assert 3 * size <= sites.cluster.wan_bytes() < 4 * size
 
 
+def test_clients_share_one_cap_until_it_is_lifted(sites: Sites) -> None:
+    size = 2_000_000
+    sites.cluster.local("shape", client_mbit=40)
+    assert sites.seconds(CLIENT, "site2", size) >= 0.9 * size * 8 / 40e6
+    sites.cluster.local("shape", client_mbit=0)
+    assert sites.cluster.info()["client_mbit"] == 0 and sites.seconds(CLIENT, "site3") > 0
+
+
+def test_one_pair_of_sites_can_be_shaped_alone(sites: Sites) -> None:
+    sites.cluster.local("shape", "--between", "site3", "site1", mbit=20)
+    sites.cluster.shape(rtt_ms=10)
+    slow = {(link["from"], link["to"]) for link in sites.cluster.info()["links"] if link["mbit"] == 20}
+    assert slow == {("site1", "site3"), ("site3", "site1")}
+    assert sites.seconds("site1", "site3", 1_000_000) >= 8e6 / 20e6
+
+
 def test_cut_sites_reach_only_each_other(sites: Sites) -> None:
     cut, others = SITES[:2], SITES[2:]
     sites.cluster.cut(*cut)
