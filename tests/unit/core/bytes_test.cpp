@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "core/buffer.hpp"
-#include "core/digest.hpp"
+#include "core/digest_lanes.hpp"
 #include "core/idle_buffers.hpp"
 
 namespace farsolve {
@@ -84,6 +84,21 @@ TEST(Buffer, ThreadsNeverShareOneByAccident) {
 TEST(Digest, MatchesThePublishedCheckValues) {
   EXPECT_EQ(to_hex(sha256("abc")), "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
   EXPECT_EQ(checksum("123456789"), 0x995dc9bbdf1939fa);  // CRC-64/XZ
+}
+
+TEST(Digest, SideBySideGivesEachBuffersOwnDigestWhateverTheirNumberAndSizes) {
+  std::mt19937 random(1);
+  std::string noise(5000, 0);
+  std::ranges::generate(noise, random);
+  for (std::size_t round = 0; round < 400; ++round) {
+    std::vector<std::string_view> buffers(round % (2 * kDigestLanes + 4));
+    for (std::string_view& bytes : buffers)
+      bytes =
+          std::string_view(noise).substr(random() % 1000, round % 3 == 0 ? round : random() % (8 * round));
+    const std::vector<Digest> digests = sha256_of_each(buffers);
+    ASSERT_EQ(digests.size(), buffers.size());
+    for (std::size_t i = 0; i < buffers.size(); ++i) ASSERT_EQ(digests[i], sha256(buffers[i])) << round;
+  }
 }
 
 TEST(Digest, AChecksumChains) {
