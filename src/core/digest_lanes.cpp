@@ -59,9 +59,11 @@ class Message {
     if (blocks == 0) next = end_.data(), std::swap(blocks, end_blocks_);
   }
   Digest digest() const {
-    std::array<Word, 8> words;
-    std::ranges::transform(state, words.begin(), [](Word word) { return __builtin_bswap32(word); });
-    return {reinterpret_cast<const char*>(words.data()), sizeof words};
+    Digest bytes;
+    for (const Word word : state) {
+      for (int shift = 24; shift >= 0; shift -= 8) bytes += char(word >> shift);
+    }
+    return bytes;
   }
 
   std::array<Word, 8> state = roots_of_primes<8, 2>();
@@ -214,7 +216,7 @@ void compress_some(std::span<Message* const> unfinished) {
 std::vector<Digest> side_by_side(std::span<const std::string_view> buffers) {
   std::vector<Message> messages(buffers.begin(), buffers.end());
   std::vector<Message*> unfinished;
-  for (Message& message : messages) unfinished.push_back(&message);
+  for (Message& message : messages) message.advance(0), unfinished.push_back(&message);
   while (!unfinished.empty()) {
     compress_some(unfinished);
     std::erase_if(unfinished, [](const Message* message) { return message->blocks == 0; });
