@@ -25,7 +25,7 @@ set_source_files_properties(
   src/numeric/kernels/elimination.cpp src/numeric/kernels/complex_kernels.cpp
   src/numeric/low_rank/compression/packing.cpp src/numeric/refinement/doubled_products.cpp
   PROPERTIES COMPILE_OPTIONS -ffp-contract=off SKIP_PRECOMPILE_HEADERS ON)
-add_layer(src/examples FOLDERS . bem families USES numeric)
+add_layer(src/examples FOLDERS . bem models families USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.
 target_compile_options(examples PRIVATE -ffp-contract=off)
 set_target_properties(examples PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)

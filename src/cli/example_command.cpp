@@ -26,7 +26,7 @@ void list_families(const Invocation& invocation) {
   Json families = Json::array();
   std::string text;
   for (const Dtype dtype : {pb::FLOAT64, pb::COMPLEX128}) {
-    for (const examples::Family& family : examples::catalogue(dtype)) {
+    for (const examples::Family& family : examples::all_families(dtype)) {
       families.push_back({{"name", family.name},
                           {"description", family.description},
                           {"nature", kNatures.at(std::size_t(family.nature))},

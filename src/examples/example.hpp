@@ -47,12 +47,17 @@ struct Family {
   Nature nature;
   std::unique_ptr<Example> (*make)(Index n, Noise noise);
   Index max_n = 10'000'000;
+  Index min_n = 1;
 };
 
-// The real families, or the complex ones.
+// The families that exist from n = 1 on: the real ones, or the complex ones.
 std::span<const Family> catalogue(Dtype dtype = pb::FLOAT64);
+// Those that need a real mesh. The seed chooses its style, and how the rows and columns are numbered.
+std::span<const Family> engineering_models(Dtype dtype = pb::FLOAT64);
+// Both kinds.
+std::vector<Family> all_families(Dtype dtype);
 
-// Fails with Code::invalid if there is no such family, or n is not from 1 to its max_n.
+// Fails with Code::invalid if there is no such family, or n is outside its range.
 Result<std::unique_ptr<Example>> make_example(std::string_view name, Index n, Seed seed);
 
 }  // namespace farsolve::examples

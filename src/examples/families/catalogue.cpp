@@ -19,14 +19,21 @@ std::span<const Family> catalogue(Dtype dtype) {
   return families;
 }
 
+std::vector<Family> all_families(Dtype dtype) {
+  std::vector<Family> all(catalogue(dtype).begin(), catalogue(dtype).end());
+  std::ranges::copy(engineering_models(dtype), std::back_inserter(all));
+  return all;
+}
+
 Result<std::unique_ptr<Example>> make_example(std::string_view name, Index n, Seed seed) {
   std::vector<std::string_view> names;
   for (const Dtype dtype : {pb::FLOAT64, pb::COMPLEX128}) {
-    for (const Family& family : catalogue(dtype)) {
+    for (const Family& family : all_families(dtype)) {
       names.push_back(family.name);
       if (family.name != name) continue;
-      if (n >= 1 && n <= family.max_n) return family.make(n, Noise(seed));
-      return error(Code::invalid, "The example '{}' needs an n from 1 to {}, not {}.", name, family.max_n, n);
+      if (n >= family.min_n && n <= family.max_n) return family.make(n, Noise(seed));
+      return error(Code::invalid, "The example '{}' needs an n from {} to {}, not {}.", name, family.min_n,
+                   family.max_n, n);
     }
   }
   return error(Code::invalid, "There is no example called '{}'. Choose one of: {}.", name,
