@@ -30,7 +30,7 @@ SIZES = [Size(2, [1]), Size(97, [1, 7]), Size(1021, [33, 256]), Size(4099, [128]
 
 def _try_family(case: Case, cluster: Cluster, family: Family, sizes: Sequence[Size]) -> list[Trial]:
     trials = []
-    for n, panel_widths in [size for size in sizes if size.n <= family.max_n]:
+    for n, panel_widths in [size for size in sizes if family.min_n <= size.n <= family.max_n]:
         with case.folder() as folder:
             system = System.example(folder, family.name, n)
             reference = Reference.of(system)

@@ -31,6 +31,7 @@ void list_families(const Invocation& invocation) {
                           {"description", family.description},
                           {"nature", kNatures.at(std::size_t(family.nature))},
                           {"dtype", name_of(dtype)},
+                          {"min_n", family.min_n},
                           {"max_n", family.max_n}});
       text += fmt::format("{:<24}{}\n", family.name, family.description);
     }

@@ -10,7 +10,7 @@ from common import Example
 from farsolve_lab import Cluster
 from farsolve_lab.gallery import PRECISIONS, Family, Reference, Trial, catalogue, measure
 
-FAMILIES = catalogue()
+FAMILIES = [family for family in catalogue() if family.min_n == 1]  # the others need a real mesh
 # The two lengths have no common factor, so the families between them meet every pairing.
 SIZES = (127, 211, 257, 331)
 PANEL_WIDTHS = (7, 16, 33, 64, 256)

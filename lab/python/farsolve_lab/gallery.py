@@ -19,6 +19,7 @@ class Family:
     description: str
     nature: str  # regular, borderline or singular
     dtype: str
+    min_n: int
     max_n: int
 
 
