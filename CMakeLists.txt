@@ -24,6 +24,7 @@ add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/comp
 set_source_files_properties(
   src/numeric/kernels/simd/avx2_kernels.cpp src/numeric/kernels/simd/avx512_kernels.cpp
   src/numeric/kernels/elimination.cpp src/numeric/kernels/complex_kernels.cpp
+  src/numeric/low_rank/skeleton/sketch.cpp src/numeric/low_rank/compression/packed_products.cpp
   src/numeric/low_rank/compression/packing.cpp src/numeric/refinement/doubled_products.cpp
   PROPERTIES COMPILE_OPTIONS -ffp-contract=off SKIP_PRECOMPILE_HEADERS ON)
 add_layer(src/examples FOLDERS . bem models families USES numeric)

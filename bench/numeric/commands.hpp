@@ -24,6 +24,9 @@ struct Cases {
   Index samples = 0;
   Index threads = 1;
   bool unstored = false;
+  Index levels = 0;
+  std::vector<std::string> variants{"levels=0", "levels=1", "levels=2"};
+  std::string keep;
 };
 
 inline const char* name_of(numeric::Verdict verdict) {
@@ -31,11 +34,12 @@ inline const char* name_of(numeric::Verdict verdict) {
                     "unrepresentable", "too_rough",  "undetermined"}[int(verdict)];
 }
 
-// Each prints a table as CSV.
+// Each prints a table, and all but the last as CSV.
 void time_kernels();
 void time_complex_kernels();
 void measure_growth(const Cases& cases);
 void measure_answers(const Cases& cases);
 void measure_low_rank(const Cases& cases);
+void measure_rounds(const Cases& cases);
 
 }  // namespace farsolve::bench

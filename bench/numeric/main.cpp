@@ -33,5 +33,11 @@ int main(int argc, char** argv) {
       ->excludes(
           low_rank->add_flag("--shuffled", cases.shuffled, "Permute the rows and the columns at random"));
   low_rank->callback([&] { measure_low_rank(cases); });
+  low_rank->add_option("--levels", cases.levels, "Of skeleton rounds");
+  CLI::App* rounds = app.add_subcommand("rounds", "Root, bytes, chain and iterations of skeleton rounds");
+  rounds->add_option("variants", cases.variants, "Each like levels=1,tolerance=3e-4");
+  rounds->add_option("--threads", cases.threads);
+  rounds->add_option("--keep", cases.keep, "A folder that keeps the tiles for later runs");
+  rounds->callback([&] { measure_rounds(cases); });
   CLI11_PARSE(app, argc, argv);
 }

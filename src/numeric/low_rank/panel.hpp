@@ -1,5 +1,6 @@
 #pragma once
 
+#include "numeric/low_rank/compression/joined_buffers.hpp"
 #include "numeric/low_rank/compression/packing.hpp"
 #include "numeric/low_rank/ordering/tiling.hpp"
 
@@ -60,9 +61,5 @@ struct Panel {
   // Throws Failure unless the bytes are a panel of this tiling.
   static Panel decode(const Tiling& tiling, const Buffer& bytes);
 };
-
-// Several buffers as one, and back. Splitting copies nothing, and throws Failure unless there are `count`.
-Buffer join_buffers(std::span<const Buffer> pieces);
-std::vector<Buffer> split_buffers(const Buffer& joined, Index count);
 
 }  // namespace farsolve::numeric::low_rank

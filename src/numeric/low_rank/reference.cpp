@@ -1,12 +1,9 @@
 #include "numeric/low_rank/reference.hpp"
 
-#include <deque>
 #include <map>
 
-#include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 #include "numeric/low_rank/strip.hpp"
-#include "numeric/low_rank/substitution.hpp"
 #include "numeric/refinement/doubled_products.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -112,41 +109,16 @@ LocalMatrix<E> LocalMatrix<E>::of(RowBlock<E> a) {
 }
 
 template <Entry E>
-ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy)
-    : a_(std::move(a)), analysis_(std::move(analysis)), tiling_(std::make_shared<Tiling>(analysis_.tiling)) {
-  std::deque<BlockColumn<T>> columns;
-  const PanelDigest origin = origin_of(*tiling_);
-  for (auto& packed : compress_all(a_, analysis_, accuracy)) {
-    std::vector<Tile<T>> tiles;
-    for (const PackedTiles& tile : std::exchange(packed, {})) tiles.push_back(tile.unpack<T>(0));
-    columns.emplace_back(tiling_, std::ssize(columns), std::move(tiles), accuracy, origin);
-  }
-
-  while (!columns.empty()) {
-    const Multipliers multipliers = columns.front().factor();
-    panels_.push_back(columns.front().finish(multipliers));
-    columns.pop_front();
-    const auto step = std::make_shared<const Step<T>>(multipliers);
-    a_.for_each(std::ssize(columns), [&](Index j) {
-      columns[j].apply(step);
-      while (columns[j].must_recompress()) columns[j].recompress();
-    });
-  }
-}
-
-template <Entry E>
-Index ReferenceLu<E>::entries() const {
-  Index entries = 0;
-  for (const Panel& panel : panels_) entries += panel.entries();
-  return entries;
-}
+ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels)
+    : a_(std::move(a)),
+      analysis_(std::move(analysis)),
+      factors_(analysis_.tiling, compress_all(a_, analysis_, accuracy),
+               skeleton::options_for(accuracy, levels), a_.for_each) {}
 
 template <Entry E>
 Matrix<E> ReferenceLu<E>::solve(Op op, View<const E> b) const {
   const Matrix<T> y = analysis_.to_positions<E>(op, b);
-  for (const Panel& panel : panels_) substitute<T>(*tiling_, panel, op, Sweep::forward, y, 0);
-  for (auto panel = panels_.rbegin(); panel != panels_.rend(); ++panel)
-    substitute<T>(*tiling_, *panel, op, Sweep::backward, y, 0);
+  factors_.solve(op, y);
   return analysis_.from_positions<E>(op, y);
 }
 

@@ -2,7 +2,7 @@
 
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/ordering/analysis.hpp"
-#include "numeric/low_rank/panel.hpp"
+#include "numeric/low_rank/tiled_lu.hpp"
 #include "numeric/refinement/remote_system.hpp"
 #include "numeric/transposed_scaling.hpp"
 
@@ -29,12 +29,13 @@ class ReferenceLu {
  public:
   using T = LowPrecision<E>;
 
-  ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy);
+  // With at most so many levels of skeleton rounds.
+  ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels = 0);
 
-  const Tiling& tiling() const { return *tiling_; }
-  const std::vector<Panel>& panels() const { return panels_; }
-  // Dense factors have n².
-  Index entries() const;
+  const TiledLu<T>& factors() const { return factors_; }
+  const Tiling& tiling() const { return factors_.tiling(); }
+  const std::vector<Panel>& panels() const { return factors_.panels(); }
+  Index entries() const { return factors_.entries(); }
 
   // op(S)⁻¹·B, as well as the factors have it.
   Matrix<E> solve(Op op, View<const E> b) const;
@@ -44,8 +45,7 @@ class ReferenceLu {
  private:
   const LocalMatrix<E> a_;
   const Analysis analysis_;
-  const std::shared_ptr<const Tiling> tiling_;
-  std::vector<Panel> panels_;
+  const TiledLu<T> factors_;
 };
 
 template <Entry E>

@@ -34,12 +34,6 @@ Bytes offset_of(const Tiling& tiling, Index strip, Index column, Index reals_per
   return offset;
 }
 
-template <Scalar T>
-Tile<T> transposed(const Tile<T>& tile) {
-  if (tile.is_dense()) return {{}, transpose_of<T>(tile.right)};
-  return {transpose_of<T>(tile.right), transpose_of<T>(*tile.left)};
-}
-
 // Rows unpack into columns, so this is a transpose.
 template <Scalar T>
 Matrix<T> unpack_runs(std::span<const Buffer> rows, Bytes offset, Index entries, Index bits) {

@@ -1,28 +1,9 @@
 #include "numeric/low_rank/substitution.hpp"
 
+#include "numeric/low_rank/compression/packed_products.hpp"
+
 namespace farsolve::numeric::low_rank {
 namespace {
-
-// op(A)·B
-template <Scalar T>
-Matrix<T> product_with(Op op, In<T> a, In<T> b) {
-  return op == Op::plain ? product<T>(a, b) : adjoint<T>(product<T>(adjoint<T>(b), a));
-}
-
-// C −= op(tile)·B
-template <Scalar T>
-void subtract_tile_product(View<T> c, Op op, const Tile<T>& tile, In<T> b) {
-  if (tile.rank() == 0) return;
-  if (op == Op::plain) {
-    if (tile.is_dense()) return multiply<T>(c, Accumulation::subtract, tile.right, b);
-    return multiply<T>(c, Accumulation::subtract, *tile.left, product<T>(tile.right, b));
-  }
-  const Matrix<T> term = tile.is_dense()
-                             ? product_with<T>(op, tile.right, b)
-                             : product_with<T>(op, tile.right, product_with<T>(op, *tile.left, b));
-  for (Index j = 0; j < c.cols; ++j)
-    std::transform(c.column(j), c.column(j) + c.rows, term.column(j), c.column(j), std::minus{});
-}
 
 template <Scalar T>
 class Substitution {
@@ -34,32 +15,30 @@ class Substitution {
   void lower() const {
     swap_rows();
     const auto displaced = Matrix<T>::zeros(std::ssize(pivots_.displaced), y_.cols);
-    subtract_tile_product<T>(displaced, Op::plain, multipliers(0), own());
+    subtract_product<T>(displaced, Op::plain, panel_.lower.tiles(), 0, own());
     add_to_rows<T>(y_, pivots_.displaced, displaced, first_);
     for (Index i = step() + 1; i < tiling_.blocks(); ++i)
-      subtract_tile_product<T>(block(i), Op::plain, multipliers(i - step()), own());
+      subtract_product<T>(block(i), Op::plain, panel_.lower.tiles(), i - step(), own());
   }
 
   // y_k ← A11⁻¹·y_k, and y_i −= U_ik·y_k
   void upper() const {
     divide(Op::plain);
-    for (Index i = 0; i < step(); ++i)
-      subtract_tile_product<T>(block(i), Op::plain, panel_.upper.unpack<T>(i), own());
+    for (Index i = 0; i < step(); ++i) subtract_product<T>(block(i), Op::plain, panel_.upper, i, own());
   }
 
   // y_k ← A11⁻ᴴ·(y_k − Σ U_ikᴴ·y_i)
   void upper_adjoint() const {
-    for (Index i = 0; i < step(); ++i)
-      subtract_tile_product<T>(own(), Op::adjoint, panel_.upper.unpack<T>(i), block(i));
+    for (Index i = 0; i < step(); ++i) subtract_product<T>(own(), Op::adjoint, panel_.upper, i, block(i));
     divide(Op::adjoint);
   }
 
   // y_k −= Σ L_ikᴴ·y_i, and y ← P_k·y
   void lower_adjoint() const {
-    subtract_tile_product<T>(own(), Op::adjoint, multipliers(0),
-                             gather_rows<T>(y_, pivots_.displaced, first_));
+    subtract_product<T>(own(), Op::adjoint, panel_.lower.tiles(), 0,
+                        gather_rows<T>(y_, pivots_.displaced, first_));
     for (Index i = step() + 1; i < tiling_.blocks(); ++i)
-      subtract_tile_product<T>(own(), Op::adjoint, multipliers(i - step()), block(i));
+      subtract_product<T>(own(), Op::adjoint, panel_.lower.tiles(), i - step(), block(i));
     swap_rows();
   }
 
@@ -69,11 +48,8 @@ class Substitution {
     return y_.row_range(tiling_.starts[i] - first_, tiling_.starts[i + 1] - first_);
   }
   View<T> own() const { return block(step()); }
-  Tile<T> multipliers(Index i) const { return panel_.lower.tiles().template unpack<T>(i); }
 
-  void divide(Op op) const {
-    copy<T>(product_with<T>(op, expand(panel_.inverse.unpack<T>(0)), own()), own());
-  }
+  void divide(Op op) const { copy<T>(product<T>(op, panel_.inverse, 0, own()), own()); }
 
   void swap_rows() const {
     for (Index j = 0; j < y_.cols; ++j) {

@@ -61,6 +61,12 @@ Matrix<T> expand(const Tile<T>& tile) {
 }
 
 template <Scalar T>
+Tile<T> transposed(const Tile<T>& tile) {
+  if (tile.is_dense()) return {{}, transpose_of<T>(tile.right)};
+  return {transpose_of<T>(tile.right), transpose_of<T>(*tile.left)};
+}
+
+template <Scalar T>
 Tile<T> select_rows(const Tile<T>& tile, std::span<const Index> rows) {
   const Matrix<T> selected = gather_rows<T>(tile.row_factor(), rows);
   return tile.is_dense() ? Tile<T>{{}, selected} : Tile<T>{selected, tile.right};
@@ -110,6 +116,7 @@ Tile<T> replace_rows(const Tile<T>& tile, std::span<const Index> rows, View<cons
 
 #define INSTANTIATE(T)                                                     \
   template Matrix<T> expand<T>(const Tile<T>&);                            \
+  template Tile<T> transposed<T>(const Tile<T>&);                          \
   template Tile<T> select_rows<T>(const Tile<T>&, std::span<const Index>); \
   template void zero_rows<T>(const Tile<T>&, std::span<const Index>);      \
   template Tile<T> updated<T>(const Tile<T>&, std::span<const Update<T>>); \

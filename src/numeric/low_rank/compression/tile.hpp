@@ -38,6 +38,8 @@ struct Update {
 template <Scalar T>
 Matrix<T> expand(const Tile<T>& tile);
 template <Scalar T>
+Tile<T> transposed(const Tile<T>& tile);
+template <Scalar T>
 Tile<T> select_rows(const Tile<T>& tile, std::span<const Index> rows);
 template <Scalar T>
 void zero_rows(const Tile<T>& tile, std::span<const Index> rows);

@@ -11,8 +11,8 @@ namespace farsolve::numeric::low_rank::skeleton {
 //
 // A solve is, in each level, where every group holds its own rows y of the right-hand sides:
 //   1. add to y what forward() of each earlier neighbour gave, by ascending group, and call forward();
-//   2. likewise add what the later neighbours gave, and pass ascend() to the next matrix;
-//   3. when that is solved, descend();
+//   2. likewise add what the later neighbours gave, and pass Merger::ascend() to the next matrix;
+//   3. when that is solved, Merger::descend();
 //   4. backward(), with the earlier neighbours' rows after their 3, and the later neighbours' after their 4.
 class GroupFactors {
  public:
@@ -40,11 +40,6 @@ class GroupFactors {
   // Returns what must be added to the rows of each part of the halo.
   template <Scalar T>
   std::vector<Matrix<T>> forward(Op op, View<T> y) const;
-  // The skeleton's rows of the next matrix's right-hand sides, and back from its solution.
-  template <Scalar T>
-  Matrix<T> ascend(View<const T> y) const;
-  template <Scalar T>
-  void descend(In<T> solved, View<T> y) const;
   // Given the rows of each part of the halo.
   template <Scalar T>
   void backward(Op op, View<T> y, std::span<const Matrix<T>> of_halo) const;

@@ -20,8 +20,12 @@ struct Options {
   Index most_neighbours = 12;
   double halo = 2;  // times the group's size, for the first colour
   Index most_halo = 1400;
-  Index width = 1024;  // of the next matrix's blocks, about
+  Index width = 1024;  // of the next matrix's blocks, about, unless that is over twice the widest group's
+  Index fewest_groups = 12;  // of a further level: the root takes fewer blocks in less time
 };
+
+// For tiles of this accuracy. The root is factored with `tiles`.
+Options options_for(Accuracy accuracy, Index levels);
 
 // How closely each two groups touch, as their tiles' ranks show.
 class Contacts {
@@ -75,7 +79,7 @@ struct Part {
 // A group's skeleton, which is never empty. Each of its unknowns stands for many, so that its errors count
 // more: the next matrix has its row and its column multiplied by its weight.
 struct Survivors : Part {
-  std::vector<float> weights;
+  std::vector<float> weights;  // each a rounded_weight()
 
   bool operator==(const Survivors&) const = default;
 
@@ -83,6 +87,9 @@ struct Survivors : Part {
   // Throws Failure unless the bytes are the skeleton of one of the level's groups.
   static Survivors decode(const Level& level, const Buffer& bytes);
 };
+
+// The nearest that a byte can say.
+float rounded_weight(double weight);
 
 // Whether a level is worth its time, by the skeletons of any of its groups, such as the first colour's.
 // Finishing one that is not still gives right factors.

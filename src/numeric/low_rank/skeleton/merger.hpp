@@ -18,6 +18,11 @@ struct Merger {
   Tiling tiling() const;
   // By group: where its skeleton begins in the next matrix.
   std::vector<Index> first_positions() const;
+  // The next matrix's right-hand sides, from the level's; and its solution, back into the skeletons' rows.
+  template <Scalar T>
+  Matrix<T> ascend(const Level& level, View<const T> y) const;
+  template <Scalar T>
+  void descend(const Level& level, In<T> solved, View<T> y) const;
 
   Buffer encode() const;
   // Throws Failure unless the bytes are a merger of this level's groups.

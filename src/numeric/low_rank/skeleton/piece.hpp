@@ -42,4 +42,7 @@ class Piece {
   std::vector<Part> parts_;
 };
 
+// Throws Failure unless there is one piece for this group from each of the senders, in their order.
+void check_senders(std::span<const Piece> pieces, std::span<const Index> senders, Index group);
+
 }  // namespace farsolve::numeric::low_rank::skeleton

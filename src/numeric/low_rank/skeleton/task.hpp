@@ -15,6 +15,7 @@ struct Surroundings {
   std::vector<Tile<T>> in_row;     // A_gh, for each neighbour h
   std::vector<Tile<T>> in_column;  // A_hgᵀ, likewise
   Matrix<T> distant;               // a sketch of all other tiles
+  Matrix<T> probes;                // random rows, blind to the smooth fields that dominate that sketch
 };
 
 // The part of a task that waits for no other. `row` and `column` have a tile for each block, except that the

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <numeric>
+
+#include "numeric/kernels/complex_kernels.hpp"
+#include "numeric/low_rank/compression/products.hpp"
+#include "numeric/vectorize.hpp"
+
+namespace farsolve::numeric::low_rank {
+
+template <Scalar To, Scalar From>
+FARSOLVE_VECTORIZED static Matrix<To> converted(const Matrix<From>& a) {
+  const Matrix<To> result(a.rows, a.cols);
+  std::copy_n(as_reals<From>(a).data, a.rows * a.cols * kRealsIn<From>, as_reals<To>(result).data);
+  return result;
+}
+
+// The Cholesky factorisation of a Gram matrix of vectors, with the largest remaining vector first. It
+// reveals their rank like a pivoted QR. Squaring costs half the digits, so it works in double precision.
+template <Entry E>
+class PivotedCholesky {
+ public:
+  explicit PivotedCholesky(Matrix<E> gram)
+      : gram_(std::move(gram)), factor_(gram_.rows, gram_.rows), weights_(gram_.rows, 1) {
+    squares_.reserve(gram_.rows), pivots_.reserve(gram_.rows);
+    for (Index i = 0; i < gram_.rows; ++i) squares_.push_back(std::real(gram_(i, i)));
+  }
+
+  const std::vector<Index>& pivots() const { return pivots_; }
+  Index rank() const { return std::ssize(pivots_); }
+  // The sum of the squared distances of the vectors from the span of the pivots.
+  double residual() const { return std::accumulate(squares_.begin(), squares_.end(), 0.0); }
+
+  // The greatest of them.
+  double largest() const { return squares_.empty() ? 0 : std::ranges::max(squares_); }
+
+  // Takes one more pivot. The residual must be positive.
+  void step() {
+    const Index pivot = std::ranges::max_element(squares_) - squares_.begin(), size = gram_.rows;
+    E* const column = factor_.column(rank());
+    std::copy_n(gram_.column(pivot), size, column);
+    for (Index k = 0; k < rank(); ++k) weights_(k, 0) = conjugate(factor_(pivot, k));
+    subtract_weighted(factor_.col_range(rank(), rank() + 1), factor_.col_range(0, rank()));
+    const double root = std::sqrt(squares_[pivot]), inverse = 1 / root;
+    for (Index i = 0; i < size; ++i) {
+      column[i] = squares_[i] > 0 ? column[i] * inverse : E{};
+      squares_[i] = std::max(0.0, squares_[i] - std::norm(column[i]));
+    }
+    column[pivot] = root;
+    squares_[pivot] = 0;
+    pivots_.push_back(pivot);
+  }
+
+  // B·C⁻¹, where C is the lower triangular matrix that the pivots' rows of the factor make.
+  Matrix<E> divided(Matrix<E> b) const {
+    for (Index j = rank() - 1; j >= 0; --j) {
+      for (Index k = j + 1; k < rank(); ++k) weights_(k - j - 1, 0) = factor_(pivots_[k], j);
+      subtract_weighted(b.col_range(j, j + 1), b.col_range(j + 1, rank()));
+      const double inverse = 1 / std::real(factor_(pivots_[j], j));
+      for (Index i = 0; i < b.rows; ++i) b(i, j) *= inverse;
+    }
+    return b;
+  }
+
+  // Row i holds the weights with which the pivots come nearest to vector i.
+  Matrix<E> interpolation() const { return divided(Matrix<E>::copy_of(factor_.col_range(0, rank()))); }
+
+  // W, such that the columns of Y·W are orthonormal if the Gram matrix was YᴴY.
+  Matrix<E> orthonormalising() const {
+    const auto identity = Matrix<E>::zeros(rank(), rank());
+    for (Index k = 0; k < rank(); ++k) identity(k, k) = 1;
+    const auto weights = Matrix<E>::zeros(gram_.rows, rank());
+    add_to_rows<E>(weights, pivots_, adjoint<E>(divided(identity)));
+    return weights;
+  }
+
+ private:
+  void subtract_weighted(View<E> column, In<E> others) const {
+    const View<const E> weights = weights_.row_range(0, others.cols);
+    if constexpr (std::floating_point<E>) {
+      multiply<E>(column, Accumulation::subtract, others, weights);
+    } else {
+      subtract_columns<double>(column, others, weights);
+    }
+  }
+
+  const Matrix<E> gram_, factor_, weights_;
+  std::vector<double> squares_;
+  std::vector<Index> pivots_;
+};
+
+}  // namespace farsolve::numeric::low_rank

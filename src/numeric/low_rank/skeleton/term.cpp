@@ -1,0 +1,75 @@
+#include "numeric/low_rank/skeleton/term.hpp"
+
+#include <numeric>
+
+#include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/vectorize.hpp"
+
+namespace farsolve::numeric::low_rank::skeleton {
+namespace {
+
+// The places, in two ascending lists, of the numbers that both have.
+struct Common {
+  Common(std::span<const Index> own, std::span<const Index> wanted) {
+    for (Index i = 0, j = 0; i < std::ssize(own) && j < std::ssize(wanted);) {
+      const Index a = own[i], b = wanted[j];
+      if (a == b) from.push_back(i), to.push_back(j);
+      i += a <= b, j += b <= a;
+    }
+  }
+
+  std::vector<Index> from, to;
+};
+
+FARSOLVE_VECTORIZED void add(const float* __restrict from, float* __restrict to, Index count) {
+  for (Index i = 0; i < count; ++i) to[i] += from[i];
+}
+
+}  // namespace
+
+std::span<const Index> first_indices(Index count) {
+  static const std::vector<Index> all = [] {
+    std::vector<Index> indices(kWidestTile);
+    std::iota(indices.begin(), indices.end(), 0);
+    return indices;
+  }();
+  require(count <= kWidestTile, "a group is no wider than a tile");
+  return std::span(all).first(count);
+}
+
+std::vector<Index> complement_of(std::span<const Index> indices, Index count) {
+  std::vector<Index> others;
+  std::ranges::set_difference(first_indices(count), indices, std::back_inserter(others));
+  return others;
+}
+
+template <Scalar T>
+Matrix<T> gather_columns(View<const T> from, std::span<const Index> columns) {
+  const Matrix<T> result(from.rows, std::ssize(columns));
+  for (Index j = 0; j < result.cols; ++j) std::copy_n(from.column(columns[j]), from.rows, result.column(j));
+  return result;
+}
+
+template <Scalar T>
+void Term<T>::add_to(View<T> block, std::span<const Index> wanted_rows,
+                     std::span<const Index> wanted_columns) const {
+  const Common i(rows, wanted_rows), j(columns, wanted_columns);
+  if (i.to.empty() || j.to.empty() || tile.rank() == 0) return;
+  Tile<T> cut{tile.left, gather_columns<T>(tile.right, j.from)};
+  if (i.from.size() < rows.size()) cut = select_rows(cut, i.from);
+  const Matrix<T> values = expand(cut);
+  for (Index k = 0; k < values.cols; ++k) {
+    if (values.rows == block.rows) {
+      add(as_reals<T>(values).column(k), as_reals(block).column(j.to[k]), values.rows * kRealsIn<T>);
+    } else {
+      add_to_rows<T>(block.col_range(j.to[k], j.to[k] + 1), i.to, values.col_range(k, k + 1));
+    }
+  }
+}
+
+#define INSTANTIATE(T)     \
+  template struct Term<T>; \
+  template Matrix<T> gather_columns<T>(View<const T>, std::span<const Index>);
+FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+
+}  // namespace farsolve::numeric::low_rank::skeleton

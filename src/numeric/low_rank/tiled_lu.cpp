@@ -1,0 +1,61 @@
+#include "numeric/low_rank/tiled_lu.hpp"
+
+#include <deque>
+
+#include "numeric/low_rank/block_column.hpp"
+#include "numeric/low_rank/substitution.hpp"
+
+namespace farsolve::numeric::low_rank {
+
+template <Scalar T>
+TiledLu<T>::TiledLu(const Tiling& tiling, skeleton::TiledMatrix matrix, const skeleton::Options& options,
+                    const skeleton::ForEach& for_each) {
+  if (options.levels > 0) levels_ = skeleton::run_rounds<T>(options, tiling, matrix, for_each);
+  tiling_ = std::make_shared<Tiling>(levels_.empty() ? tiling : levels_.back().merger.tiling());
+
+  std::deque<BlockColumn<T>> columns;
+  const PanelDigest origin = origin_of(*tiling_);
+  for (auto& packed : matrix) {
+    std::vector<Tile<T>> tiles;
+    for (const PackedTiles& tile : std::exchange(packed, {})) tiles.push_back(tile.unpack<T>(0));
+    columns.emplace_back(tiling_, std::ssize(columns), std::move(tiles), options.tiles, origin);
+  }
+
+  while (!columns.empty()) {
+    const Multipliers multipliers = columns.front().factor();
+    panels_.push_back(columns.front().finish(multipliers));
+    columns.pop_front();
+    const auto step = std::make_shared<const Step<T>>(multipliers);
+    for_each(std::ssize(columns), [&](Index j) {
+      columns[j].apply(step);
+      while (columns[j].must_recompress()) columns[j].recompress();
+    });
+  }
+}
+
+template <Scalar T>
+Index TiledLu<T>::entries() const {
+  Index entries = 0;
+  for (const Panel& panel : panels_) entries += panel.entries();
+  for (const skeleton::FinishedLevel& level : levels_) {
+    for (const skeleton::GroupFactors& factors : level.factors) entries += factors.entries();
+  }
+  return entries;
+}
+
+template <Scalar T>
+void TiledLu<T>::solve_from(std::size_t level, Op op, View<T> y) const {
+  if (level < levels_.size()) {
+    const Matrix<T> next = levels_[level].forward<T>(op, y);
+    solve_from(level + 1, op, next);
+    return levels_[level].backward<T>(op, next, y);
+  }
+  for (const Panel& panel : panels_) substitute<T>(*tiling_, panel, op, Sweep::forward, y, 0);
+  for (auto panel = panels_.rbegin(); panel != panels_.rend(); ++panel)
+    substitute<T>(*tiling_, *panel, op, Sweep::backward, y, 0);
+}
+
+#define INSTANTIATE(T) template class TiledLu<T>;
+FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+
+}  // namespace farsolve::numeric::low_rank
