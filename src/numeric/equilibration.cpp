@@ -1,5 +1,6 @@
 // The Equilibration of scaling.hpp.
 #include <climits>
+#include <cstring>
 #include <numeric>
 
 #include "core/validation.hpp"
@@ -15,19 +16,34 @@ constexpr double kFaint = 0x1p-1000;
 // Beyond that of any quotient of two doubles, and well within Wide's.
 bool is_exponent(int exponent) { return -4096 < exponent && exponent < 4096; }
 
-struct Extremes {
+constexpr std::size_t kLanes = 32;
+// So many columns' maxima and sums stay in the first cache while all the rows go by.
+constexpr Index kColumnsAtOnce = 1024;
+
+struct Magnitudes {
   double largest;   // NaN if there is one
   double smallest;  // of those that are not zero
+  double sum;
 };
 
-FARSOLVE_VECTORIZED Extremes extremes(std::span<const double> row) {
-  std::uint64_t largest = 0, below_smallest = -1;
-  for (const double entry : row) {
+FARSOLVE_VECTORIZED Magnitudes magnitudes_of(std::span<const double> row, double scale = 1) {
+  std::uint64_t largest[kLanes] = {}, below_smallest[kLanes];
+  std::ranges::fill(below_smallest, -1);
+  double sums[kLanes] = {};
+  const auto add = [&](std::size_t lane, double entry) __attribute__((always_inline)) {
     const std::uint64_t bits = magnitude_bits(entry);
-    largest = std::max(largest, bits);
-    below_smallest = std::min(below_smallest, bits - 1);  // zero wraps round to the top
+    largest[lane] = std::max(largest[lane], bits);
+    below_smallest[lane] = std::min(below_smallest[lane], bits - 1);  // zero wraps round to the top
+    sums[lane] += std::abs(entry * scale);
+  };
+  const std::size_t whole = row.size() - row.size() % kLanes;
+  for (std::size_t first = 0; first < whole; first += kLanes) {
+    for (std::size_t k = 0; k < kLanes; ++k) add(k, row[first + k]);
   }
-  return {std::bit_cast<double>(largest), std::bit_cast<double>(below_smallest + 1)};
+  for (std::size_t j = whole; j < row.size(); ++j) add(0, row[j]);
+  return {std::bit_cast<double>(std::ranges::max(largest)),
+          std::bit_cast<double>(std::ranges::min(below_smallest) + 1),
+          std::accumulate(sums, sums + kLanes, 0.0)};
 }
 
 [[gnu::always_inline]] inline double larger_part(double x) { return std::abs(x); }
@@ -36,84 +52,119 @@ FARSOLVE_VECTORIZED Extremes extremes(std::span<const double> row) {
   return a > b ? a : b;
 }
 
-// Adds scale·|row| to the columns' maxima and sums, and returns its sum.
+// Adds |scale·row| to the columns' maxima, and the same with the sign of `scale` to their sums. Returns the
+// sum of |scale·row|.
 template <Entry E>
 FARSOLVE_VECTORIZED double accumulate(std::span<const E> row, double scale, double* __restrict col_max,
                                       double* __restrict col_sum) {
-  constexpr std::size_t kRun = 256;
-  double lanes[kRun] = {};
-  for (std::size_t first = 0; first < row.size(); first += kRun) {
-    const std::size_t count = std::min(kRun, row.size() - first);
-    for (std::size_t k = 0; k < count; ++k) {
-      const E scaled = row[first + k] * scale;
-      const double magnitude = modulus(scaled), part = larger_part(scaled), so_far = col_max[first + k];
-      col_max[first + k] = so_far > part ? so_far : part;
-      col_sum[first + k] += magnitude;
-      lanes[k] += magnitude;
-    }
-  }
-  return std::accumulate(lanes, lanes + kRun, 0.0);
-}
-
-FARSOLVE_VECTORIZED double sum_of_magnitudes(std::span<const double> row, double scale) {
-  constexpr std::size_t kLanes = 32;
+  const double sign = scale < 0 ? -1 : 1;
   double lanes[kLanes] = {};
+  const auto add = [&](std::size_t lane, std::size_t j) __attribute__((always_inline)) {
+    const E scaled = row[j] * scale;
+    const double magnitude = modulus(scaled), part = larger_part(scaled), so_far = col_max[j];
+    col_max[j] = so_far > part ? so_far : part;
+    col_sum[j] += sign * magnitude;
+    lanes[lane] += magnitude;
+  };
   const std::size_t whole = row.size() - row.size() % kLanes;
   for (std::size_t first = 0; first < whole; first += kLanes) {
-    for (std::size_t k = 0; k < kLanes; ++k) lanes[k] += std::abs(row[first + k] * scale);
+#pragma GCC ivdep
+    for (std::size_t k = 0; k < kLanes; ++k) add(k, first + k);
   }
-  for (std::size_t j = whole; j < row.size(); ++j) lanes[0] += std::abs(row[j] * scale);
+  for (std::size_t j = whole; j < row.size(); ++j) add(0, j);
   return std::accumulate(lanes, lanes + kLanes, 0.0);
 }
 
 Index first_of(Index a, Index b) { return a < 0 || b < 0 ? std::max(a, b) : std::min(a, b); }
 
-int exponent_of(Wide magnitude) { return magnitude == 0 ? 0 : std::ilogb(magnitude); }
+// The common case is many times quicker in FP64.
+int exponent_of(Wide magnitude) {
+  if (const double narrow = double(magnitude); narrow == magnitude && narrow > 0) return std::ilogb(narrow);
+  return magnitude == 0 ? 0 : std::ilogb(magnitude);
+}
 
 }  // namespace
+
+struct Equilibration::RowSizes : Magnitudes {};
 
 Equilibration::Equilibration(Index n, RowNorm row_norm)
     : n_(n), row_norm_(row_norm), col_max_(n), col_sum_(n) {}
 
 template <Entry E>
 std::vector<int> Equilibration::add(Index first_row, RowBlock<E> block) {
-  require(block.n == n_ && first_row >= 0 && first_row + block.rows <= n_, "the rows are in the matrix");
+  add_to_each<E>(std::array{this}, first_row, block, Count::in);
   std::vector<int> exponents;
-  for (Index i = 0; i < block.rows; ++i) {
-    add_row(first_row + i, block.row(i));
-    exponents.push_back(rows_.back().exponent);
-  }
+  for (const Row& row : std::span(rows_).last(block.rows)) exponents.push_back(row.exponent);
   return exponents;
 }
 
-template std::vector<int> Equilibration::add(Index, RowBlock<double>);
-template std::vector<int> Equilibration::add(Index, RowBlock<Complex>);
+template <Entry E>
+void Equilibrations::add(Index first_row, RowBlock<E> block, Count count) {
+  Equilibration::add_to_each<E>(std::array{&by_largest, &by_sum}, first_row, block, count);
+}
+
+#define INSTANTIATE(E)                                              \
+  template std::vector<int> Equilibration::add(Index, RowBlock<E>); \
+  template void Equilibrations::add(Index, RowBlock<E>, Count);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 template <Entry E>
-void Equilibration::add_row(Index index, std::span<const E> row) {
-  const auto [largest, smallest] = extremes(as_reals(row));
-  if (largest == 0 || !std::isfinite(largest)) {
-    Index& first = largest == 0 ? zero_row_ : nonfinite_row_;
-    first = first_of(first, index);
-    rows_.push_back({index, 0});
-    return;
-  }
-  int exponent = -std::ilogb(largest);
-  if (row_norm_ == RowNorm::sum && is_ordinary(exponent))
-    exponent -= std::ilogb(sum_of_magnitudes(as_reals(row), power_of_two(exponent)));
-  const Wide scale = wide_power_of_two(exponent);
-  Wide sum = 0;
-  if (is_ordinary(exponent) && smallest * scale >= kFaint) {
-    sum = accumulate(row, double(scale), col_max_.data(), col_sum_.data());
-  } else {
-    for (Index j = 0; j < n_; ++j) {
-      const Wide magnitude = modulus(widened(row[j])) * scale;
-      add_to_column(j, {larger_part(row[j]) * scale, magnitude});
-      sum += magnitude;
+void Equilibration::add_to_each(std::span<Equilibration* const> all, Index first_row, RowBlock<E> block,
+                                Count count) {
+  struct Task {
+    Equilibration* to;
+    std::span<const E> row;
+    double scale, sum = 0;
+  };
+  constexpr Index kRowsAtOnce = 8;
+  for (Index first = 0; first < block.rows; first += kRowsAtOnce) {
+    std::vector<Task> tasks;
+    for (Index i = first; i < std::min(first + kRowsAtOnce, block.rows); ++i) {
+      const RowSizes sizes{magnitudes_of(as_reals(block.row(i)))};
+      for (Equilibration* const to : all) {
+        require(block.n == to->n_ && is_below(first_row + i, to->n_), "the rows are in the matrix");
+        if (const double scale = to->begin_row(first_row + i, block.row(i), sizes, count); scale != 0)
+          tasks.push_back({to, block.row(i), scale});
+      }
     }
+    for (Index j = 0; j < block.n; j += kColumnsAtOnce) {
+      for (Task& task : tasks) {
+        task.sum += accumulate(task.row.subspan(j, std::min(kColumnsAtOnce, block.n - j)), task.scale,
+                               &task.to->col_max_[j], &task.to->col_sum_[j]);
+      }
+    }
+    for (const Task& task : tasks)
+      task.to->norm_inf_ = std::max(task.to->norm_inf_, Wide(task.sum) / std::abs(task.scale));
   }
-  rows_.push_back({index, exponent});
+}
+
+// Returns the scale with which accumulate() is to add the row to the columns, or zero if that is done.
+template <Entry E>
+double Equilibration::begin_row(Index index, std::span<const E> row, const RowSizes& sizes, Count count) {
+  const bool is_flawed = sizes.largest == 0 || !std::isfinite(sizes.largest);
+  int exponent = is_flawed ? 0 : -std::ilogb(sizes.largest);
+  if (!is_flawed && row_norm_ == RowNorm::sum && is_ordinary(exponent)) {
+    const double scale = power_of_two(exponent);
+    exponent -=
+        std::ilogb(std::isfinite(sizes.sum) ? sizes.sum * scale : magnitudes_of(as_reals(row), scale).sum);
+  }
+  if (count == Count::in) rows_.push_back({index, exponent});
+  if (count == Count::out) std::erase_if(rows_, [&](const Row& one) { return one.index == index; });
+  if (is_flawed) {
+    Index& first = sizes.largest == 0 ? zero_row_ : nonfinite_row_;
+    first = first_of(first, index);
+    return 0;
+  }
+  const Wide scale = wide_power_of_two(exponent), sign = count == Count::in ? 1 : -1;
+  if (is_ordinary(exponent) && sizes.smallest * scale >= kFaint) return double(sign * scale);
+  Wide sum = 0;
+  for (Index j = 0; j < n_; ++j) {
+    const Wide magnitude = modulus(widened(row[j])) * scale;
+    add_to_column(j, {larger_part(row[j]) * scale, sign * magnitude});
+    sum += magnitude;
+  }
   norm_inf_ = std::max(norm_inf_, sum / scale);
+  return 0;
 }
 
 void Equilibration::add_to_column(Index j, Column more) {
@@ -206,6 +257,25 @@ Equilibration Equilibration::decode(Index n, const Buffer& bytes) {
   equilibration.zero_row_ = message.zero_row();
   equilibration.nonfinite_row_ = message.nonfinite_row();
   return equilibration;
+}
+
+// The first one's length, and then both.
+Buffer Equilibrations::encode() const {
+  const Buffer first = by_largest.encode();
+  const Buffer length = Buffer::allocate(sizeof(Bytes));
+  length.as<Bytes>()[0] = first.size();
+  return concatenate(std::vector{length, first, by_sum.encode()});
+}
+
+Equilibrations Equilibrations::decode(Index n, const Buffer& bytes) {
+  constexpr Bytes kStart = sizeof(Bytes);
+  Bytes length = -1;
+  if (bytes.size() >= kStart) std::memcpy(&length, bytes.data(), kStart);
+  validate(length >= 0 && length <= bytes.size() - kStart, "equilibrations come whole");
+  Equilibrations both(0);
+  both.by_largest = Equilibration::decode(n, bytes.slice(kStart, length));
+  both.by_sum = Equilibration::decode(n, bytes.slice(kStart + length, bytes.size() - kStart - length));
+  return both;
 }
 
 }  // namespace farsolve::numeric

@@ -47,6 +47,9 @@ struct Scaling {
 // large entry, so a boundary-element matrix keeps its dominant diagonal.
 enum class RowNorm { largest, sum };
 
+// Whether rows are added, or taken out again. They then stay in the columns' maxima.
+enum class Count { in, out };
+
 // What one pass over some of A's rows learns. Equilibrations of all rows together give the Scaling.
 class Equilibration {
  public:
@@ -66,6 +69,9 @@ class Equilibration {
   static Equilibration decode(Index n, const Buffer& bytes);
 
  private:
+  friend struct Equilibrations;
+
+  struct RowSizes;
   struct Row {
     Index index;
     int exponent;
@@ -77,7 +83,10 @@ class Equilibration {
   };
 
   template <Entry E>
-  void add_row(Index index, std::span<const E> row);
+  static void add_to_each(std::span<Equilibration* const> all, Index first_row, RowBlock<E> block,
+                          Count count);
+  template <Entry E>
+  double begin_row(Index index, std::span<const E> row, const RowSizes& sizes, Count count);
   void add_to_column(Index j, Column more);
   Column column(Index j) const;
 
@@ -90,6 +99,19 @@ class Equilibration {
   Wide norm_inf_ = 0;
   Index zero_row_ = -1;
   Index nonfinite_row_ = -1;
+};
+
+// By the rows' largest entries and by their sums, from one reading of each row.
+struct Equilibrations {
+  explicit Equilibrations(Index n) : by_largest(n), by_sum(n, RowNorm::sum) {}
+  template <Entry E>
+  void add(Index first_row, RowBlock<E> block, Count count = Count::in);
+  void add(const Equilibrations& other) { by_largest.add(other.by_largest), by_sum.add(other.by_sum); }
+
+  Buffer encode() const;
+  static Equilibrations decode(Index n, const Buffer& bytes);
+
+  Equilibration by_largest, by_sum;
 };
 
 // out(i, j) = S(first_row + i, columns[j]), rounded to T.

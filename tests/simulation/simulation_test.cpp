@@ -102,6 +102,7 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "low_rank.twins_disagreed",
                                          "solve.asked_other_copy_of_late_part",
                                          "solve.passed_by_a_late_parent",
+                                         "survey.spared_reading",
                                          "node.delegate_failed",
                                          "solve.queued_again_for_dense",
                                          "solve.reused_factors"};

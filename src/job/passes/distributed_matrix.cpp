@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "job/passes/input_reader.hpp"
+#include "matrix/survey.hpp"
 
 namespace farsolve::job {
 
@@ -154,6 +155,16 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
     sums = fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y, summation);
   });
   return sums;
+}
+
+numeric::Equilibrations DistributedMatrix::equilibrate() {
+  const Buffer marks = Buffer::allocate(std::ssize(parts_) * Bytes(sizeof(matrix::PartMark)));
+  for (const PlacedPart& part : parts_)
+    marks.as<matrix::PartMark>()[part.block.index()] = matrix::mark_of(part.block.digest());
+  const Buffer found = pass(request_for(wire::InputPass::EQUILIBRATE_TWICE), marks).payload;
+  numeric::Equilibrations both(0);
+  offload(Lane::compute, [&] { both = numeric::Equilibrations::decode(shape_.n, found); });
+  return both;
 }
 
 numeric::TransposedScaling DistributedMatrix::equilibrate_transpose() {

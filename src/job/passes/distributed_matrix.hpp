@@ -37,6 +37,8 @@ class DistributedMatrix {
   template <numeric::Entry E>
   numeric::Products<E> multiply_adjoint(const numeric::Scaling& scaling, numeric::View<const E> y,
                                         numeric::Summation summation);
+  // In one pass, which reads only what the workers have not surveyed.
+  numeric::Equilibrations equilibrate();
   // In two passes. The matrix must have no flaw.
   numeric::TransposedScaling equilibrate_transpose();
   // This must outlive them.

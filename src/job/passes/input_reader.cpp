@@ -97,14 +97,8 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
       return void(combined.payload = merge_columns<Equilibration>(n, payloads));
     if (task == wire::InputPass::MEASURE_COLUMNS)
       return void(combined.payload = merge_columns<numeric::ColumnSizes>(n, payloads));
-    if (task != wire::InputPass::EQUILIBRATE_TWICE) return;
-    std::array<std::vector<Buffer>, 2> halves;
-    for (const Buffer& payload : payloads) {
-      const std::vector<Buffer> both = numeric::low_rank::split_buffers(payload, 2);
-      halves[0].push_back(both[0]), halves[1].push_back(both[1]);
-    }
-    combined.payload = numeric::low_rank::join_buffers(
-        std::array{merge_columns<Equilibration>(n, halves[0]), merge_columns<Equilibration>(n, halves[1])});
+    if (task == wire::InputPass::EQUILIBRATE_TWICE)
+      combined.payload = merge_columns<numeric::Equilibrations>(n, payloads);
   });
   return combined;
 }

@@ -7,6 +7,10 @@
 #include "core/runtime/rpc.hpp"
 #include "store/store.hpp"
 
+namespace farsolve::matrix {
+class Surveys;
+}
+
 namespace farsolve::job {
 
 class UtilisationMeter;
@@ -23,6 +27,7 @@ struct Services {
   const Settings& settings;
   UtilisationMeter& utilisations;
   RefinementMemory& refinement_memory;
+  matrix::Surveys& surveys;
 };
 
 }  // namespace farsolve::job

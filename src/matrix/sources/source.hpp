@@ -17,6 +17,7 @@ struct Shape {
   Index rows_per_part = 1;
   Dtype dtype = pb::FLOAT64;
 
+  bool operator==(const Shape&) const = default;
   Index parts() const { return ceil_div(n, rows_per_part); }
   Index first_row(Index part) const { return std::min(n, part * rows_per_part); }
   Index rows_in(Index part) const { return first_row(part + 1) - first_row(part); }

@@ -64,13 +64,14 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
 
 Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table,
                  control::Membership& members, store::Store& store, Records& records,
-                 scheduler::BackgroundMeter& meter, const Settings& settings)
+                 scheduler::BackgroundMeter& meter, matrix::Surveys& surveys, const Settings& settings)
     : rpc_(rpc),
       table_(table),
       members_(members),
       store_(store),
       records_(records),
       meter_(meter),
+      surveys_(surveys),
       settings_(settings),
       claims_(rpc, table, members, store, settings),
       shares_(rpc, members, store),

@@ -146,6 +146,11 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
   const Member& home = workers[homes[part.index % homes.size()]];
   const auto redundancy =
       store_part(to, part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  if (const MatrixParts& parts = to.upload.parts; home.name == members_.self().name) {
+    surveys_.note(
+        {bucket_of(to.job, "matrix", to.upload.number), parts.n, parts.rows_per_part(), parts.dtype},
+        part.index, part.digest, part.bytes);
+  }
   meter_.note_part(part.job_id, part.bytes.size());
   return redundancy;
 }

@@ -7,6 +7,7 @@
 
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
+#include "matrix/survey.hpp"
 #include "node/ingest/shares.hpp"
 #include "node/ingest/upload.hpp"
 #include "node/jobs/records.hpp"
@@ -68,7 +69,8 @@ class Uploads {
   static constexpr Index kMostOpenUploads = 256;
 
   Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table, control::Membership& members,
-          store::Store& store, Records& records, scheduler::BackgroundMeter& meter, const Settings& settings);
+          store::Store& store, Records& records, scheduler::BackgroundMeter& meter, matrix::Surveys& surveys,
+          const Settings& settings);
 
   // open.cpp
 
@@ -158,6 +160,7 @@ class Uploads {
   store::Store& store_;
   Records& records_;
   scheduler::BackgroundMeter& meter_;
+  matrix::Surveys& surveys_;
   const Settings& settings_;
   Claims claims_;
   Shares shares_;

@@ -64,7 +64,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       unfinished_(seams.runtime, seams.rpc, members_, table_),
       records_(seams.runtime, seams.rpc, members_, accounts_, table_, store_, unfinished_),
       uploads_(seams.runtime, seams.rpc, disk_, table_, members_, store_, records_, cluster_profiler_.meter(),
-               config_.settings),
+               surveys_, config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
@@ -125,8 +125,8 @@ void Worker::wait_until_disk_is_dead() {
 }
 
 job::Services Worker::services() {
-  return {seams_.runtime, seams_.rpc,       seams_.disk,   members_,          store_,
-          table_,         config_.settings, utilisations_, refinement_memory_};
+  return {seams_.runtime, seams_.rpc,       seams_.disk,   members_,           store_,
+          table_,         config_.settings, utilisations_, refinement_memory_, surveys_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {

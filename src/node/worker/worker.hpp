@@ -76,6 +76,7 @@ class Worker {
   scheduler::ClusterProfiler cluster_profiler_;
   UnfinishedJobs unfinished_;
   Records records_;
+  matrix::Surveys surveys_;
   Uploads uploads_;
   Jobs jobs_;
   RequiredData required_data_{table_, members_, store_};

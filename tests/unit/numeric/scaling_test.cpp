@@ -29,6 +29,27 @@ Scaling scaling_of(const Matrix<double>& stored, Index rows_per_equilibration) {
   return all.scaling();
 }
 
+TEST(Equilibrations, RowsThatAreTakenOutCountOnlyWhereTheyAreAddedAgain) {
+  Matrix<double> stored(kN, kN);
+  for (Index i = 0; i < kN; ++i) {
+    for (Index j = 0; j < kN; ++j)
+      stored(j, i) = std::ldexp(std::sin(i * j + 1.), int(i % 7 * 90 - j % 5 * 200));
+  }
+  Equilibrations whole(kN), first(kN), second(kN);
+  whole.add(0, rows_of(stored, 0, kN));
+  first.add(0, rows_of(stored, 0, 200));
+  first.add(50, rows_of(stored, 50, 200), Count::out);
+  second.add(50, rows_of(stored, 50, kN));
+  second.add(Equilibrations::decode(kN, first.encode()));
+  for (const auto kind : {&Equilibrations::by_largest, &Equilibrations::by_sum}) {
+    const Scaling expected = (whole.*kind).scaling(), found = (second.*kind).scaling();
+    EXPECT_EQ(found.row_exponents, expected.row_exponents);
+    EXPECT_EQ(found.col_exponents, expected.col_exponents);
+    EXPECT_NEAR(found.norm1, expected.norm1, 1e-6 * expected.norm1);
+    EXPECT_EQ(found.norm_inf, expected.norm_inf);
+  }
+}
+
 struct Range {
   const char* name;
   int lowest_row, highest_row, lowest_col, highest_col;

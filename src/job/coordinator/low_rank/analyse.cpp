@@ -22,10 +22,6 @@ std::vector<Neighbour> find_neighbours(DistributedMatrix& matrix, const numeric:
   return neighbours;
 }
 
-std::vector<Buffer> equilibrate_twice(DistributedMatrix& matrix) {
-  return split_buffers(matrix.pass(matrix.request_for(wire::InputPass::EQUILIBRATE_TWICE)).payload, 2);
-}
-
 }  // namespace
 
 bool looks_compressible(const Services& services, const Input& input, const matrix::Shape& shape) {
@@ -45,13 +41,12 @@ bool looks_compressible(const Services& services, const Input& input, const matr
 }
 
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width) {
-  const Index n = matrix.shape().n;
-  const auto equilibrations = equilibrate_twice(matrix);
+  const auto equilibrations = matrix.equilibrate();
   Analysis analysis;
   numeric::Scaling for_search;
   offload(Lane::compute, [&] {
-    analysis.scaling = numeric::Equilibration::decode(n, equilibrations[0]).scaling();
-    const auto by_sums = numeric::Equilibration::decode(n, equilibrations[1]);
+    analysis.scaling = equilibrations.by_largest.scaling();
+    const numeric::Equilibration& by_sums = equilibrations.by_sum;
     analysis.balancing = by_sums.scaling();
     for_search = scaling_for_search(by_sums);
   });
@@ -62,7 +57,7 @@ std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index 
 }
 
 std::optional<AttemptFailure> find_flaw(DistributedMatrix& matrix) {
-  return flaw_in(numeric::Equilibration::decode(matrix.shape().n, equilibrate_twice(matrix)[0]).scaling());
+  return flaw_in(matrix.equilibrate().by_largest.scaling());
 }
 
 Analysis analyse(DistributedMatrix& matrix, Index width, const numeric::TransposedScaling& scaling) {

@@ -7,9 +7,6 @@
 
 namespace farsolve::job::low_rank {
 
-using numeric::Equilibration;
-using numeric::RowBlock;
-
 namespace {
 
 bool is_gathered(const wire::Compress& request, Index position) {
@@ -27,27 +24,6 @@ void check(const wire::SkeletonRows& rows, const Tiling& tiling) {
 Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::Rows& rows,
                        Factors& factors)
     : services_(services), peers_(peers), epoch_(epoch), rows_(rows), factors_(factors) {}
-
-Buffer Compressor::equilibrate() const {
-  const Index n = rows_.shape().n;
-  Equilibration by_largest(n), by_sum(n, numeric::RowNorm::sum);
-  Semaphore equilibrating(1);
-  rows_.for_each_part([&](const matrix::Part& part) {
-    const Buffer bytes = rows_.read(part);
-    const auto permit = equilibrating.acquire();
-    const auto add_rows = [&]<class E>(E) {
-      const RowBlock<E> block = rows_.rows_in<E>(bytes);
-      for (Index i = 0; i < block.rows; ++i) {  // while the cache has the row
-        for (Equilibration* const equilibration : {&by_largest, &by_sum})
-          equilibration->add(rows_.shape().first_row(part.index) + i, RowBlock<E>{block.row(i).data(), 1, n});
-      }
-    };
-    offload(Lane::compute, [&] { with_entry(rows_.shape().dtype, add_rows); });
-  });
-  Buffer both;
-  offload(Lane::compute, [&] { both = join_buffers(std::array{by_largest.encode(), by_sum.encode()}); });
-  return both;
-}
 
 void Compressor::adopt(const Buffer& encoded_analysis) {
   if (factors_.analysis) return;

@@ -12,8 +12,6 @@ class Compressor {
  public:
   Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::Rows& rows, Factors& factors);
 
-  // By the rows' largest entries, and by their sums.
-  Buffer equilibrate() const;
   // Unless the worker has an analysis.
   void adopt(const Buffer& encoded_analysis);
   wire::Compressed compress(const wire::Compress& request);

@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
+#include "matrix/survey.hpp"
 
 namespace farsolve::job::low_rank {
 
@@ -96,9 +97,9 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
   });
 }
 
-With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer&) {
+With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer& marks) {
   validate(request.task() == wire::InputPass::EQUILIBRATE_TWICE, "a pass fits the attempt's method");
-  return {{}, compressor_.equilibrate()};
+  return {{}, services_.surveys.equilibrate(input().rows(), marks.as<const matrix::PartMark>())};
 }
 
 wire::Compressed Session::compress(const wire::Compress& request, const Buffer& payload) {

@@ -1,0 +1,93 @@
+#include "matrix/survey.hpp"
+
+#include <cstring>
+
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+// Of all surveys together, at 32 bytes each. The latest stays, however large.
+constexpr Index kMostColumns = 1'500'000;
+constexpr std::size_t kMostSurveys = 64;
+
+void add_part(numeric::Equilibrations& to, const Shape& shape, Index part, const Buffer& bytes,
+              numeric::Count count = numeric::Count::in) {
+  offload(Lane::compute, [&] {
+    const auto add = [&]<class E>(E) {
+      to.add<E>(shape.first_row(part), {bytes.as<const E>().data(), shape.rows_in(part), shape.n}, count);
+    };
+    shape.dtype == pb::FLOAT64 ? add(double()) : add(numeric::Complex());
+  });
+}
+
+}  // namespace
+
+PartMark mark_of(const Digest& digest) {
+  PartMark mark = 0;
+  std::memcpy(&mark, digest.data(), std::min(sizeof mark, digest.size()));
+  return mark;
+}
+
+std::shared_ptr<Surveys::Survey> Surveys::find(const Shape& shape) {
+  const auto found =
+      std::ranges::find_if(surveys_, [&](const auto& survey) { return survey->shape == shape; });
+  if (found == surveys_.end()) return nullptr;
+  surveys_.splice(surveys_.begin(), surveys_, found);
+  return surveys_.front();
+}
+
+void Surveys::note(const Shape& shape, Index part, const Digest& digest, const Buffer& rows) {
+  require(rows.size() == shape.rows_in(part) * shape.row_size(), "a part has all its rows");
+  std::shared_ptr<Survey> survey = find(shape);
+  if (!survey) {
+    Index columns = shape.n;
+    std::size_t count = 1;
+    surveys_.remove_if([&](const auto& other) {
+      return (columns += other->shape.n) > kMostColumns || ++count > kMostSurveys;
+    });
+    survey = surveys_.emplace_front(new Survey{shape, numeric::Equilibrations(shape.n)});
+  }
+  const auto turn = survey->turn.acquire();
+  if (survey->parts.contains(part)) return;
+  const Shield so_that_the_part_is_listed;
+  add_part(survey->found, shape, part, rows);
+  survey->parts[part] = digest;
+}
+
+Buffer Surveys::equilibrate(const Rows& rows, std::span<const PartMark> marks) {
+  const Shape& shape = rows.shape();
+  validate(std::ssize(marks) == shape.parts(), "every part has a mark");
+  std::optional<numeric::Equilibrations> found;
+  std::map<Index, Digest> noted;
+  if (const auto survey = find(shape)) {
+    const auto turn = survey->turn.acquire();
+    // Rows can be taken out of the columns' sums, but not out of their maxima. So they must be the matrix's.
+    const auto is_true = [&](const auto& part) { return marks[part.first] == mark_of(part.second); };
+    if (std::ranges::all_of(survey->parts, is_true)) found = survey->found, noted = survey->parts;
+  }
+  std::vector<Part> differing;
+  for (const Part& part : rows.parts()) {
+    if (noted.erase(part.index) == 0) differing.push_back(part);
+  }
+  for (const auto& [index, digest] : noted) differing.push_back({index, digest});
+  if (differing.size() >= rows.parts().size()) {
+    found.emplace(shape.n), differing = rows.parts(), noted.clear();
+  } else {
+    probe(noted.empty() ? "survey.spared_reading" : "survey.took_parts_out");
+  }
+
+  Semaphore adding(1);
+  rows.others(differing).for_each_part([&](const Part& part) {
+    const Buffer bytes = rows.read(part);
+    const auto turn = adding.acquire();
+    add_part(*found, shape, part.index, bytes,
+             noted.contains(part.index) ? numeric::Count::out : numeric::Count::in);
+  });
+  Buffer encoded;
+  offload(Lane::compute, [&] { encoded = found->encode(); });
+  return encoded;
+}
+
+}  // namespace farsolve::matrix
