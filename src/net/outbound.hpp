@@ -16,7 +16,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   // Called once, and never from inside a call to this class.
   using OnEnd = std::function<void(bool lossy)>;
 
-  // One for bulk packets takes its turns at `link`. One for urgent packets has none.
+  // It takes its turns at `link`. One for urgent packets has none.
   Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer,
            std::shared_ptr<pacing::Link> link, OnEnd on_end);
 

@@ -72,9 +72,18 @@ class TcpNetwork final : public Network {
     return std::ssize(outbound_) + std::ssize(inbound_) < options_.most_probed_promptly;
   }
 
+  std::shared_ptr<pacing::Link> link_to(const Address& peer, Priority priority) {
+    if (priority == Priority::urgent) return nullptr;
+    std::shared_ptr<pacing::Link>& link = links_[{options_.site_of(peer), priority}];
+    if (link) return link;
+    return link = priority == Priority::bulk
+                      ? std::make_shared<pacing::Link>()
+                      : std::make_shared<pacing::Link>([&loop = loop_] { return loop.is_computing(); });
+  }
+
   void open(const Address& peer, Priority priority, Route& route) {
     const Id id = next_id_++;
-    const auto link = priority == Priority::bulk ? links_.to(options_.site_of(peer)) : nullptr;
+    const auto link = link_to(peer, priority);
     const auto connection =
         std::make_shared<Outbound>(loop_, tls_, options_, peer, link, [=, this](bool lossy) {
           Route& current = routes_[priority][peer];
@@ -144,7 +153,7 @@ class TcpNetwork final : public Network {
   TlsListener tls_listener_;
   const Address address_;
   Receiver receiver_;
-  pacing::Links links_;
+  std::map<std::pair<std::string, Priority>, std::shared_ptr<pacing::Link>> links_;  // by site
   Id next_id_ = 0;
   std::map<Id, std::shared_ptr<Outbound>> outbound_;  // those saying goodbye too
   std::map<Id, Accepted> inbound_;

@@ -75,10 +75,11 @@ void Links::send(Port& sender, const Address& to, Packet packet, Priority priori
   receiver.peers_.insert(sender.address_);
 
   const bool remote = &sender != &receiver;
-  const bool queues = remote && priority == Priority::bulk;
-  Instant departure = queues ? std::max(timeline_.now(), sender.bulk_sent_by_) : timeline_.now();
+  const bool queues = remote && priority != Priority::urgent;
+  Instant& sent_by = priority == Priority::background ? sender.background_sent_by_ : sender.bulk_sent_by_;
+  Instant departure = queues ? std::max({timeline_.now(), sender.bulk_sent_by_, sent_by}) : timeline_.now();
   if (remote) departure += Seconds(double(size) / conditions_.node_bytes_per_s);
-  if (queues) sender.bulk_sent_by_ = departure;
+  if (queues) sent_by = departure;
 
   const Seconds delay = departure - timeline_.now() + (remote ? latency(sender.address_, to) : Seconds(0));
   timeline_.after(delay, [this, &sender, &receiver, departure, passes, packet = std::move(packet)]() mutable {

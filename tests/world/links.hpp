@@ -34,7 +34,7 @@ class Port final : public Network {
   bool open_ = true;
   bool silent_ = false;
   Instant closed_at_;
-  Instant bulk_sent_by_;
+  Instant bulk_sent_by_, background_sent_by_;
   std::set<Address> peers_;
   std::set<Address> silent_peers_;  // whose loss is about to be reported
 };

@@ -1,6 +1,7 @@
 #include "core/runtime/event_loop.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 // Asio 1.74 uses <utility> without including it.
 #include <boost/asio/executor_work_guard.hpp>
@@ -19,8 +20,8 @@ namespace {
 
 namespace asio = boost::asio;
 
-// Enough that a few slow fsyncs leave room for reads and hashing.
-constexpr std::size_t kIoThreads = 8;
+// Beside one for each core, so that a few slow fsyncs leave room for reads and hashing.
+constexpr Index kSpareIoThreads = 7;
 constexpr Seconds kLongestDelay{1e9};  // longer ones would overflow the clock
 
 std::mt19937_64 seeded_by_the_system() {
@@ -38,16 +39,18 @@ struct EventLoop::State {
   };
 
   State(Index compute_threads, Seconds hang_timeout)
-      : hang_watch(hang_timeout), compute(std::max<Index>(compute_threads, 1)) {}
+      : cores(std::max<Index>(compute_threads, 1)), hang_watch(hang_timeout) {}
 
+  const Index cores;
+  std::atomic<Index> computing = 0;  // tasks of that lane, begun or not
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::unordered_map<Timer, Alarm> alarms;
   Timer next_timer = 1;
   std::mt19937_64 chance = seeded_by_the_system();
   HangDetector hang_watch;
-  asio::thread_pool compute;
-  asio::thread_pool io{kIoThreads};
+  asio::thread_pool compute{std::size_t(cores)};
+  asio::thread_pool io{std::size_t(cores + kSpareIoThreads)};
   std::thread thread{[this] { context.run(); }};
 };
 
@@ -94,12 +97,13 @@ Runtime::Timer EventLoop::after(Seconds delay, Callback callback) {
 void EventLoop::cancel(Timer timer) { const auto removed = state_->alarms.extract(timer); }
 
 void EventLoop::offload(Lane lane, Callback work, Callback done) {
+  state_->computing += lane == Lane::compute;
   asio::post(lane == Lane::compute ? state_->compute : state_->io,
-             [&context = state_->context, &watch = state_->hang_watch, work = std::move(work),
-              done = std::move(done)]() mutable {
-               watch.run(work);
+             [state = state_.get(), lane, work = std::move(work), done = std::move(done)]() mutable {
+               state->hang_watch.run(work);
+               state->computing -= lane == Lane::compute;
                // `work` goes back too, so that its captures are destroyed on the loop.
-               asio::post(context, [work = std::move(work), done = std::move(done)]() mutable {
+               asio::post(state->context, [work = std::move(work), done = std::move(done)]() mutable {
                  work = nullptr;
                  done();
                });
@@ -107,5 +111,7 @@ void EventLoop::offload(Lane lane, Callback work, Callback done) {
 }
 
 asio::io_context& EventLoop::context() { return state_->context; }
+
+bool EventLoop::is_computing() const { return state_->computing >= state_->cores; }
 
 }  // namespace farsolve

@@ -28,6 +28,8 @@ class EventLoop final : public Runtime {
   void offload(Lane lane, Callback work, Callback done) override;
 
   boost::asio::io_context& context();  // for sockets
+  // Whether all threads of the compute lane are at work. Any thread may ask.
+  bool is_computing() const;
 
  private:
   void watch_for_hangs();

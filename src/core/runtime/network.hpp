@@ -8,8 +8,9 @@
 
 namespace farsolve {
 
-// Urgent packets never wait behind bulk ones.
-enum class Priority { urgent, bulk };
+// A packet never waits behind those of a later kind. Background packets take only what the others leave of a
+// link, and what the kernels leave of the sender's cores. That can be as little as half a megabyte a second.
+enum class Priority { urgent, bulk, background };
 
 struct Packet {
   std::string header;

@@ -140,9 +140,9 @@ struct Rpc::State {
     if (network) network->send(to, std::move(packet), priority);
   }
 
-  void send(const Address& to, Packet packet) {
+  void send_by_size(const Address& to, Packet packet, Priority if_large = Priority::bulk) {
     const bool small = size_of(packet) <= kLargestUrgent;
-    send(to, std::move(packet), small ? Priority::urgent : Priority::bulk);
+    send(to, std::move(packet), small ? Priority::urgent : if_large);
   }
 
   void receive(const Address& from, Packet packet) {
@@ -173,7 +173,8 @@ struct Rpc::State {
     const auto lost = lost_at.find(from);
     if (lost == lost_at.end() || runtime.now() - lost->second > Seconds(envelope.subject)) return;
     probe("rpc.told_caller_of_loss");
-    send(from, failure_packet(envelope.call, error(Code::unavailable, "the reply may have been lost")));
+    send_by_size(from,
+                 failure_packet(envelope.call, error(Code::unavailable, "the reply may have been lost")));
   }
 
   void lose(const Address& peer) {
@@ -193,7 +194,7 @@ struct Rpc::State {
 
     void pay(Packet packet) {
       paid = true;
-      state.send(caller, std::move(packet));
+      state.send_by_size(caller, std::move(packet));
     }
     void refuse(const Error& error) { pay(failure_packet(call, error)); }
     void refuse_as(std::string_view excuse) {
@@ -272,20 +273,20 @@ Rpc::Registration Rpc::on_loss(std::function<void(const Address& peer)> handler)
 }
 
 Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,
-                             Seconds timeout, AnyMessage& reply) {
+                             Seconds timeout, Priority if_large, AnyMessage& reply) {
   throw_if_cancelled();
   const std::uint64_t id = state_->next_call++;
   State::Call call{to};
   state_->calls.emplace(id, &call);
   const Registration listed = when_dropped(state_, [state = state_.get(), id] { state->calls.erase(id); });
-  state_->send(to, {Envelope{Kind::request, type, id}.around(request), std::move(payload)});
+  state_->send_by_size(to, {Envelope{Kind::request, type, id}.around(request), std::move(payload)}, if_large);
 
   const auto settled = [&] { return call.outcome.has_value(); };
   for (Seconds waited{0}; !call.settled.wait_for(std::min(timeout - waited, kRemindAfter), settled);) {
     waited += kRemindAfter;
     if (waited >= timeout)
       return error(Code::unavailable, "{} did not answer within {:.3g} s", call.to, timeout.count());
-    state_->send(call.to, {Envelope{Kind::reminder, std::uint64_t(waited.count()), id}.encode(0)});
+    state_->send_by_size(call.to, {Envelope{Kind::reminder, std::uint64_t(waited.count()), id}.encode(0)});
   }
   if (!call.outcome->ok()) return call.outcome->error();
   Packet& packet = call.outcome->value();

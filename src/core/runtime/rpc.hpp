@@ -43,9 +43,10 @@ class Rpc {
   [[nodiscard]] Registration serve(std::function<With<Reply>(const Request&, Buffer payload)> handler);
 
   // Fails with unavailable when `timeout` runs out, or when the network reports a loss at either end; the
-  // handler may or may not have run. Requests and replies over 64 KiB travel as bulk.
+  // handler may or may not have run. A reply over 64 KiB travels as bulk, and such a request `if_large`.
   template <class Reply, class Request>
-  Result<With<Reply>> call(const Address& to, const Request& request, Seconds timeout, Buffer payload = {});
+  Result<With<Reply>> call(const Address& to, const Request& request, Seconds timeout, Buffer payload = {},
+                           Priority if_large = Priority::bulk);
 
   // The handler runs on the loop, outside any fiber. Messages may be lost. A type may have many listeners.
   template <class Message>
@@ -69,7 +70,7 @@ class Rpc {
   Registration add_server(TypeId type, Server server);
   Registration add_listener(TypeId type, Listener listener);
   Result<Buffer> exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,
-                          Seconds timeout, AnyMessage& reply);
+                          Seconds timeout, Priority if_large, AnyMessage& reply);
   void send_one_way(const Address& to, TypeId type, const AnyMessage& message, Buffer payload,
                     Priority priority);
 
@@ -90,9 +91,11 @@ Rpc::Registration Rpc::serve(std::function<With<Reply>(const Request&, Buffer pa
 }
 
 template <class Reply, class Request>
-Result<With<Reply>> Rpc::call(const Address& to, const Request& request, Seconds timeout, Buffer payload) {
+Result<With<Reply>> Rpc::call(const Address& to, const Request& request, Seconds timeout, Buffer payload,
+                              Priority if_large) {
   Reply reply;
-  Result<Buffer> outcome = exchange(to, message_kind<Request>(), request, std::move(payload), timeout, reply);
+  Result<Buffer> outcome =
+      exchange(to, message_kind<Request>(), request, std::move(payload), timeout, if_large, reply);
   if (!outcome) return outcome.error();
   return With<Reply>{std::move(reply), std::move(outcome).value()};
 }

@@ -13,6 +13,7 @@ constexpr Seconds kStalledPollEvery{0.02};
 constexpr Seconds kUntilWoken{1};
 // A window is granted in so many pieces, so that it is spread over several connections.
 constexpr Index kGrantsPerWindow = 8;
+constexpr Bytes kLeastGrant = Window::kLeast / kGrantsPerWindow;
 
 }  // namespace
 
@@ -30,7 +31,7 @@ void Link::poll(Instant now) {
 
 // If silent peers hold the whole window, only one more grant can show that the link itself is clear.
 bool Link::has_room(Instant now) const {
-  return in_flight_ < window_.size() || now - moved_at_ > 2 * std::max(window_.target(), round_trip_);
+  return in_flight_ < window() || now - moved_at_ > 2 * std::max(window_.target(), round_trip_);
 }
 
 Flow::Flow(std::shared_ptr<Link> link, Connection connection)
@@ -58,7 +59,7 @@ Flow::Turn Flow::ask(Bytes wanted, Instant now) {
   if (link.line_.front() != this) return {.ask_again_after = kUntilWoken};
   if (!link.has_room(now)) return {.ask_again_after = kPollEvery};
 
-  const Bytes usual = link.window_.size() / kGrantsPerWindow;
+  const Bytes usual = std::max(kLeastGrant, link.window() / kGrantsPerWindow);
   const Bytes size = ceil_div(wanted, ceil_div(wanted, usual));  // so that no scrap is left
   if (grants_.empty()) link.sending_.push_back(this);
   grants_.push_back({granted_ + size, size, now, link.in_flight_ + size});

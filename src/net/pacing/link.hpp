@@ -22,12 +22,20 @@ class Flow;
 // Bytes are granted only while fewer than the window are in flight, or to probe a link that is silent. A peer
 // that is paused or dead holds up only its own flow.
 class Link {
+ public:
+  Link() = default;
+  // Its window yields, and is at its least while `is_held_back`, which any flow's thread may ask.
+  explicit Link(std::function<bool()> is_held_back)
+      : is_held_back_(std::move(is_held_back)), window_(Window::Manner::yields) {}
+
  private:
   friend class Flow;
 
   void poll(Instant now);
+  Bytes window() const { return is_held_back_ && is_held_back_() ? window_.least() : window_.size(); }
   bool has_room(Instant now) const;
 
+  const std::function<bool()> is_held_back_;
   std::mutex mutex_;
   Window window_;
   Index flows_ = 0;

@@ -14,8 +14,13 @@ namespace farsolve::net::pacing {
 // keeps the round trip, queues included, at the target T. If N such windows share a link that carries C, they
 // settle at equal shares of it, and at a round trip of T + N·α/C. This is the rule of FAST TCP, with a fixed
 // target in place of the empty link's round trip, which a sender that joins a busy link cannot know.
+//
+// A window that yields aims just above the empty link's round trip. So it adds little to anybody's, and
+// shrinks to α while others keep a queue.
 class Window {
  public:
+  enum class Manner { shares, yields };
+
   static constexpr Bytes kLeast = 256 * kKiB;  // α
   static constexpr Bytes kFirst = 2 * kLeast;
 
@@ -26,6 +31,9 @@ class Window {
     Seconds earliest, latest;
   };
 
+  explicit Window(Manner manner = Manner::shares) : manner_(manner) {}
+
+  Bytes least() const { return manner_ == Manner::yields ? kLeast / 2 : kLeast; }
   Bytes size() const { return Bytes(size_); }
   Seconds target() const;
 
@@ -36,7 +44,8 @@ class Window {
   void advance(Instant now);
 
  private:
-  double size_ = kFirst;  // at least kLeast
+  const Manner manner_;
+  double size_ = kFirst;  // at least least()
   std::optional<Seconds> least_round_trip_;
   // The most that any sample of this round allows. A queue delays all connections, and a slow peer only one.
   std::optional<double> allowed_;

@@ -54,6 +54,14 @@ class Bottleneck {
     return processes_.back();
   }
 
+  Process& add_background(
+      Index connections, std::function<bool()> is_held_back = [] { return false; }) {
+    const auto link = std::make_shared<Link>(is_held_back);
+    processes_.emplace_back();
+    for (Index c = 0; c < connections; ++c) processes_.back().peers.emplace_back(link, round_trip_ + wait());
+    return processes_.back();
+  }
+
   Outcome run(double seconds) {
     Outcome outcome;
     for (const Process& process : processes_) outcome.shares.push_back(double(process.acknowledged()));
@@ -146,6 +154,30 @@ TEST(Pacing, LatecomersThatNeverSawTheEmptyLinkDoNotPileUpItsQueue) {
   EXPECT_LT(steady.longest_wait.count(), 0.7);
   // The first has the shortest target, and so the least share.
   EXPECT_GT(std::ranges::min(steady.shares) * link.bytes_per_s, 2 * Window::kLeast);
+}
+
+TEST(Pacing, BackgroundTrafficFillsAnIdleLinkWithHardlyAQueue) {
+  for (const Index processes : {1, 64}) {
+    Bottleneck link(10000, Seconds(0.04));
+    for (Index p = 0; p < processes; ++p) link.add_background(8);
+    link.run(2);
+    const auto steady = link.run(3);
+    EXPECT_GT(steady.use, 0.95) << processes;
+    EXPECT_LT(steady.longest_wait.count(), 0.035) << processes;
+  }
+}
+
+TEST(Pacing, BackgroundTrafficMakesWayForBulkAndForKernelsButNeverStops) {
+  Bottleneck link(1000, Seconds(0.04));
+  bool is_computing = true;
+  link.add_background(8, [&] { return is_computing; });
+  EXPECT_NEAR(link.run(2).use, 0.025, 0.01);
+  is_computing = false;
+  link.run(1);
+  EXPECT_GT(link.run(1).use, 0.95);
+  link.add(8);
+  link.run(3);
+  EXPECT_NEAR(link.run(3).shares.front(), 0.01, 0.008);
 }
 
 TEST(Pacing, SilentPeersThatHoldTheWholeWindowHoldUpNobodyElse) {
