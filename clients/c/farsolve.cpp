@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "client/jobs.hpp"
+#include "client/rows/viewed_rows.hpp"
 #include "clients/c/entry.hpp"
 #include "clients/c/open_job.hpp"
 #include "clients/c/out_of_memory.hpp"

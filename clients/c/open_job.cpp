@@ -5,6 +5,7 @@
 
 #include "client/jobs.hpp"
 #include "client/rows/rows_in_memory.hpp"
+#include "client/rows/viewed_rows.hpp"
 #include "client/upload/scales.hpp"
 #include "core/api/accuracy.hpp"
 #include "core/api/keep.hpp"
@@ -53,7 +54,7 @@ OpenJob::OpenJob(const std::string& id)
     : id_(id.empty() ? client::generate_job_id() : id),
       cluster_(client::read_endpoints(client::config_file()).value(),
                client::read_login(client::config_file()).value(), client::Failover::Reach::any_worker),
-      submission_{.id = id_, .memory = kRhsMemory} {}
+      submission_{.id = id_, .least_memory = kRhsMemory} {}
 
 std::shared_ptr<OpenJob> OpenJob::for_upload(const std::string& id, MatrixParts matrix) {
   const auto job = std::make_shared<OpenJob>(id);

@@ -102,7 +102,7 @@ std::unique_ptr<client::RowSource> join_rhs_shares(const std::vector<std::string
   for (const std::string& name : files) {
     auto share = client::open_array(name, client::Wanted::rhs).value();
     cover.add(name);
-    client::read_through(*share, {0, share->rows()});
+    client::read_through(*share);
     if (files.size() == 1) return cover.check(share->rows()), std::move(share);
     if (!joined)
       joined = std::make_unique<client::RowsInMemory>(share->rows(), share->cols(), share->is_vector(),

@@ -1,5 +1,7 @@
 #include "cli/session.hpp"
 
+#include <sys/resource.h>
+
 #include "cli/report.hpp"
 #include "client/jobs.hpp"
 
@@ -30,6 +32,9 @@ void show_job_on(ProgressBar& bar, const Json& job) {
 using client::Failover;
 
 std::unique_ptr<Failover> connect(const Invocation& invocation) {
+  // An upload keeps a connection to each worker, if it may.
+  if (rlimit files{}; ::getrlimit(RLIMIT_NOFILE, &files) == 0)
+    files.rlim_cur = files.rlim_max, ::setrlimit(RLIMIT_NOFILE, &files);
   const std::string file = client::config_file();
   auto endpoints = client::read_endpoints(file).value();
   const client::Login login = client::read_login(file).value();

@@ -1,6 +1,5 @@
 // solve, submit, and for a matrix that several machines put together: rows, upload and commit.
 
-#include <mutex>
 #include <optional>
 
 #include "cli/report.hpp"
@@ -9,7 +8,6 @@
 #include "cli/share.hpp"
 #include "client/jobs.hpp"
 #include "client/rows/generated_rows.hpp"
-#include "client/rows/steady_rows.hpp"
 #include "client/upload/piped_upload.hpp"
 #include "core/api/keep.hpp"
 #include "core/api/parts.hpp"
@@ -50,8 +48,6 @@ struct Options {
   examples::Seed seed = kDefaultSeed;
 };
 
-constexpr Bytes kLongFirstPass = 256 * kMiB;  // enough to show its progress
-
 [[noreturn]] void misuse(const std::string& message) { throw Failure({Code::invalid, message}); }
 
 // What the service's own sample will find, known in time to choose the order of the upload. The middle rows
@@ -63,23 +59,9 @@ bool looks_dense(const RowSource& a) {
   return job::with_entry(a.dtype(), [&]<class E>(E) {
     std::vector<E> rows(kSampleRows * n);
     return std::ranges::none_of(std::array{Index(0), n / 2}, [&](Index first_row) {
-      a.read(first_row, numeric::as_reals(std::span(rows)));
+      client::read_together(a, std::array{client::RowsTo{first_row, numeric::as_reals(std::span(rows))}});
       return numeric::low_rank::looks_compressible<E>({rows.data(), kSampleRows, n});
     });
-  });
-}
-
-// Before anything is sent, so that no rows of two versions of a file can ever be in one upload, nor any of
-// a file that is refused. The file begins at the row `offset` of A.
-void read_through(const RowSource& file, client::RowRange rows, Index offset, ProgressBar& bar) {
-  const bool is_long = (rows.end - rows.first) * file.numbers_per_row() * kNumberBytes >= kLongFirstPass;
-  std::mutex mutex;
-  Index done = 0;
-  client::read_through(file, rows, [&](Index first_row, std::span<const double> numbers) {
-    check_finite("A", file.cols(), (offset + first_row) * file.cols(), numbers, file.dtype()).value();
-    const std::lock_guard lock(mutex);
-    done += std::ssize(numbers) / file.numbers_per_row();
-    if (is_long) bar.show("reading", double(done) / double(rows.end - rows.first), 0, "");
   });
 }
 
@@ -90,14 +72,12 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   advise_to_repeat(id);
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
-  const auto first_pass = [&] {
-    if (a) read_through(*a, {0, a->rows()}, 0, bar);
-  };
   const client::Submission submission{.id = id,
                                       .matrix = a,
                                       .matrix_of = options.matrix_of,
                                       .run = options.run.value_or(""),
                                       .rhs = &b,
+                                      .rhs_comes_with_rows = a && !options.example.empty(),
                                       .fp64_only = options.precision == "fp64",
                                       .panel_width = options.panel_width,
                                       .user = options.user,
@@ -109,7 +89,6 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .only_needs_result = !options.output.empty(),
                                       .method = options.method,
                                       .looks_dense = a && options.method == "auto" && looks_dense(*a),
-                                      .first_pass = first_pass,
                                       .scales = scales.get(),
                                       .entry_error = options.entry_error};
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
@@ -117,30 +96,28 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   return job;
 }
 
-// The files of `solve` and `submit`.
+// The system of `solve` and `submit`.
 struct Input {
   explicit Input(const Options& options) {
     const bool own_matrix = options.matrix_of.empty();
-    if (options.files.size() != (own_matrix ? 2 : 1))
-      misuse("give A.npy and b.npy, or --matrix-of ID and b.npy");
+    if (options.files.size() != (!options.example.empty() ? 0 : own_matrix ? 2 : 1))
+      misuse("give A.npy and b.npy, or --matrix-of ID and b.npy, or --example NAME and --n N");
+    if (!options.example.empty()) {
+      const auto rows = std::make_shared<client::GeneratedRows>(
+          examples::make_example(options.example, options.n, options.seed).value());
+      a = rows, b = {rows, &rows->rhs()};
+      return;
+    }
     if (own_matrix) a = client::open_array(options.files.front(), Wanted::matrix).value();
     b = client::open_array(options.files.back(), Wanted::rhs).value();
   }
 
-  // Shapes that do not fit are about to be refused.
-  void read_rhs_through() const {
-    if (a && (a->rows() != a->cols() || a->rows() != b->rows())) return;
-    client::read_through(*b, {0, b->rows()});
-  }
-
-  std::unique_ptr<RowSource> a;
-  std::unique_ptr<RowSource> b;
+  std::shared_ptr<RowSource> a, b;
 };
 
 void submit(Invocation& invocation, const Options& options) {
   const Input input(options);
   const auto cluster = connect(invocation);
-  input.read_rhs_through();
   const Json job = acknowledge(*cluster, options, input.a.get(), *input.b);
   print_outcome(invocation, job, job_report(job));
 }
@@ -155,16 +132,15 @@ void solve(Invocation& invocation, const Options& options) {
   client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
   finish_with(output.file());
   output.check_columns(input.b->cols());
-  if (input.a && same_file(options.files.front(), options.output))
+  if (options.files.size() == 2 && same_file(options.files.front(), options.output))
     misuse(fmt::format("{} holds A; write x to a file of its own", options.output));
-  if (same_file(options.files.back(), options.output))
+  if (!options.files.empty() && same_file(options.files.back(), options.output))
     misuse(fmt::format("{} holds b; write x to a file of its own", options.output));
   if (options.scales && same_file(*options.scales, options.output))
     misuse(fmt::format("{} holds the scales; write x to a file of its own", options.output));
   const auto cluster = connect(invocation);
-  input.read_rhs_through();
   const Json queued = acknowledge(*cluster, options, input.a.get(), *input.b);
-  // Once the job is acknowledged, no outage is a reason to give up.
+  // Once the job is acknowledged or has ended, no outage is a reason to give up.
   for (;;) {
     const Json job = follow(*cluster, queued.at("id"), options.output, queued.at("input_sha256"));
     const Status written = job.at("state") == "solved" ? write_result(*cluster, job, output) : Status();
@@ -182,13 +158,13 @@ void print_rows(Invocation& invocation, const Options& options) {
                 fmt::format("A[{}:{}]\n", first, end));
 }
 
-// A file holds either the share's rows or all of them. Returns those of the file that are to be sent.
-client::RowRange choose_file_rows(const Options& options, client::RowUpload& upload) {
+// A file holds either the share's rows or all of them.
+void choose_file_rows(const Options& options, client::RowUpload& upload) {
   const RowSource& file = *upload.rows;
   if (file.cols() != options.n)
     misuse(fmt::format("the file has {} columns, and n is {}", file.cols(), options.n));
   upload.first_row = options.first_row;
-  if (options.share.empty()) return {0, file.rows()};
+  if (options.share.empty()) return;
   const MatrixParts parts{options.n, file.dtype()};
   const client::RowRange rows = Share::parse(options.share)->rows(parts);
   if (file.rows() != options.n && file.rows() != rows.end - rows.first) {
@@ -199,7 +175,6 @@ client::RowRange choose_file_rows(const Options& options, client::RowUpload& upl
   upload.wanted = [rows, parts](Index part, const client::Endpoint&) {
     return parts.first_row(part) >= rows.first && parts.first_row(part) < rows.end;
   };
-  return {rows.first - upload.first_row, rows.end - upload.first_row};
 }
 
 // A generator's share need not be consecutive, so it can follow the way that parts are dealt to workers.
@@ -243,14 +218,13 @@ void upload(Invocation& invocation, const Options& options) {
                            .user = options.user,
                            .run = options.run.value_or("")};
   std::unique_ptr<RowSource> file;
-  client::RowRange file_rows{};
   std::optional<client::GeneratedRows> generated;
   if (options.example.empty()) {
     const auto name = client::ArrayName::parse(options.files.front()).value();
     if (client::is_pipe(name.path)) return upload_from_pipe(invocation, options, name);
     file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
     upload.rows = file.get();
-    file_rows = choose_file_rows(options, upload);
+    choose_file_rows(options, upload);
   } else {
     upload.rows =
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
@@ -266,7 +240,6 @@ void upload(Invocation& invocation, const Options& options) {
     Invocation anywhere = invocation;
     anywhere.via.clear();
     if (options.share == "home") cluster = connect(anywhere);
-    if (file) upload.first_pass = [&] { read_through(*file, file_rows, upload.first_row, bar); };
     if (options.stay) {
       upload.stay = [&] {
         write_rhs();
@@ -347,21 +320,26 @@ void add_solver_options(CLI::App& command, Options& options) {
   add_user_option(command, options);
 }
 
-void add_input_options(CLI::App& command, Options& options) {
-  command
-      .add_option("files", options.files,
-                  "A and b, or only b with --matrix-of: .npy, .mtx, HDF5 or MATLAB v7.3 (FILE:DATASET), or "
-                  "raw (FILE:dtype=float64,order=F)")
-      ->required();
-  command.add_option("--id", options.id, "The job's id; repeating a command with it is always safe");
-  command.add_option("--matrix-of", options.matrix_of, "Use the stored matrix of this job");
-  add_solver_options(command, options);
-}
-
 CLI::Option* add_example_options(CLI::App& command, Options& options, const std::string& help) {
   CLI::Option* example = command.add_option("--example", options.example, help);
   command.add_option("--seed", options.seed, "The example's seed")->needs(example);
   return example;
+}
+
+void add_input_options(CLI::App& command, Options& options) {
+  command.add_option(
+      "files", options.files,
+      "A and b, or only b with --matrix-of: .npy, .mtx, HDF5 or MATLAB v7.3 (FILE:DATASET), or "
+      "raw (FILE:dtype=float64,order=F)");
+  command.add_option("--id", options.id, "The job's id; repeating a command with it is always safe");
+  CLI::Option* lender =
+      command.add_option("--matrix-of", options.matrix_of, "Use the stored matrix of this job");
+  CLI::Option* example =
+      add_example_options(command, options, "In place of files, generate this example as it is sent");
+  CLI::Option* order =
+      command.add_option("--n", options.n, "The example's order")->check(CLI::Range(Index(1), kMaxOrder));
+  order->needs(example->needs(order)->excludes(lender));
+  add_solver_options(command, options);
 }
 
 void add_upload_options(CLI::App& command, Options& options) {
@@ -380,9 +358,9 @@ void add_upload_options(CLI::App& command, Options& options) {
       ->check(CLI::Range(Index(0), kMaxOrder))
       ->excludes(share, example);
   add_user_option(command, options);
-  // Gains: a repeated upload sends only the gaps. The time saved was not measured, and the rows are still
-  // read once (journal/0617). Off, since it trusts whatever was sent under the name of its run
-  // (journal/1030). Turn it on to fill gaps in a matrix that has not changed since.
+  // Gains: a repeated upload sends only the gaps. The time saved was not measured. Off, since it trusts
+  // whatever was sent under the name of its run (journal/1030). Turn it on to fill gaps in a matrix that has
+  // not changed since.
   CLI::Option* only_missing =
       command.add_flag("--only-missing", options.only_missing, "Trust every part that this run has stored");
   // Gains: the solve starts before the parity is made, which gave x after 83.8 s instead of 97.0 at n =

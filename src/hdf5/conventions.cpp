@@ -64,9 +64,13 @@ Conventions::Conventions(hid_t dataset, std::string name)
     missing_.push_back(fill);
 }
 
+bool Conventions::has_limits() const {
+  return !missing_.empty() || !std::isinf(least_) || !std::isinf(most_);
+}
+
 template <class Number>
 void Conventions::check(std::span<char> elements) const {
-  if (missing_.empty() && std::isinf(least_) && std::isinf(most_)) return;
+  if (!has_limits()) return;
   for (const Number stored : as<Number>(elements)) {
     const double number = double(stored);
     if (number < least_ || number > most_ || std::ranges::count(missing_, number) > 0) {

@@ -17,10 +17,13 @@ class Conventions {
   Conventions(hid_t dataset, std::string name);
 
   static bool is_packed(hid_t dataset);
+  // Whether apply() does nothing.
+  bool are_none() const { return !is_packed_ && !has_limits(); }
   // Turns what was read into what is meant, or refuses an entry that is missing.
   void apply(Element element, std::span<char> elements) const;
 
  private:
+  bool has_limits() const;
   template <class Number>
   void check(std::span<char> elements) const;
 

@@ -162,6 +162,19 @@ Description describe(hid_t dataset, const std::string& name, bool by_columns) {
   return description;
 }
 
+// The library gives no offset for chunks, or for what lies in another file.
+Bytes flat_offset_of(hid_t dataset, hid_t memory_type) {
+  const Handle type(H5Dget_type(dataset)), creation(H5Dget_create_plist(dataset));
+  const bool is_plain = H5Tequal(type, H5T_NATIVE_FLOAT) > 0 ||
+                        (H5Tget_class(type) != H5T_INTEGER && H5Tequal(type, memory_type) > 0);
+  if (!is_plain || H5Pget_layout(creation) != H5D_CONTIGUOUS || H5Pget_external_count(creation) != 0)
+    return 0;
+  const haddr_t offset = H5Dget_offset(dataset);
+  const double size =
+      double(H5Sget_simple_extent_npoints(Handle(H5Dget_space(dataset)))) * double(H5Tget_size(type));
+  return offset == HADDR_UNDEF || double(H5Dget_storage_size(dataset)) != size ? 0 : Bytes(offset);
+}
+
 void mark_for_matlab(hid_t dataset) {
   constexpr std::string_view kClass = "double";
   const Handle type(H5Tcopy(H5T_C_S1));
@@ -199,7 +212,9 @@ Dataset::Dataset(Handle dataset, const std::string& name, bool by_columns)
     : dataset_(std::move(dataset)),
       description_(describe(dataset_, name, by_columns)),
       memory_type_(memory_type_of(dataset_, description_.element)),
-      conventions_(dataset_, name) {}
+      conventions_(dataset_, name) {
+  if (conventions_.are_none()) description_.flat_offset = flat_offset_of(dataset_, memory_type_);
+}
 
 void Dataset::check_is_written(const std::string& name) const {
   if (!has_undefined_entries(dataset_)) return;

@@ -34,7 +34,10 @@ struct Description {
   Pair grain = {1, 1};  // a chunk, if reading any of it costs as much as all
   Element element = Element::float64;
   Index by_columns = 0;  // 1 if its writer means the transpose, as MATLAB does
-  double rounding = 0;   // see client::RowSource
+  // Where its elements begin in the file, if they lie there end to end and need at most to be widened from
+  // float32. Otherwise 0.
+  Bytes flat_offset = 0;
+  double rounding = 0;  // see client::RowSource
 };
 
 struct Selection {

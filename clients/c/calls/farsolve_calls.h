@@ -23,7 +23,8 @@ void farsolve_client_free(farsolve_client* client);
 int farsolve_call_begin(farsolve_client* client, const char* request, farsolve_call** call);
 /* Waits up to `seconds`, and gives an object that lasts until the next time. It may have:
  *   progress   a list, with the latest report of each stage since the last time
- *   read       {input, first_row, rows, cols, address}: write those rows there, before asking again
+ *   read       {input, first_row, rows, cols, address, afresh}: write those rows there, before asking again
+ *              If `afresh`, none may come from a cache
  *   reply      the call has succeeded
  *   error      {code, message}: it has failed. The codes are the HTTP API's */
 int farsolve_call_next(farsolve_call* call, double seconds, const char** event);

@@ -1,13 +1,44 @@
 #include "clients/c/calls/inputs.hpp"
 
-#include "client/rows/array_view.hpp"
 #include "client/rows/steady_rows.hpp"
+#include "client/rows/viewed_rows.hpp"
 #include "core/api/accuracy.hpp"
 
 namespace farsolve::c_library {
 namespace {
 
 using client::RowSource;
+
+Dtype dtype_of(const Json& input) { return parse_dtype(input.at("dtype").get<std::string>()).value(); }
+
+class CallersArray final : public client::ViewedRows {
+ public:
+  CallersArray(Call& call, const Json& input)
+      : ViewedRows(view_of(input), input.at("float32") ? Numbers::float32 : Numbers::float64),
+        call_(call),
+        is_vector_(input.at("shape").size() == 1) {}
+
+  bool is_vector() const override { return is_vector_; }
+
+ private:
+  static client::ArrayView view_of(const Json& input) {
+    const Json &shape = input.at("shape"), &strides = input.at("strides");
+    return {reinterpret_cast<double*>(input.at("address").get<std::uintptr_t>()),
+            dtype_of(input),
+            shape.at(0),
+            shape.size() == 1 ? 1 : shape.at(1).get<Index>(),
+            strides.front(),
+            strides.back()};
+  }
+
+  void copy(const client::Window& window, bool by_columns, std::span<double> out) const override {
+    const auto held = call_.hold_memory();
+    ViewedRows::copy(window, by_columns, out);
+  }
+
+  Call& call_;
+  const bool is_vector_;
+};
 
 class CallersRows final : public RowSource {
  public:
@@ -16,7 +47,7 @@ class CallersRows final : public RowSource {
         name_(std::move(name)),
         input_(input),
         shape_(input.at("shape").get<std::vector<Index>>()),
-        dtype_(parse_dtype(input.at("dtype").get<std::string>()).value()) {}
+        dtype_(dtype_of(input)) {}
 
   Index rows() const override { return shape_.at(0); }
   Index cols() const override { return is_vector() ? 1 : shape_.at(1); }
@@ -29,24 +60,27 @@ class CallersRows final : public RowSource {
     return name == "once" ? Access::once : name == "in_order" ? Access::in_order : Access::any_order;
   }
 
-  void read(Index first_row, std::span<double> out) const override {
+  Index rows_at_once() const override { return input_.value("rows_at_once", Index(1)); }
+
+  void read(Index first_row, std::span<double> out) const override { ask(first_row, out, false); }
+
+  void show(client::RowRange range, const client::BlockVisitor& visit) const override {
+    const Index count = range.end - range.first;
+    const Buffer rows = Buffer::allocate(count * numbers_per_row() * kNumberBytes);
+    ask(range.first, rows.as<double>(), true);
+    visit(range.first, 0, {rows.as<double>().data(), dtype_, count, cols(), cols(), 1});
+  }
+
+ private:
+  void ask(Index first_row, std::span<double> out, bool afresh) const {
     const Index count = std::ssize(out) / numbers_per_row();
     require(first_row >= 0 && first_row + count <= rows(), "a read lies within the caller's rows");
-    if (input_.contains("address")) {
-      const auto held = call_.hold_memory();
-      return view().some_rows(first_row, count).pack(out.data());
-    }
     call_.ask_to_read({{"input", name_},
                        {"first_row", first_row},
                        {"rows", count},
                        {"cols", cols()},
-                       {"address", reinterpret_cast<std::uintptr_t>(out.data())}});
-  }
-
- private:
-  client::ArrayView view() const {
-    const auto data = reinterpret_cast<double*>(input_.at("address").get<std::uintptr_t>());
-    return {data, dtype_, rows(), cols(), input_.at("strides").front(), input_.at("strides").back()};
+                       {"address", reinterpret_cast<std::uintptr_t>(out.data())},
+                       {"afresh", afresh}});
   }
 
   Call& call_;
@@ -61,20 +95,16 @@ class CallersRows final : public RowSource {
 std::unique_ptr<RowSource> open_input(Call& call, const Json& request, const std::string& name,
                                       client::Wanted wanted, Index columns) {
   const Json& input = request.at(name);
-  if (!input.contains("path"))
-    return std::make_unique<client::SteadyRows>(name, std::make_unique<CallersRows>(call, name, input));
+  using client::SteadyRows;
+  using enum SteadyRows::Origin;
+  if (input.contains("address"))
+    return std::make_unique<SteadyRows>(name, std::make_unique<CallersArray>(call, input), memory);
+  if (!input.contains("path")) {
+    return std::make_unique<SteadyRows>(name, std::make_unique<CallersRows>(call, name, input),
+                                        input.value("computed", false) ? computed : memory);
+  }
   const auto path = input.at("path").get<std::vector<unsigned char>>();
   return client::open_array(std::string(path.begin(), path.end()), wanted, columns).value();
-}
-
-void read_matrix_through(Call& call, const Json& input, const RowSource& rows, Index first_row) {
-  if (input.value("computed", false)) return;  // that may take hours, and they lie nowhere
-  std::atomic<Index> done = 0;
-  client::read_through(rows, {0, rows.rows()}, [&](Index row, std::span<const double> numbers) {
-    check_finite("A", rows.cols(), (first_row + row) * rows.cols(), numbers, rows.dtype()).value();
-    const Index so_far = done += std::ssize(numbers) / rows.numbers_per_row();
-    call.report({{"reading", double(so_far) / double(rows.rows())}});
-  });
 }
 
 }  // namespace farsolve::c_library

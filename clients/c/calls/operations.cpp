@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "client/jobs.hpp"
-#include "client/rows/steady_rows.hpp"
 #include "client/upload/upload.hpp"
 #include "clients/c/calls/inputs.hpp"
 #include "core/api/keep.hpp"
@@ -62,10 +61,7 @@ Json submit(Call& call, const Json& given) {
   submission.keep = text(request, "keep");
   if (!submission.keep.empty()) parse_keep(submission.keep).value();
   submission.label = text(request, "label");
-  submission.first_pass = [&] {
-    client::read_through(*b, {0, b->rows()});
-    if (a) read_matrix_through(call, request.at("A"), *a, 0);
-  };
+  submission.only_needs_result = request.at("only_needs_result");
   return client::submit(call.cluster(), submission, reporter(call, request)).value();
 }
 
@@ -79,7 +75,6 @@ Json upload(Call& call, const Json& request) {
   client::RowUpload share{.id = text(request, "id")};
   share.rows = rows.get();
   share.first_row = first_row;
-  share.first_pass = [&] { read_matrix_through(call, request.at("A"), *rows, first_row); };
   if (request.at("stay")) share.stay = [] {};
   share.run = text(request, "run");
   client::upload_rows(call.cluster(), share, reporter(call, request)).value();

@@ -60,7 +60,7 @@ class Client:
             system = _open_system(a, b, scales, open_files)
             if 0 in (shape := system["b"].shape or ()):
                 return _empty_answer(system["A"], system["b"], shape, deadline)
-            job = acknowledge(self._session, id, system, options, deadline)
+            job = acknowledge(self._session, id, system, options, deadline, only_needs_result=True)
         return job.result(deadline.remaining_s())
 
     def submit(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",

@@ -35,7 +35,8 @@ class _Origin:
     @staticmethod
     def of(job: Json) -> _Origin:
         name = f"{job['owner']}/{job['id'].rpartition('/')[2]}"
-        return _Origin(name, job["created_at_s"], job.get("input_sha256") if job["acknowledged"] else None)
+        is_bound = job["acknowledged"] or job["state"] in ("solved", "failed")
+        return _Origin(name, job["created_at_s"], job.get("input_sha256") if is_bound else None)
 
     def fits(self, job: Json) -> bool:
         if self.input_sha256 and job.get("input_sha256"):
@@ -207,7 +208,8 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
 
 
 def acknowledge(session: Session, id: str | None, sources: dict[str, Source], options: Json,
-                deadline: Deadline) -> Job:
+                deadline: Deadline, only_needs_result: bool = False) -> Job:
+    """With `only_needs_result`, it also returns once the job has ended."""
     for name, source in reversed(sources.items()):
         if 0 in (source.shape or ()):
             raise InvalidInput(f"{name} is empty: its shape is {source.shape}")
@@ -215,7 +217,8 @@ def acknowledge(session: Session, id: str | None, sources: dict[str, Source], op
     with concerning(upload.id, f"Repeat the call with id={upload.id!r}, and it sends only what is missing."):
         try:
             job = session.call("submit", id=upload.id, id_is_generated=id is None, sources=sources,
-                               deadline=deadline, progress=session.progress, **options)
+                               only_needs_result=only_needs_result, deadline=deadline,
+                               progress=session.progress, **options)
         except Unavailable:
             raise
         except Exception as problem:

@@ -28,9 +28,6 @@ class ProgressBar:
             sent, total = progress["sent"], progress["total"]
             rate = sent / (time.monotonic() - self._sending_since)
             self.show("uploading", sent / total, f"{total / 1e9:.3g} GB at {rate / 1e6:.0f} MB/s")
-        elif "reading" in progress:
-            self.show("reading", progress["reading"], "")
-            self._sending_since = time.monotonic()
         elif "waiting" in progress:
             self.show("waiting", self._fraction, progress["waiting"])
         elif self.visible:

@@ -27,10 +27,10 @@ class Source:
     dtype: np.dtype[Any] = REAL  # in which it travels
     failed = False  # to give some rows
 
-    def serve(self, first_row: int, rows: int, cols: int, address: int) -> None:
+    def serve(self, first_row: int, rows: int, cols: int, address: int, afresh: bool) -> None:
         # The library's memory is never made an array, which a traceback could keep for too long.
         self.failed = True
-        for block in self._read(first_row, rows, cols):
+        for block in (self._read_afresh if afresh else self._read)(first_row, rows, cols):
             entries = np.ascontiguousarray(block, self.dtype)
             rows -= len(entries)
             assert rows >= 0 and entries.size == len(entries) * cols
@@ -42,6 +42,9 @@ class Source:
     def _read(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
         """Just those rows, in blocks of any layout and dtype."""
         raise NotImplementedError
+
+    def _read_afresh(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
+        return self._read(first_row, rows, cols)
 
     def _describe(self, name: str, dtype: np.dtype[Any], shape: Iterable[int] | None, **more: object) -> None:
         self.dtype = travels_as(dtype, name)
@@ -58,13 +61,13 @@ class File(Source):
 
 
 class InMemory(Source):
-    """The library's threads read it by themselves, if it has the dtype in which it travels."""
+    """The library's threads read it by themselves, if it has floats of 32 or 64 bits."""
 
     def __init__(self, array: Array, name: str) -> None:
         self._array = array = array.view()  # whose shape nobody else can change
         self._describe(name, array.dtype, array.shape)
         steps, rests = np.divmod(array.strides, array.itemsize)
-        if array.dtype == self.dtype and array.flags.aligned and not rests.any():
+        if array.dtype in (REAL, COMPLEX, "<f4", "<c8") and array.flags.aligned and not rests.any():
             self.description |= {"address": array.ctypes.data, "strides": steps.tolist()}
 
     def _read(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
@@ -77,6 +80,7 @@ class Sliced(Source):
     def __init__(self, array: Any, name: str) -> None:
         self._array, self._name, self._shape = array, name, tuple(array.shape)
         self._describe(name, array.dtype, self._shape, access="in_order" if name == "A" else "any_order")
+        self.description["rows_at_once"] = self._least_height()
         self._slab: Array = np.empty(0)
         self._slab_start = 0
 
@@ -90,9 +94,12 @@ class Sliced(Source):
             self._slab_start = first_row = first_row + len(block)
             yield block
 
+    def _read_afresh(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
+        yield self._slice(first_row, rows)
+
     def _least_height(self) -> int:
         in_order = self.description["access"] == "in_order"
-        return SLAB_BYTES // (self.dtype.itemsize * math.prod(self._shape[1:])) if in_order else 1
+        return max(1, SLAB_BYTES // (self.dtype.itemsize * math.prod(self._shape[1:]) or 1)) if in_order else 1
 
     def _slice(self, first: int, rows: int) -> Array:
         end = min(self._shape[0], first + rows)

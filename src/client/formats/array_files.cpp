@@ -15,6 +15,9 @@
 namespace farsolve::client {
 namespace {
 
+// A file up to this size takes milliseconds to read again, which also finds a NaN before anything is sent.
+constexpr Bytes kMostReadTwice = 32 * kMiB;
+
 // numpy can save one array after another into a file.
 bool has_several_arrays(const ByteSource& file, std::string_view start) {
   const auto header = parse_npy_header(start);
@@ -112,9 +115,10 @@ Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wa
   return capture([&]() -> std::unique_ptr<RowSource> {
     const ArrayName name = ArrayName::parse(text).value();
     const auto file = std::make_shared<const InputFile>(name.path);
+    const bool times_tell_all = file->size() > kMostReadTwice && file->times_tell_all();
     auto rows = capture([&] { return open_by_content(file, name, wanted, columns); });
     if (file->has_changed()) refuse_as_changed(file->name());
-    return std::make_unique<SteadyRows>(file, std::move(rows).value());
+    return std::make_unique<SteadyRows>(file, std::move(rows).value(), times_tell_all);
   });
 }
 

@@ -17,14 +17,21 @@ static_assert(std::endian::native == std::endian::little,
 template <class Element>
 bool widen(std::span<double> numbers, bool big_endian) {
   if (std::is_same_v<Element, double> && !big_endian) return true;
+  constexpr Index kRun = 256;
   bool exact = true;
-  for (Index i = std::ssize(numbers) - 1; i >= 0; --i) {  // backwards, since elements may be narrower
-    std::array<char, sizeof(Element)> bytes;
-    std::memcpy(bytes.data(), reinterpret_cast<const char*>(numbers.data()) + i * bytes.size(), bytes.size());
-    if (big_endian) std::ranges::reverse(bytes);
-    const auto element = std::bit_cast<Element>(bytes);
-    numbers[i] = double(element);
-    if constexpr (std::is_integral_v<Element>) exact &= __int128_t(numbers[i]) == __int128_t(element);
+  std::array<Element, kRun> elements;
+  for (Index end = std::ssize(numbers); end > 0; end -= kRun) {  // backwards, since elements may be narrower
+    const Index first = std::max<Index>(0, end - kRun), count = end - first;
+    char* const bytes = reinterpret_cast<char*>(elements.data());
+    std::memcpy(bytes, reinterpret_cast<const char*>(numbers.data()) + first * sizeof(Element),
+                count * sizeof(Element));
+    for (Index i = 0; big_endian && i < count; ++i)
+      std::reverse(bytes + i * sizeof(Element), bytes + (i + 1) * sizeof(Element));
+    for (Index i = 0; i < count; ++i) {
+      numbers[first + i] = double(elements[i]);
+      if constexpr (std::is_integral_v<Element> && sizeof(Element) == sizeof(double))
+        exact &= __int128_t(numbers[first + i]) == __int128_t(elements[i]);
+    }
   }
   return exact;
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/formats/encoding.hpp"
+#include "client/formats/flat_array.hpp"
 #include "client/formats/hdf5_helper.hpp"
 #include "client/formats/stored_array.hpp"
 #include "core/api/parts.hpp"
@@ -15,7 +16,7 @@ namespace farsolve::client {
 namespace {
 
 constexpr std::string_view kSignature = "\x89HDF\r\n\x1a\n";
-constexpr Index kHelpers = 4;
+constexpr Index kHelpers = 8;
 constexpr int kTriesToLock = 40;
 constexpr Seconds kPauseForLock{0.05};
 
@@ -152,7 +153,12 @@ std::unique_ptr<RowSource> open_hdf5(std::shared_ptr<const InputFile> file, cons
   } else if (name.by_columns == false) {
     refuse(*file, "is MATLAB's or Octave's, and states its own order; leave out order=");
   }
-  return rows_of(std::make_unique<Hdf5Array>(std::move(helpers), name));
+  if (dataset.flat_offset <= 0) return rows_of(std::make_unique<Hdf5Array>(std::move(helpers), name));
+  // Through a helper, each byte would be copied twice more.
+  const ArrayLayout layout = layout_of(dataset, name);
+  return open_flat(file, {layout.rounding > 0 ? Encoding::named("float32").value() : encoding_of(dataset),
+                          layout.is_vector ? std::vector{layout.rows} : std::vector{layout.rows, layout.cols},
+                          layout.by_columns, dataset.flat_offset});
 }
 
 void check_helper(const std::string& file) { Hdf5Helper(file, {"check", "", ""}).receive(nullptr, 0); }

@@ -19,9 +19,6 @@ constexpr Bytes kWindowInMemory = 2 * kMiB, kSpilledWindow = 8 * kMiB;
 constexpr Bytes kWindowsAtOnce = 32 * kMiB;
 constexpr Index kMostReaders = 4;
 
-// The most whole grains that fit, and at least one.
-Index whole_grains(Index most, Index grain) { return std::max<Index>(1, most / grain) * grain; }
-
 template <class Entry>
 Buffer by_rows(const Window& window, const Buffer& by_columns) {
   const Buffer turned = Buffer::allocate(by_columns.size());
@@ -54,6 +51,8 @@ class Bands {
       row += count;
     }
   }
+
+  Index height() const { return height_; }
 
   void clear() {
     const std::lock_guard lock(mutex_);
@@ -145,12 +144,25 @@ class StoredRows final : public RowSource {
   Dtype dtype() const override { return array_->layout.dtype; }
   double rounding() const override { return array_->layout.rounding; }
   void read(Index first_row, std::span<double> out) const override {
-    if (array_->layout.by_columns || array_->layout.grain_rows > 1) return bands_.read(first_row, out);
+    if (has_bands()) return bands_.read(first_row, out);
     array_->read({first_row, std::ssize(out) / numbers_per_row(), 0, cols()}, out);
+  }
+  Index rows_at_once() const override { return has_bands() ? bands_.height() : 1; }
+  bool lies_by_columns() const override {
+    return array_->layout.by_columns && array_->layout.grain_rows <= kColumnGrain;
+  }
+  void show(RowRange range, const BlockVisitor& visit) const override {
+    const ArrayLayout& layout = array_->layout;
+    const auto read = [&](const Window& window, std::span<double> out) { array_->read(window, out); };
+    Windows{layout.cols, layout.dtype, layout.by_columns, lies_by_columns() ? 1 : layout.grain_rows,
+            layout.grain_cols}
+        .show(range, read, visit);
   }
   void drop_cache() const override { bands_.clear(); }
 
  private:
+  bool has_bands() const { return array_->layout.by_columns || array_->layout.grain_rows > 1; }
+
   const std::unique_ptr<StoredArray> array_;
   mutable Bands bands_;
 };

@@ -4,14 +4,9 @@
 #include <span>
 #include <string>
 
-#include "client/rows/row_source.hpp"
+#include "client/rows/windows.hpp"
 
 namespace farsolve::client {
-
-struct Window {
-  Index first_row, rows;
-  Index first_col, cols;
-};
 
 struct ArrayLayout {
   std::string name;  // for messages

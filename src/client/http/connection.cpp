@@ -92,6 +92,7 @@ class Connection::State {
         close();
         return refusal;
       }
+      if (request.on_asked_for) request.on_asked_for();
     }
     if (pacer_) {
       if (!serializer.is_header_done())

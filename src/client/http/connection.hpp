@@ -29,6 +29,10 @@ struct Request {
   // If set, gives each try its body, of `lent_size` bytes. The try lets go of it before it awaits the reply.
   std::function<Buffer()> lend_body = {};
   Bytes lent_size = 0;
+  // Called once a worker has asked for a heavy body.
+  std::function<void()> on_asked_for = {};
+  // If it says so, a silent worker is given up as soon as for a light request.
+  std::function<bool()> is_urgent = {};
 
   bool is_heavy() const { return std::ssize(body) + lent_size > kMiB; }
 };

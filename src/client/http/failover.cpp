@@ -232,8 +232,9 @@ Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
   const Instant started = now();
   bool gave_up = false;
   Seconds timeout = kHealthTimeout;
-  const Seconds least_timeout = request.is_heavy() ? kHeavyHealthTimeout : Seconds(0);
   const auto keep_waiting = [&] {
+    const bool is_patient = request.is_heavy() && !(request.is_urgent && request.is_urgent());
+    const Seconds least_timeout = is_patient ? kHeavyHealthTimeout : Seconds(0);
     if (reach_ != Reach::any_worker && under_way_) timeout = kPinnedHealthTimeout;
     gave_up = now() - started > kReplyTimeout ||
               !is_alive(worker, std::max(std::exchange(timeout, kLaterHealthTimeout), least_timeout));

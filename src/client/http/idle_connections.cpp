@@ -1,5 +1,6 @@
 #include "client/http/idle_connections.hpp"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,7 +12,7 @@
 namespace farsolve::client {
 namespace {
 
-constexpr std::size_t kMaxIdleConnections = 64;
+constexpr rlim_t kFewestConnections = 64, kMostConnections = 512, kFilesEach = 4;
 
 struct Idle {
   const IdleConnections* owner;
@@ -20,6 +21,12 @@ struct Idle {
 };
 
 }  // namespace
+
+Index connections_to_spare() {
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  return Index(std::clamp(files.rlim_cur / 4 / kFilesEach, kFewestConnections, kMostConnections));
+}
 
 struct IdleConnections::Pool {
   std::mutex mutex;
@@ -56,7 +63,7 @@ std::unique_ptr<Connection> IdleConnections::take(const Address& address) {
 
 void IdleConnections::keep(const Address& address, std::unique_ptr<Connection> connection) {
   const std::lock_guard lock(pool_.mutex);
-  if (pool_.oldest_first.size() == kMaxIdleConnections) pool_.oldest_first.pop_front();
+  while (std::ssize(pool_.oldest_first) >= connections_to_spare()) pool_.oldest_first.pop_front();
   pool_.oldest_first.push_back({this, address, std::move(connection)});
 }
 

@@ -6,8 +6,11 @@
 
 namespace farsolve::client {
 
+// How many connections a process may have in use, and as many idle, and leave half of its files to others.
+Index connections_to_spare();
+
 // One client's connections between their requests. Each takes four files, so all clients of a process
-// together keep only the latest few. Any number of threads may use it.
+// together keep only the latest. Any number of threads may use it.
 class IdleConnections {
  public:
   IdleConnections();

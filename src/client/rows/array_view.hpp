@@ -18,30 +18,20 @@ struct ArrayView {
   ArrayView some_rows(Index first, Index count) const {
     return {at(first, 0), dtype, count, cols, row_stride, col_stride};
   }
+  ArrayView some_columns(Index first, Index count) const {
+    return transposed().some_rows(first, count).transposed();
+  }
   ArrayView transposed() const { return {data, dtype, cols, rows, col_stride, row_stride}; }
   Bytes size() const { return rows * cols * entry_bytes(dtype); }
 
-  // Copies them to `out`, row after row.
-  void pack(double* out) const;
+  // Whether the entries of a column are closer together than those of a row.
+  bool lies_by_columns() const { return rows > 1 && cols > 1 && std::abs(row_stride) < std::abs(col_stride); }
+
+  // Copies them to `out`, row after row. There, rows begin `row_length` entries apart.
+  void pack(double* out, Index row_length) const;
+  void pack(double* out) const { pack(out, cols); }
   // Fails for a NaN or an infinity, saying where it is in A, of which these are the rows and columns given.
   Status check_finite(const StridedRange& rows_of_a, const StridedRange& columns_of_a) const;
-};
-
-// A view as right-hand sides. A single one counts as a vector.
-class ViewedRows final : public RowSource {
- public:
-  explicit ViewedRows(const ArrayView& view) : view_(view) {}
-
-  Index rows() const override { return view_.rows; }
-  Index cols() const override { return view_.cols; }
-  bool is_vector() const override { return view_.cols == 1; }
-  Dtype dtype() const override { return view_.dtype; }
-  void read(Index first_row, std::span<double> out) const override {
-    view_.some_rows(first_row, std::ssize(out) / numbers_per_row()).pack(out.data());
-  }
-
- private:
-  const ArrayView view_;
 };
 
 }  // namespace farsolve::client

@@ -1,10 +1,14 @@
 #include "client/rows/files.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <random>
@@ -13,6 +17,10 @@ namespace farsolve::client {
 namespace {
 
 constexpr int kMostLinks = 40, kMostLooks = 20;
+// A file's times move in steps: of the kernel's tick, or where they have no fractions, of a second.
+constexpr Seconds kFineStep{0.05}, kCoarseStep{2};
+// After a shorter read, the next ones may need the same pages.
+constexpr Bytes kLongRead = 256 * kKiB;
 
 FileStamp stamp_of(const struct stat& status) {
   return {std::int64_t(status.st_dev), std::int64_t(status.st_ino), status.st_size,
@@ -69,6 +77,7 @@ InputFile::InputFile(std::filesystem::path path)
   }
   size_ = status.st_size;
   stamp_ = stamp_of(status);
+  passes_through_ = size_ / ::sysconf(_SC_PAGESIZE) > ::sysconf(_SC_PHYS_PAGES);
 }
 
 InputFile::~InputFile() { ::close(descriptor_); }
@@ -77,11 +86,28 @@ void InputFile::read(Bytes offset, Bytes size, void* out) const {
   const Bytes got = read_fully(descriptor_, offset, size, out);
   if (got < 0) throw Failure(error(Code::invalid, "cannot read {}: {}", name(), std::strerror(errno)));
   if (got < size) refuse(*this, "is truncated at byte {}", offset + got);
+  if (passes_through_ && size >= kLongRead) ::posix_fadvise(descriptor_, offset, size, POSIX_FADV_DONTNEED);
 }
 
 bool InputFile::has_changed() const {
   struct stat named = {};
   return stamp_of(descriptor_) != stamp_ || ::stat(path_.c_str(), &named) != 0 || stamp_of(named) != stamp_;
+}
+
+// On these file systems, the first write through a new mapping sets the times, as any other write does.
+bool InputFile::times_tell_all() const {
+  constexpr std::array<std::uint32_t, 3> kLocal = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC};
+  struct statfs disk = {};
+  if (::fstatfs(descriptor_, &disk) != 0 || std::ranges::count(kLocal, std::uint32_t(disk.f_type)) == 0)
+    return false;
+  const auto [seconds, nanoseconds] = std::pair(stamp_[5], stamp_[6]);
+  const Seconds age = std::chrono::system_clock::now().time_since_epoch() - std::chrono::seconds(seconds) -
+                      std::chrono::nanoseconds(nanoseconds);
+  if (age < (nanoseconds == 0 ? kCoarseStep : kFineStep)) return false;
+  // The kernel grants a lease only if there is no writer. One that comes meanwhile raises a signal, and this
+  // one is ignored by default.
+  return ::fcntl(descriptor_, F_SETSIG, SIGURG) == 0 && ::fcntl(descriptor_, F_SETLEASE, F_RDLCK) == 0 &&
+         ::fcntl(descriptor_, F_SETLEASE, F_UNLCK) == 0;
 }
 
 OutputFile::OutputFile(std::filesystem::path path, CheckReplaceable check_replaceable)

@@ -63,11 +63,16 @@ class InputFile final : public ByteSource {
   int descriptor() const { return descriptor_; }
   // Whether it has been written since it was opened, or its name now means another file.
   bool has_changed() const;
+  // Whether has_changed() will show every write from now on. That is so on a local disk if nobody has the
+  // file open for writing, or mapped, and its latest write is some ticks of the clock ago. In doubt it says
+  // no.
+  bool times_tell_all() const;
 
  private:
   std::filesystem::path path_;
   int descriptor_;
   Bytes size_ = 0;
+  bool passes_through_ = false;  // it is too large for the page cache
   FileStamp stamp_ = {};
 };
 

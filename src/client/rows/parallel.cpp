@@ -1,6 +1,7 @@
 #include "client/rows/parallel.hpp"
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <atomic>
@@ -19,6 +20,8 @@ namespace {
 constexpr Bytes kThreadsHeap = 128 * kMiB;
 // Threads leave this much for the library's buffers and its caller.
 constexpr Bytes kLeftByThreads = 384 * kMiB;
+
+constexpr Index kMostReaders = 16;
 
 std::atomic<Index> threads_without_heap = 0;
 
@@ -69,7 +72,7 @@ void in_parallel(Index count, Index threads, const std::function<void(Index)>& b
   {
     std::vector<std::jthread> pool;
     const Index wanted = std::min(threads, count);
-    while (std::ssize(pool) < wanted && try_to_start(pool, work)) continue;
+    while (wanted > 1 && std::ssize(pool) < wanted && try_to_start(pool, work)) continue;
     if (std::ssize(pool) < wanted) work({});
   }
   if (first_error) std::rethrow_exception(first_error);
@@ -77,6 +80,12 @@ void in_parallel(Index count, Index threads, const std::function<void(Index)>& b
 
 Index threads_within_memory(Bytes each, Bytes memory) { return std::clamp<Index>(memory / each, 1, 48); }
 
-Index core_count() { return std::max(1u, std::thread::hardware_concurrency()); }
+Index core_count() {
+  cpu_set_t allowed;
+  if (sched_getaffinity(0, sizeof allowed, &allowed) == 0) return CPU_COUNT(&allowed);
+  return std::max(1u, std::thread::hardware_concurrency());
+}
+
+Index reader_count() { return std::min(core_count(), kMostReaders); }
 
 }  // namespace farsolve::client

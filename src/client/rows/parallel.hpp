@@ -19,6 +19,9 @@ void in_parallel(Index count, Index threads, const std::function<void(Index)>& b
 // How many threads can each hold `each` bytes within `memory`.
 Index threads_within_memory(Bytes each, Bytes memory = 256 * kMiB);
 
+// Of those that this process may use.
 Index core_count();
+// For work that memory's bandwidth limits.
+Index reader_count();
 
 }  // namespace farsolve::client

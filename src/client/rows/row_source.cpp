@@ -2,10 +2,54 @@
 
 #include <algorithm>
 
+#include "client/rows/array_view.hpp"
 #include "client/rows/parallel.hpp"
 #include "core/buffer.hpp"
 
 namespace farsolve::client {
+namespace {
+
+Index end_row_of(const RowSource& source, const RowsTo& target) {
+  return target.first_row + std::ssize(target.out) / source.numbers_per_row();
+}
+
+// Each target begins where the last one ends.
+void transpose_into(const RowSource& source, std::span<const RowsTo> targets) {
+  const auto spread = [&](Index first_row, Index first_col, const ArrayView& block) {
+    for (const RowsTo& target : targets) {
+      const Index first = std::max(first_row, target.first_row);
+      const Index end = std::min(first_row + block.rows, end_row_of(source, target));
+      if (first >= end) continue;
+      const Index place = (first - target.first_row) * source.cols() + first_col;
+      block.some_rows(first - first_row, end - first)
+          .pack(&target.out[place * numbers_per_entry(source.dtype())], source.cols());
+    }
+  };
+  source.show({targets.front().first_row, end_row_of(source, targets.back())}, spread);
+}
+
+}  // namespace
+
+void RowSource::show(RowRange range, const BlockVisitor& visit) const {
+  scan_rows(*this, range, [&](Index first_row, std::span<const double> numbers) {
+    const Index count = std::ssize(numbers) / numbers_per_row();
+    visit(first_row, 0, {const_cast<double*>(numbers.data()), dtype(), count, cols(), cols(), 1});
+  });
+}
+
+void read_together(const RowSource& source, std::span<const RowsTo> targets) {
+  if (!source.lies_by_columns()) {
+    return in_parallel(std::ssize(targets),
+                       source.access() == RowSource::Access::any_order ? reader_count() : 1,
+                       [&](Index i) { source.read(targets[i].first_row, targets[i].out); });
+  }
+  for (std::size_t count; !targets.empty(); targets = targets.subspan(count)) {
+    for (count = 1;
+         count < targets.size() && targets[count].first_row == end_row_of(source, targets[count - 1]);)
+      ++count;
+    transpose_into(source, targets.first(count));
+  }
+}
 
 void scan_rows(const RowSource& source, RowRange range,
                const std::function<void(Index first_row, std::span<const double> rows)>& visit) {

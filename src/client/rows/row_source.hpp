@@ -1,11 +1,31 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 
 #include "core/api/dtype.hpp"
 
 namespace farsolve::client {
+
+struct ArrayView;
+
+struct RowRange {
+  Index first;
+  Index end;
+};
+
+// Sees a dense block of a matrix, which lies by rows or by columns, and lasts only for the call.
+using BlockVisitor = std::function<void(Index first_row, Index first_col, const ArrayView& block)>;
+
+// A check, beside the reading of some rows, that they hold still. It stops when it is destroyed.
+class Watch {
+ public:
+  virtual ~Watch() = default;
+  // Throws unless there was a moment at which all those rows were as any read gives them. It has little left
+  // to do once they have all been read.
+  virtual void confirm() = 0;
+};
 
 // A matrix that can be read a few rows at a time: a file in any format, or a generator.
 class RowSource {
@@ -29,19 +49,32 @@ class RowSource {
   // Fills `out` with whole rows from `first_row` on, row after row, or throws a Failure. Any number of
   // threads may call it at once; it is fastest when they move through the rows together.
   virtual void read(Index first_row, std::span<double> out) const = 0;
+  // A read may fetch so many rows, and keep them for the next. To show fewer costs as much as those.
+  virtual Index rows_at_once() const { return 1; }
+  // Whether it lies so, and show() can fetch any rows. The more at a time, the cheaper each is.
+  virtual bool lies_by_columns() const { return false; }
+  // Shows each entry of the rows once, from several threads, in the blocks that cost least. None comes from
+  // a cache.
+  virtual void show(RowRange range, const BlockVisitor& visit) const;
+  // Null if they cannot change unnoticed. What it reads for itself, it shows to `inspect`, which may throw.
+  virtual std::unique_ptr<Watch> watch(RowRange, const BlockVisitor& /*inspect*/) const { return nullptr; }
   // What is read from now on comes from the file again. Nobody may be reading.
   virtual void drop_cache() const {}
   // Throws a Failure if its file has been written or replaced since it was opened.
   virtual void check_unchanged() const {}
 };
 
-struct RowRange {
-  Index first;
-  Index end;
-};
-
 // Shows every row of the range to `visit`, a few at a time, from as many threads as there are cores.
 void scan_rows(const RowSource& source, RowRange range,
                const std::function<void(Index first_row, std::span<const double> rows)>& visit);
+
+// Where whole rows are to go, row after row.
+struct RowsTo {
+  Index first_row;
+  std::span<double> out;
+};
+
+// Reads all of them, which are in order, in the way that costs least.
+void read_together(const RowSource& source, std::span<const RowsTo> targets);
 
 }  // namespace farsolve::client

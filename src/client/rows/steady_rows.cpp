@@ -1,6 +1,103 @@
 #include "client/rows/steady_rows.hpp"
 
+#include "client/rows/parallel.hpp"
+#include "client/rows/row_checksums.hpp"
+
 namespace farsolve::client {
+namespace {
+
+// A watch reads about so much at a time, and at least so many rows of what lies by columns.
+constexpr Bytes kStep = 32 * kMiB;
+constexpr Index kLeastColumnRun = 512;
+
+}  // namespace
+
+class SteadyRows::SecondLook final : public Watch {
+ public:
+  // The last step comes at once, unless it is a large one. So a small input is seen whole before any of it is
+  // sent, and has no thread.
+  SecondLook(const SteadyRows& steady, RowRange range, BlockVisitor inspect)
+      : steady_(steady), range_(range), inspect_(std::move(inspect)), unseen_end_(range.end) {
+    const Bytes row_size = steady.numbers_per_row() * kNumberBytes;
+    height_ = round_up(std::max(kStep / row_size, steady.lies_by_columns() ? kLeastColumnRun : 1),
+                       steady.rows_at_once());
+    if (std::min(height_, range.end - range.first) * row_size <= 2 * kStep) step_back();
+    if (unseen_end_ == range.first) {
+      turn();
+    } else {
+      try_to_start(thread_, [this](std::stop_token stop) { run(stop); });
+    }
+  }
+
+  void confirm() override {
+    for (std::jthread& thread : thread_) thread.join();
+    thread_.clear();
+    steady_.check_unchanged();
+    while (unseen_end_ > range_.first) step_back();
+    turn();
+    read_those_that({}, range_, [](const Row& row) { return !row.confirmed; });
+  }
+
+ private:
+  void run(std::stop_token stop) try {
+    while (unseen_end_ > range_.first) {
+      if (stop.stop_requested()) return;
+      step_back();
+    }
+    turn();
+    read_those_that(stop, range_, [](const Row& row) { return row.early && !row.confirmed; });
+  } catch (...) {
+    const std::lock_guard lock(steady_.mutex_);
+    steady_.finding_ = std::current_exception();
+  }
+
+  void step_back() {
+    const Index first = std::max(range_.first, unseen_end_ - height_);
+    const RowRange step{std::max(range_.first, first - first % steady_.rows_at_once()), unseen_end_};
+    read_those_that({}, step, [](const Row& row) { return !row.seen; });
+    unseen_end_ = step.first;
+  }
+
+  void turn() {
+    const std::lock_guard lock(steady_.mutex_);
+    steady_.is_past_turn_ = true;
+  }
+
+  // Of each step, it reads from the first such row to the last.
+  void read_those_that(std::stop_token stop, RowRange range, bool (*are_due)(const Row&)) {
+    for (Index first = range.first, end; first < range.end && !stop.stop_requested(); first = end) {
+      end = std::min(range.end, round_up(first + height_, steady_.rows_at_once()));
+      RowRange due{first, end};
+      {
+        const std::lock_guard lock(steady_.mutex_);
+        while (due.first < due.end && !are_due(steady_.known_[due.first])) ++due.first;
+        while (due.first < due.end && !are_due(steady_.known_[due.end - 1])) --due.end;
+      }
+      if (due.first < due.end) steady_.show_and_compare(due, Reader::watch, inspect_);
+    }
+  }
+
+  const SteadyRows& steady_;
+  const RowRange range_;
+  const BlockVisitor inspect_;
+  Index height_;
+  Index unseen_end_;                  // all rows from here on have been read
+  std::vector<std::jthread> thread_;  // one, if it could be had. Last, since it uses all the rest
+};
+
+std::unique_ptr<Watch> SteadyRows::watch(RowRange range, const BlockVisitor& inspect) const {
+  if (times_tell_all_ || is_computed_) return nullptr;
+  {
+    const std::lock_guard lock(mutex_);
+    known_.resize(std::max(std::ssize(known_), range.end));
+    if (std::all_of(known_.begin() + range.first, known_.begin() + range.end, std::mem_fn(&Row::confirmed)))
+      return nullptr;
+    is_past_turn_ = false;
+    for (Row& row : known_) row.confirmed = false, row.early |= row.seen;
+  }
+  rows_->drop_cache();
+  return std::make_unique<SecondLook>(*this, range, inspect);
+}
 
 void SteadyRows::read(Index first_row, std::span<double> out) const {
   if (access() == Access::any_order) return read_and_compare(first_row, out);
@@ -11,33 +108,73 @@ void SteadyRows::read(Index first_row, std::span<double> out) const {
   next_row_ += std::ssize(out) / numbers_per_row();
 }
 
+void SteadyRows::show(RowRange range, const BlockVisitor& visit) const {
+  show_and_compare(range, Reader::fresh, visit);
+}
+
 void SteadyRows::read_and_compare(Index first_row, std::span<double> out) const {
-  const Status outcome = capture([&] { rows_->read(first_row, out); });
+  const Index count = std::ssize(out) / numbers_per_row();
+  const Reader reader = rows_at_once() > 1 ? Reader::through_cache : Reader::fresh;
+  compare({first_row, first_row + count}, reader, [&](Checksums& sums) {
+    rows_->read(first_row, out);
+    if (!times_tell_all_) add_to_checksums({out.data(), dtype(), count, cols(), cols(), 1}, 0, sums);
+  });
+}
+
+void SteadyRows::show_and_compare(RowRange range, Reader reader, const BlockVisitor& visit) const {
+  compare(range, reader, [&](Checksums& sums) {
+    std::mutex mutex;
+    rows_->show(range, [&](Index first_row, Index first_col, const ArrayView& block) {
+      visit(first_row, first_col, block);
+      if (times_tell_all_) return;
+      Checksums terms(block.rows);
+      add_to_checksums(block, first_col, terms);
+      const std::lock_guard lock(mutex);
+      for (Index i = 0; i < block.rows; ++i) sums[first_row - range.first + i] += terms[i];
+    });
+  });
+}
+
+void SteadyRows::compare(RowRange range, Reader reader, const std::function<void(Checksums&)>& read) const {
+  const bool is_late = begin_reading(range, reader);
+  Checksums sums(range.end - range.first);
+  const Status outcome = capture([&] { read(sums); });
   check_unchanged();  // first, since a change explains any other failure
   outcome.value();
 
-  const Index width = numbers_per_row(), count = std::ssize(out) / width;
-  std::vector<std::size_t> seen(count);
-  for (Index i = 0; i < count; ++i)
-    seen[i] = std::hash<std::string_view>()(bytes_of(out.subspan(i * width, width))) | 1;
   const std::lock_guard lock(mutex_);
-  hashes_.resize(std::max<std::size_t>(hashes_.size(), first_row + count));
-  for (Index i = 0; i < count; ++i) {
-    std::size_t& first_seen = hashes_[first_row + i];
-    if (first_seen == 0) first_seen = seen[i];
-    if (first_seen != seen[i]) refuse_as_changed(name_);
+  for (Index i = range.first; i < range.end; ++i) {
+    Row& row = known_[i];
+    const bool was_seen = std::exchange(row.seen, true);
+    if (!was_seen) row.checksum = sums[i - range.first];
+    if (row.checksum != sums[i - range.first]) has_changed_ = true, refuse_as_changed(name_);
+    row.confirmed |= was_seen && is_late && !(row.early && reader == Reader::through_cache);
   }
+}
+
+// Returns whether the turn is past.
+bool SteadyRows::begin_reading(RowRange range, Reader reader) const {
+  const Index reach = reader == Reader::through_cache ? rows_at_once() : 0;
+  const Index end = std::min(rows(), range.end + reach);
+  const std::lock_guard lock(mutex_);
+  known_.resize(std::max(std::ssize(known_), end));
+  if (is_past_turn_ || reader == Reader::watch) return is_past_turn_;
+  for (Index i = std::max<Index>(0, range.first - reach); i < end; ++i) known_[i].early = true;
+  return false;
 }
 
 void SteadyRows::check_unchanged() const {
   if (file_ && file_->has_changed()) refuse_as_changed(name_);
+  const std::lock_guard lock(mutex_);
+  if (has_changed_) refuse_as_changed(name_);
+  if (finding_) std::rethrow_exception(finding_);
 }
 
-void read_through(const RowSource& file, RowRange range,
+void read_through(const RowSource& source,
                   const std::function<void(Index first_row, std::span<const double> rows)>& on_read) {
   scan_rows(
-      file, range, on_read ? on_read : [](Index, std::span<const double>) {});
-  file.drop_cache();
+      source, {0, source.rows()}, on_read ? on_read : [](Index, std::span<const double>) {});
+  source.drop_cache();
 }
 
 }  // namespace farsolve::client

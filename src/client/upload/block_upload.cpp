@@ -193,7 +193,8 @@ void BlockUpload::send_part(Index index, Buffer bytes) {
   ++offered_;
   enqueue(bytes.size(), bytes.size(), [this, index, bytes] {
     Part part{"matrix", index, cut_.dtype};
-    uploader_.send(part, bytes.view());
+    part.sha256 = to_hex(sha256(bytes.view()));
+    uploader_.send(part, Body{bytes});
     const auto terms = fingerprint_.sum_of(MatrixPiece::whole(cut_, index), bytes.as<const double>());
     const std::lock_guard lock(sending_);
     const auto [known, is_new] = digests_.try_emplace(index, part.sha256);

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstring>
 
+#include "client/rows/row_checksums.hpp"
 #include "core/api/job_id.hpp"
 
 namespace farsolve::client {
@@ -10,14 +11,23 @@ namespace {
 
 __extension__ using Wide = unsigned __int128;
 
-constexpr Index kColumnsAtOnce = 256;  // so that a piece by columns is read from the cache
+// Few enough that a piece by columns is read from the cache, and so many that one by rows is read in long
+// runs.
+constexpr Index kColumnsAtOnce = 256, kColumnsAlongRows = 2048;
 
-// SplitMix64.
 std::uint64_t weight(std::uint64_t key, Index index) {
-  std::uint64_t z = key + std::uint64_t(index) * 0x9e3779b97f4a7c15;
-  z = (z ^ (z >> 30)) * 0xbf58476d1ce4e5b9;
-  z = (z ^ (z >> 27)) * 0x94d049bb133111eb;
-  return z ^ (z >> 31);
+  return scattered(key + std::uint64_t(index) * kScatterStep);
+}
+
+// Σ s[j] · (bits(row[j · step]) + 1), as the sums of the products' low and high words.
+std::pair<Wide, Wide> weighted_sum(const std::uint64_t* s, const double* row, Index count, Index step) {
+  Wide low = 0, high = 0;
+#pragma GCC unroll 4
+  for (Index j = 0; j < count; ++j) {
+    const Wide term = Wide(s[j]) * (std::bit_cast<std::uint64_t>(row[j * step]) + 1);
+    low += std::uint64_t(term), high += std::uint64_t(term >> 64);
+  }
+  return {low, high};
 }
 
 // sum += term · 2^(64 · place), where the term is at most a product of two words.
@@ -42,28 +52,24 @@ Fingerprint::Sum Fingerprint::sum_of(const MatrixPiece& piece, std::span<const d
   const Index down = piece.by_columns ? width : columns.count * width;
   const Index across = piece.by_columns ? piece.rows * width : width;
   Sum sum = {};
-  std::array<std::array<std::uint64_t, kColumnsAtOnce>, 2> s;
-  for (Index first = 0, run_start = columns.first, in_run = 0; first < columns.count;
-       first += kColumnsAtOnce) {
-    const Index count = std::min(kColumnsAtOnce, columns.count - first);
+  const Index at_once = piece.by_columns ? kColumnsAtOnce : kColumnsAlongRows;
+  std::array<std::array<std::uint64_t, kColumnsAlongRows>, 2> s;
+  for (Index first = 0, run_start = columns.first, in_run = 0; first < columns.count; first += at_once) {
+    const Index count = std::min(at_once, columns.count - first);
     for (Index j = 0; j < count; ++j) {
       for (Index k = 0; k < width; ++k) s[k][j] = weight(column_key_, (run_start + in_run) * width + k);
       if (++in_run == columns.run) in_run = 0, run_start += columns.stride;
     }
     for (Index i = 0; i < piece.rows; ++i) {
-      Wide low = 0;
-      std::uint64_t carries = 0;
-      for (Index k = 0; k < width; ++k) {
-        const double* const row = numbers.data() + i * down + first * across + k;
-        for (Index j = 0; j < count; ++j) {
-          const Wide term = Wide(s[k][j]) * (std::bit_cast<std::uint64_t>(row[j * across]) + 1);
-          carries += (low += term) < term;
-        }
-      }
       const Wide r = weight(row_key_, piece.first_row + i);
-      add_at(sum, 0, r * std::uint64_t(low));
-      add_at(sum, 1, r * std::uint64_t(low >> 64));
-      add_at(sum, 2, r * carries);
+      for (Index k = 0; k < width; ++k) {
+        const auto [low, high] =
+            weighted_sum(s[k].data(), &numbers[i * down + first * across + k], count, across);
+        const Wide upper = high + (low >> 64);
+        add_at(sum, 0, r * std::uint64_t(low));
+        add_at(sum, 1, r * std::uint64_t(upper));
+        add_at(sum, 2, r * std::uint64_t(upper >> 64));
+      }
     }
   }
   return sum;

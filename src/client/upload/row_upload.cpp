@@ -29,7 +29,7 @@ class RowSender {
                 {"rereadable", bool(upload.stay)},
                 {"by_homes", upload.by_homes}}),
         uploader_(cluster, upload.id, observer) {
-    uploader_.open(shape_, upload.first_pass);
+    uploader_.open(shape_);
     // For good: the entries of b that this sender writes are those of these rows.
     parts_ = uploader_.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts_, [&](const Part& part) {
@@ -82,8 +82,9 @@ class RowSender {
       return !upload_.only_missing || !uploader_.holds_any(part.index);
     };
     trusted_ = std::ssize(std::ranges::stable_partition(parts_, is_due));
+    const Bytes memory = upload_memory(std::ssize(parts_) * uploader_.cut().size(0));
     const Status sent =
-        capture([&] { uploader_.send(std::span(parts_).first(parts_.size() - trusted_), kUploadMemory); });
+        capture([&] { uploader_.send(std::span(parts_).first(parts_.size() - trusted_), memory); });
     // Either way the upload holds rows that no commit may take.
     const Status unchanged = capture([&] { upload_.rows->check_unchanged(); });
     if (uploader_.met_other_numbers() || (!unchanged && uploader_.sent() > 0)) uploader_.abort();

@@ -6,6 +6,7 @@
 #include "client/jobs.hpp"
 #include "client/rows/complex_rows.hpp"
 #include "client/rows/parallel.hpp"
+#include "client/rows/steady_rows.hpp"
 #include "client/upload/scales.hpp"
 #include "client/upload/uploader.hpp"
 #include "core/api/accuracy.hpp"
@@ -50,7 +51,7 @@ Json upload_of_run(const Json& job, const std::string& run) {
 std::string private_run_of(const Submission& submission, int tried) {
   const RowSource* const a = submission.matrix;
   std::vector<double> first_row(a && a->access() == RowSource::Access::any_order ? a->numbers_per_row() : 0);
-  if (!first_row.empty()) a->read(0, first_row);
+  if (!first_row.empty()) read_together(*a, std::array{RowsTo{0, first_row}});
   RunningDigest digest;
   digest.add(fmt::format("{} {} {} {} ", tried, submission.rhs->rows(), a ? name_of(a->dtype()) : "",
                          submission.matrix_of));
@@ -85,7 +86,8 @@ Dtype check_input(Failover& cluster, const Submission& submission) {
   }
   if (const Index count = submission.scales ? std::ssize(read_scales(*submission.scales)) : n; count != n)
     throw Failure(error(Code::invalid, "there are {} scales, and A has {} unknowns", count, n));
-  scan_rows(b, {0, n}, [&](Index first_row, std::span<const double> rows) {
+  if (submission.rhs_comes_with_rows) return matrix_dtype;
+  read_through(b, [&](Index first_row, std::span<const double> rows) {
     check_finite("b", b.cols(), first_row * b.cols(), rows, b.dtype()).value();
   });
   return matrix_dtype;
@@ -93,6 +95,10 @@ Dtype check_input(Failover& cluster, const Submission& submission) {
 
 bool is_rereadable(const Submission& submission) {
   return !submission.matrix || submission.matrix->access() != RowSource::Access::once;
+}
+
+bool pins_matrix(const Submission& submission) {
+  return !submission.keep.empty() && submission.keep != "none";
 }
 
 Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales) {
@@ -103,8 +109,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
-                {"rereadable", !is_dense && is_rereadable(submission) &&
-                                   (submission.keep.empty() || submission.keep == "none")},
+                {"rereadable", !is_dense && is_rereadable(submission) && !pins_matrix(submission)},
                 {"run", submission.run},
                 {"user", submission.user},
                 {"label", submission.label}};
@@ -142,8 +147,11 @@ bool has_all(const std::vector<std::string>& matrix, const PartDigests& own) {
 // Returns what the commit says of the matrix, besides the digests in `parts`.
 Json send_and_assemble(Uploader& uploader, const Submission& submission, std::vector<Part>& parts) {
   Json matrix = Json::object();
+  const RowSource* const a = submission.matrix;
+  const Bytes memory =
+      upload_memory(a ? a->rows() * a->numbers_per_row() * kNumberBytes : 0, submission.least_memory);
   if (submission.matrix || !submission.matrix_of.empty()) {
-    uploader.send(parts, submission.memory);
+    uploader.send(parts, memory);
     Fingerprint fingerprint(submission.id, uploader.cut());
     for (const Part& part : parts) fingerprint.add(part.terms);
     if (submission.matrix) matrix["fingerprint"] = fingerprint.hex();
@@ -151,7 +159,7 @@ Json send_and_assemble(Uploader& uploader, const Submission& submission, std::ve
   }
   std::vector<std::string> assembled;
   in_parallel(2, 2, [&](Index i) {
-    i == 0 ? uploader.send(parts, submission.memory) : void(assembled = uploader.await_assembly());
+    i == 0 ? uploader.send(parts, memory) : void(assembled = uploader.await_assembly());
   });
   if (!submission.own_fingerprint.empty()) matrix["fingerprint"] = submission.own_fingerprint;
   if (!assembled.empty()) {
@@ -200,9 +208,9 @@ Json await_acknowledgement(Failover& cluster, const Submission& submission, Json
   for (Seconds pause = kShortestPause; !job.value("acknowledged", false);) {
     observer.on_provisional(job);
     if (job.at("state") == "cancelled") throw Failure(cancelled_early(id));
-    const bool takes_parts = job.value("takes_parts", false);
-    if (takes_parts && has_ended(job) && submission.only_needs_result) break;
-    if (takes_parts) throw Failure(error(Code::corrupt, "job {} has lost some of its input", id));
+    if (has_ended(job) && submission.only_needs_result && !pins_matrix(submission)) break;
+    if (job.value("takes_parts", false))
+      throw Failure(error(Code::corrupt, "job {} has lost some of its input", id));
     if (has_ended(job) || job.at("state") == "paused")
       std::this_thread::sleep_for(std::exchange(pause, std::min(1.5 * pause, Seconds(0.5))));
     const auto latest = status(cluster, id, observer.poll_interval);
@@ -243,8 +251,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       if (is_only_sender) submission.run = private_run_of(submission, names_tried);
       const bool is_first = parts.empty();
       if (is_first && submission.scales) scales = read_scales(*submission.scales);
-      uploader.open(shape_of(submission, matrix_dtype, !scales.empty()),
-                    is_first ? submission.first_pass : nullptr);
+      uploader.open(shape_of(submission, matrix_dtype, !scales.empty()));
       if (is_first && scales.empty()) {
         scales = inherited_scales(cluster, submission, uploader.job());
         if (!scales.empty()) uploader.open(shape_of(submission, matrix_dtype, true));
@@ -259,8 +266,9 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       if (!submission.matrix_of.empty()) matrix_dtype = uploader.matrix_dtype();
       const RowSource& b = matrix_dtype == pb::COMPLEX128 ? complex_rhs : *submission.rhs;
       parts = uploader.rhs_parts(scales.empty() ? b : rhs_and_scales.emplace(b, scales));
-      if (submission.matrix)
-        std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
+      const auto of_a =
+          submission.matrix ? uploader.matrix_parts(*submission.matrix, 0) : std::vector<Part>();
+      parts.insert(submission.rhs_comes_with_rows ? parts.begin() : parts.end(), of_a.begin(), of_a.end());
     }
     const auto job = capture([&] {
       const Json matrix = send_and_assemble(uploader, submission, parts);

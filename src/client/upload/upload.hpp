@@ -7,12 +7,10 @@
 
 #include "client/http/failover.hpp"
 #include "client/rows/row_source.hpp"
+#include "client/upload/allowance.hpp"
 #include "core/api/parts.hpp"
 
 namespace farsolve::client {
-
-// For the parts that are on their way.
-inline constexpr Bytes kUploadMemory = 256 * kMiB;
 
 // Its functions are called from several threads, one at a time.
 struct UploadObserver {
@@ -38,8 +36,9 @@ struct Submission {
   std::optional<MatrixParts> own_shape = {};
   PartDigests own_parts = {};
   std::string own_fingerprint = {};
-  Bytes memory = kUploadMemory;
+  Bytes least_memory = kLeastUploadMemory;  // see upload_memory()
   const RowSource* rhs = nullptr;
+  bool rhs_comes_with_rows = false;  // its entries are there only once those rows of `matrix` have been read
   bool fp64_only = false;
   Index panel_width = 0;
   std::string user = {};
@@ -48,19 +47,18 @@ struct Submission {
   bool conjugate = false;  // as well
   std::string label = {};
   std::string keep = {};           // see parse_keep(); if it is empty, the matrix ends as a cache
-  bool only_needs_result = false;  // so once there is one, nothing is sent again for an acknowledgement
+  bool only_needs_result = false;  // so once there is one, the acknowledgement is not awaited
   std::string method = "auto";
-  bool looks_dense = false;               // a sample of the matrix does not compress
-  std::function<void()> first_pass = {};  // once the job is admitted, and before anything is sent
+  bool looks_dense = false;  // a sample of the matrix does not compress
   // Each unknown's typical size, and the relative error of A's and b's entries. Without them, a load case has
   // those of `matrix_of`.
   const RowSource* scales = nullptr;
   std::optional<double> entry_error = {};
 };
 
-// Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged. Fails
-// with incomplete if a matrix that was put together has gaps, which no senders that stay have closed
-// within a minute.
+// Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged, or
+// has ended if it `only_needs_result` and pins no matrix. Fails with incomplete if a matrix that was put
+// together has gaps, which no senders that stay have closed within a minute.
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer);
 
 // Any run of rows of an n x n matrix.
@@ -76,7 +74,6 @@ struct RowUpload {
   // If set, it is called once all is sent. The upload then stays until the job is acknowledged, and sends
   // again what is lost.
   std::function<void()> stay = {};
-  std::function<void()> first_pass = {};  // as in Submission
   bool by_homes = false;  // `wanted` goes by the homes, which are then the same for all senders of the run
   std::string run = {};   // which only a sender that stays may leave out
 };

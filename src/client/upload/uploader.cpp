@@ -14,20 +14,8 @@ namespace farsolve::client {
 namespace {
 
 constexpr char kNumbers[] = "application/octet-stream";
-// A part needs memory only until it is sent, and then waits longer than that for its copies to be stored.
-constexpr Index kPartsPerBuffer = 3;
-
-// Throws unless every entry is finite.
-Buffer read_part(const Part& part, ScratchPool& pool) {
-  const ScratchPool::Loan scratch = pool.borrow();
-  const Index cols = part.source->cols(), width = numbers_per_entry(part.dtype);
-  const Index skipped = part.first % cols;  // a part of b may begin and end inside a row
-  scratch->resize(ceil_div(skipped + part.count, cols) * cols * width);
-  part.source->read(part.first / cols - part.first_row, *scratch);
-  const auto numbers = std::span(*scratch).subspan(skipped * width, part.count * width);
-  check_finite(part.kind == "rhs" ? "b" : "A", cols, part.first, numbers, part.dtype).value();
-  return {{scratch, reinterpret_cast<std::byte*>(numbers.data())}, part.size()};
-}
+// Once fewer parts than this are left, a worker that has died would hold up the whole job.
+constexpr Index kLastFewParts = 4;
 
 Buffer record_of(const Part& rows, std::string_view bytes) {
   const Index n = rows.source->cols();
@@ -89,15 +77,6 @@ void Uploader::open(const Json& shape) {
   stored_.clear();
 }
 
-void Uploader::open(const Json& shape, const std::function<void()>& first_pass) {
-  open(shape);
-  if (!first_pass) return;
-  const Instant began = std::chrono::steady_clock::now();
-  first_pass();
-  // Meanwhile the upload may have expired, or lost its room.
-  if (std::chrono::steady_clock::now() - began > Seconds(1)) open(shape);
-}
-
 void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   stored_.clear();
   if (closed_ || !resumed_) return;
@@ -149,29 +128,32 @@ std::vector<Part> Uploader::rhs_parts(const RowSource& rhs) const {
 }
 
 void Uploader::send(std::span<Part> parts, Bytes memory) {
-  Bytes total = 0, done = 0, largest = 1;
-  std::vector<Part*> order;
-  for (Part& part : parts)
-    total += part.size(), largest = std::max(largest, part.size()), order.push_back(&part);
-  const bool in_order = std::ranges::any_of(
-      parts, [](const Part& part) { return part.source->access() != RowSource::Access::any_order; });
-  if (!in_order) std::ranges::stable_partition(order, &Part::is_piece);  // they have the longer way to go
-  std::mutex turn;
-  Index next = 0;
-  ScratchPool pool(threads_within_memory(largest, memory));
-  in_parallel(std::ssize(order), threads_within_memory(largest, kPartsPerBuffer * memory), [&](Index i) {
-    Buffer held;  // until the part is stored, since another try could not read it again
-    if (in_order) {
-      const std::lock_guard lock(turn);
-      i = std::exchange(next, std::ssize(order));  // a read that fails is the last
-      if (i == std::ssize(order)) return;
-      if (order[i]->sha256.empty() || needed(*order[i])) held = read_part(*order[i], pool);
-      next = i + 1;
+  const Fingerprint fingerprint(id_, cut());
+  PartReader reader({parts, memory, [this](const Part& part) { return needed(part); },
+                     is_private_run(run_) ? &fingerprint : nullptr});
+  Bytes total = 0;
+  for (const Part& part : parts) total += part.size();
+  Bytes done = total;
+  for (const Part* part : reader.parts()) done -= part->size();
+  const Index count = std::ssize(reader.parts());
+  Index left = count;
+  is_ending_ = false;
+  in_parallel(count, reader.takers(), [&](Index i) {
+    const Part& part = *reader.parts()[i];
+    if (part.is_piece) {
+      const Buffer record = record_of(part, reader.take(i).bytes.view());
+      send_pieces(record);
+    } else if (part.source->access() == RowSource::Access::any_order) {
+      put(part, reader.take(i), [&] { return reader.read_again(part); });
+    } else {
+      put(part, reader.take(i), nullptr);
     }
-    read_and_send(*order[i], pool, held);
     const std::lock_guard lock(observer_mutex_);
-    observer_.on_progress(done += order[i]->size(), total);
+    is_ending_ = --left < kLastFewParts && is_private_run(run_);
+    observer_.on_progress(done += part.size(), total);
   });
+  is_ending_ = false;
+  reader.finish();
 }
 
 bool Uploader::holds(const Part& part) const {
@@ -179,26 +161,9 @@ bool Uploader::holds(const Part& part) const {
   return digests != stored_.end() && digests->second.contains(part.sha256);
 }
 
-void Uploader::read_and_send(Part& part, ScratchPool& pool, const Buffer& held) {
-  if (!part.sha256.empty() && !needed(part)) return;
-  const auto read = [&] { return held.empty() ? read_part(part, pool) : held; };
-  Buffer bytes = read();
-  if (part.is_piece) return send_pieces(record_of(part, bytes.view()));
-  part.sha256 = to_hex(sha256(bytes.view()));
-  if (part.kind == "matrix" && is_private_run(run_))
-    part.terms =
-        Fingerprint(id_, cut()).sum_of(MatrixPiece::whole(cut(), part.index), bytes.as<const double>());
-  const auto lend = [&] { return bytes.empty() ? read() : std::exchange(bytes, {}); };
-  put(part, {.lend_body = lend, .lent_size = part.size()});
-}
+void Uploader::send(const Part& part, const Body& body) { put(part, body, nullptr); }
 
-void Uploader::send(Part& part, std::string_view bytes) {
-  part.sha256 = to_hex(sha256(bytes));
-  put(part, {.body = bytes});
-}
-
-// `request` comes with only its body.
-void Uploader::put(const Part& part, Request request) {
+void Uploader::put(const Part& part, Body body, const std::function<Body()>& read_again) {
   if (!needed(part)) return;
   if (stops_at_other_numbers_ && part.kind == "matrix" && holds_any(part.index) &&
       plan_.at("job").at("state") == "uploading") {
@@ -209,10 +174,21 @@ void Uploader::put(const Part& part, Request request) {
   const Endpoint home = part.kind == "rhs" ? Endpoint{} : home_of(part.index);
   const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
                                          : fmt::format("home_site={}", escape(home.site));
-  request.method = "PUT";
-  request.content_type = kNumbers;
-  request.target = fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index,
-                               escape(run_), cut().n, name_of(part.dtype), detail, part.sha256);
+  Request request{.method = "PUT", .content_type = kNumbers, .lent_size = body.bytes.size()};
+  request.target = fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}{}", path_, part.kind, part.index,
+                               escape(run_), cut().n, name_of(part.dtype), detail, part.sha256, body.query());
+  request.is_urgent = [this] { return is_ending_.load(); };
+  const bool can_let_go = read_again && request.is_heavy() && !home.name.empty();
+  if (can_let_go) silent_homes_.await(home.name, [&] { body = {}; });
+  std::shared_ptr<void> waiting;
+  request.lend_body = [&] {
+    waiting = nullptr;
+    const Buffer bytes =
+        !read_again ? body.bytes : (body.bytes.empty() ? read_again() : std::exchange(body, {})).bytes;
+    if (can_let_go) waiting = silent_homes_.note_waiting(home.name);
+    return bytes;
+  };
+  request.on_asked_for = [&] { waiting = nullptr; };
   sent_ += call_while_open(request, home).has_value();
 }
 

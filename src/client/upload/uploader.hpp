@@ -6,27 +6,11 @@
 #include <optional>
 #include <set>
 
-#include "client/upload/fingerprint.hpp"
-#include "client/upload/scratch_pool.hpp"
+#include "client/upload/part_reader.hpp"
+#include "client/upload/silent_homes.hpp"
 #include "client/upload/upload.hpp"
 
 namespace farsolve::client {
-
-// Consecutive entries of A or b.
-struct Part {
-  std::string kind;  // matrix or rhs, as in the API's paths
-  Index index;
-  Dtype dtype;
-  const RowSource* source = nullptr;
-  Index first_row = 0;  // of the whole array, at which `source` begins
-  Index first = 0;      // entry of the whole array
-  Index count = 0;
-  bool is_piece = false;        // it is only some of that part's rows
-  std::string sha256 = {};      // once it has been read
-  Fingerprint::Sum terms = {};  // likewise, if it is of an A that has only this sender
-
-  Bytes size() const { return count * entry_bytes(dtype); }
-};
 
 PartDigests digests_of(const std::vector<Part>& parts);
 Dtype matrix_dtype_in(const Json& document);
@@ -45,8 +29,6 @@ class Uploader {
 
   // Joins the upload of the run that `shape` names, and creates it and the job if need be.
   void open(const Json& shape);
-  // The same, with a pass over the input that is worth its time only if the job is admitted.
-  void open(const Json& shape, const std::function<void()>& first_pass);
   // From now on, the cluster is asked before it is sent what it may have.
   void resume() { resumed_ = true; }
   // It tries to send again, until it next finds the job closed.
@@ -80,8 +62,8 @@ class Uploader {
 
   // Fills in every part's digest, and sends those that are needed.
   void send(std::span<Part> parts, Bytes memory);
-  // The same for one part, whose entries are at hand.
-  void send(Part& part, std::string_view bytes);
+  // Sends one, if it is needed, whose digest is filled in.
+  void send(const Part& part, const Body& body);
   // Sends those that are needed of piece records that have the same home.
   void send_pieces(const Buffer& records);
 
@@ -109,8 +91,8 @@ class Uploader {
 
  private:
   bool needed(const Part& part) const { return !closed_ && !holds(part); }
-  void read_and_send(Part& part, ScratchPool& pool, const Buffer& held);
-  void put(const Part& part, Request request);
+  // Without `read_again`, it holds the body until it is stored.
+  void put(const Part& part, Body body, const std::function<Body()>& read_again);
   // Returns nothing if the job takes no more.
   std::optional<Json> call_while_open(const Request& request, const Endpoint& home);
   Result<Json> call_with_room(const Request& request, const Endpoint& preferred = {});
@@ -133,7 +115,9 @@ class Uploader {
   std::string finished_in_;  // the upload that had all of it before it was sealed
   std::string found_in_;     // the input that it was compared with
   std::atomic<bool> resumed_ = false, closed_ = false;
-  std::atomic<Index> sent_ = 0;  // parts and pieces
+  SilentHomes silent_homes_;
+  std::atomic<bool> is_ending_ = false;  // the only sender waits for its last few parts
+  std::atomic<Index> sent_ = 0;          // parts and pieces
 };
 
 }  // namespace farsolve::client

@@ -64,7 +64,7 @@ TEST(InputFiles, AreRefusedAfterAWriteThatTheirTimesDoNotShow) {
         static_cast<double*>(::mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0));
     map[0] = 2;  // only the first write to a page is noticed
     const auto rows = open_raw(file, order);
-    read_through(*rows, {0, kN});
+    read_through(*rows);
     map[kN * kN - 1] = 2;
     EXPECT_THAT(refusal_to_read(*rows, kN - 1), HasSubstr("changed while it was read"));
     ::munmap(map, kSize);

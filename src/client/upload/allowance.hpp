@@ -1,0 +1,20 @@
+#pragma once
+
+#include "core/units.hpp"
+
+// How much an upload may have on its way.
+namespace farsolve::client {
+
+inline constexpr Bytes kLeastUploadMemory = 256 * kMiB;
+
+// For a sender of `size` bytes: a sixteenth of that, from `least` to 2 GiB. Parts of 16 MiB need the most, to
+// fill 10 Gbit/s towards workers that each take a tenth of it. A machine with little memory gives less.
+Bytes upload_memory(Bytes size, Bytes least = kLeastUploadMemory);
+
+// How many requests, each of which has a thread, go with that memory.
+Index requests_within(Bytes memory);
+
+// How many of so many parts that fit in memory are hashed together. The others are being sent meanwhile.
+Index hashed_together(Bytes part_size, Index fitting);
+
+}  // namespace farsolve::client
