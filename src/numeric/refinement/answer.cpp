@@ -105,7 +105,7 @@ class Search {
       }
     });
     if (!first) {
-      Refinement<E>::refine(system_, gate_, batch);
+      Refinement<E>::refine(tools_, batch);
     } else if (system_.rough) {
       refine_and_judge_by_rough_factors(batch);
     } else {
@@ -129,7 +129,7 @@ class Search {
   }
 
   void refine_and_judge_by_rough_factors(std::vector<Refinement<E>>& batch) {
-    const RoughFindings findings = refine_with_rough_factors(system_, gate_, batch);
+    const RoughFindings findings = refine_with_rough_factors(tools_, batch);
     inverse_ = findings.inverse, null_vector_ = findings.null_vector;
     const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
     if (findings.verdict != Verdict::solved) return refuse(findings.verdict, findings.reason);
@@ -139,7 +139,7 @@ class Search {
 
   void refine_and_judge_by_dense_factors(std::vector<Refinement<E>>& batch) {
     system_.compute([&] { batch.push_back(make_probe(system_)); });
-    system_.both([&] { Refinement<E>::refine(system_, gate_, batch); },
+    system_.both([&] { Refinement<E>::refine(tools_, batch); },
                  [&] { inverse_ = estimate_inverse_norms(system_); });
     system_.compute([&] { null_vector_ = describe_null_vector<E>(batch.back().trial().y); });
     judge_matrix(batch.back());
@@ -210,7 +210,7 @@ class Search {
   }
 
   void judge_weakest_motion(Refinement<E>& weakest) {
-    if (!may_be_singular_within_errors<E>(system_, gate_, inverse_,
+    if (!may_be_singular_within_errors<E>(tools_, inverse_,
                                           {&weakest.trial(), weakest.best().errors, 0}))
       return;
     refuse(Verdict::undetermined, with_advice(fmt::format("x is not determined: relative errors of {:.0e} in "
@@ -230,7 +230,7 @@ class Search {
   }
 
   void judge_forward_errors(std::span<Candidate<E>> candidates) {
-    const std::vector<ForwardError> found = find_forward_errors(system_, gate_, inverse_, candidates);
+    const std::vector<ForwardError> found = find_forward_errors(tools_, inverse_, candidates);
     for (std::size_t k = 0; solved() && k < found.size(); ++k) {
       answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, found[k].estimate);
       if (!gate_.passes(candidates[k].errors)) {
@@ -339,6 +339,8 @@ class Search {
   const RemoteSystem<E>& system_;
   const Gate<E> gate_;
   View<const E> b_;
+  Corrector<E> corrector_{system_, b_.cols + (system_.certificate ? 0 : kColumnsBesideLoads)};
+  const Tools<E> tools_{system_, gate_, corrector_};
   std::vector<Index> rhs_;
   std::vector<Refinement<E>> batch_;  // theirs first
   InverseNorms inverse_;
@@ -346,6 +348,12 @@ class Search {
   bool sound_ = false;       // the factors are as good as their precision allows
   Answer<E> answer_{{.verdict = Verdict::solved}};
 };
+
+// All other findings rest on exact products alone.
+bool copy_may_be_to_blame(const Findings& findings) {
+  return findings.verdict == Verdict::too_rough || findings.verdict == Verdict::inaccurate ||
+         (findings.verdict == Verdict::ill_conditioned && findings.condition_estimate < kDoubtfulCondition);
+}
 
 }  // namespace
 
@@ -356,12 +364,17 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
           "a start has the shape of b");
   Index passes = 0;
   RemoteSystem<E> counted = system;
-  Search<E> search(counted, b);
+  std::optional<Search<E>> search(std::in_place, counted, b);
   counted.multiply = [&](View<const E> x, Summation summation) {
-    if (system.before_pass) system.before_pass([&] { return search.iterates(); });
+    if (system.before_pass) system.before_pass([&] { return search->iterates(); });
     return ++passes, system.multiply(x, summation);
   };
-  Answer<E> answer = search.run();
+  Answer<E> answer = search->run();
+  if (counted.fine && copy_may_be_to_blame(answer)) {
+    probe("numeric.searched_again_without_the_copy");
+    counted.fine.reset();
+    answer = search.emplace(counted, b).run();
+  }
   answer.passes = passes;
   return answer;
 }

@@ -42,6 +42,8 @@ struct Answer : Findings {
 // If `system.rough`, the gate and the accuracy are the same, and:
 // - Each pass is one plain solve and one product, for a batch of right-hand sides and three more columns.
 //   Beside the first pass, by `system.both`, run one more plain solve and the only adjoint one.
+// - With a fine copy, an iteration on it takes the place of that solve, and two passes are usually enough.
+//   If the factors are then found wanting, they are tried once more without the copy.
 // - The condition and the forward error come from refined solves, and may be handed on as a Certificate.
 // - `singular` is proven by a product with the stored A, and final. With `ill_conditioned`, the reason
 //   states the suspicion, for the job's status.

@@ -11,7 +11,6 @@
 
 #include "core/probe.hpp"
 #include "numeric/refinement/null_vector.hpp"
-#include "numeric/refinement/refinement.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -50,9 +49,9 @@ Norms norms_of(const Scaling& scaling, const Vector<E>& y, Wide unit) {
 template <Entry E>
 class Inquiry {
  public:
-  Inquiry(const RemoteSystem<E>& system, const Gate<E>& gate, const InverseNorms& inverse,
+  Inquiry(const Tools<E>& tools, const InverseNorms& inverse,
           std::span<Candidate<E>> candidates)
-      : system_(system), gate_(gate), inverse_(inverse), candidates_(candidates), found_(candidates.size()) {}
+      : tools_(tools), inverse_(inverse), candidates_(candidates), found_(candidates.size()) {}
 
   std::vector<ForwardError> run() {
     system_.compute([&] { bound_by_norms(); });
@@ -198,6 +197,7 @@ class Inquiry {
     constexpr Index kTries = 3;
     const Index n = system_.n(), count = std::ssize(open);
     const Matrix<E> loads(n, count), moved = Matrix<E>::zeros(n, count), units = Matrix<E>::zeros(n, count);
+    const auto solve = tools_.corrector.sharpened().solve;
     for (Index attempt = 0; attempt < kTries; ++attempt) {
       system_.compute([&] {
         const Vector<E> shares = random_vector<E>(n, system_.seed + attempt);
@@ -206,7 +206,7 @@ class Inquiry {
           for (Index i = 0; i < n; ++i) loads(i, k) = attempt == 0 ? slack.c[i] : slack.c[i] * shares[i];
         }
       });
-      const Matrix<E> y = system_.solve(Op::plain, loads);
+      const Matrix<E> y = solve(Op::plain, loads);
       system_.compute([&] {
         for (Index k = 0; k < count; ++k) {
           for (Index j = 0; j < n; ++j) moved(j, k) += modulus(y(j, k));
@@ -218,7 +218,7 @@ class Inquiry {
       for (Index k = 0; k < count; ++k)
         units(heaviest_rows<E>(moved.col_range(k, k + 1), 1, weights)[0], k) = 1;
     });
-    return system_.solve(Op::adjoint, units);
+    return solve(Op::adjoint, units);
   }
 
   void ask_for_change(Doubt& doubt, Norm norm, const E* row) {
@@ -292,7 +292,7 @@ class Inquiry {
                              question.residual >= kLeastResidual ? normwise : kLoadGoal);
         }
       });
-      Refinement<E>::refine(system_, gate_, batch);
+      Refinement<E>::refine(tools_, batch);
       system_.compute([&] {
         for (std::size_t k = 0; k < batch.size(); ++k) {
           const double residual = batch[k].best().errors.relative_residual;
@@ -335,8 +335,9 @@ class Inquiry {
     return false;
   }
 
-  const RemoteSystem<E>& system_;
-  const Gate<E>& gate_;
+  const Tools<E>& tools_;
+  const RemoteSystem<E>& system_ = tools_.system;
+  const Gate<E>& gate_ = tools_.gate;
   const InverseNorms inverse_;
   const std::span<Candidate<E>> candidates_;
   const double level_ = warning_level(system_.entry_errors);
@@ -353,11 +354,11 @@ double warning_level(const EntryErrors& entry_errors) {
 }
 
 template <Entry E>
-std::vector<ForwardError> find_forward_errors(const RemoteSystem<E>& system, const Gate<E>& gate,
+std::vector<ForwardError> find_forward_errors(const Tools<E>& tools,
                                               const InverseNorms& inverse,
                                               std::span<Candidate<E>> candidates) {
   for (Index round = 0; round < kMostInquiries; ++round) {
-    Inquiry<E> inquiry(system, gate, inverse, candidates);
+    Inquiry<E> inquiry(tools, inverse, candidates);
     const std::vector<ForwardError> found = inquiry.run();
     if (!inquiry.has_changed_a_size()) return found;
   }
@@ -365,15 +366,15 @@ std::vector<ForwardError> find_forward_errors(const RemoteSystem<E>& system, con
 }
 
 template <Entry E>
-bool may_be_singular_within_errors(const RemoteSystem<E>& system, const Gate<E>& gate,
+bool may_be_singular_within_errors(const Tools<E>& tools,
                                    const InverseNorms& inverse, Candidate<E> weakest) {
-  return Inquiry<E>(system, gate, inverse, {&weakest, 1}).scaled_change_by_entries() >= 1;
+  return Inquiry<E>(tools, inverse, {&weakest, 1}).scaled_change_by_entries() >= 1;
 }
 
 #define INSTANTIATE(E)                                                                                     \
-  template bool may_be_singular_within_errors(const RemoteSystem<E>&, const Gate<E>&, const InverseNorms&, \
+  template bool may_be_singular_within_errors(const Tools<E>&, const InverseNorms&, \
                                               Candidate<E>);                                               \
-  template std::vector<ForwardError> find_forward_errors(const RemoteSystem<E>&, const Gate<E>&,           \
+  template std::vector<ForwardError> find_forward_errors(const Tools<E>&,           \
                                                          const InverseNorms&, std::span<Candidate<E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

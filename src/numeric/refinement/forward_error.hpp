@@ -1,7 +1,7 @@
 #pragma once
 
 #include "numeric/refinement/condition.hpp"
-#include "numeric/refinement/gate.hpp"
+#include "numeric/refinement/refinement.hpp"
 
 // Is x determined? Each figure is a change of x in the ∞-norm, over x.
 namespace farsolve::numeric {
@@ -31,14 +31,14 @@ struct ForwardError {
 // Takes no solve and no pass for a candidate that passes the gate, if the norms of the inverse put it under
 // the warning level. Any other is measured, and may get a better y. Its errors are always those of its y.
 template <Entry E>
-std::vector<ForwardError> find_forward_errors(const RemoteSystem<E>& system, const Gate<E>& gate,
+std::vector<ForwardError> find_forward_errors(const Tools<E>& tools,
                                               const InverseNorms& inverse,
                                               std::span<Candidate<E>> candidates);
 
 // Those figures are of first order. They mean nothing if the entries' errors can make the matrix singular,
 // and so change even the `weakest` motion, a solution that it dominates, by its own size.
 template <Entry E>
-bool may_be_singular_within_errors(const RemoteSystem<E>& system, const Gate<E>& gate,
+bool may_be_singular_within_errors(const Tools<E>& tools,
                                    const InverseNorms& inverse, Candidate<E> weakest);
 
 }  // namespace farsolve::numeric

@@ -112,13 +112,12 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
   const Wide per_unit = 1 / unit;
   Wide unguarded = 0, guarded = 0, rounded_size = 0;
   bool any_vanishes = false;
-  Measurement<E> result{.residual = Vector<E>(n_), .row_errors = std::vector<float>(n_)};
+  Measurement<E> result{
+      .residual = Vector<E>(n_), .row_errors = std::vector<float>(n_), .terms = std::vector<double>(n_)};
   for (Index i = 0; i < n_; ++i) {
     auto residual = widened(trial.c[i]) - widened(product[i]) * per_unit;
-    if (products.remainder.cols > 0) {
-      residual -= widened(products.remainder(i, column)) * per_unit;
-      result.terms.push_back(double(magnitude[i] * per_unit));
-    }
+    if (products.remainder.cols > 0) residual -= widened(products.remainder(i, column)) * per_unit;
+    result.terms[i] = double(magnitude[i] * per_unit);
     const Wide error = modulus(residual);
     const Wide size = magnitude[i] * per_unit + modulus(widened(trial.c[i]));
     result.residual[i] = E(residual);

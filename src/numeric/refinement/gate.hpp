@@ -52,7 +52,7 @@ struct Measurement {
   std::vector<float> row_errors;  // the residual of each, over its terms
   bool needs_zeros = false;       // in some row whose c is zero, the terms do not cancel at all
   Errors errors;
-  std::vector<double> terms = {};  // |S||y|, only with a doubled summation
+  std::vector<double> terms = {};  // |S||y|
 };
 
 // Measures trials against the stored input, without the factors.

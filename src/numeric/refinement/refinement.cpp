@@ -14,6 +14,16 @@ constexpr Index kPatienceForZeros = 4;
 // Above this, a further step may decide whether the gate is passed, however small the backward error is.
 constexpr double kAmpleResidual = 1e-3;
 
+double env(const char* name, double usual) { const char* v = std::getenv(name); return v ? atof(v) : usual; }
+// With a fine copy, the first correction stops at this many times the copy's accuracy, so that the digits of
+// its last step are not wasted. Later ones go on until each row's residual is this part of its terms, but
+// never far beyond that accuracy.
+const double kShortOfCopy = env("SHORT", 30), kRowTarget = env("ROW", 2) * kEpsilon, kBeyondCopy = env("BEYOND", 0.1);
+// The copy's error on FP32's roundings must be below FP64's.
+const double kAccuracyForNarrowing = env("NARROW", 2e-9);
+const double kFaintRow = env("FAINT", 1e-3), kNoiseInCorrection = env("NOISE", 1e-4);
+const Index kPassesForFaintRows = env("PASSES", 5);
+
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
 // the factors are far off, and the larger n is, the more steps a new factorisation is worth.
 template <Entry E>
@@ -34,7 +44,7 @@ double norm1(const Vector<E>& a) {
 }
 
 template <Entry E>
-double largest(const Vector<E>& a) {
+double largest(std::span<const E> a) {
   return max_abs<E>({a.data(), std::ssize(a), 1, std::ssize(a)});
 }
 
@@ -77,20 +87,19 @@ void Refinement<E>::deflate(View<const E> columns) {
 }
 
 template <Entry E>
-void Refinement<E>::refine(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement> batch,
-                           Index most_steps) {
+void Refinement<E>::refine(const Tools<E>& tools, std::span<Refinement> batch, Index most_steps) {
   for (Index steps = 0; steps < most_steps; ++steps) {
-    const std::vector<Refinement*> active = still_active(system, gate, batch);
+    const std::vector<Refinement*> active = still_active(tools, batch);
     if (active.empty()) return;
-    step(system, gate, active);
+    step(tools, batch, active);
   }
 }
 
 template <Entry E>
-auto Refinement<E>::still_active(const RemoteSystem<E>& system, const Gate<E>& gate,
-                                 std::span<Refinement> batch) -> std::vector<Refinement*> {
-  const auto fell_short = [&](const Refinement& each) { return each.stopped_ && !each.acceptable(gate); };
-  const bool doomed = system.low_precision() && std::ranges::any_of(batch, fell_short);
+auto Refinement<E>::still_active(const Tools<E>& tools, std::span<Refinement> batch)
+    -> std::vector<Refinement*> {
+  const auto fell_short = [&](const Refinement& each) { return each.stopped_ && !each.acceptable(tools.gate); };
+  const bool doomed = tools.system.low_precision() && std::ranges::any_of(batch, fell_short);
   std::vector<Refinement*> active;
   for (Refinement& each : batch) {
     if (doomed && !each.stopped_) each.settle_on_best();
@@ -100,44 +109,138 @@ auto Refinement<E>::still_active(const RemoteSystem<E>& system, const Gate<E>& g
 }
 
 template <Entry E>
-void Refinement<E>::step(const RemoteSystem<E>& system, const Gate<E>& gate,
+void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
                          std::span<Refinement* const> active) {
+  const auto& [system, gate, corrector] = tools;
   const Matrix<E> residuals(system.n(), std::ssize(active));
-  system.compute([&] {
-    for (Index k = 0; k < residuals.cols; ++k) active[k]->write_residual(residuals.column(k));
-  });
-  const Matrix<E> corrections = system.solve(Op::plain, residuals);  // δy = F⁻¹·r
-  require(corrections.rows == residuals.rows && corrections.cols == residuals.cols,
-          "a solve keeps the shape");
-  std::vector<Trial<E>*> trials;
+  const double accuracy = system.fine ? system.fine->accuracy : 1;
+  std::vector<typename Corrector<E>::Request> requests;
   system.compute([&] {
     for (Index k = 0; k < residuals.cols; ++k) {
-      active[k]->correct(corrections.column(k));  // y += δy
+      active[k]->write_residual(residuals.column(k));
+      requests.push_back({active[k] - batch.data(), active[k]->demand(accuracy)});
+    }
+  });
+  const Matrix<E> corrections = corrector.correct(residuals, requests);  // δy = M⁻¹·r
+  const bool fine = corrector.is_fine();
+  std::vector<Trial<E>*> trials;
+  system.compute([&] {
+    const bool narrows = accuracy <= kAccuracyForNarrowing && std::ssize(active) > kFewColumns &&
+                         std::ranges::all_of(active, &Refinement::is_rhs);
+    for (Index k = 0; k < residuals.cols; ++k) {
+      const E* const correction = corrections.column(k);
+      fine ? active[k]->correct_finely(correction, narrows) : active[k]->correct(correction);  // y += δy
       trials.push_back(&active[k]->trial_);
     }
   });
   std::vector<Measurement<E>> measurements = gate.measure(trials);  // r = c − S·y
   system.compute([&] {
-    const Index depth = system.low_precision() ? system.direction_bytes / (2 * residuals.buffer().size()) : 0;
+    const Index depth = system.low_precision() ? corrector.spare_bytes() / (2 * residuals.buffer().size()) : 0;
     const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
     for (Index k = 0; k < residuals.cols; ++k) {
-      active[k]->record(measurements[k], gate);
-      const Index patience = paced && !active[k]->is_homogeneous() ? kMaxSteps : patience_for(system);
-      if (!active[k]->finished(patience) ||
-          (!system.low_precision() && active[k]->go_on_without_zeros(gate))) {
-        active[k]->accelerate(std::move(measurements[k]), depth);
-      } else if (depth == 0 || !active[k]->go_on_without_directions()) {
-        active[k]->settle_on_best();
+      Refinement& one = *active[k];
+      one.record(measurements[k], gate);
+      if (std::getenv("TRACE")) fmt::print("   col {} step {} measure {:.1e} guarded {:.1e} norm {:.1e} vanish {} fine {}\n", active[k] - batch.data(), one.steps_.size(), measurements[k].errors.*one.goal_.measure, measurements[k].errors.guarded, measurements[k].errors.scaled_normwise, measurements[k].errors.has_vanishing_rows, fine);
+      const Index patience = paced && !one.is_homogeneous() ? kMaxSteps : patience_for(system);
+      if (fine && one.has_arrived(gate)) {
+        one.settle_on_best();
+      } else if (!one.finished(patience) || (!system.low_precision() && one.go_on_without_zeros(gate))) {
+        if (fine) one.note_terms(measurements[k]);
+        // Earlier steps help only where the copy does not, and would bring back the noise that they had.
+        const bool mixes = !fine || !(measurements[k].errors.scaled_normwise <= kLoadGoal.tolerable) ||
+                           !one.is_rhs();
+        one.accelerate(std::move(measurements[k]), mixes ? depth : 0);
+      } else if (depth == 0 || !one.go_on_without_directions()) {
+        one.settle_on_best();
       }
     }
   });
+}
+
+// When the iteration on the fine copy may stop. It works in the residual's unit.
+template <Entry E>
+auto Refinement<E>::demand(double accuracy) const -> decltype(Corrector<E>::Request::is_enough) {
+  using Column = std::span<const E>;
+  const double unit = residual_unit_;
+  if (is_homogeneous()) {
+    // The error is in plain sight. Once it stops falling, it is one that the copy cannot see.
+    return [=, this, before = kInfinity](Column left, Column correction) mutable {
+      double size = 0;
+      for (std::size_t j = 0; j < left.size(); ++j) size = worst(size, modulus(trial_.y[j] + unit * correction[j]));
+      const bool gains = size < std::exchange(before, size) / 2;
+      return size <= goal_.target || (!gains && largest(left) <= accuracy);
+    };
+  }
+  if (!is_rhs()) {
+    const double share = goal_.target / 2 / unit, most = share * largest<E>(trial_.c),
+                 most_norm = share * norm2<E>(trial_.c);
+    return [=](Column left, Column) {
+      const double worst_row = largest(left);
+      return (worst_row <= most && norm2(left) <= most_norm) || worst_row <= kBeyondCopy * accuracy;
+    };
+  }
+  if (row_targets_.empty())
+    return [=](Column left, Column) { return largest(left) <= kShortOfCopy * accuracy; };
+  return [=, this, least = kBeyondCopy * accuracy](Column left, Column) {
+    for (std::size_t i = 0; i < left.size(); ++i) {
+      if (modulus(left[i]) > std::max(least, row_targets_[i] / unit)) return false;
+    }
+    return true;
+  };
+}
+
+template <Entry E>
+void Refinement<E>::note_terms(const Measurement<E>& measurement) {
+  if (!is_rhs()) return;
+  row_targets_.resize(measurement.terms.size());
+  double least = kInfinity;
+  for (std::size_t i = 0; i < row_targets_.size(); ++i) {
+    const double size = measurement.terms[i] + modulus(trial_.c[i]);
+    row_targets_[i] = float(kRowTarget * size);
+    least = std::min(least, size);
+  }
+  has_faint_rows_ = least < kFaintRow * measurement.errors.size;
+}
+
+// A further pass could only trade one rounding noise for another.
+template <Entry E>
+bool Refinement<E>::has_arrived(const Gate<E>& gate) const {
+  const Errors& errors = best().errors;
+  if (!is_rhs() || !acceptable(gate) || !(errors.relative_residual <= kAmpleResidual)) return false;
+  return tolerable() || errors.unguarded <= gate.bound() || std::ssize(steps_) >= kPassesForFaintRows;
+}
+
+// Until a pass has seen it, y has hardly more digits than FP32 holds. If it `narrows` to those, the pass
+// moves half the bytes.
+template <Entry E>
+void Refinement<E>::correct_finely(const E* correction, bool narrows) {
+  const bool is_first = steps_.empty() && largest<E>(trial_.y) == 0;
+  correction_.assign(correction, correction + residual_.size());
+  for (E& entry : correction_) entry *= residual_unit_;
+  if (narrows && is_first && largest<E>(correction_) < std::numeric_limits<float>::max()) {
+    for (double& number : as_reals(std::span(correction_))) number = float(number);
+  }
+  if (has_faint_rows_) drop_cancelled_entries();
+  add_multiple(trial_.y, 1, correction_);
+}
+
+// Where x is zero, one correction leaves noise, which is all that a faint row then sees. The next cancels it,
+// but for its own noise. So an entry that is nearly cancelled becomes zero, and stays so unless a correction
+// is sure of it.
+template <Entry E>
+void Refinement<E>::drop_cancelled_entries() {
+  const double noise = kNoiseInCorrection * largest<E>(correction_);
+  for (std::size_t j = 0; j < correction_.size(); ++j) {
+    const double left = modulus(trial_.y[j] + correction_[j]), before = modulus(trial_.y[j]);
+    if (left < noise && (before == 0 || left < before / 4)) correction_[j] = -trial_.y[j];
+  }
 }
 
 // Scaled to about 1, since residuals soon fall out of FP32's range.
 template <Entry E>
 void Refinement<E>::write_residual(E* out) {
   const Index n = std::ssize(residual_);
-  residual_unit_ = power_of_two(std::clamp(std::ilogb(largest(residual_)), -1022, 1022));
+  residual_unit_ = power_of_two(std::clamp(std::ilogb(largest<E>(residual_)), -1022, 1022));
   for (Index i = 0; i < n; ++i) out[i] = residual_[i] / residual_unit_;
 }
 
@@ -155,7 +258,7 @@ void Refinement<E>::correct(const E* correction) {
 // Once such an equation has shown, this goes on, or the next correction would undo it.
 template <Entry E>
 void Refinement<E>::round_to_zeros() {
-  const double error = largest(correction_) / 100;
+  const double error = largest<E>(correction_) / 100;
   for (std::size_t j = 0; j < correction_.size(); ++j) {
     const double left = modulus(trial_.y[j] + correction_[j]);
     if (left < error && left < 100 * modulus(correction_[j])) correction_[j] = -trial_.y[j];

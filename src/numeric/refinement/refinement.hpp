@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "numeric/refinement/corrector.hpp"
 #include "numeric/refinement/gate.hpp"
 
 namespace farsolve::numeric {
@@ -29,8 +30,16 @@ struct RefinementStep {
   double size;        // ‖y‖₁ afterwards
 };
 
-// Iterative refinement of one right-hand side: y ← y + F⁻¹·(c − S·y), where F is what the factors
-// multiply out to. With low-precision factors, each step starts from the combination of earlier ones
+// What refinement works with.
+template <Entry E>
+struct Tools {
+  const RemoteSystem<E>& system;
+  const Gate<E>& gate;
+  Corrector<E>& corrector;
+};
+
+// Iterative refinement of one right-hand side: y ← y + M⁻¹·(c − S·y), where M is what the factors
+// multiply out to, or the fine copy. With low-precision factors, each step starts from the combination of earlier ones
 // with the least residual. That is GCR, the equal of GMRES and of Anderson mixing. It costs no further
 // solve or product, and every step measures the true residual of an iterate, so none is spent on checking.
 template <Entry E>
@@ -61,8 +70,7 @@ class Refinement {
   // Low-precision factors are of no use if one falls short, so then all stop. While one with c = 0 goes
   // on, it alone is given up for being slow: it can show why, and its passes are paid for anyway.
   // After `most_steps`, another call carries on, and its batch may have grown.
-  static void refine(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement> batch,
-                     Index most_steps = kAll);
+  static void refine(const Tools<E>& tools, std::span<Refinement> batch, Index most_steps = kAll);
 
  private:
   // S·dy = image, and the images are orthonormal.
@@ -70,15 +78,19 @@ class Refinement {
     Vector<E> dy, image;
   };
 
-  static void step(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement* const> active);
-  static std::vector<Refinement*> still_active(const RemoteSystem<E>& system, const Gate<E>& gate,
-                                               std::span<Refinement> batch);
+  static void step(const Tools<E>& tools, std::span<Refinement> batch, std::span<Refinement* const> active);
+  static std::vector<Refinement*> still_active(const Tools<E>& tools, std::span<Refinement> batch);
 
   bool is_rhs() const { return goal_.measure == &Errors::unguarded; }
   bool is_homogeneous() const { return goal_.measure == &Errors::size; }
   void write_residual(E* out);
+  auto demand(double accuracy) const -> decltype(Corrector<E>::Request::is_enough);
   void correct(const E* correction);
+  void correct_finely(const E* correction, bool narrows);
   void round_to_zeros();
+  void drop_cancelled_entries();
+  void note_terms(const Measurement<E>& measurement);
+  bool has_arrived(const Gate<E>& gate) const;
   bool go_on_without_zeros(const Gate<E>& gate);
   bool go_on_without_directions();
   void record(const Measurement<E>& measurement, const Gate<E>& gate);
@@ -94,6 +106,8 @@ class Refinement {
   Vector<E> residual_;  // of trial_.y, before the next correction
   Vector<E> noise_;     // a further part of that residual, which is not worth correcting; or empty
   double residual_unit_ = 1;
+  std::vector<float> row_targets_;  // for the next residual, from the last one's terms; or empty
+  bool has_faint_rows_ = false;     // whose terms are far smaller than the others'
   Vector<E> correction_;
   std::deque<Direction> directions_;
   std::vector<Vector<E>> deflated_;  // orthonormal

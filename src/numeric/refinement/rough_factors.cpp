@@ -1,6 +1,7 @@
 // Rough factors are those of a matrix far from S, so only products with S itself say anything about it.
 #include "numeric/refinement/rough_factors.hpp"
 
+#include "core/probe.hpp"
 #include "numeric/refinement/null_vector.hpp"
 
 namespace farsolve::numeric {
@@ -46,17 +47,18 @@ Matrix<E> weakest_left_vectors(const RemoteSystem<E>& system) {
 // Noise in the entries leaves S·e a part along the left null vectors. The factors turn that part into a
 // multiple of e, so refinement stalls about √n times above it. Deflation takes it the rest of the way.
 template <Entry E>
-double polished_condition(const RemoteSystem<E>& system, const Gate<E>& gate, const Trial<E>& probe,
-                          double typical) {
+double polished_condition(const Tools<E>& tools, const Trial<E>& probe, double typical) {
+  const RemoteSystem<E>& system = tools.system;
   const Matrix<E> weakest = weakest_left_vectors(system);
   Refinement<E> candidate(probe, probe_goal(system.scaling, typical));
   system.compute([&] { candidate.deflate(weakest); });
-  Refinement<E>::refine(system, gate, {&candidate, 1});
+  Refinement<E>::refine(tools, {&candidate, 1});
   return proven_condition(candidate);
 }
 
 template <Entry E>
-RoughFindings judge_lost_probe(const RemoteSystem<E>& system, const Gate<E>& gate, Refinement<E>& probe) {
+RoughFindings judge_lost_probe(const Tools<E>& tools, Refinement<E>& probe) {
+  const RemoteSystem<E>& system = tools.system;
   const std::vector<RefinementStep>& steps = probe.steps();
   const double typical = steps[0].errors.stiffness;
   const double softness = probe.best().errors.stiffness / typical;
@@ -68,7 +70,7 @@ RoughFindings judge_lost_probe(const RemoteSystem<E>& system, const Gate<E>& gat
   }
   double condition = proven_condition(probe);
   if (condition < kSingularCondition && softness <= kWorthPolishing)
-    condition = std::max(condition, polished_condition(system, gate, probe.trial(), typical));
+    condition = std::max(condition, polished_condition(tools, probe.trial(), typical));
   std::string null_vector;
   system.compute([&] { null_vector = describe_null_vector<E>(probe.trial().y); });
   const std::string evidence = condition_as_evidence(condition);
@@ -78,26 +80,19 @@ RoughFindings judge_lost_probe(const RemoteSystem<E>& system, const Gate<E>& gat
   return {Verdict::ill_conditioned, suspicion(evidence, null_vector), inverse};
 }
 
-}  // namespace
-
+// Puts the two `magnified` right-hand sides behind the probe, and refines all that is not yet.
 template <Entry E>
-RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gate<E>& gate,
-                                        std::vector<Refinement<E>>& batch) {
-  const Index n = system.n(), probe = std::ssize(batch);
-  Matrix<E> magnified;
-  system.compute([&] {
-    batch.emplace_back(Trial<E>{.c = Vector<E>(n), .y = random_vector<E>(n, system.seed)}, kProbeGoal);
-  });
-  system.both([&] { Refinement<E>::refine(system, gate, batch, 1); },
-              [&] { magnified = most_magnified_rhs(system); });
-  batch[probe].set_goal(probe_goal(system.scaling, batch[probe].steps()[0].errors.stiffness));
+RoughFindings estimate_with(const Tools<E>& tools, std::vector<Refinement<E>>& batch, Index probe,
+                            View<const E> magnified) {
+  const auto& [system, gate, corrector] = tools;
+  batch.erase(batch.begin() + probe + 1, batch.end());
   for (Index k = 0; k < magnified.cols; ++k) {
     const E* const c = magnified.column(k);
-    batch.emplace_back(Trial<E>{.c = Vector<E>(c, c + n), .y = Vector<E>(n)}, kEstimateGoal);
+    batch.emplace_back(Trial<E>{.c = Vector<E>(c, c + system.n()), .y = Vector<E>(system.n())}, kEstimateGoal);
   }
-  Refinement<E>::refine(system, gate, batch);
+  Refinement<E>::refine(tools, batch);
 
-  if (!batch[probe].tolerable()) return judge_lost_probe(system, gate, batch[probe]);
+  if (!batch[probe].tolerable()) return judge_lost_probe(tools, batch[probe]);
   if (!std::ranges::all_of(batch, [&](const Refinement<E>& each) { return each.acceptable(gate); }))
     return {Verdict::too_rough, "Refinement with the low-rank factors stalled short of full accuracy."};
   RoughFindings findings;
@@ -109,9 +104,33 @@ RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gat
   return findings;
 }
 
-#define INSTANTIATE(E)                                                                     \
-  template RoughFindings refine_with_rough_factors(const RemoteSystem<E>&, const Gate<E>&, \
-                                                   std::vector<Refinement<E>>&);
+}  // namespace
+
+template <Entry E>
+RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refinement<E>>& batch) {
+  const RemoteSystem<E>& system = tools.system;
+  const Index n = system.n(), probe = std::ssize(batch);
+  Matrix<E> magnified;
+  system.compute([&] {
+    batch.emplace_back(Trial<E>{.c = Vector<E>(n), .y = random_vector<E>(n, system.seed)}, kProbeGoal);
+  });
+  system.both([&] { Refinement<E>::refine(tools, batch, 1); },
+              [&] { magnified = most_magnified_rhs(system); });
+  batch[probe].set_goal(probe_goal(system.scaling, batch[probe].steps()[0].errors.stiffness));
+  RoughFindings findings = estimate_with<E>(tools, batch, probe, magnified);
+  // The iteration can find a soft motion of which the factors know nothing, so that they chose badly.
+  if (findings.verdict == Verdict::solved && tools.corrector.magnification() > findings.inverse.scaled) {
+    farsolve::probe("numeric.estimated_the_condition_again");
+    const InverseNorms earlier = findings.inverse;
+    findings = estimate_with<E>(tools, batch, probe, most_magnified_rhs(tools.corrector.sharpened()));
+    findings.inverse = {std::max(findings.inverse.scaled, earlier.scaled),
+                        std::max(findings.inverse.weighted, earlier.weighted)};
+  }
+  return findings;
+}
+
+#define INSTANTIATE(E) \
+  template RoughFindings refine_with_rough_factors(const Tools<E>&, std::vector<Refinement<E>>&);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

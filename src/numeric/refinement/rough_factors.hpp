@@ -14,10 +14,11 @@ struct RoughFindings {
   std::string null_vector;  // from describe_null_vector()
 };
 
+inline constexpr Index kColumnsBesideLoads = 3;
+
 // Refines the batch. In the same passes it refines three more columns, which it appends: a probe whose
 // solution is known, and the two right-hand sides that the factors magnify most.
 template <Entry E>
-RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gate<E>& gate,
-                                        std::vector<Refinement<E>>& batch);
+RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refinement<E>>& batch);
 
 }  // namespace farsolve::numeric

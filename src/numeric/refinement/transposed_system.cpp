@@ -10,10 +10,10 @@ std::vector<Wide> quotients(std::span<const int> exponents, std::span<const int>
   return powers;
 }
 
-// diag(after)·op(S)⁻¹·diag(before)·B. In between, each column is kept near 1.
+// diag(after)·M·diag(before)·B, where `apply` is M. In between, each column is kept near 1.
 template <Entry E>
-Matrix<E> solve_rescaled(const RemoteSystem<E>& system, Op op, std::span<const Wide> before,
-                         std::span<const Wide> after, View<const E> b) {
+std::optional<Matrix<E>> rescaled(const RemoteSystem<E>& system, const auto& apply, std::span<const Wide> before,
+                                  std::span<const Wide> after, View<const E> b) {
   Matrix<E> scaled;
   std::vector<Wide> units;
   system.compute([&] {
@@ -26,16 +26,19 @@ Matrix<E> solve_rescaled(const RemoteSystem<E>& system, Op op, std::span<const W
       for (Index i = 0; i < b.rows; ++i) scaled(i, k) = E(widened(b(i, k)) * (before[i] * per_unit));
     }
   });
-  const Matrix<E> solved = system.solve(op, scaled);
-  require(solved.rows == b.rows && solved.cols == b.cols, "a solve keeps the shape");
+  const std::optional<Matrix<E>> applied = apply(scaled);
+  if (!applied) return std::nullopt;
+  require(applied->rows == b.rows && applied->cols == b.cols, "a solve or a product keeps the shape");
   system.compute([&] {
     scaled = Matrix<E>(b.rows, b.cols);
     for (Index k = 0; k < b.cols; ++k) {
-      for (Index i = 0; i < b.rows; ++i) scaled(i, k) = E(widened(solved(i, k)) * (after[i] * units[k]));
+      for (Index i = 0; i < b.rows; ++i) scaled(i, k) = E(widened((*applied)(i, k)) * (after[i] * units[k]));
     }
   });
   return scaled;
 }
+
+Op other(Op op) { return op == Op::plain ? Op::adjoint : Op::plain; }
 
 template <Entry E>
 Matrix<E> unscaled(View<const E> x, std::span<const int> exponents) {
@@ -51,16 +54,25 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
                                const Multiply<E>& multiply_adjoint) {
   RemoteSystem<E> adjoint = system;
   adjoint.scaling = scaling;
-  adjoint.fine.reset();
   adjoint.rescaled = system.scaling.col_exponents != scaling.row_exponents ||
                      system.scaling.row_exponents != scaling.col_exponents;
+  const auto& rows = system.scaling.row_exponents, &cols = system.scaling.col_exponents;
   // The factors are of S = R·A·C. For T = R'·Aᴴ·C', T⁻¹ = (R/C')·S⁻ᴴ·(C/R').
-  adjoint.solve = [system, equations = quotients(system.scaling.col_exponents, scaling.row_exponents),
-                   unknowns = quotients(system.scaling.row_exponents, scaling.col_exponents)](
-                      Op op, View<const E> b) {
-    return op == Op::plain ? solve_rescaled<E>(system, Op::adjoint, equations, unknowns, b)
-                           : solve_rescaled<E>(system, Op::plain, unknowns, equations, b);
+  adjoint.solve = [system, equations = quotients(cols, scaling.row_exponents),
+                   unknowns = quotients(rows, scaling.col_exponents)](Op op, View<const E> b) {
+    const auto solve = std::bind_front(system.solve, other(op));
+    return *(op == Op::plain ? rescaled<E>(system, solve, equations, unknowns, b)
+                             : rescaled<E>(system, solve, unknowns, equations, b));
   };
+  // So is the copy, and T = (R'/C)·Sᴴ·(C'/R).
+  if (system.fine) {
+    adjoint.fine->multiply = [system, equations = quotients(scaling.row_exponents, cols),
+                              unknowns = quotients(scaling.col_exponents, rows)](Op op, View<const E> y) {
+      const auto multiply = std::bind_front(system.fine->multiply, other(op));
+      return op == Op::plain ? rescaled<E>(system, multiply, unknowns, equations, y)
+                             : rescaled<E>(system, multiply, equations, unknowns, y);
+    };
+  }
   // R'·Aᴴ·x = T·(C'⁻¹·x)
   adjoint.multiply = [multiply_adjoint, compute = system.compute, exponents = scaling.col_exponents](
                          View<const E> x, Summation summation) {
@@ -85,6 +97,12 @@ RemoteSystem<Complex> conjugate_system(RemoteSystem<Complex> system) {
   system.solve = [conjugated, solve = system.solve](Op op, View<const Complex> b) {
     return conjugated(solve(op, conjugated(b)));
   };
+  if (system.fine) {
+    system.fine->multiply = [conjugated, multiply = system.fine->multiply](Op op, View<const Complex> y) {
+      const auto product = multiply(op, conjugated(y));
+      return product ? std::optional(conjugated(*product)) : std::nullopt;
+    };
+  }
   system.multiply = [conjugated, multiply = system.multiply](View<const Complex> x, Summation summation) {
     Products<Complex> products = multiply(conjugated(x), summation);
     products.signed_sum = conjugated(products.signed_sum);

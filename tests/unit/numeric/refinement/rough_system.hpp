@@ -1,5 +1,6 @@
 #pragma once
 
+#include "numeric/kernels/narrow_product.hpp"
 #include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {
@@ -27,6 +28,32 @@ void truncate(View<E> a, double tolerance) {
   }
   copy<E>(Matrix<E>::zeros(m, n), a);
   subtract_product<E>(a, Op::plain, u.col_range(0, rank), v.block(0, 0, rank, n));
+}
+
+// A copy of S in which each entry is off by `accuracy` of those near it in its row, zeros too.
+template <Entry E>
+FineCopy<E> perturbed_copy(const Scaling& scaling, RowBlock<E> a, double accuracy = 1e-9) {
+  constexpr Index kRun = 64;
+  const Matrix<E> s = scaled_matrix<E>(scaling, a);
+  const Matrix<E> noise = gaussian<E>(8191, 1, 5);
+  std::vector<double> sizes(a.n);
+  for (Index first = 0, drawn = 0; first < a.n; first += kRun) {
+    const Index end = std::min(a.n, first + kRun);
+    std::ranges::fill(sizes, 0);
+    for (Index j = first; j < end; ++j) {
+      for (Index i = 0; i < a.n; ++i) sizes[i] += std::norm(s(i, j)) / kRun;
+    }
+    for (Index j = first; j < end; ++j, drawn += j * j % 1009) {
+      for (Index i = 0; i < a.n; ++i) s(i, j) += accuracy * std::sqrt(sizes[i]) * noise.data[++drawn % noise.rows];
+    }
+  }
+  const auto multiply = [s](Op op, View<const E> y) {
+    const auto product = Matrix<E>::zeros(y.rows, y.cols);
+    subtract_narrow_product<E>(product, op, s, y);
+    for (E& entry : product.buffer().template as<E>()) entry = -entry;
+    return std::optional(product);
+  };
+  return {multiply, accuracy};
 }
 
 // The factors are a low-precision LU of S, cut into 8 × 8 tiles of which the off-diagonal ones are truncated.

@@ -1,0 +1,207 @@
+// Flexible block GCR on the fine copy. Each step is one solve and one product, for all columns that are open.
+#include "numeric/refinement/corrector.hpp"
+
+#include "core/probe.hpp"
+
+namespace farsolve::numeric {
+namespace {
+double env(const char* name, double usual) { const char* v = std::getenv(name); return v ? atof(v) : usual; }
+
+// The arithmetic on the directions grows as the square of this.
+const Index kMostSharing = env("SHARE", 8);
+// A step costs a small part of a pass, and the next rung many passes. GCR may stand still for a step or two
+// on each soft motion.
+constexpr Index kStepsPerDigit = 16, kMostSteps = 120;
+// Of the first residual: the rounding of the recurrence.
+constexpr double kLeastResidual = 1e-15;
+// Of the last residual. Solving for much the same one again would give nothing new.
+constexpr double kStandsStill = 0.9;
+constexpr double kSharpResidual = 1e-3;
+
+// Rough factors give no more digits, and the copy's holders need then be sent only half the bytes.
+template <Entry E>
+void round_to_low_precision(View<E> column) {
+  const double unit = power_of_two(std::clamp(-std::ilogb(max_abs<E>(column)), -1022, 1022));
+  for (double& number : as_reals(std::span(column.data, column.rows))) number = float(number * unit);
+}
+
+}  // namespace
+
+template <Entry E>
+class Corrector<E>::Cycle {
+ public:
+  Cycle(Corrector& corrector, View<const E> residuals, std::span<const Request> requests)
+      : n_(residuals.rows),
+        left_(Matrix<E>::copy_of(residuals)),
+        found_(Matrix<E>::zeros(n_, residuals.cols)),
+        corrections_(n_, residuals.cols) {
+    for (const Request& request : requests) {
+      const auto group =
+          corrector.groups_.try_emplace(request.place / corrector.group_width_, n_, corrector.capacity_).first;
+      const Index k = std::ssize(open_);
+      open_.push_back({k, &request, &group->second, {norm2<E>(column(left_, k))}});
+    }
+    each_group([&](Directions<E>& directions, Index first, Index end) {
+      directions.reduce(left_.col_range(first, end), found_.col_range(first, end), 0);
+    });
+    close_finished({});
+  }
+
+  bool is_over() const { return open_.empty(); }
+  bool has_stalled() const { return has_stalled_; }
+  // What the factors are to solve for next.
+  View<const E> loads() const { return loads_; }
+
+  // Overwrites both.
+  void take(View<E> directions, View<E> images) {
+    each_group([&](Directions<E>& known, Index first, Index end) {
+      const Index fresh = known.add(directions.col_range(first, end), images.col_range(first, end));
+      known.reduce(left_.col_range(first, end), found_.col_range(first, end), fresh);
+    });
+    for (Index k = 0; k < std::ssize(open_); ++k) open_[k].norms.push_back(norm2<E>(column(left_, k)));
+    close_finished(images);
+  }
+
+  // For want of a product, the open columns take the last solve as it is.
+  void end_with(View<const E> solved) {
+    for (Index k = 0; k < std::ssize(open_); ++k) {
+      const double factor = open_[k].stands_still ? 0 : open_[k].load_unit;
+      for (Index i = 0; i < n_; ++i) corrections_(i, open_[k].number) = found_(i, k) + factor * solved(i, k);
+    }
+    open_.clear();
+  }
+
+  const Matrix<E>& corrections() const { return corrections_; }
+
+ private:
+  struct Column {
+    Index number;
+    const Request* request;
+    Directions<E>* directions;
+    std::vector<double> norms;  // of its residual, at first and after each step
+    double load_unit = 1;
+    bool stands_still = false;
+  };
+
+  static std::span<E> column(View<E> a, Index k) { return {a.column(k), std::size_t(a.rows)}; }
+
+  void each_group(const std::function<void(Directions<E>&, Index first, Index end)>& visit) {
+    for (Index first = 0, end = 0; first < std::ssize(open_); first = end) {
+      while (end < std::ssize(open_) && open_[end].directions == open_[first].directions) ++end;
+      visit(*open_[first].directions, first, end);
+    }
+  }
+
+  bool is_finished(Index k) {
+    const std::vector<double>& norms = open_[k].norms;
+    if (!(norms.back() > kLeastResidual * norms.front())) return true;
+    if (open_[k].request->is_enough(column(left_, k), column(found_, k))) return true;
+    const Index steps = std::ssize(norms) - 1;
+    const bool stalls = steps == kMostSteps ||
+                        (steps >= kStepsPerDigit && norms.back() > norms[steps - kStepsPerDigit] / 10);
+    has_stalled_ |= stalls;
+    return stalls;
+  }
+
+  // A column that stands still goes on from its newest image, as GMRES does (Jiránek and Rozložník, Numer.
+  // Algorithms 53, 2010).
+  void close_finished(View<E> images) {
+    loads_ = Matrix<E>(n_, std::ssize(open_));
+    std::vector<Column> open;
+    for (Index k = 0; k < std::ssize(open_); ++k) {
+      if (is_finished(k)) {
+        std::ranges::copy(column(found_, k), corrections_.column(open_[k].number));
+        continue;
+      }
+      const Index place = std::ssize(open);
+      Column& kept = open.emplace_back(std::move(open_[k]));
+      if (place < k) {
+        std::ranges::copy(column(left_, k), left_.column(place));
+        std::ranges::copy(column(found_, k), found_.column(place));
+      }
+      kept.stands_still = images.cols > 0 && kept.norms.back() > kStandsStill * kept.norms.end()[-2] &&
+                          norm2<E>(column(images, k)) > 0;
+      const View<const E> load = kept.stands_still ? images.col_range(k, k + 1) : left_.col_range(place, place + 1);
+      kept.load_unit = power_of_two(std::clamp(std::ilogb(max_abs<E>(load)), -1022, 1022));
+      const double factor = 1 / kept.load_unit;
+      for (Index i = 0; i < n_; ++i) loads_(i, place) = load.data[i] * factor;
+    }
+    open_ = std::move(open);
+    loads_ = Matrix<E>(loads_.buffer(), n_, std::ssize(open_));
+  }
+
+  const Index n_;
+  const Matrix<E> left_, found_;  // r − F·δ and δ, of the open columns
+  const Matrix<E> corrections_;   // of the others, by their numbers
+  Matrix<E> loads_;
+  std::vector<Column> open_;
+  bool has_stalled_ = false;
+};
+
+template <Entry E>
+Corrector<E>::Corrector(const RemoteSystem<E>& system, Index columns)
+    : system_(system),
+      own_bytes_(system.direction_bytes / 3 * 2),
+      group_width_(ceil_div(std::max<Index>(columns, 1), ceil_div(std::max<Index>(columns, 1), kMostSharing))),
+      capacity_(std::clamp<Index>(
+          own_bytes_ / (2 * system.n() * Bytes(sizeof(E))) / ceil_div(std::max<Index>(columns, 1), group_width_),
+          group_width_, group_width_ + std::min(system.n(), group_width_ * kMostSteps))) {}
+
+template <Entry E>
+Matrix<E> Corrector<E>::correct(View<const E> residuals, std::span<const Request> requests) {
+  return iterate(Op::plain, residuals, requests);
+}
+
+template <Entry E>
+Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const Request> requests) {
+  const auto solve = [&](View<const E> loads) {
+    const Matrix<E> solved = system_.solve(op, loads);
+    require(solved.rows == loads.rows && solved.cols == loads.cols, "a solve keeps the shape");
+    return solved;
+  };
+  if (!is_fine_) return solve(residuals);
+  if (std::exchange(op_, op) != op) groups_.clear();
+  std::optional<Cycle> cycle;
+  system_.compute([&] { cycle.emplace(*this, residuals, requests); });
+  while (!cycle->is_over()) {
+    const Matrix<E> solved = solve(cycle->loads());  // u = M⁻¹·r
+    Matrix<E> directions;
+    system_.compute([&] {
+      if (max_abs<E>(solved) == kInfinity) return;
+      directions = Matrix<E>::copy_of(solved);
+      for (Index k = 0; k < directions.cols; ++k) round_to_low_precision(directions.col_range(k, k + 1));
+    });
+    const auto images = directions.cols > 0 ? system_.fine->multiply(op, directions) : std::nullopt;  // F·u
+    system_.compute([&] {
+      is_fine_ = images && images->rows == solved.rows && images->cols == solved.cols &&
+                 max_abs<E>(*images) < kInfinity;
+      is_fine_ ? cycle->take(directions, Matrix<E>::copy_of(*images)) : cycle->end_with(solved);
+    });
+  }
+  for (const auto& [number, directions] : groups_) magnification_ = worst(magnification_, directions.longest());
+  if (cycle->has_stalled()) is_fine_ = false;
+  if (!is_fine_) probe("numeric.gave_up_the_fine_copy"), groups_.clear();
+  return cycle->corrections();
+}
+
+template <Entry E>
+RemoteSystem<E> Corrector<E>::sharpened() {
+  RemoteSystem<E> system = system_;
+  system.solve = [this](Op op, View<const E> b) {
+    std::vector<Request> requests;
+    for (Index k = 0; k < b.cols; ++k) {
+      const std::span<const E> load(b.column(k), b.rows);
+      const auto is_enough = [load](std::span<const E> left, std::span<const E>) {
+        return norm2<E>(left) <= kSharpResidual * norm2<E>(load);
+      };
+      requests.push_back({k, is_enough});
+    }
+    return iterate(op, b, requests);
+  };
+  return system;
+}
+
+#define INSTANTIATE(E) template class Corrector<E>;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric

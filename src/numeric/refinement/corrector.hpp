@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "numeric/refinement/directions.hpp"
+#include "numeric/refinement/remote_system.hpp"
+
+namespace farsolve::numeric {
+
+// Turns residuals into corrections, δ ≈ S⁻¹·r. That is one solve through the factors. With a fine copy it is
+// an iteration on the copy, which they precondition. Nothing that it gives is trusted.
+template <Entry E>
+class Corrector {
+ public:
+  struct Request {
+    Index place;  // in its batch. Neighbours share their directions, and keep them for later calls.
+    // Is shown r − F·δ and δ, before every step.
+    std::function<bool(std::span<const E> left, std::span<const E> correction)> is_enough;
+  };
+
+  // No batch has many more `columns`. The system must outlive this.
+  Corrector(const RemoteSystem<E>& system, Index columns);
+
+  // Until the copy fails, or the iteration on it does.
+  bool is_fine() const { return is_fine_; }
+  // What the iteration leaves of the system's `direction_bytes`.
+  Bytes spare_bytes() const { return system_.direction_bytes - (is_fine_ ? own_bytes_ : 0); }
+  // The iteration has seen that ‖S⁻¹‖₂ is at least about this.
+  double magnification() const { return magnification_; }
+
+  // The residuals are near 1, and the requests are in the order of their places.
+  Matrix<E> correct(View<const E> residuals, std::span<const Request> requests);
+  // The system, with solves that are good to a few digits in every direction, which rough factors' are not.
+  // This must outlive it.
+  RemoteSystem<E> sharpened();
+
+ private:
+  class Cycle;
+  using Groups = std::map<Index, Directions<E>>;
+
+  Matrix<E> iterate(Op op, View<const E> residuals, std::span<const Request> requests);
+
+  const RemoteSystem<E>& system_;
+  const Bytes own_bytes_;
+  const Index group_width_, capacity_;
+  bool is_fine_ = system_.fine.has_value();
+  Op op_ = Op::plain;  // that the directions are of
+  Groups groups_;
+  double magnification_ = 0;
+};
+
+}  // namespace farsolve::numeric
