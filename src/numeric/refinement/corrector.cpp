@@ -5,10 +5,9 @@
 
 namespace farsolve::numeric {
 namespace {
-double env(const char* name, double usual) { const char* v = std::getenv(name); return v ? atof(v) : usual; }
 
 // The arithmetic on the directions grows as the square of this.
-const Index kMostSharing = env("SHARE", 8);
+constexpr Index kMostSharing = 8;
 // A step costs a small part of a pass, and the next rung many passes. GCR may stand still for a step or two
 // on each soft motion.
 constexpr Index kStepsPerDigit = 16, kMostSteps = 120;
@@ -159,7 +158,7 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
     require(solved.rows == loads.rows && solved.cols == loads.cols, "a solve keeps the shape");
     return solved;
   };
-  if (!is_fine_) return solve(residuals);
+  if (!(was_fine_ = has_hope_)) return solve(residuals);
   if (std::exchange(op_, op) != op) groups_.clear();
   std::optional<Cycle> cycle;
   system_.compute([&] { cycle.emplace(*this, residuals, requests); });
@@ -173,14 +172,14 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
     });
     const auto images = directions.cols > 0 ? system_.fine->multiply(op, directions) : std::nullopt;  // F·u
     system_.compute([&] {
-      is_fine_ = images && images->rows == solved.rows && images->cols == solved.cols &&
+      was_fine_ = images && images->rows == solved.rows && images->cols == solved.cols &&
                  max_abs<E>(*images) < kInfinity;
-      is_fine_ ? cycle->take(directions, Matrix<E>::copy_of(*images)) : cycle->end_with(solved);
+      was_fine_ ? cycle->take(directions, Matrix<E>::copy_of(*images)) : cycle->end_with(solved);
     });
   }
   for (const auto& [number, directions] : groups_) magnification_ = worst(magnification_, directions.longest());
-  if (cycle->has_stalled()) is_fine_ = false;
-  if (!is_fine_) probe("numeric.gave_up_the_fine_copy"), groups_.clear();
+  if (cycle->has_stalled()) has_hope_ = was_fine_ = false;
+  if (!was_fine_) probe("numeric.went_on_without_the_copy"), groups_.clear();
   return cycle->corrections();
 }
 

@@ -21,10 +21,10 @@ class Corrector {
   // No batch has many more `columns`. The system must outlive this.
   Corrector(const RemoteSystem<E>& system, Index columns);
 
-  // Until the copy fails, or the iteration on it does.
-  bool is_fine() const { return is_fine_; }
+  // Whether the latest corrections are the copy's. It is asked every time, until the iteration has stalled.
+  bool was_fine() const { return was_fine_; }
   // What the iteration leaves of the system's `direction_bytes`.
-  Bytes spare_bytes() const { return system_.direction_bytes - (is_fine_ ? own_bytes_ : 0); }
+  Bytes spare_bytes() const { return system_.direction_bytes - (groups_.empty() ? 0 : own_bytes_); }
   // The iteration has seen that ‖S⁻¹‖₂ is at least about this.
   double magnification() const { return magnification_; }
 
@@ -43,7 +43,7 @@ class Corrector {
   const RemoteSystem<E>& system_;
   const Bytes own_bytes_;
   const Index group_width_, capacity_;
-  bool is_fine_ = system_.fine.has_value();
+  bool has_hope_ = system_.fine.has_value(), was_fine_ = false;
   Op op_ = Op::plain;  // that the directions are of
   Groups groups_;
   double magnification_ = 0;

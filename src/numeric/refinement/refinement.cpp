@@ -14,15 +14,17 @@ constexpr Index kPatienceForZeros = 4;
 // Above this, a further step may decide whether the gate is passed, however small the backward error is.
 constexpr double kAmpleResidual = 1e-3;
 
-double env(const char* name, double usual) { const char* v = std::getenv(name); return v ? atof(v) : usual; }
 // With a fine copy, the first correction stops at this many times the copy's accuracy, so that the digits of
 // its last step are not wasted. Later ones go on until each row's residual is this part of its terms, but
 // never far beyond that accuracy.
-const double kShortOfCopy = env("SHORT", 30), kRowTarget = env("ROW", 2) * kEpsilon, kBeyondCopy = env("BEYOND", 0.1);
+constexpr double kShortOfCopy = 30, kRowTarget = 2 * kEpsilon, kBeyondCopy = 0.1;
 // The copy's error on FP32's roundings must be below FP64's.
-const double kAccuracyForNarrowing = env("NARROW", 2e-9);
-const double kFaintRow = env("FAINT", 1e-3), kNoiseInCorrection = env("NOISE", 1e-4);
-const Index kPassesForFaintRows = env("PASSES", 5);
+constexpr double kAccuracyForNarrowing = 2e-9;
+// Of ‖y‖∞. A row with smaller terms than this is faint: noise in y is much to it.
+constexpr double kFaintRow = 1e-3;
+// Of a correction's largest entry.
+constexpr double kNoiseInFineCorrection = 1e-4, kNoiseInRoughCorrection = 0.05;
+constexpr double kZerosAreRight = 1e-11;
 
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
 // the factors are far off, and the larger n is, the more steps a new factorisation is worth.
@@ -122,7 +124,7 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
     }
   });
   const Matrix<E> corrections = corrector.correct(residuals, requests);  // δy = M⁻¹·r
-  const bool fine = corrector.is_fine();
+  const bool fine = corrector.was_fine();
   std::vector<Trial<E>*> trials;
   system.compute([&] {
     const bool narrows = accuracy <= kAccuracyForNarrowing && std::ssize(active) > kFewColumns &&
@@ -139,13 +141,12 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
     const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
     for (Index k = 0; k < residuals.cols; ++k) {
       Refinement& one = *active[k];
-      one.record(measurements[k], gate);
-      if (std::getenv("TRACE")) fmt::print("   col {} step {} measure {:.1e} guarded {:.1e} norm {:.1e} vanish {} fine {}\n", active[k] - batch.data(), one.steps_.size(), measurements[k].errors.*one.goal_.measure, measurements[k].errors.guarded, measurements[k].errors.scaled_normwise, measurements[k].errors.has_vanishing_rows, fine);
+      one.record(measurements[k], tools);
       const Index patience = paced && !one.is_homogeneous() ? kMaxSteps : patience_for(system);
-      if (fine && one.has_arrived(gate)) {
+      if ((fine || one.has_faint_rows_) && one.has_arrived(gate)) {
         one.settle_on_best();
       } else if (!one.finished(patience) || (!system.low_precision() && one.go_on_without_zeros(gate))) {
-        if (fine) one.note_terms(measurements[k]);
+        if (system.rough) one.note_terms(measurements[k]);
         // Earlier steps help only where the copy does not, and would bring back the noise that they had.
         const bool mixes = !fine || !(measurements[k].errors.scaled_normwise <= kLoadGoal.tolerable) ||
                            !one.is_rhs();
@@ -155,6 +156,14 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
       }
     }
   });
+}
+
+// If most of x is zero, the rounding of the large rows spills into the small ones. The gate decides then.
+template <Entry E>
+bool Refinement<E>::is_acceptable(const Errors& errors, const Gate<E>& gate) const {
+  return errors.*goal_.measure <= goal_.tolerable ||
+         (is_rhs() && errors.has_vanishing_rows && errors.scaled_normwise <= goal_.target &&
+          gate.backward_stable(errors));
 }
 
 // When the iteration on the fine copy may stop. It works in the residual's unit.
@@ -202,12 +211,15 @@ void Refinement<E>::note_terms(const Measurement<E>& measurement) {
   has_faint_rows_ = least < kFaintRow * measurement.errors.size;
 }
 
-// A further pass could only trade one rounding noise for another.
+// A further pass could only trade one rounding noise for another. Faint rows get their digits after the
+// others have all theirs, and may need a step to begin.
 template <Entry E>
 bool Refinement<E>::has_arrived(const Gate<E>& gate) const {
   const Errors& errors = best().errors;
   if (!is_rhs() || !acceptable(gate) || !(errors.relative_residual <= kAmpleResidual)) return false;
-  return tolerable() || errors.unguarded <= gate.bound() || std::ssize(steps_) >= kPassesForFaintRows;
+  const Index span = errors.unguarded <= gate.bound() ? 1 : 2;
+  const auto first = std::ranges::find_if(steps_, [&](auto& step) { return is_acceptable(step.errors, gate); });
+  return tolerable() || (steps_.end() - first > span && !gaining(goal_.measure, span));
 }
 
 // Until a pass has seen it, y has hardly more digits than FP32 holds. If it `narrows` to those, the pass
@@ -220,7 +232,7 @@ void Refinement<E>::correct_finely(const E* correction, bool narrows) {
   if (narrows && is_first && largest<E>(correction_) < std::numeric_limits<float>::max()) {
     for (double& number : as_reals(std::span(correction_))) number = float(number);
   }
-  if (has_faint_rows_) drop_cancelled_entries();
+  if (has_faint_rows_) drop_cancelled_entries(kNoiseInFineCorrection);
   add_multiple(trial_.y, 1, correction_);
 }
 
@@ -228,8 +240,11 @@ void Refinement<E>::correct_finely(const E* correction, bool narrows) {
 // but for its own noise. So an entry that is nearly cancelled becomes zero, and stays so unless a correction
 // is sure of it.
 template <Entry E>
-void Refinement<E>::drop_cancelled_entries() {
-  const double noise = kNoiseInCorrection * largest<E>(correction_);
+void Refinement<E>::drop_cancelled_entries(double share) {
+  // While every row has most of its digits and gains more, the zeros are right, whatever rounding suggests.
+  const bool are_right = steps_.back().errors.unguarded <= kZerosAreRight && gaining(goal_.measure, 1);
+  const double noise =
+      std::max(share * largest<E>(correction_), are_right ? kZerosAreRight * largest<E>(trial_.y) : 0);
   for (std::size_t j = 0; j < correction_.size(); ++j) {
     const double left = modulus(trial_.y[j] + correction_[j]), before = modulus(trial_.y[j]);
     if (left < noise && (before == 0 || left < before / 4)) correction_[j] = -trial_.y[j];
@@ -248,7 +263,11 @@ template <Entry E>
 void Refinement<E>::correct(const E* correction) {
   correction_.assign(correction, correction + residual_.size());
   for (E& entry : correction_) entry *= residual_unit_;
-  if (needs_zeros_ && !gave_up_zeros_ && !noise_.empty()) round_to_zeros();
+  if (needs_zeros_ && !gave_up_zeros_ && !noise_.empty()) {
+    round_to_zeros();
+  } else if (has_faint_rows_) {
+    drop_cancelled_entries(kNoiseInRoughCorrection);
+  }
   add_multiple(trial_.y, 1, correction_);
 }
 
@@ -291,7 +310,8 @@ bool Refinement<E>::go_on_without_directions() {
 }
 
 template <Entry E>
-void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gate) {
+void Refinement<E>::record(const Measurement<E>& measurement, const Tools<E>& tools) {
+  const Gate<E>& gate = tools.gate;
   // Among iterates that need the gate's guard, the guarded error decides. Among those that do not
   // vanish although c does, the nearest to a null vector is best.
   const auto rank = [&](const Errors& errors) {
@@ -299,8 +319,12 @@ void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gat
     if (is_homogeneous() && errors.size > goal_.tolerable) return std::pair(kInfinity, errors.stiffness);
     return std::pair(errors.*goal_.measure, 0.0);
   };
+  // Low-precision factors are given up unless it is acceptable.
+  const auto order = [&](const Errors& errors) {
+    return std::pair(tools.system.low_precision() && !is_acceptable(errors, gate), rank(errors));
+  };
   steps_.push_back({measurement.errors, norm1(correction_), norm1(trial_.y)});
-  if (steps_.size() == 1 || rank(measurement.errors) < rank(best().errors)) {
+  if (steps_.size() == 1 || order(measurement.errors) < order(best().errors)) {
     best_ = steps_.size() - 1;
     best_y_ = trial_.y;
   }
@@ -354,7 +378,7 @@ template <Entry E>
 void Refinement<E>::set_noise_aside(const std::vector<float>& row_errors) {
   // Among many rows, the noise of some is over the target at every step. If that stalls, they are left too.
   const bool stalls =
-      plain_from_ > 0 || (steps_.back().errors.has_vanishing_rows && !gaining(goal_.measure, 1));
+      plain_from_ > 0 || has_faint_rows_ || (steps_.back().errors.has_vanishing_rows && !gaining(goal_.measure, 1));
   const double noise_level = stalls ? goal_.tolerable : goal_.target;
   const auto worst_row = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });
   if (!(row_errors[worst_row - residual_.begin()] <= noise_level)) return;

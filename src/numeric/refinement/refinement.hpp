@@ -58,13 +58,7 @@ class Refinement {
   const RefinementStep& best() const { return steps_.at(best_); }
   const std::vector<RefinementStep>& steps() const { return steps_; }
   bool tolerable() const { return !steps_.empty() && best().errors.*goal_.measure <= goal_.tolerable; }
-  // If most of x is zero, the rounding of the large rows spills into the small ones. The gate decides then.
-  bool acceptable(const Gate<E>& gate) const {
-    if (tolerable() || !is_rhs() || steps_.empty()) return tolerable();
-    const Errors& errors = best().errors;
-    return errors.has_vanishing_rows && errors.scaled_normwise <= goal_.target &&
-           gate.backward_stable(errors);
-  }
+  bool acceptable(const Gate<E>& gate) const { return !steps_.empty() && is_acceptable(best().errors, gate); }
 
   // Takes all of them as far as they will go, with one solve and one product a step between them.
   // Low-precision factors are of no use if one falls short, so then all stop. While one with c = 0 goes
@@ -83,17 +77,18 @@ class Refinement {
 
   bool is_rhs() const { return goal_.measure == &Errors::unguarded; }
   bool is_homogeneous() const { return goal_.measure == &Errors::size; }
+  bool is_acceptable(const Errors& errors, const Gate<E>& gate) const;
   void write_residual(E* out);
   auto demand(double accuracy) const -> decltype(Corrector<E>::Request::is_enough);
   void correct(const E* correction);
   void correct_finely(const E* correction, bool narrows);
   void round_to_zeros();
-  void drop_cancelled_entries();
+  void drop_cancelled_entries(double share);
   void note_terms(const Measurement<E>& measurement);
   bool has_arrived(const Gate<E>& gate) const;
   bool go_on_without_zeros(const Gate<E>& gate);
   bool go_on_without_directions();
-  void record(const Measurement<E>& measurement, const Gate<E>& gate);
+  void record(const Measurement<E>& measurement, const Tools<E>& tools);
   void accelerate(Measurement<E> measurement, Index depth);
   bool about_to_arrive() const;
   void set_noise_aside(const std::vector<float>& row_errors);

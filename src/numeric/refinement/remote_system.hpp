@@ -25,7 +25,7 @@ using Multiply = std::function<Products<E>(View<const E> x, Summation)>;
 template <Entry E>
 struct FineCopy {
   // op(F)·Y, summed in FP64, for a Y with entries near 1 or below. Any call may give nothing, and then the
-  // stored input serves from there on.
+  // stored input serves for a step.
   std::function<std::optional<Matrix<E>>(Op, View<const E> y)> multiply;
   double accuracy;  // about ‖F·y − S·y‖ / ‖|S||y|‖
 };

@@ -52,6 +52,14 @@ void ReplyCache::assist(numeric::RemoteSystem<E>& system) {
     return Matrix<E>(x[0], b.rows, b.cols);
   };
   system.multiply = assisted<E>("multiply", system.multiply);
+  if (!system.fine) return;
+  system.fine->multiply = [this, multiply = system.fine->multiply](numeric::Op op, View<const E> y) {
+    const Reply product = recall<E>(op == numeric::Op::plain ? "fine" : "fine adjoint", y, [&] {
+      const auto fresh = multiply(op, y);
+      return fresh ? Reply{fresh->buffer()} : Reply();
+    });
+    return product.empty() ? std::nullopt : std::optional(Matrix<E>(product[0], y.rows, y.cols));
+  };
 }
 
 template <numeric::Entry E>

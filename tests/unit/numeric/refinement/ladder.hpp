@@ -6,7 +6,7 @@
 #include "numeric/refinement/adjoint_products.hpp"
 #include "numeric/refinement/transposed_system.hpp"
 #include "numeric/stated_scaling.hpp"
-#include "tests/unit/numeric/problem.hpp"
+#include "tests/unit/numeric/refinement/rough_system.hpp"
 
 // What a job does with a system, in one process.
 namespace farsolve::numeric {
@@ -16,6 +16,7 @@ struct JobOptions {
   bool low_rank = false;   // before the dense rungs
   std::vector<double> scales = {};
   EntryErrors entry_errors = {};
+  bool fine_copy = false;  // beside the low-rank factors
 };
 
 template <Entry E>
@@ -57,7 +58,9 @@ class Ladder {
     const auto a = low_rank::LocalMatrix<E>::of(a_);
     const Index tile = std::min(a_.n, std::max<Index>(8, a_.n / 8));
     const low_rank::ReferenceLu<E> lu(a, special_ ? analyse(a, tile, *special_) : analyse(a, tile), {});
-    return judge(lu.as_system());
+    RemoteSystem<E> system = lu.as_system();
+    if (options_.fine_copy) system.fine = perturbed_copy(system.scaling, a_);
+    return judge(system);
   }
 
   template <Scalar T>

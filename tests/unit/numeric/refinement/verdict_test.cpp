@@ -98,19 +98,19 @@ class Campaign {
         counts["systems that LAPACK trusts"] += trusted;
     std::optional<ExactSolution<E>> exact;
     std::vector<bool> solved;
-    for (const bool low_rank : {false, true}) {
-      options.low_rank = low_rank;
+    for (const std::string_view way : {"", ", low-rank", ", low-rank with a fine copy"}) {
+      options.low_rank = !way.empty(), options.fine_copy = way.ends_with("copy");
       const std::string name =
           fmt::format("{}{}{}{}{}{}", drawn.name, kRealsIn<E> == 2 ? ", complex" : "",
                       options.transpose ? ", transposed" : "", options.scales.empty() ? "" : ", scales",
-                      single ? ", single" : "", low_rank ? ", low-rank" : "");
+                      single ? ", single" : "", way);
       const Answer<E> answer = climb_ladder(single.value_or(problem), options);
       solved.push_back(answer.verdict == Verdict::solved);
       if (solved.back() && !exact) exact.emplace(problem);
       solved.back() ? check_answer(name, answer, exact->error_of(answer.x, options.scales))
                     : check_refusal(name, answer, trusted);
     }
-    counts["systems that only one method solves"] += solved[0] != solved[1];
+    counts["systems that not every way solves"] += solved[0] != solved[1] || solved[0] != solved[2];
   }
 
   void check_answer(const std::string& name, const Findings& answer, double error) {
@@ -146,13 +146,15 @@ TEST(Verdict, ReturnsNoWrongXAndSolvesWhatLapackTrusts) {
   Campaign campaign;
   for (std::uint64_t seed = first; seed <= last; ++seed) campaign.check(seed);
   campaign.report();
-  EXPECT_GT(campaign.counts["jobs solved"], campaign.counts["systems"]);
+  EXPECT_GT(2 * campaign.counts["jobs solved"], 3 * campaign.counts["systems"]);
 }
 
 std::vector<JobOptions> every_way(EntryErrors entry_errors = {}) {
   std::vector<JobOptions> ways;
   for (const int way : {0, 1, 2, 3})
     ways.push_back({.transpose = way >= 2, .low_rank = way % 2 == 1, .entry_errors = entry_errors});
+  for (const bool transpose : {false, true})
+    ways.push_back({.transpose = transpose, .low_rank = true, .entry_errors = entry_errors, .fine_copy = true});
   return ways;
 }
 
@@ -167,10 +169,10 @@ TEST(Verdict, OnUnitLoadsAndPatchTestsInSiUnitsIsSolvedByTheFirstFactorsWithNoWa
     problem.aim_at(x);
     for (Index k = 0; k < kLoads; ++k) problem.b(k * n / kLoads + k % 3, kLoads + k) = 1;
     const ExactSolution<double> exact(problem, 2 * kLoads);
-    for (const bool low_rank : {false, true}) {
-      const Answer<double> answer = Ladder(problem, {.low_rank = low_rank}).first_rung();
+    for (const int way : {0, 1, 2}) {
+      const Answer<double> answer = Ladder(problem, {.low_rank = way > 0, .fine_copy = way > 1}).first_rung();
       EXPECT_EQ(answer.verdict, Verdict::solved)
-          << family << ", low rank: " << low_rank << ", " << answer.reason;
+          << family << ", way " << way << ", " << answer.reason;
       if (answer.verdict != Verdict::solved) continue;
       EXPECT_EQ(answer.warning, "");
       EXPECT_LE(answer.forward_error_estimate, 1e-6);
@@ -264,7 +266,9 @@ TEST(Verdict, OnAWellConditionedSystemTakesNoMorePassesInSinglePrecision) {
     const Answer<double> answer = climb_ladder(dam, options);
     EXPECT_EQ(answer.warning, "");
     EXPECT_GE(answer.forward_error_estimate, kSingle);
-    EXPECT_EQ(answer.passes, climb_ladder(dam, {options.transpose, options.low_rank}).passes);
+    JobOptions in_double = options;
+    in_double.entry_errors = {};
+    EXPECT_EQ(answer.passes, climb_ladder(dam, in_double).passes);
   }
 }
 

@@ -1,0 +1,174 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/numeric/refinement/ladder.hpp"
+#include "tests/unit/numeric/refinement/supports.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+using examples::Nature;
+
+template <Entry E>
+RemoteSystem<E> with_copy(const ProblemOf<E>& problem, double tolerance = 1e-3, double accuracy = 1e-9) {
+  RemoteSystem<E> system = roughly_factored(problem, tolerance);
+  system.fine = perturbed_copy(system.scaling, problem.rows(), accuracy);
+  return system;
+}
+
+template <Entry E>
+void expect_right(const ProblemOf<E>& problem, const Answer<E>& answer, Index most_passes) {
+  ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+  EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
+  EXPECT_LE(answer.passes, most_passes);
+}
+
+template <Entry E>
+void expect_as_good_as_dense(const ProblemOf<E>& problem, Index most_passes) {
+  const Answer<E> dense = find_answer(problem.factored(64), problem.b);
+  for (const bool transpose : {false, true}) {
+    const Answer<E> answer =
+        Ladder(problem, {.transpose = transpose, .low_rank = true, .fine_copy = true}).first_rung();
+    expect_right(problem, answer, most_passes);
+    EXPECT_NEAR(std::log2(answer.condition_estimate / dense.condition_estimate), 0, 1);
+  }
+}
+
+TEST(FineCopy, LeavesTwoPassesToAWellConditionedSystemWithItsProbeAndCondition) {
+  expect_as_good_as_dense(Problem("dam", 600), 2);
+  expect_as_good_as_dense(Problem("bridge", 600), 2);
+  expect_as_good_as_dense(ComplexProblem("helmholtz", 500), 2);
+  expect_as_good_as_dense(Problem("thin-walled", 600), 3);
+}
+
+TEST(FineCopy, LetsTheFirstPassOfManyLoadsCarrySinglePrecision) {
+  Problem problem("dam", 600);
+  RemoteSystem<double> system = with_copy(problem);
+  const Answer<double> first = find_answer(system, problem.b);
+  system.certificate = {first.condition_estimate, first.log2_inverse_norm};
+  problem.aim_at(problem.natural_x(20, 1));
+  std::vector<bool> narrow;
+  system.multiply = [&, multiply = system.multiply](View<const double> x, Summation summation) {
+    narrow.push_back(std::all_of(x.data, x.data + x.rows * x.cols, [](double v) { return v == float(v); }));
+    return multiply(x, summation);
+  };
+  expect_right(problem, find_answer(system, problem.b), 2);
+  EXPECT_EQ(narrow, std::vector({true, false}));
+}
+
+TEST(FineCopy, FindsExactZerosInTwoPasses) {
+  Problem held("dam", 600);
+  for (Index i = 0; i < held.n; i += 7) {
+    std::fill_n(&held.a(i, 0), held.n, 0);
+    held.a(i, i) = 1, held.b(i, 0) = 0;
+  }
+  expect_right(held, find_answer(with_copy(held), held.b), 2);
+
+  ComplexProblem patch("helmholtz", 500);
+  const auto x = Matrix<Complex>::zeros(patch.n, 5);
+  for (Index k = 0; k < x.cols; ++k) x(90 * k, k) = 0.3;
+  patch.aim_at(x);
+  expect_right(patch, find_answer(with_copy(patch), patch.b), 2);
+}
+
+TEST(FineCopy, GivesTheRowsOfPenaltiesAllTheirDigits) {
+  const Problem problem("penalty-supports", 600);
+  expect_right(problem, find_answer(with_copy(problem), problem.b), 5);
+}
+
+TEST(FineCopy, MakesFactorsServeThatAreTooRoughWithoutIt) {
+  const Problem problem("thin-walled", 900);
+  RemoteSystem<double> system = with_copy(problem, 3e-2);
+  expect_right(problem, find_answer(system, problem.b), 4);
+  system.direction_bytes = 24 * 4 * problem.n * sizeof(double);  // the least that a job grants
+  expect_right(problem, find_answer(system, problem.b), 4);
+  system.fine.reset();
+  EXPECT_EQ(find_answer(system, problem.b).verdict, Verdict::too_rough);
+}
+
+TEST(FineCopy, ThatIsWrongOrGoesAwayCostsOnlyPasses) {
+  const Problem problem("dam", 300);
+  const RemoteSystem<double> healthy = with_copy(problem);
+  const Answer<double> expected = find_answer(healthy, problem.b);
+  using Product = std::optional<Matrix<double>>;
+  const auto times = [](double factor) {
+    return [=](Product& product) {
+      for (double& entry : product->buffer().as<double>()) entry *= factor;
+    };
+  };
+  const std::vector<std::function<void(Product&)>> damages = {
+      times(0), times(-1), times(1e-200), times(1e200), times(NAN), times(1.001),
+      [](Product& product) { product.reset(); },
+      [](Product& product) { product = gaussian(product->rows, product->cols, 1); },
+      [](Product& product) { product = Matrix<double>::zeros(1, 1); },
+      [](Product& product) { (*product)(7, 0) = 0; }};
+  for (std::size_t kind = 0; kind < damages.size(); ++kind) {
+    for (const auto& [first, last] : {std::pair(1, 1000), {1, 1}, {2, 2}, {4, 1000}, {5, 5}}) {
+      SCOPED_TRACE(fmt::format("damage {}, in calls {} to {}", kind, first, last));
+      RemoteSystem<double> system = healthy;
+      system.fine->multiply = [&, calls = 0, first = first, last = last](Op op, View<const double> y) mutable {
+        Product product = healthy.fine->multiply(op, y);
+        if (++calls >= first && calls <= last) damages[kind](product);
+        return product;
+      };
+      const Answer<double> answer = find_answer(system, problem.b);
+      expect_right(problem, answer, 50);
+      EXPECT_NEAR(std::log2(answer.condition_estimate / expected.condition_estimate), 0, 1);
+    }
+  }
+}
+
+// The copy and the factors are those of a regular matrix.
+TEST(FineCopy, OfAHeldBodyDoesNotHoldAFloatingOne) {
+  for (const double deviation : {1e-9, 1e-6, 1e-3}) {
+    Problem body("unsupported-balanced", 300);
+    body.aim_at(gaussian(body.n, 1, 1));
+    const Problem held = with_noise(Problem("unsupported-balanced", 300), deviation);
+    RemoteSystem<double> system = roughly_factored(held);
+    system.fine = perturbed_copy(system.scaling, held.rows());
+    system.multiply = local_system<double>(body.rows(), system.scaling, 0, {}).multiply;
+    EXPECT_THAT(find_answer(system, body.b).verdict, testing::AnyOf(Verdict::singular, Verdict::ill_conditioned));
+  }
+}
+
+TEST(FineCopy, FindsTheConditionOfASoftMotionThatTheFactorsKnowNothingOf) {
+  for (const double softness : {1e-4, 1e-7}) {
+    for (std::uint64_t seed = 2; seed < 8; ++seed) {
+      const Problem problem("dominant", 200, seed);
+      RemoteSystem<double> system = roughly_factored(problem);
+      for (Index j = 0; j < problem.n; ++j) problem.a(3, j) = problem.a(4, j) + softness * problem.a(3, j);
+      const RemoteSystem<double> dense = problem.factored();
+      system.scaling = dense.scaling, system.multiply = dense.multiply, system.seed = seed;
+      system.fine = perturbed_copy(system.scaling, problem.rows());
+      const Answer<double> answer = find_answer(system, problem.b);
+      ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+      const Answer<double> expected = find_answer(dense, problem.b);
+      EXPECT_NEAR(std::log2(answer.condition_estimate / expected.condition_estimate), 0, 1);
+      EXPECT_GE(answer.forward_error_estimate, expected.forward_error_estimate / 10);
+    }
+  }
+}
+
+template <Entry E>
+void expect_no_false_verdict(const examples::Family& family) {
+  for (const Index n : {1, 2, 7, 40, 150}) {
+    if (!examples::make_example(family.name, n, 1)) continue;
+    SCOPED_TRACE(fmt::format("{}, n = {}", family.name, n));
+    const ProblemOf<E> problem(family.name, n);
+    const Answer<E> answer = find_answer(with_copy(problem), problem.b);
+    if (answer.verdict == Verdict::singular) {
+      EXPECT_NE(family.nature, Nature::regular) << answer.reason;
+    }
+    if (answer.verdict != Verdict::solved) continue;
+    EXPECT_NE(family.nature, Nature::singular);
+    EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
+  }
+}
+
+TEST(FineCopy, NeitherSolvesASingularFamilyNorCallsARegularOneSingular) {
+  for (const examples::Family& family : examples::catalogue()) expect_no_false_verdict<double>(family);
+  for (const examples::Family& family : examples::catalogue(pb::COMPLEX128))
+    expect_no_false_verdict<Complex>(family);
+}
+
+}  // namespace
+}  // namespace farsolve::numeric
