@@ -210,8 +210,7 @@ class Search {
   }
 
   void judge_weakest_motion(Refinement<E>& weakest) {
-    if (!may_be_singular_within_errors<E>(tools_, inverse_,
-                                          {&weakest.trial(), weakest.best().errors, 0}))
+    if (!may_be_singular_within_errors<E>(tools_, inverse_, {&weakest.trial(), weakest.best().errors, 0}))
       return;
     refuse(Verdict::undetermined, with_advice(fmt::format("x is not determined: relative errors of {:.0e} in "
                                                           "the entries may be all that holds the model.",

@@ -36,7 +36,8 @@ class Corrector<E>::Cycle {
         corrections_(n_, residuals.cols) {
     for (const Request& request : requests) {
       const auto group =
-          corrector.groups_.try_emplace(request.place / corrector.group_width_, n_, corrector.capacity_).first;
+          corrector.groups_.try_emplace(request.place / corrector.group_width_, n_, corrector.capacity_)
+              .first;
       const Index k = std::ssize(open_);
       open_.push_back({k, &request, &group->second, {norm2<E>(column(left_, k))}});
     }
@@ -96,8 +97,8 @@ class Corrector<E>::Cycle {
     if (!(norms.back() > kLeastResidual * norms.front())) return true;
     if (open_[k].request->is_enough(column(left_, k), column(found_, k))) return true;
     const Index steps = std::ssize(norms) - 1;
-    const bool stalls = steps == kMostSteps ||
-                        (steps >= kStepsPerDigit && norms.back() > norms[steps - kStepsPerDigit] / 10);
+    const bool stalls =
+        steps == kMostSteps || (steps >= kStepsPerDigit && norms.back() > norms[steps - kStepsPerDigit] / 10);
     has_stalled_ |= stalls;
     return stalls;
   }
@@ -120,7 +121,8 @@ class Corrector<E>::Cycle {
       }
       kept.stands_still = images.cols > 0 && kept.norms.back() > kStandsStill * kept.norms.end()[-2] &&
                           norm2<E>(column(images, k)) > 0;
-      const View<const E> load = kept.stands_still ? images.col_range(k, k + 1) : left_.col_range(place, place + 1);
+      const View<const E> load =
+          kept.stands_still ? images.col_range(k, k + 1) : left_.col_range(place, place + 1);
       kept.load_unit = power_of_two(std::clamp(std::ilogb(max_abs<E>(load)), -1022, 1022));
       const double factor = 1 / kept.load_unit;
       for (Index i = 0; i < n_; ++i) loads_(i, place) = load.data[i] * factor;
@@ -140,11 +142,13 @@ class Corrector<E>::Cycle {
 template <Entry E>
 Corrector<E>::Corrector(const RemoteSystem<E>& system, Index columns)
     : system_(system),
-      own_bytes_(system.direction_bytes / 3 * 2),
-      group_width_(ceil_div(std::max<Index>(columns, 1), ceil_div(std::max<Index>(columns, 1), kMostSharing))),
-      capacity_(std::clamp<Index>(
-          own_bytes_ / (2 * system.n() * Bytes(sizeof(E))) / ceil_div(std::max<Index>(columns, 1), group_width_),
-          group_width_, group_width_ + std::min(system.n(), group_width_ * kMostSteps))) {}
+      own_bytes_(system.direction_bytes / 4 * 3),
+      group_width_(
+          ceil_div(std::max<Index>(columns, 1), ceil_div(std::max<Index>(columns, 1), kMostSharing))),
+      capacity_(std::clamp<Index>(own_bytes_ / (2 * system.n() * Bytes(sizeof(E))) /
+                                      ceil_div(std::max<Index>(columns, 1), group_width_),
+                                  group_width_,
+                                  group_width_ + std::min(system.n(), group_width_ * kMostSteps))) {}
 
 template <Entry E>
 Matrix<E> Corrector<E>::correct(View<const E> residuals, std::span<const Request> requests) {
@@ -173,11 +177,12 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
     const auto images = directions.cols > 0 ? system_.fine->multiply(op, directions) : std::nullopt;  // F·u
     system_.compute([&] {
       was_fine_ = images && images->rows == solved.rows && images->cols == solved.cols &&
-                 max_abs<E>(*images) < kInfinity;
+                  max_abs<E>(*images) < kInfinity;
       was_fine_ ? cycle->take(directions, Matrix<E>::copy_of(*images)) : cycle->end_with(solved);
     });
   }
-  for (const auto& [number, directions] : groups_) magnification_ = worst(magnification_, directions.longest());
+  for (const auto& [number, directions] : groups_)
+    magnification_ = worst(magnification_, directions.longest());
   if (cycle->has_stalled()) has_hope_ = was_fine_ = false;
   if (!was_fine_) probe("numeric.went_on_without_the_copy"), groups_.clear();
   return cycle->corrections();

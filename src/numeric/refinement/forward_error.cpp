@@ -49,8 +49,7 @@ Norms norms_of(const Scaling& scaling, const Vector<E>& y, Wide unit) {
 template <Entry E>
 class Inquiry {
  public:
-  Inquiry(const Tools<E>& tools, const InverseNorms& inverse,
-          std::span<Candidate<E>> candidates)
+  Inquiry(const Tools<E>& tools, const InverseNorms& inverse, std::span<Candidate<E>> candidates)
       : tools_(tools), inverse_(inverse), candidates_(candidates), found_(candidates.size()) {}
 
   std::vector<ForwardError> run() {
@@ -354,8 +353,7 @@ double warning_level(const EntryErrors& entry_errors) {
 }
 
 template <Entry E>
-std::vector<ForwardError> find_forward_errors(const Tools<E>& tools,
-                                              const InverseNorms& inverse,
+std::vector<ForwardError> find_forward_errors(const Tools<E>& tools, const InverseNorms& inverse,
                                               std::span<Candidate<E>> candidates) {
   for (Index round = 0; round < kMostInquiries; ++round) {
     Inquiry<E> inquiry(tools, inverse, candidates);
@@ -366,16 +364,14 @@ std::vector<ForwardError> find_forward_errors(const Tools<E>& tools,
 }
 
 template <Entry E>
-bool may_be_singular_within_errors(const Tools<E>& tools,
-                                   const InverseNorms& inverse, Candidate<E> weakest) {
+bool may_be_singular_within_errors(const Tools<E>& tools, const InverseNorms& inverse, Candidate<E> weakest) {
   return Inquiry<E>(tools, inverse, {&weakest, 1}).scaled_change_by_entries() >= 1;
 }
 
-#define INSTANTIATE(E)                                                                                     \
-  template bool may_be_singular_within_errors(const Tools<E>&, const InverseNorms&, \
-                                              Candidate<E>);                                               \
-  template std::vector<ForwardError> find_forward_errors(const Tools<E>&,           \
-                                                         const InverseNorms&, std::span<Candidate<E>>);
+#define INSTANTIATE(E)                                                                             \
+  template bool may_be_singular_within_errors(const Tools<E>&, const InverseNorms&, Candidate<E>); \
+  template std::vector<ForwardError> find_forward_errors(const Tools<E>&, const InverseNorms&,     \
+                                                         std::span<Candidate<E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

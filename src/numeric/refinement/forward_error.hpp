@@ -31,14 +31,12 @@ struct ForwardError {
 // Takes no solve and no pass for a candidate that passes the gate, if the norms of the inverse put it under
 // the warning level. Any other is measured, and may get a better y. Its errors are always those of its y.
 template <Entry E>
-std::vector<ForwardError> find_forward_errors(const Tools<E>& tools,
-                                              const InverseNorms& inverse,
+std::vector<ForwardError> find_forward_errors(const Tools<E>& tools, const InverseNorms& inverse,
                                               std::span<Candidate<E>> candidates);
 
 // Those figures are of first order. They mean nothing if the entries' errors can make the matrix singular,
 // and so change even the `weakest` motion, a solution that it dominates, by its own size.
 template <Entry E>
-bool may_be_singular_within_errors(const Tools<E>& tools,
-                                   const InverseNorms& inverse, Candidate<E> weakest);
+bool may_be_singular_within_errors(const Tools<E>& tools, const InverseNorms& inverse, Candidate<E> weakest);
 
 }  // namespace farsolve::numeric

@@ -100,7 +100,9 @@ void Refinement<E>::refine(const Tools<E>& tools, std::span<Refinement> batch, I
 template <Entry E>
 auto Refinement<E>::still_active(const Tools<E>& tools, std::span<Refinement> batch)
     -> std::vector<Refinement*> {
-  const auto fell_short = [&](const Refinement& each) { return each.stopped_ && !each.acceptable(tools.gate); };
+  const auto fell_short = [&](const Refinement& each) {
+    return each.stopped_ && !each.acceptable(tools.gate);
+  };
   const bool doomed = tools.system.low_precision() && std::ranges::any_of(batch, fell_short);
   std::vector<Refinement*> active;
   for (Refinement& each : batch) {
@@ -137,7 +139,8 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
   });
   std::vector<Measurement<E>> measurements = gate.measure(trials);  // r = c − S·y
   system.compute([&] {
-    const Index depth = system.low_precision() ? corrector.spare_bytes() / (2 * residuals.buffer().size()) : 0;
+    const Index depth =
+        system.low_precision() ? corrector.spare_bytes() / (2 * residuals.buffer().size()) : 0;
     const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
     for (Index k = 0; k < residuals.cols; ++k) {
       Refinement& one = *active[k];
@@ -148,8 +151,8 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
       } else if (!one.finished(patience) || (!system.low_precision() && one.go_on_without_zeros(gate))) {
         if (system.rough) one.note_terms(measurements[k]);
         // Earlier steps help only where the copy does not, and would bring back the noise that they had.
-        const bool mixes = !fine || !(measurements[k].errors.scaled_normwise <= kLoadGoal.tolerable) ||
-                           !one.is_rhs();
+        const bool mixes =
+            !fine || !(measurements[k].errors.scaled_normwise <= kLoadGoal.tolerable) || !one.is_rhs();
         one.accelerate(std::move(measurements[k]), mixes ? depth : 0);
       } else if (depth == 0 || !one.go_on_without_directions()) {
         one.settle_on_best();
@@ -175,7 +178,8 @@ auto Refinement<E>::demand(double accuracy) const -> decltype(Corrector<E>::Requ
     // The error is in plain sight. Once it stops falling, it is one that the copy cannot see.
     return [=, this, before = kInfinity](Column left, Column correction) mutable {
       double size = 0;
-      for (std::size_t j = 0; j < left.size(); ++j) size = worst(size, modulus(trial_.y[j] + unit * correction[j]));
+      for (std::size_t j = 0; j < left.size(); ++j)
+        size = worst(size, modulus(trial_.y[j] + unit * correction[j]));
       const bool gains = size < std::exchange(before, size) / 2;
       return size <= goal_.target || (!gains && largest(left) <= accuracy);
     };
@@ -217,8 +221,9 @@ template <Entry E>
 bool Refinement<E>::has_arrived(const Gate<E>& gate) const {
   const Errors& errors = best().errors;
   if (!is_rhs() || !acceptable(gate) || !(errors.relative_residual <= kAmpleResidual)) return false;
-  const Index span = errors.unguarded <= gate.bound() ? 1 : 2;
-  const auto first = std::ranges::find_if(steps_, [&](auto& step) { return is_acceptable(step.errors, gate); });
+  const Index span = errors.unguarded <= gate.bound() ? 1 : kPatienceForZeros;
+  const auto first =
+      std::ranges::find_if(steps_, [&](auto& step) { return is_acceptable(step.errors, gate); });
   return tolerable() || (steps_.end() - first > span && !gaining(goal_.measure, span));
 }
 
@@ -232,22 +237,23 @@ void Refinement<E>::correct_finely(const E* correction, bool narrows) {
   if (narrows && is_first && largest<E>(correction_) < std::numeric_limits<float>::max()) {
     for (double& number : as_reals(std::span(correction_))) number = float(number);
   }
-  if (has_faint_rows_) drop_cancelled_entries(kNoiseInFineCorrection);
+  if (has_faint_rows_)
+    drop_cancelled_entries(kNoiseInFineCorrection, steps_.back().errors.unguarded < kFaintRow);
   add_multiple(trial_.y, 1, correction_);
 }
 
 // Where x is zero, one correction leaves noise, which is all that a faint row then sees. The next cancels it,
-// but for its own noise. So an entry that is nearly cancelled becomes zero, and stays so unless a correction
-// is sure of it.
+// but for its own noise. So an entry that is nearly cancelled becomes zero. If it `keeps_zeros`, only a
+// correction that is well above that noise restores one.
 template <Entry E>
-void Refinement<E>::drop_cancelled_entries(double share) {
+void Refinement<E>::drop_cancelled_entries(double share, bool keeps_zeros) {
   // While every row has most of its digits and gains more, the zeros are right, whatever rounding suggests.
   const bool are_right = steps_.back().errors.unguarded <= kZerosAreRight && gaining(goal_.measure, 1);
   const double noise =
       std::max(share * largest<E>(correction_), are_right ? kZerosAreRight * largest<E>(trial_.y) : 0);
   for (std::size_t j = 0; j < correction_.size(); ++j) {
     const double left = modulus(trial_.y[j] + correction_[j]), before = modulus(trial_.y[j]);
-    if (left < noise && (before == 0 || left < before / 4)) correction_[j] = -trial_.y[j];
+    if (left < noise && (before == 0 ? keeps_zeros : left < before / 4)) correction_[j] = -trial_.y[j];
   }
 }
 
@@ -266,7 +272,7 @@ void Refinement<E>::correct(const E* correction) {
   if (needs_zeros_ && !gave_up_zeros_ && !noise_.empty()) {
     round_to_zeros();
   } else if (has_faint_rows_) {
-    drop_cancelled_entries(kNoiseInRoughCorrection);
+    drop_cancelled_entries(kNoiseInRoughCorrection, true);
   }
   add_multiple(trial_.y, 1, correction_);
 }
@@ -377,8 +383,8 @@ bool Refinement<E>::about_to_arrive() const {
 template <Entry E>
 void Refinement<E>::set_noise_aside(const std::vector<float>& row_errors) {
   // Among many rows, the noise of some is over the target at every step. If that stalls, they are left too.
-  const bool stalls =
-      plain_from_ > 0 || has_faint_rows_ || (steps_.back().errors.has_vanishing_rows && !gaining(goal_.measure, 1));
+  const bool stalls = plain_from_ > 0 || has_faint_rows_ ||
+                      (steps_.back().errors.has_vanishing_rows && !gaining(goal_.measure, 1));
   const double noise_level = stalls ? goal_.tolerable : goal_.target;
   const auto worst_row = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });
   if (!(row_errors[worst_row - residual_.begin()] <= noise_level)) return;

@@ -39,9 +39,10 @@ struct Tools {
 };
 
 // Iterative refinement of one right-hand side: y ← y + M⁻¹·(c − S·y), where M is what the factors
-// multiply out to, or the fine copy. With low-precision factors, each step starts from the combination of earlier ones
-// with the least residual. That is GCR, the equal of GMRES and of Anderson mixing. It costs no further
-// solve or product, and every step measures the true residual of an iterate, so none is spent on checking.
+// multiply out to, or the fine copy. With low-precision factors, each step starts from the combination of
+// earlier ones with the least residual. That is GCR, the equal of GMRES and of Anderson mixing. It costs no
+// further solve or product, and every step measures the true residual of an iterate, so none is spent on
+// checking.
 template <Entry E>
 class Refinement {
  public:
@@ -83,7 +84,7 @@ class Refinement {
   void correct(const E* correction);
   void correct_finely(const E* correction, bool narrows);
   void round_to_zeros();
-  void drop_cancelled_entries(double share);
+  void drop_cancelled_entries(double share, bool keeps_zeros);
   void note_terms(const Measurement<E>& measurement);
   bool has_arrived(const Gate<E>& gate) const;
   bool go_on_without_zeros(const Gate<E>& gate);

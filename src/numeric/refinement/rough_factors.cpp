@@ -88,7 +88,8 @@ RoughFindings estimate_with(const Tools<E>& tools, std::vector<Refinement<E>>& b
   batch.erase(batch.begin() + probe + 1, batch.end());
   for (Index k = 0; k < magnified.cols; ++k) {
     const E* const c = magnified.column(k);
-    batch.emplace_back(Trial<E>{.c = Vector<E>(c, c + system.n()), .y = Vector<E>(system.n())}, kEstimateGoal);
+    batch.emplace_back(Trial<E>{.c = Vector<E>(c, c + system.n()), .y = Vector<E>(system.n())},
+                       kEstimateGoal);
   }
   Refinement<E>::refine(tools, batch);
 

@@ -12,8 +12,9 @@ std::vector<Wide> quotients(std::span<const int> exponents, std::span<const int>
 
 // diag(after)·M·diag(before)·B, where `apply` is M. In between, each column is kept near 1.
 template <Entry E>
-std::optional<Matrix<E>> rescaled(const RemoteSystem<E>& system, const auto& apply, std::span<const Wide> before,
-                                  std::span<const Wide> after, View<const E> b) {
+std::optional<Matrix<E>> rescaled(const RemoteSystem<E>& system, const auto& apply,
+                                  std::span<const Wide> before, std::span<const Wide> after,
+                                  View<const E> b) {
   Matrix<E> scaled;
   std::vector<Wide> units;
   system.compute([&] {
@@ -56,7 +57,7 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
   adjoint.scaling = scaling;
   adjoint.rescaled = system.scaling.col_exponents != scaling.row_exponents ||
                      system.scaling.row_exponents != scaling.col_exponents;
-  const auto& rows = system.scaling.row_exponents, &cols = system.scaling.col_exponents;
+  const auto &rows = system.scaling.row_exponents, &cols = system.scaling.col_exponents;
   // The factors are of S = R·A·C. For T = R'·Aᴴ·C', T⁻¹ = (R/C')·S⁻ᴴ·(C/R').
   adjoint.solve = [system, equations = quotients(cols, scaling.row_exponents),
                    unknowns = quotients(rows, scaling.col_exponents)](Op op, View<const E> b) {

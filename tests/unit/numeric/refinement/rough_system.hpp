@@ -44,7 +44,8 @@ FineCopy<E> perturbed_copy(const Scaling& scaling, RowBlock<E> a, double accurac
       for (Index i = 0; i < a.n; ++i) sizes[i] += std::norm(s(i, j)) / kRun;
     }
     for (Index j = first; j < end; ++j, drawn += j * j % 1009) {
-      for (Index i = 0; i < a.n; ++i) s(i, j) += accuracy * std::sqrt(sizes[i]) * noise.data[++drawn % noise.rows];
+      for (Index i = 0; i < a.n; ++i)
+        s(i, j) += accuracy * std::sqrt(sizes[i]) * noise.data[++drawn % noise.rows];
     }
   }
   const auto multiply = [s](Op op, View<const E> y) {

@@ -154,7 +154,8 @@ std::vector<JobOptions> every_way(EntryErrors entry_errors = {}) {
   for (const int way : {0, 1, 2, 3})
     ways.push_back({.transpose = way >= 2, .low_rank = way % 2 == 1, .entry_errors = entry_errors});
   for (const bool transpose : {false, true})
-    ways.push_back({.transpose = transpose, .low_rank = true, .entry_errors = entry_errors, .fine_copy = true});
+    ways.push_back(
+        {.transpose = transpose, .low_rank = true, .entry_errors = entry_errors, .fine_copy = true});
   return ways;
 }
 
@@ -171,8 +172,7 @@ TEST(Verdict, OnUnitLoadsAndPatchTestsInSiUnitsIsSolvedByTheFirstFactorsWithNoWa
     const ExactSolution<double> exact(problem, 2 * kLoads);
     for (const int way : {0, 1, 2}) {
       const Answer<double> answer = Ladder(problem, {.low_rank = way > 0, .fine_copy = way > 1}).first_rung();
-      EXPECT_EQ(answer.verdict, Verdict::solved)
-          << family << ", way " << way << ", " << answer.reason;
+      EXPECT_EQ(answer.verdict, Verdict::solved) << family << ", way " << way << ", " << answer.reason;
       if (answer.verdict != Verdict::solved) continue;
       EXPECT_EQ(answer.warning, "");
       EXPECT_LE(answer.forward_error_estimate, 1e-6);
