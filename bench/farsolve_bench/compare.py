@@ -13,7 +13,7 @@ from .measurement import measure
 from .table import Table
 
 Contender = Callable[[int], float]  # from a run's number to its seconds
-NAMES = ("farsolve", "same-blas", "dam", "baseline", "hpl", "hpl-one-site", "scalapack", "limit")
+NAMES = ("farsolve", "same-blas", "dam", "baseline", "hpl", "hpl-one-site", "scalapack", "hmat", "limit")
 
 
 def _farsolve(details: Table, name: str, case: Case, program: Path | None, run: int) -> float:
@@ -35,6 +35,7 @@ def _contenders(details: Table, case: Case, xhpl: Path | None, baseline: Path | 
         hpl = partial(peers.hpl, case, xhpl)
         contenders |= {"hpl": lambda _: hpl(), "hpl-one-site": lambda _: hpl(one_site=True)}
     contenders["scalapack"] = lambda _: peers.scalapack(case)
+    contenders["hmat"] = partial(peers.hmat, case)
     contenders["limit"] = lambda _: peers.arithmetic_limit(case)
     return contenders
 
@@ -52,7 +53,7 @@ def benchmark(case: Case, repeats: int, only: Sequence[str], xhpl: Path | None,
     seconds: dict[str, list[float]] = {name: [] for name in only or contenders}
     runs = Table(f"Seconds to solve, in alternating runs: {case}. The peers solve a random matrix that is "
                  "already in memory, in FP64, with each panel inside a site. They do the full dense "
-                 "arithmetic, and the low-rank method does not.")
+                 "arithmetic, and the low-rank method does not. But `hmat` solves `dam`, from its mesh.")
     for run in range(1, repeats + 1):
         for name, times in seconds.items():
             times.append(contenders[name](run))

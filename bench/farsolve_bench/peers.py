@@ -1,4 +1,4 @@
-"""HPL, ScaLAPACK and the arithmetic limit, on the cores and links that farsolve gets, in seconds."""
+"""The peers and the arithmetic limit, on the cores and links that farsolve gets, in seconds."""
 
 import itertools
 import math
@@ -103,6 +103,19 @@ def scalapack(case: Case) -> float:
     with case.cluster(wan_only=True) as cluster:
         printed = _run_on(case, cluster, range(case.workers), command, program.parent)
     return _verified_seconds(printed, r"^pdgesv ([\d.]+) s")
+
+
+def hmat(case: Case, seed: int) -> float:
+    """The whole of `dam`, from its mesh. Its exact passes use as many cores as there are workers."""
+    subprocess.run([ROOT / "scripts/install", "libhmat-oss-dev"], check=True)
+    subprocess.run(["cmake", "-B", "build"], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([ROOT / "scripts/build", "hmat_bench"], check=True, stdout=subprocess.DEVNULL)
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:case.workers]))
+    # Debian's OpenBLAS does not know the newest processors, and would leave their widest units idle.
+    widest = ["OPENBLAS_CORETYPE=SkylakeX"] * ("avx512vl" in Path("/proc/cpuinfo").read_text())
+    run = Running("env", "OPENBLAS_NUM_THREADS=1", "LAPACKE_NANCHECK=0", *widest, "taskset", "-c", cores,
+                  ROOT / "build/bin/hmat_bench", "dam", case.n, case.seed + seed)
+    return _verified_seconds(run.wait(TIMEOUT_S).stdout, r"^hmat-oss ([\d.]+) s")
 
 
 def arithmetic_limit(case: Case) -> float:

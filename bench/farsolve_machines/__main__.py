@@ -10,7 +10,7 @@ from pathlib import Path
 
 from farsolve_bench.table import Table
 
-from . import load_cases, report
+from . import load_cases, plain_tcp, report
 from .day import report as day_report
 from .day.leader import DayLeader
 from .day.participant import Participant
@@ -26,6 +26,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--program", type=Path, default=bundled)
     parser.add_argument("--folder", type=Path, required=True, help="for configuration, logs and records")
     parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the inventory")
+    parser.add_argument("--sender", help="a host without a worker, which leads `day`, `loads` and `tcp`")
     commands = parser.add_subparsers(dest="command", required=True)
     plan = commands.add_parser("plan", help="on one machine only: fill the folder with every node's files")
     plan.add_argument("inventory", type=Path)
@@ -53,13 +54,16 @@ def parse() -> argparse.Namespace:
     day = commands.add_parser("day", help="a compressed working day, or a burst; one machine reports")
     day.add_argument("-n", type=int, default=64000, help="the largest order; the smallest is a quarter of it")
     Day.add_options(day)
+    tcp = commands.add_parser("tcp", help="what plain TCP carries from the sender to all the workers' hosts")
+    tcp.add_argument("--length-s", type=float, default=20)
     return parser.parse_args()
 
 
 def play_day(machine: Machine, day: Day) -> None:
     if machine.host != machine.leader:
         return Participant(machine, day).play()
-    threading.Thread(target=lambda: Participant(machine, day).play(), daemon=True).start()
+    if machine.host in machine.workers:
+        threading.Thread(target=lambda: Participant(machine, day).play(), daemon=True).start()
     record = DayLeader(machine, day).play()
     (machine.folder / f"day{day.seed}.json").write_text(json.dumps(record))
     print(Table("Each job, in seconds.", day_report.job_rows(record)))
@@ -78,7 +82,7 @@ def time_load_cases(machine: Machine, options: argparse.Namespace) -> None:
 
 def main() -> None:
     options = parse()
-    machine = Machine(options.program, options.folder, options.host)
+    machine = Machine(options.program, options.folder, options.host, options.sender)
     if options.command == "plan":
         return machine.plan(options.inventory, options.settings)
     if options.command == "start":
@@ -88,6 +92,10 @@ def main() -> None:
         return
     if options.command == "day":
         return play_day(machine, Day.of(options))
+    if options.command == "tcp":
+        if rate := plain_tcp.bytes_per_s(machine, options.length_s):
+            print(f"plain TCP: {rate / 1e6:.0f} MB/s")
+        return
     if options.command == "loads":
         return time_load_cases(machine, options)
     if options.command == "send":

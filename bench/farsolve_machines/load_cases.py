@@ -45,7 +45,8 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     b_file, x_file = machine.folder / "loads.b.npy", machine.folder / "loads.x.npy"
     cases.write(b_file)
     phase_s = random.Random(f"{cases.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
-    disturbed = pausing(machine.worker_pid, phase_s) if cases.pause_all else nullcontext()
+    pauses = cases.pause_all and machine.host in machine.workers
+    disturbed = pausing(machine.worker_pid, phase_s) if pauses else nullcontext()
 
     def check(checkers: list[str]) -> Any:
         machine.ask("--via", machine.worker, "result", cases.id, "-o", x_file)
@@ -60,7 +61,7 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
         leader.send(check(checkers))
         return None
 
-    participants = Leader(machine.host, len(machine.workers) - 1)
+    participants = Leader(machine.host, len(set(machine.workers) - {machine.host}))
     participants.announce("begin")
     with disturbed:
         record = _time_as_client(machine, cases, b_file, x_file)
@@ -70,7 +71,8 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     participants.keep_only(checkers)
     participants.announce(checkers)
     machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
-    return record | {"check": _verdict(participants.gather(check(checkers)), cases.n)}
+    shares = participants.gather(check(checkers) if machine.host in checkers else None)
+    return record | {"check": _verdict([share for share in shares if share], cases.n)}
 
 
 def _time_as_client(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:

@@ -47,8 +47,8 @@ def _run(command: list[str], environment: dict[str, str]) -> subprocess.Complete
 
 
 class Machine:
-    def __init__(self, program: Path, folder: Path, host: str) -> None:
-        self.program, self.folder, self.host = program, folder, host
+    def __init__(self, program: Path, folder: Path, host: str, sender: str | None = None) -> None:
+        self.program, self.folder, self.host, self._sender = program, folder, host, sender
         self.refusals = 0  # commands that found the cluster unavailable
 
     def ask(self, *words: object) -> Any:
@@ -76,7 +76,7 @@ class Machine:
             raise SystemExit(f"{words} failed")
 
     def fetch_job(self, job_id: str) -> Any:
-        """From this machine's worker, by HTTP: a process for each poll would slow that worker."""
+        """From this machine's worker, if any, by HTTP: a process for each poll would slow that worker."""
         opener, origin = self._api
         return json.load(opener.open(f"{origin}/v1/jobs/{job_id}", timeout=TIMEOUT_S))
 
@@ -93,7 +93,9 @@ class Machine:
         https = urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=client.get("ca")))
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), https)
         opener.addheaders = [("Authorization", f"Bearer {client['token']}")] if "token" in client else []
-        return opener, f"{'https' if 'ca' in client else 'http'}://{self.worker_config['api_address']}"
+        addresses = {endpoint["name"]: endpoint["address"] for endpoint in client["endpoints"]}
+        address = addresses[self.workers.get(self.host, max(self.workers.values()))]
+        return opener, f"{'https' if 'ca' in client else 'http'}://{address}"
 
     def plan(self, inventory: Path, settings: list[str]) -> None:
         nodes = self.ask("init", inventory, self.folder, *(f"--set={each}" for each in settings))
@@ -140,9 +142,9 @@ class Machine:
 
     @property
     def leader(self) -> str:
-        """The host that commits, polls and reports: one without a voter, if there is any."""
+        """The host that commits, polls and reports: the sender, or else one without a voter."""
         voters = {node["host"] for node in self.nodes if node["name"].startswith("voter")}
-        return min(self.workers, key=voters.__contains__)
+        return self._sender or min(self.workers, key=voters.__contains__)
 
     @property
     def worker(self) -> str:

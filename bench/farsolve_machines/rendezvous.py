@@ -62,15 +62,18 @@ class Leader:
         return [own, *(line.receive() for line in self._participants.values())]
 
 
-def join(leader: str, host: str) -> Line:
+def connect(leader: str) -> socket.socket:
     deadline = time.monotonic() + TIMEOUT_S
     while True:
         try:
-            line = Line(socket.create_connection((leader, PORT)))
+            return socket.create_connection((leader, PORT))
         except OSError:
             if time.monotonic() > deadline:
                 raise
             time.sleep(1)
-        else:
-            line.send(host)
-            return line
+
+
+def join(leader: str, host: str) -> Line:
+    line = Line(connect(leader))
+    line.send(host)
+    return line

@@ -5,6 +5,7 @@ import os
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -64,9 +65,15 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     loads = on_every_machine("loads", "more", "dam", 900, "--matrix-of", "job", "--count", 7)
     assert "'verified': True" in loads
 
-    assert "verified: 8 of 8" in on_every_machine("day", "-n", 600, "--jobs", 8, "--length-s", 5)
+    assert "verified: 8 of 8" in on_every_machine("day", "-n", 600, "--jobs", 8, "--length-s", 5,
+                                                  "--sent-from", "everywhere")
     assert "verified: 2 of 2" in on_every_machine("day", "--seed", 2, "--burst", 500, 600, "--calm",
                                                   "--sent-from", "users-sites")
+    sender = HOSTS[0] + "0"
+    with_sender = partial(on_every_machine, "--sender", sender, hosts=[sender, *HOSTS])
+    on_every_machine("start", scratch / "plan", hosts=[sender])
+    assert "verified: 1 of 1" in with_sender("day", "--seed", 3, "--burst", 500, "--calm")
+    assert "plain TCP: " in with_sender("tcp", "--length-s", 0.1)
     alone = Running(BENCH, "--program", program(), "--folder", scratch / HOSTS[0], "send", "one", "dam", 500)
     assert json.loads(alone.wait().checked().stdout)["verified"]
 

@@ -11,10 +11,12 @@ from typing import Any
 
 from ..machine import Machine
 from ..rendezvous import TIMEOUT_S, Leader, Line
+from ..watch import ENDINGS
 from .loads import write_load
+from .participant import send_rows
 from .schedule import Arrival, Day
 
-POLL_PERIOD_S = 1
+POLL_PERIOD_S = 0.25
 
 
 class DayLeader:
@@ -24,6 +26,7 @@ class DayLeader:
         self._shares = {job.id: threading.Semaphore(0) for job in self._arrivals}
         self._submitted = {job.id: threading.Event() for job in self._arrivals}
         self._ended = {job.id: threading.Event() for job in self._arrivals}
+        self._last_byte_s: dict[str, float] = {}
         self._participants = Leader(machine.host, len(machine.workers))
         self._origin = time.monotonic()
         self._participants.announce("begin")
@@ -33,9 +36,9 @@ class DayLeader:
         lines = self._participants.lines()
         with ThreadPoolExecutor(len(lines) + 2 * len(self._arrivals)) as threads:
             listening = threads.map(self._listen, lines)
-            promises = threads.map(self._first_promise, self._arrivals)
+            sightings = threads.map(self._watch, self._arrivals)
             jobs = list(threads.map(self._see_through, self._arrivals))
-            jobs = [job | promise for job, promise in zip(jobs, promises)]
+            jobs = [job | seen for job, seen in zip(jobs, sightings)]
             list(listening)
         cluster = self._machine.ask("cluster")
         solved = [job["id"] for job in jobs if job["status"].get("state") == "solved"]
@@ -76,18 +79,25 @@ class DayLeader:
                               "--user", job.user)
         elif all(self._shares[job.id].acquire(timeout=self._day.length_s + TIMEOUT_S)
                  for _ in self._machine.workers):
+            if self._day.sent_from == "one-host":
+                send_rows(self._machine, job, "0/1")
+            self._last_byte_s[job.id] = self._clock_s()
             self._machine.ask("commit", job.id, load, "--user", job.user)
 
-    def _first_promise(self, job: Arrival) -> dict[str, float]:
-        """When the service first said how long the job would still take, and what it said."""
+    def _watch(self, job: Arrival) -> dict[str, float]:
+        """The service's first promise of the time left, and when it had the answer, acknowledged or not."""
+        seen: dict[str, float] = {}
         self._ended[job.id].wait(job.at_s)
         while not self._ended[job.id].wait(POLL_PERIOD_S):
             with suppress(OSError, HTTPException):
                 if self._machine.is_uploading(job.id):
                     continue
-                if promised_s := self._machine.fetch_job(job.id)["estimated_finish_s"]:
-                    return {"promised_at_s": self._clock_s(), "promised_s": promised_s}
-        return {}
+                status = self._machine.fetch_job(job.id)
+                if status["state"] in ENDINGS:
+                    break
+                if status["estimated_finish_s"] and not seen:
+                    seen = {"promised_at_s": self._clock_s(), "promised_s": status["estimated_finish_s"]}
+        return seen | {"answered_s": self._clock_s()}
 
     def _see_through(self, job: Arrival) -> dict[str, Any]:
         """A job that is refused or fails is in the record without a status."""
@@ -105,4 +115,5 @@ class DayLeader:
         self._ended[job.id].set()
         print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {status.get('state', 'LOST')} after "
               f"{ended_s - job.at_s:.0f} s", file=sys.stderr, flush=True)
-        return asdict(job) | {"acknowledged_s": acknowledged_s, "ended_s": ended_s, "status": status}
+        return asdict(job) | {"acknowledged_s": acknowledged_s, "ended_s": ended_s, "status": status,
+                              "last_byte_s": self._last_byte_s.get(job.id, job.at_s)}

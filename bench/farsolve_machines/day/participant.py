@@ -37,6 +37,12 @@ def home_share(machine: Machine) -> str:
     return f"{sorted(places, key=places.__getitem__).index(machine.worker)}/{len(workers)}"
 
 
+def send_rows(machine: Machine, job: Arrival, share: str) -> None:
+    machine.upload_and_stay(machine.folder / f"{job.id}.sent.npy", "upload", "--id", job.id, "--n", job.n,
+                            "--example", job.example, "--seed", job.seed, "--share", share,
+                            "--user", job.user)
+
+
 def _disk_gb(folder: Path) -> float:
     blocks = 0
     with suppress(FileNotFoundError):
@@ -95,9 +101,7 @@ class Participant:
         time.sleep(max(0, job.at_s - self._clock_s()))
         with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
             if share := self._share_to_send(job):
-                self._machine.upload_and_stay(
-                    self._machine.folder / f"{job.id}.sent.npy", "upload", "--id", job.id, "--n", job.n,
-                    "--example", job.example, "--seed", job.seed, "--share", share, "--user", job.user)
+                send_rows(self._machine, job, share)
         with self._sending:
             self._leader.send(job.id)
 

@@ -59,10 +59,10 @@ def job_rows(record: Record) -> list[dict[str, str]]:
                "n": str(job["n"]), "arrived": f"{job['at_s']:.0f}", "took": f"{_took_s(job):.0f}"}
         if status := job["status"]:
             seconds, verdict = status["seconds"], _verdict(job, record)
-            row |= {"answered": f"{seconds['upload'] + seconds['queued'] + seconds['solve']:.0f}",
+            row |= {"last byte": f"{job['last_byte_s'] - job['at_s']:.0f}",
+                    "answered": f"{job['answered_s'] - job['at_s']:.0f}",
                     "acknowledged": f"{job['acknowledged_s'] - job['at_s']:.0f}",
-                    "until queued": f"{_took_s(job) - seconds['queued'] - seconds['solve']:.0f}",
-                    **{phase: f"{seconds[phase]:.0f}" for phase in PHASES},
+                    **{phase: f"{seconds[phase]:.1f}" for phase in PHASES},
                     "promise off by": f"{_promise_error(job):+.0%}" if "promised_s" in job else "",
                     "workers": str(status["workers"]), "d": str(status["attempts"][-1]["panel_width"]),
                     "attempts": " ".join(map(_kind, status["attempts"])),

@@ -44,7 +44,8 @@ class Day:
     seed: int
     calm: bool
     burst: Sequence[int] = ()
-    sent_from: str = "everywhere"
+    sent_from: str = "one-host"
+    example: str = "dam"
 
     @staticmethod
     def add_options(parser: argparse.ArgumentParser) -> None:
@@ -53,27 +54,29 @@ class Day:
         parser.add_argument("--seed", type=int, default=1, help="it is also in the jobs' ids")
         parser.add_argument("--calm", action="store_true", help="no crashes and no pauses")
         parser.add_argument("--burst", type=int, nargs="+", default=[], metavar="N",
-                            help="only a `dam` of each order, all at once, each with a user and a crash")
-        parser.add_argument("--sent-from", default="everywhere",
-                            choices=["everywhere", "users-sites", "one-site"],
-                            help="whose machines upload a job: all, its user's site's, or the first site's")
+                            help="only a matrix of each order, all at once, each with a user and a crash")
+        parser.add_argument("--example", default=Day.example, help="of a burst; its seeds follow the day's")
+        parser.add_argument("--sent-from", default=Day.sent_from,
+                            choices=["one-host", "everywhere", "users-sites", "one-site"],
+                            help="which machines upload a job: the leader, all, those of its user's site, or "
+                                 "those of the first site")
 
     @staticmethod
     def of(options: argparse.Namespace) -> "Day":
         return Day(options.n, options.jobs, options.length_s, options.seed, options.calm, options.burst,
-                   options.sent_from)
+                   options.sent_from, options.example)
 
     def sending_site(self, user: str, sites: list[str]) -> str | None:
-        """None if every machine sends its own rows."""
+        """None if every machine sends its own rows, and no site's name if the leader sends all."""
         users_site = sites[int(user.removeprefix("user")) % len(sites)]
-        return {"everywhere": None, "users-sites": users_site, "one-site": sites[0]}[self.sent_from]
+        return {"one-host": "", "users-sites": users_site, "one-site": sites[0]}.get(self.sent_from)
 
     def arrivals(self, workers: int) -> list[Arrival]:
         """Orders are uniform from n/4 to n. A load case uses one of the last three matrices."""
         chance = random.Random(self.seed)
         if self.burst:
-            return [Arrival(f"day{self.seed}-{number}", f"user{len(BUSY_USERS) + number}", 0, "dam", n,
-                            chance.randrange(1 << 30), None, None if self.calm else _crash(chance, workers))
+            return [Arrival(f"day{self.seed}-{number}", f"user{len(BUSY_USERS) + number}", 0, self.example, n,
+                            self.seed + number - 1, None, None if self.calm else _crash(chance, workers))
                     for number, n in enumerate(self.burst, 1)]
         arrivals: list[Arrival] = []
         for number, (at_s, user) in enumerate(self._submissions(chance), 1):
