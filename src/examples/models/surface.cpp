@@ -55,8 +55,14 @@ std::vector<Quad> cut(const Surface& surface, Grid grid, Style style) {
   for (Index j = 0; j < grid[1]; ++j) {
     for (Index i = 0; i < grid[0]; ++i) {
       const Vec a = node(i, j), b = node(i + 1, j), c = node(i + 1, j + 1), d = node(i, j + 1);
-      if (style.triangles) shapes.push_back({{a, b, c, c}});
-      shapes.push_back(style.triangles ? Quad{{c, d, a, a}} : Quad{{a, b, c, d}});
+      // Diagonals point to the face's corners, or a triangle there would have all its nodes on the rim.
+      if (!style.triangles) {
+        shapes.push_back({{a, b, c, d}});
+      } else if ((2 * i < grid[0]) == (2 * j < grid[1])) {
+        shapes.push_back({{a, b, c, c}}), shapes.push_back({{c, d, a, a}});
+      } else {
+        shapes.push_back({{b, c, d, d}}), shapes.push_back({{d, a, b, b}});
+      }
     }
   }
   return shapes;

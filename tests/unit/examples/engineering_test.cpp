@@ -147,7 +147,7 @@ TEST(Engineering, EveryModelHasItsOrderAndTheSameFiniteBitsInAnyRange) {
       }
     }
   }
-  EXPECT_EQ(fingerprint, 13041835268900135772u);
+  EXPECT_EQ(fingerprint, 3184575059935234488u);
 }
 
 }  // namespace
