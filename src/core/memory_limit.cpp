@@ -27,7 +27,23 @@ Bytes tightest(fs::path folder, const fs::path& group, std::string_view file) {
   return limit;
 }
 
+// In a file of lines such as "MemFree: 123 kB". Zero if it is not there.
+Bytes figure_in(const fs::path& file, std::string_view name) {
+  std::ifstream lines(file);
+  std::string word;
+  while (lines >> word && word != name) continue;
+  Bytes kilobytes = 0;
+  lines >> kilobytes;
+  return kilobytes * kKiB;
+}
+
 }  // namespace
+
+Bytes page_cache_size(const fs::path& root) {
+  constexpr Bytes kSlack = 128 * kMiB;  // for programs and logs
+  const Bytes in_group = memory_limit(root) - figure_in(root / "proc/self/status", "RssAnon:");
+  return std::min(figure_in(root / "proc/meminfo", "MemAvailable:"), in_group) - kSlack;
+}
 
 Bytes memory_limit(const fs::path& root) {
   Bytes limit = Bytes(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);

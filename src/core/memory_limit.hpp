@@ -10,4 +10,7 @@ namespace farsolve {
 // /proc and /sys are looked for under `root`.
 Bytes memory_limit(const std::filesystem::path& root = "/");
 
+// How much the page cache could hold of this process's files, if it dropped all others, with some slack.
+Bytes page_cache_size(const std::filesystem::path& root = "/");
+
 }  // namespace farsolve

@@ -62,6 +62,8 @@ class FrameReader {
 
   // Where to read to next: a buffer for many small frames, or a large payload's final place.
   std::span<char> space();
+  // How many bytes are sure to follow.
+  Bytes awaited() const { return std::ssize(unfilled_); }
   // Takes `count` bytes read into space(), and passes on the frames that they complete. After a
   // failure the stream is useless.
   Status consume(Bytes count, const std::function<void(Frame)>& on_frame);

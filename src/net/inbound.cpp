@@ -31,6 +31,7 @@ void Inbound::read() {
     if (answer_) return answer_and_end();
     status ? read() : drop(status.error().message);
   };
+  stream_.expect(reader_.awaited());
   stream_.async_read_some(asio::buffer(space.data(), space.size()), std::move(on_read));
 }
 

@@ -38,8 +38,9 @@ namespace {
 constexpr unsigned kStopTimeoutS = 5;
 // So that a disk that passes its test and then fails again does not keep interrupting jobs.
 constexpr Seconds kRestAfterDeadDisk{10};
-// What uploads at full speed may take: parts as they arrive, on their way out, and waiting for the disk.
-constexpr Bytes kRoomForUploads = 432 * kMiB;
+// What uploads at full speed may take beside the parts that arrive: those on their way out, and those that
+// wait for the disk.
+constexpr Bytes kRoomForUploads = 368 * kMiB;
 // What a worker takes beside cached factors while it runs no job.
 constexpr Bytes kIdleMemory = 128 * kMiB;
 
@@ -91,7 +92,7 @@ bool outgrows(Bytes limit) {
   return anonymous_memory() > limit;
 }
 
-bool leaves_uploads_short(const job::Worker& solver, Bytes memory) {
+bool leaves_uploads_short(const job::Worker& solver, const Member& self) {
   bool running = false;
   Bytes held = 0;
   solver.inspect([&](const job::HeldFactors& factors, Epoch) {
@@ -99,7 +100,9 @@ bool leaves_uploads_short(const job::Worker& solver, Bytes memory) {
     held += factors.in_use ? std::max(factors.memory_while_factoring(), factors.memory_while_refining())
                            : factors.memory_at_rest();
   });
-  return held + (running ? scheduler::kFixedWorkingMemory : kIdleMemory) + kRoomForUploads > memory;
+  return held + (running ? scheduler::kFixedWorkingMemory : kIdleMemory) + intake_memory(self) +
+             kRoomForUploads >
+         self.memory;
 }
 
 // Returns the kernels' speed.
@@ -140,11 +143,10 @@ class RealWorker {
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
     directory_ = &worker_.members();
-    server_.emplace(loop, config.api_address, net::tls::Context::for_api(config.tls),
-                    [this](const HttpRequest& request) { return api_.handle(request); });
-    memory_is_short = [this] {
-      return leaves_uploads_short(worker_.solver(), worker_.members().self().memory);
-    };
+    server_.emplace(
+        loop, config.api_address, net::tls::Context::for_api(config.tls),
+        [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads);
+    memory_is_short = [this] { return leaves_uploads_short(worker_.solver(), worker_.members().self()); };
   }
   ~RealWorker() {
     memory_is_short = [] { return false; };

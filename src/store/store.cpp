@@ -88,7 +88,7 @@ struct Store::Parts {
   Rpc& rpc;
   Disk& disk;
   Peers peers;
-  LocalStore local_store{runtime, disk};
+  LocalStore local_store{runtime, disk, peers.self().threads};
   Fetcher fetcher{peers, local_store};
   BlockWriter block_writer{runtime, peers, fetcher};
   Eraser eraser{runtime, peers};

@@ -37,9 +37,14 @@ class Disk {
   virtual Status sync(const std::string& path) = 0;
   // Fails with not_found if there is no such file, and with corrupt if it is too short.
   virtual Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) = 0;
-  // Reads `stride` bytes at a time, few enough for the processor's cache. Offsets count from `offset`.
+  // Reads `stride` bytes at a time, few enough for the processor's cache. Offsets count from `offset`. In a
+  // file of a set, the scanner may be shown the page cache itself: so check a stretch after using it.
   virtual Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
                       const Scanner& scanner) = 0;
+  // Says that the file is one of a set that is read again and again, in large stretches. None of those is let
+  // into the page cache at the cost of another, or a set a little too large would miss every time. Never
+  // waits.
+  virtual void add_to_set(const std::string& /*path*/, const std::string& /*set*/) {}
   // Atomic and durable.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // Removes a file or a whole folder, if it is there.

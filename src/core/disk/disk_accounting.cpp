@@ -75,6 +75,27 @@ std::shared_ptr<DiskAccounting::Syncs> DiskAccounting::syncs(const Path& file) {
   return records_[file].syncs;
 }
 
+void DiskAccounting::add_to_set(const Path& file, const std::string& set) {
+  const std::lock_guard lock(mutex_);
+  records_[file].set = set;
+}
+
+bool DiskAccounting::is_in_a_set(const Path& file) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = records_.find(file);
+  return found != records_.end() && !found->second.set.empty();
+}
+
+std::vector<DiskAccounting::Path> DiskAccounting::set_of(const Path& file) const {
+  const std::lock_guard lock(mutex_);
+  const auto own = records_.find(file);
+  std::vector<Path> files;
+  for (const auto& [path, record] : records_) {
+    if (own != records_.end() && record.set == own->second.set) files.push_back(path);
+  }
+  return files;
+}
+
 void DiskAccounting::hold(const Path& file, std::shared_ptr<PosixFile> open) {
   const std::lock_guard lock(mutex_);
   if (std::ranges::any_of(held_, [&](const auto& held) { return held.first == file.native(); })) return;

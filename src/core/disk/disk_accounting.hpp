@@ -11,7 +11,8 @@
 
 namespace farsolve {
 
-// What a FolderDisk remembers of its files: the room they take, and how their syncs went. Thread-safe.
+// What a FolderDisk remembers of its files: the room they take, how their syncs went, and their sets.
+// Thread-safe.
 class DiskAccounting {
  public:
   using Path = std::filesystem::path;
@@ -38,6 +39,10 @@ class DiskAccounting {
   void forget(const Path& file_or_folder);
   std::shared_ptr<Syncs> syncs(const Path& file);
 
+  void add_to_set(const Path& file, const std::string& set);
+  bool is_in_a_set(const Path& file) const;
+  std::vector<Path> set_of(const Path& file) const;
+
   // Keeps a file open until its sync: the kernel may forget a write-back error of a file that nobody holds.
   void hold(const Path& file, std::shared_ptr<PosixFile> open);
   void let_go(const Path& file_or_folder);
@@ -46,6 +51,7 @@ class DiskAccounting {
   struct Record {
     Bytes size = 0;
     std::shared_ptr<Syncs> syncs = std::make_shared<Syncs>();
+    std::string set = {};
   };
 
   void charge(Bytes size);

@@ -14,6 +14,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Less is cheaper to copy than to map, and not worth a place in the cache to keep out.
+constexpr Bytes kLargeStretch = kMiB;
+// The page cache is sampled so often in a stretch that is to be read, and in the rest of its set.
+constexpr Bytes kFineStep = 512 * kKiB, kCoarseStep = 8 * kMiB;
+
 template <class Action>
 auto throwing_failures(Action action) {
   try {
@@ -43,11 +48,23 @@ fs::path durable_folder(const fs::path& path) {
   return folder;
 }
 
+Bytes cached_of(const std::vector<fs::path>& files) {
+  Bytes cached = 0;
+  for (const fs::path& file : files) {
+    std::ignore = capture([&] {  // it may have been removed
+      const PosixFile open(file, O_RDONLY);
+      cached += open.map_to_read(0, open.size()).cached(kCoarseStep);
+    });
+  }
+  return cached;
+}
+
 }  // namespace
 
-FolderDisk::FolderDisk(const fs::path& root, Bytes quota)
+FolderDisk::FolderDisk(const fs::path& root, Bytes quota, std::function<Bytes()> cache_size)
     : root_(throwing_failures([&] { return durable_folder(root); })),
-      accounting_(throwing_failures([&] { return std::make_shared<DiskAccounting>(root_, quota); })) {}
+      accounting_(throwing_failures([&] { return std::make_shared<DiskAccounting>(root_, quota); })),
+      cache_size_(std::move(cache_size)) {}
 
 FolderDisk::~FolderDisk() = default;
 
@@ -107,19 +124,50 @@ Status FolderDisk::sync(const std::string& path) {
   });
 }
 
+void FolderDisk::add_to_set(const std::string& path, const std::string& set) {
+  accounting_->add_to_set(locate(path), set);
+}
+
+// The kernel evicts what was used longest ago, and in a repeated scan that is what comes next.
+FolderDisk::Way FolderDisk::way_to_read(const PosixFile& open, const fs::path& file, Bytes offset,
+                                        Bytes size) const {
+  if (size < kLargeStretch || offset % kPageSize != 0 || !accounting_->is_in_a_set(file)) return Way::copied;
+  const Bytes missing = size - open.map_to_read(offset, size).cached(kFineStep);
+  if (missing == 0) return Way::mapped;
+  if (cached_of(accounting_->set_of(file)) + missing <= cache_size_()) return Way::copied;
+  probe("disk.read_past_the_cache");
+  return Way::past_the_cache;
+}
+
 Result<Buffer> FolderDisk::read(const std::string& path, Bytes offset, Bytes size) {
-  return on_io_lane([&] { return PosixFile(locate(path), O_RDONLY).read(offset, size); });
+  return on_io_lane([&] {
+    const fs::path file = locate(path);
+    PosixFile open(file, O_RDONLY);
+    return way_to_read(open, file, offset, size) == Way::past_the_cache ? open.read_pages(offset, size)
+                                                                        : open.read(offset, size);
+  });
 }
 
 Status FolderDisk::scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
                         const Scanner& scanner) {
   return on_io_lane([&] {
-    const PosixFile file(locate(path), O_RDONLY);
-    file.read_ahead(offset, size);
+    const fs::path file = locate(path);
+    PosixFile open(file, O_RDONLY);
+    const auto show = [&](const Buffer& bytes) {
+      for (Bytes done = 0; done < size; done += stride)
+        scanner(done, bytes.slice(done, std::min(stride, size - done)));
+    };
+    const Way way = way_to_read(open, file, offset, size);
+    if (way == Way::past_the_cache) return show(open.read_pages(offset, size));
+    if (way == Way::mapped) {
+      if (!open.map_to_read(offset, size).show(show)) throw_file_error(EIO, "read", file);
+      return;
+    }
+    open.read_ahead(offset, size);
     const Buffer memory = Buffer::allocate(std::min(size, stride));
     for (Bytes done = 0; done < size; done += stride) {
       const Buffer stretch = memory.slice(0, std::min(stride, size - done));
-      file.read_into(offset + done, stretch);
+      open.read_into(offset + done, stretch);
       scanner(done, stretch);
     }
   });

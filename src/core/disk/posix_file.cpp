@@ -53,8 +53,12 @@ Failure PosixFile::too_short() const {
   return Failure(error(Code::corrupt, "{} is too short", path_.string()));
 }
 
-Buffer PosixFile::read(Bytes offset, Bytes size) const {
+void PosixFile::check_holds(Bytes offset, Bytes size) const {
   if (offset < 0 || size < 0 || offset > this->size() - size) throw too_short();
+}
+
+Buffer PosixFile::read(Bytes offset, Bytes size) const {
+  check_holds(offset, size);
   const Buffer bytes = Buffer::allocate(size);
   read_into(offset, bytes);
   return bytes;
@@ -70,12 +74,32 @@ void PosixFile::read_into(Bytes offset, const Buffer& bytes) const {
   }
 }
 
+Buffer PosixFile::read_pages(Bytes offset, Bytes size) {
+  check_holds(offset, size);
+  const Buffer pages = Buffer::allocate(round_up(size, kPageSize));
+  set_direct(true);
+  const Bytes count = TEMP_FAILURE_RETRY(pread(descriptor_, pages.data(), pages.size(), offset));
+  if (count < 0 && errno != EINVAL) throw_file_error(errno, "read", path_);
+  if (count < 0) probe("disk.direct_read_refused");
+  set_direct(false);
+  const Bytes done = std::clamp<Bytes>(count, 0, size);
+  read_into(offset + done, pages.slice(done, size - done));
+  return pages.slice(0, size);
+}
+
+MappedStretch PosixFile::map_to_read(Bytes offset, Bytes size) const {
+  check_holds(offset, size);
+  return {descriptor_, offset, size};
+}
+
 void PosixFile::read_ahead(Bytes offset, Bytes size) const {
   posix_fadvise(descriptor_, offset, size, POSIX_FADV_WILLNEED);
 }
 
 void PosixFile::write(Bytes offset, const std::vector<Buffer>& pieces) {
   for (const Buffer& piece : pieces) {
+    // A hint, which spares the file system an account of each page.
+    if (piece.size() >= kMiB) fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, offset, piece.size());
     write_all(offset, piece.view());
     offset += piece.size();
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/buffer.hpp"
+#include "core/disk/mapped_stretch.hpp"
 #include "core/error.hpp"
 
 namespace farsolve {
@@ -21,6 +22,9 @@ class PosixFile {
   Bytes size() const;
   Buffer read(Bytes offset, Bytes size) const;
   void read_into(Bytes offset, const Buffer& bytes) const;
+  // Past the page cache where the file system allows it. Starts on a page.
+  Buffer read_pages(Bytes offset, Bytes size);
+  MappedStretch map_to_read(Bytes offset, Bytes size) const;
   void read_ahead(Bytes offset, Bytes size) const;  // a hint
   void write(Bytes offset, const std::vector<Buffer>& pieces);
   // Past the page cache where the file system allows it. Starts on a page, and pads with zeros to one.
@@ -32,6 +36,7 @@ class PosixFile {
 
  private:
   Failure too_short() const;
+  void check_holds(Bytes offset, Bytes size) const;
   void write_all(Bytes offset, std::string_view bytes);
   void set_direct(bool direct);
 

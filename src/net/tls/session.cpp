@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kRecordSize = 16 * kKiB;
 constexpr std::size_t kLargestWrite = 128 * kKiB;  // leaves the spool room for the records' headers and tags
+constexpr Bytes kLargestWakeMark = 512 * kKiB;
 // Ours takes 1 KiB, and a browser's 2. OpenSSL alone would keep 128 KiB for a stranger.
 constexpr Bytes kLargestHandshake = 16 * kKiB;
 // RFC 8446, 5.5, allows an AES-GCM key some 380 GB. OpenSSL does not count.
@@ -104,7 +105,7 @@ Session::Step Session::shake_hands() {
 Session::Step Session::read_some(std::span<char> into) {
   const ForkGuard guard;
   std::size_t total = 0;
-  bool has_received = false;
+  bool is_drained = false;
   while (total < into.size() && !problem_) {
     starved_ = false;
     std::size_t count = 0;
@@ -112,13 +113,15 @@ Session::Step Session::read_some(std::span<char> into) {
       total += count;
     } else if (!starved_) {
       hindrance();
-    } else if (total > 0 || std::exchange(has_received, true)) {
+    } else if (is_drained) {
       break;
     } else {
-      receive(std::max(into.size(), kRecordSize));  // so that at most about one record is left over
+      is_drained = !receive(std::max(into.size() - total, kRecordSize));  // so about one record is left over
     }
   }
   incoming_.keep_only_content();
+  expected_ = std::max<Bytes>(0, expected_ - Bytes(total));
+  if (total == 0) set_wake_mark();
   return total > 0 || into.empty() ? Step{.bytes = total} : hindrance();
 }
 
@@ -142,13 +145,23 @@ Session::Step Session::write_some(std::span<const std::string_view> pieces) {
   return sent;
 }
 
-void Session::receive(std::size_t most) {
+// OpenSSL may hold most of a record, which counts as expected but will not come again.
+void Session::set_wake_mark() {
+  const int mark = int(std::clamp<Bytes>(expected_ - 2 * Bytes(kRecordSize), 1, kLargestWakeMark));
+  if (std::exchange(wake_mark_, mark) != mark)
+    setsockopt(socket_, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+}
+
+// Returns whether the socket may have more.
+bool Session::receive(std::size_t most) {
   const std::span<char> room = incoming_.room();
-  const ssize_t count = recv(socket_, room.data(), std::min(most, room.size()), MSG_DONTWAIT);
+  most = std::min(most, room.size());
+  const ssize_t count = recv(socket_, room.data(), most, MSG_DONTWAIT);
   if (count == 0) problem_ = boost::asio::error::eof;
   if (count < 0 && !would_wait()) problem_ = socket_problem();
   incoming_.fill(std::max<ssize_t>(count, 0));
   received_ += std::max<ssize_t>(count, 0);
+  return count == ssize_t(most);
 }
 
 Session::Step Session::flush() {

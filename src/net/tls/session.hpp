@@ -37,6 +37,9 @@ class Session {
   ~Session();
 
   Step shake_hands();
+  // The peer is bound to send so many more bytes. The socket then counts as readable only once a good many of
+  // them have come, since to wake a thread costs as much as to read 100 KB.
+  void expect(Bytes count) { expected_ = count; }
   Step read_some(std::span<char> into);
   // What it counts as written is with the kernel.
   Step write_some(std::span<const std::string_view> pieces);
@@ -46,7 +49,8 @@ class Session {
   static int give_to_openssl(bio_st* bio, char* into, int size);
   static int take_from_openssl(bio_st* bio, const char* bytes, int size);
 
-  void receive(std::size_t most);
+  bool receive(std::size_t most);
+  void set_wake_mark();
   Step flush();
   Step hindrance();
 
@@ -55,6 +59,8 @@ class Session {
   Spool incoming_, outgoing_;
   ErrorCode problem_;  // the first, which ends the session
   Bytes received_ = 0;
+  Bytes expected_ = 0;
+  int wake_mark_ = 1;  // the socket's SO_RCVLOWAT
   Bytes sealed_under_key_ = 0;
   std::size_t sealed_ = 0;  // of the write under way
   bool starved_ = false;    // OpenSSL asked for more than had come

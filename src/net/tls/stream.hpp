@@ -41,6 +41,11 @@ class Stream {
     async_handshake_with("", context, std::forward<Handler>(handler));
   }
 
+  // See Session::expect().
+  void expect(Bytes count) {
+    if (session_) session_->expect(count);
+  }
+
   template <class Buffers, class Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
     if (!session_) return socket_.async_read_some(buffers, std::forward<Handler>(handler));

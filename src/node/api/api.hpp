@@ -6,6 +6,7 @@
 #include "node/api/documents/requests.hpp"
 #include "node/api/documents/resource_meter.hpp"
 #include "node/api/fair_pool.hpp"
+#include "node/api/intake.hpp"
 #include "node/api/logs/audit_log.hpp"
 #include "node/api/logs/job_logs.hpp"
 #include "node/api/upload_queue.hpp"
@@ -113,7 +114,7 @@ class Api {
   FairPool requests_{128, 64};
   FairPool long_polls_{32, 64};
   FairPool cluster_scans_{4, 4};  // that read every job or ask every worker
-  FairPool part_memory_{64 * kMiB, 64 * kMiB, 16 * kMiB};
+  FairPool part_memory_{intake_memory(worker_.members().self()), 64 * kMiB, 16 * kMiB};
   UploadQueue upload_queue_{part_memory_, worker_.services().jobs, worker_.members(),
                             touch_leeway(worker_.services().settings)};
   // Apart, because a client can draw out only the time that a document takes to arrive.

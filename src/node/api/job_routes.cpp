@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/api/compact.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/parts.hpp"
 #include "core/site_sizes.hpp"
@@ -41,6 +42,27 @@ void check_input(const HttpRequest& request, const pb::Job& job) {
   if (job.input_digest().empty() || job.input_digest() == meant) return;
   throw Failure(error(Code::conflict, "the id {} is taken by a job with other data than the request means",
                       request.path[2]));
+}
+
+// Of a body that is in the compact form.
+std::optional<Bytes> expanded_size(const HttpRequest& request) {
+  if (!request.query.contains("expands_to")) return {};
+  return parse_number<Bytes>("expands_to", parameter(request, "expands_to"));
+}
+
+// Refuses a body that has, or expands to, more than `most` bytes.
+Bytes memory_for_numbers(const HttpRequest& request, Bytes most) {
+  limit_body(request, most);
+  const Bytes expanded = expanded_size(request).value_or(0);
+  if (expanded > most)
+    throw Failure(error(Code::invalid, "the body expands to {} bytes, and may have {}", expanded, most));
+  return std::max({request.content_length, expanded, kLeastPartCost});
+}
+
+Buffer numbers_in(const HttpRequest& request, Buffer body) {
+  if (const auto size = expanded_size(request))
+    offload(Lane::io, [&] { body = expand(body.view(), *size).value(); });
+  return body;
 }
 
 }  // namespace
@@ -167,12 +189,12 @@ HttpReply Api::put_part(const HttpRequest& request) {
             .shape = shape_in_query(request, dtype),
             .index = parse_number<Index>("the part", request.path[4]),
             .digest = parse_digest(parameter(request, "sha256")),
-            .run = parameter(request, "run")};
-  limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
-  const Bytes cost = std::max(request.content_length, kLeastPartCost);
+            .run = parameter(request, "run"),
+            .asked_at = now()};
+  const Bytes cost = memory_for_numbers(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
   const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
                                 : part_memory_.acquire(request.caller.name, cost);
-  part.bytes = part_memory_.receive(permit, request.read_body);
+  part.bytes = numbers_in(request, part_memory_.receive(permit, request.read_body));
   if (of_matrix) {
     bool parity_deferred = false;
     worker_.uploads().put_matrix_part(part, parameter(request, "home_site"), &parity_deferred).value();
@@ -188,12 +210,11 @@ HttpReply Api::put_part(const HttpRequest& request) {
 HttpReply Api::pieces(const HttpRequest& request) {
   const RunOfJob upload{managed_job(request),
                         shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64))).parts(),
-                        parameter(request, "run")};
+                        parameter(request, "run"), now()};
   const bool only_asks = request.path.back() == "missing";
-  limit_body(request, only_asks ? kMiB : kMaxPiecesBytes);
-  const auto permit =
-      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
-  const Buffer body = part_memory_.receive(permit, request.read_body);
+  const auto permit = part_memory_.acquire(request.caller.name,
+                                           memory_for_numbers(request, only_asks ? kMiB : kMaxPiecesBytes));
+  const Buffer body = numbers_in(request, part_memory_.receive(permit, request.read_body));
   if (only_asks) return reply_with({{"missing", worker_.uploads().missing_pieces(upload, body).value()}});
   worker_.uploads().put_pieces(upload, body).value();
   worker_.solver().expect(upload.parts.n * upload.parts.row_size());

@@ -1,6 +1,7 @@
 #include "node/http/server.hpp"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
@@ -8,6 +9,7 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/http.hpp>
+#include <deque>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -44,7 +46,7 @@ constexpr Bytes kMaxDiscardedBytes = 64 * kMiB;
 
 struct Disconnected {};
 
-// Lets a fiber wait for operations on one socket, which run on the server's thread.
+// Lets a fiber wait for operations on one socket, which run on the socket's thread.
 template <class Socket>
 class Waiter {
  public:
@@ -53,7 +55,7 @@ class Waiter {
   // Closes the socket once fewer than `least` bytes have moved in `timeout`, or when cancelled, and then
   // waits for the operation all the same, so that it may refer to the caller's locals.
   template <class Start>
-  ErrorCode wait(Seconds timeout, Start start, Bytes least = 1) {
+  ErrorCode wait(Seconds timeout, Start start, Bytes least = 1, bool is_reading = false) {
     moved_ = 0;
     std::optional<ErrorCode> outcome;
     asio::post(socket_.get_executor(), [&] {
@@ -63,8 +65,9 @@ class Waiter {
     });
     const auto ended = [&] { return outcome.has_value(); };
     try {
-      for (Bytes seen = 0; !signal_.wait_for(timeout, ended); seen = moved_) {
-        if (moved_ - seen < least) return close_and_wait(ended), asio::error::timed_out;
+      for (Bytes seen = 0; !signal_.wait_for(timeout, ended);) {
+        const Bytes before = std::exchange(seen, moved_ + (is_reading ? unread() : 0));
+        if (seen - before < least) return close_and_wait(ended), asio::error::timed_out;
       }
     } catch (const Cancelled&) {
       close_and_wait(ended);
@@ -81,6 +84,13 @@ class Waiter {
   }
 
  private:
+  // A large body is read only when much of it has come.
+  Bytes unread() {
+    int bytes = 0;
+    ioctl(socket_.native_handle(), FIONREAD, &bytes);
+    return bytes;
+  }
+
   void report(std::function<void()> note) {
     runtime_.post([this, note = std::move(note)] { note(), signal_.notify(); });
   }
@@ -235,8 +245,11 @@ class Connection {
     const std::size_t buffered = asio::buffer_copy(rest, asio::buffer(incoming_));
     incoming_.erase(0, buffered);
     rest += buffered;
-    if (rest.size() > 0)
-      transfer(size, [&](auto done) { asio::async_read(socket_, rest, waiter_.transfer_all(), done); });
+    const auto read_rest = [&](auto done) {
+      socket_.expect(Bytes(rest.size()));
+      asio::async_read(socket_, rest, waiter_.transfer_all(), done);
+    };
+    if (rest.size() > 0) transfer(size, read_rest, true);
     unread_ -= size;
     return body;
   }
@@ -264,9 +277,10 @@ class Connection {
   }
 
   template <class Start>
-  void transfer(Bytes size, Start start) {
+  void transfer(Bytes size, Start start, bool is_reading = false) {
     const double rate = std::max(kLeastBytesPerSecond, double(size) / kLongestTransfer.count());
-    if (waiter_.wait(kTransferTimeout, start, Bytes(rate * kTransferTimeout.count()))) throw Disconnected();
+    if (waiter_.wait(kTransferTimeout, start, Bytes(rate * kTransferTimeout.count()), is_reading))
+      throw Disconnected();
   }
 
   net::tls::Stream& socket_;
@@ -278,6 +292,17 @@ class Connection {
   Bytes unread_ = 0;  // of the current request's body
   bool awaits_permission_ = false;
   bool known_ = false;  // the latest request had a good token
+};
+
+// A thread, and the sockets whose bytes it moves.
+struct Mover {
+  asio::io_context io{1};
+  std::jthread thread{[this](std::stop_token stop) {
+    pthread_setname_np(pthread_self(), "http");
+    const auto busy = asio::make_work_guard(io);
+    const std::stop_callback on_stop(stop, [this] { io.stop(); });
+    io.run();
+  }};
 };
 
 tcp::acceptor listen_on(asio::io_context& io, const Address& address) {
@@ -300,11 +325,12 @@ HttpReply error_reply(const Error& error) {
 
 class HttpServer::State {
  public:
-  State(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler)
+  State(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler, Index threads)
       : runtime_(runtime),
         tls_(std::move(tls)),
         server_context_{std::move(handler)},
-        acceptor_(listen_on(io_, address)),
+        movers_(std::max<Index>(threads, 1)),
+        acceptor_(listen_on(movers_.front().io, address)),
         scope_(runtime) {
     scope_.spawn([this] { accept_forever(); });
   }
@@ -313,9 +339,9 @@ class HttpServer::State {
   void accept_forever() {
     constexpr Seconds kForever{1e9};
     Waiter waiter(runtime_, acceptor_);
-    for (;;) {
+    for (std::size_t turn = 0;; ++turn) {
       const auto permit = connections_.acquire();
-      const auto socket = std::make_shared<net::tls::Stream>(io_);
+      const auto socket = std::make_shared<net::tls::Stream>(movers_[turn % movers_.size()].io);
       if (waiter.wait(kForever, [&](auto done) { acceptor_.async_accept(socket->lowest_layer(), done); })) {
         sleep_for(Seconds(0.1));  // out of descriptors, most likely
         continue;
@@ -349,21 +375,17 @@ class HttpServer::State {
   Runtime& runtime_;
   const net::tls::Context tls_;
   ServerContext server_context_;
-  asio::io_context io_;
+  std::deque<Mover> movers_;
   tcp::acceptor acceptor_;
-  std::jthread thread_{[this](std::stop_token stop) {
-    const auto busy = asio::make_work_guard(io_);
-    const std::stop_callback on_stop(stop, [this] { io_.stop(); });
-    io_.run();
-  }};
   Semaphore connections_{kMaxConnections + kMaxLeaving};
   std::vector<ConnectionTable::ConnectionId> gone_;
   std::map<ConnectionTable::ConnectionId, Scope> fibers_;
   Scope scope_;
 };
 
-HttpServer::HttpServer(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler)
-    : state_(std::make_unique<State>(runtime, address, std::move(tls), std::move(handler))) {}
+HttpServer::HttpServer(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler,
+                       Index threads)
+    : state_(std::make_unique<State>(runtime, address, std::move(tls), std::move(handler), threads)) {}
 
 HttpServer::~HttpServer() = default;
 

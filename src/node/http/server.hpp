@@ -47,7 +47,7 @@ struct HttpReply {
 
 HttpReply error_reply(const Error& error);
 
-// HTTP/1.1 with a fiber for each connection, and one thread that moves their bytes. It bounds the number
+// HTTP/1.1 with a fiber for each connection, and `threads` that move their bytes. It bounds the number
 // of connections, the size of headers and the slowness of clients. Make and destroy it in a fiber.
 class HttpServer {
  public:
@@ -55,7 +55,8 @@ class HttpServer {
   using Handler = std::function<HttpReply(const HttpRequest&)>;
 
   // Throws Failure if it cannot listen.
-  HttpServer(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler);
+  HttpServer(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler,
+             Index threads = 1);
   ~HttpServer();
 
  private:

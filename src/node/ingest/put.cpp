@@ -13,6 +13,7 @@
 namespace farsolve::node {
 namespace {
 
+constexpr Bytes kCachedStretch = 16 * kKiB;
 // See hold_to_quota().
 constexpr Index kCountsPerCharge = 2;
 constexpr Index kMostPerCharge = 3;
@@ -31,22 +32,6 @@ constexpr double kArrivalQuestionsPerSecond = 256;
 void check_index(Index part, Index count) {
   if (part >= 0 && part < count) return;
   throw Failure(error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part, count - 1));
-}
-
-// `first` is the number of the part's first entry, in an array of `cols` columns.
-void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first,
-                Dtype dtype) {
-  if (part.bytes.size() != expected_size) {
-    throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
-                        expected_size, part.bytes.size()));
-  }
-  offload(Lane::io, [&] {
-    if (sha256(part.bytes.view()) != part.digest) {
-      throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
-                          part.index, array));
-    }
-    check_finite(array, cols, first, part.bytes.as<const double>(), dtype).value();
-  });
 }
 
 void check_scales_in(const Part& part) {
@@ -82,14 +67,38 @@ bool has_two_versions_of_a_part(store::Store& store, const std::string& bucket) 
 
 }  // namespace
 
-Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, bool* parity_deferred) {
+// `first` is the number of the part's first entry, in an array of `cols` columns. The checksum is made before
+// the digest, so a bit that flips in memory at any moment fails one of them.
+void Uploads::check_part(Part& part, Bytes expected_size, std::string_view array, Index cols, Index first) {
+  if (part.bytes.size() != expected_size) {
+    throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
+                        expected_size, part.bytes.size()));
+  }
+  std::uint64_t sum = 0;
+  bool is_finite = true;
+  offload(Lane::io, [&] {
+    for (Bytes at = 0; at < expected_size; at += kCachedStretch) {
+      const Buffer stretch = part.bytes.slice(at, std::min(kCachedStretch, expected_size - at));
+      sum = checksum(stretch.view(), sum);
+      is_finite = is_finite && !first_not_finite(stretch.as<const double>());
+    }
+  });
+  if (digests_.digest_of(part.bytes) != part.digest) {
+    throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
+                        part.index, array));
+  }
+  if (!is_finite) check_finite(array, cols, first, part.bytes.as<const double>(), part.shape.dtype).value();
+  part.checksum = sum;
+}
+
+Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* parity_deferred) {
   return capture([&] {
     check_shape(part.shape).value();
     const MatrixParts parts = part.shape.parts();
     check_index(part.index, parts.count());
-    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
-               parts.dtype);
-    const auto admitted = capture([&] { return admit(part.job_id, part.run, parts.n, parts.dtype); });
+    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
+    const auto admitted =
+        capture([&] { return admit(part.job_id, part.run, parts.n, parts.dtype, part.asked_at); });
     if (!admitted && admitted.error().code == Code::conflict) {
       pb::Share late;
       late.add_parts(part.index);
@@ -101,20 +110,20 @@ Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, 
   });
 }
 
-Status Uploads::put_rhs_part(const Part& part) {
+Status Uploads::put_rhs_part(Part part) {
   return capture([&] {
     check_shape(part.shape).value();
     const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
     check_index(part.index, std::ssize(sizes));
     check_part(part, sizes[part.index], "b", part.shape.rhs_count,
-               part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype), part.shape.dtype);
+               part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype));
     if (part.shape.has_scales) check_scales_in(part);
     store_part(admit(part.job_id, part.run, part.shape.n, {}), part, "rhs", {}, {});
   });
 }
 
 Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, Index n,
-                                 std::optional<Dtype> matrix_dtype) {
+                                 std::optional<Dtype> matrix_dtype, Instant asked_at) {
   members_.quorum().check().value();
   const auto find = [&](const pb::Job& job) {
     if (!takes_parts(job)) throw Failure(error(Code::conflict, "job {} takes no more parts", id));
@@ -124,7 +133,7 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
     return Admitted{job, {id, parts_of(upload), upload.number()}};
   };
   // A hint will do to accept a part, since one too many harms nothing.
-  auto to = capture([&] { return find(table_.peek(id).value()); });
+  auto to = capture([&] { return find(hints_.peek(id, asked_at).value()); });
   if (!to || to->job.state() != pb::UPLOADING || !control::holds_room(to->job.claim()))
     to = find(table_.get(id).value());
   if (to->job.state() != pb::UPLOADING) return to.value();
@@ -190,7 +199,7 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
 // The commit looks for pieces only if the job says that there may be some.
 Uploads::Admitted Uploads::admit_pieces(const RunOfJob& to) {
   check_shape({to.parts.n, 1, to.parts.dtype}).value();
-  Admitted admitted = admit(to.job_id, to.run, to.parts.n, to.parts.dtype);
+  Admitted admitted = admit(to.job_id, to.run, to.parts.n, to.parts.dtype, to.asked_at);
   pb::Job& job = admitted.job;
   if (job.state() != pb::UPLOADING && !job.matrix_of().empty())
     throw Failure(

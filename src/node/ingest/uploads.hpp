@@ -8,6 +8,8 @@
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
 #include "matrix/survey.hpp"
+#include "node/ingest/digest_queue.hpp"
+#include "node/ingest/job_hints.hpp"
 #include "node/ingest/shares.hpp"
 #include "node/ingest/upload.hpp"
 #include "node/jobs/records.hpp"
@@ -45,6 +47,7 @@ struct RunOfJob {
   std::string job_id;
   MatrixParts parts;
   std::string run = {};
+  Instant asked_at = Instant::max();  // see JobHints
 };
 
 struct Part {
@@ -54,6 +57,8 @@ struct Part {
   Digest digest;
   Buffer bytes;
   std::string run = {};
+  Instant asked_at = Instant::max();           // see JobHints
+  std::optional<std::uint64_t> checksum = {};  // made before the digest was checked
 };
 
 struct StoredParts {
@@ -84,10 +89,9 @@ class Uploads {
 
   // These fail with conflict once the job has been committed, unless it lacks this very part.
   // An empty `home_site` follows the plan.
-  Status put_matrix_part(const Part& part, const std::string& home_site = {},
-                         bool* parity_deferred = nullptr);
+  Status put_matrix_part(Part part, const std::string& home_site = {}, bool* parity_deferred = nullptr);
   // b is cut every store::kBlobBlockSize bytes.
-  Status put_rhs_part(const Part& part);
+  Status put_rhs_part(Part part);
   // `body` is piece records, end to end. Returns once two workers have each on disk.
   Status put_pieces(const RunOfJob& to, const Buffer& body);
   // Which of the pieces with these headers this worker has not seen.
@@ -135,7 +139,9 @@ class Uploads {
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   void touch_now_and_then(const std::string& id);
 
-  Admitted admit(const std::string& id, const std::string& run, Index n, std::optional<Dtype> matrix_dtype);
+  void check_part(Part& part, Bytes expected_size, std::string_view array, Index cols, Index first);
+  Admitted admit(const std::string& id, const std::string& run, Index n, std::optional<Dtype> matrix_dtype,
+                 Instant asked_at = Instant::max());
   Admitted admit_pieces(const RunOfJob& to);
   void note_refused(const RunOfJob& of, const pb::Share& share);
   store::Redundancy store_matrix_part(const Admitted& to, const Part& part, const std::string& home_site);
@@ -164,6 +170,8 @@ class Uploads {
   const Settings& settings_;
   Claims claims_;
   Shares shares_;
+  JobHints hints_{table_};
+  DigestQueue digests_{settings_.threads};
   const Seconds touch_interval_;
   std::map<std::string, Instant> touched_;
   std::map<std::string, Instant> stalled_since_;

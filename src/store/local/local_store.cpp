@@ -13,6 +13,7 @@ constexpr Bytes kSegmentSize = 128 * kMiB;
 constexpr Index kSegmentRecords = 2048;
 constexpr Bytes kGroupSize = 32 * kMiB;
 constexpr std::size_t kGroupRecords = 256;
+constexpr Index kMostAppenders = 8;
 constexpr Bytes kReserve = 256 * kMiB;
 constexpr Seconds kTidyDelay{1};
 constexpr Seconds kRoomIsWanted{30};
@@ -34,7 +35,11 @@ bool is_io_error(const Result<Buffer>& bytes) {
 
 }  // namespace
 
-LocalStore::LocalStore(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk), scope_(runtime) {}
+LocalStore::LocalStore(Runtime& runtime, Disk& disk, Index threads)
+    : runtime_(runtime),
+      disk_(disk),
+      most_appenders_(std::clamp<Index>(threads, 1, kMostAppenders)),
+      scope_(runtime) {}
 
 Status LocalStore::open() {
   return capture([&] {
@@ -96,13 +101,24 @@ Status LocalStore::write(const LoadedPiece& loaded, Terms terms) {
   }
   Bucket& bucket = buckets_[name];
   touch(bucket);
-  Appender& appender = bucket.appenders[piece.label.home];
+  Appender& appender = appender_for(bucket, piece.label);
   const auto write = std::make_shared<Write>(Write{loaded, terms.frees_room, terms.may_free_nothing});
   queued_ += size_on_disk(piece.label);
   appender.queue.push_back(write);
   if (!std::exchange(appender.running, true)) scope_.spawn([this, name, &appender] { run(name, appender); });
   written_.wait([&] { return write->outcome.has_value(); });
   return *write->outcome;
+}
+
+// A file takes one write at a time, and none during its sync. So large pieces go to several, if there are
+// cores.
+LocalStore::Appender& LocalStore::appender_for(Bucket& bucket, const Label& label) const {
+  Appender* chosen = &bucket.appenders[{label.home, 0}];
+  for (Index i = 1; i < most_appenders_ && label.size >= kLargePiece && chosen->running; ++i) {
+    Appender& other = bucket.appenders[{label.home, i}];
+    if (!other.running || other.queue.size() < chosen->queue.size()) chosen = &other;
+  }
+  return *chosen;
 }
 
 // Large blocks leave a reserve, so that the small ones that record a job's end still fit.
@@ -233,8 +249,8 @@ bool LocalStore::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
   std::uint64_t sum = 0;
   const Status scanned = disk_.scan(slot.segment->name.data_path(), slot.offset, slot.label.size, stride,
                                     [&](Bytes offset, const Buffer& stretch) {
-                                      sum = checksum(stretch.view(), sum);
                                       scanner(offset, stretch);
+                                      sum = checksum(stretch.view(), sum);
                                     });
   if (scanned && sum == slot.label.checksum) return true;
   probe("store.scan_failed");
@@ -302,7 +318,7 @@ void LocalStore::read_beyond(std::shared_ptr<Segment> segment, Bytes size) {
   probe("store.segment_cut_short");
   if (segment->records == 0) return;
   Bucket& bucket = buckets_.at(segment->bucket);
-  for (Appender& appender : bucket.appenders) {
+  for (auto& [which, appender] : bucket.appenders) {
     if (appender.segment == segment) appender.segment = nullptr;
   }
   std::vector<Key> keys;
@@ -383,6 +399,7 @@ void LocalStore::insert(const Record& record, const std::shared_ptr<Segment>& se
   if (const auto old = bucket.slots.find(key); old != bucket.slots.end()) forget(bucket, old);
   bucket.slots.emplace(key, Slot{label, segment, record.offset});
   if (segment->records++ == 0) segments_[segment->name] = segment;
+  if (label.size >= kLargePiece) disk_.add_to_set(segment->name.data_path(), id.bucket);
   ++bucket.state.pieces;
   bucket.state.bytes += label.size;
   if (!label.home) bucket.state.spare_bytes += label.size;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <set>
@@ -39,7 +39,7 @@ class LocalStore {
     bool may_free_nothing;
   };
 
-  LocalStore(Runtime& runtime, Disk& disk);
+  LocalStore(Runtime& runtime, Disk& disk, Index threads = 1);
 
   Status open();
   // For the writes that free room.
@@ -99,7 +99,6 @@ class LocalStore {
     bool frees_room = false, may_free_nothing = false;
     std::optional<Status> outcome;
   };
-  // A bucket has one for its home copies and one for its spares.
   struct Appender {
     std::deque<std::shared_ptr<Write>> queue;
     std::shared_ptr<Segment> segment;
@@ -109,14 +108,17 @@ class LocalStore {
   struct Bucket {
     BucketState state;
     Slots slots;
-    std::array<Appender, 2> appenders;
+    std::map<std::pair<bool, Index>, Appender> appenders;  // by Label::home, and a number
 
-    bool is_being_written() const { return appenders[0].running || appenders[1].running; }
+    bool is_being_written() const {
+      return std::ranges::any_of(appenders, [](const auto& entry) { return entry.second.running; });
+    }
   };
 
   void load(const SegmentName& name, Bytes size, const SegmentContents& contents);
   Bytes reserve() const;
   bool has_room_for(const Label& label, Bytes leave_free);
+  Appender& appender_for(Bucket& bucket, const Label& label) const;
   void run(const std::string& bucket, Appender& appender);
   Status append(const std::string& bucket, Appender& appender,
                 const std::vector<std::shared_ptr<Write>>& group);
@@ -136,6 +138,7 @@ class LocalStore {
 
   Runtime& runtime_;
   Disk& disk_;
+  const Index most_appenders_;
   std::map<std::string, Bucket> buckets_;
   std::map<SegmentName, std::shared_ptr<Segment>> segments_;  // that have records
   std::map<SegmentName, std::shared_ptr<Segment>> untidy_;

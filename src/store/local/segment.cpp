@@ -19,8 +19,9 @@ struct FramePrefix {
 constexpr Bytes kPrefixSize = sizeof(FramePrefix);
 constexpr Bytes kChecksumSize = sizeof(FramePrefix::checksum);
 
-// Large pieces start on a page of their own, which lets the disk move them without a copy.
-Bytes header_size(Bytes frame_size, Bytes piece_size) { return piece_size >= kMiB ? kPageSize : frame_size; }
+Bytes header_size(Bytes frame_size, Bytes piece_size) {
+  return piece_size >= kLargePiece ? kPageSize : frame_size;
+}
 
 std::string frame(const google::protobuf::Message& message, std::uint64_t seed) {
   std::string bytes = std::string(kPrefixSize, '\0') + stamped({});

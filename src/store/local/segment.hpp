@@ -16,6 +16,8 @@
 namespace farsolve::store {
 
 inline constexpr char kStoreFolder[] = "store";
+// Such pieces start on a page of their own, which lets the disk move them without a copy. Part of the format.
+inline constexpr Bytes kLargePiece = kMiB;
 
 struct SegmentName {
   Index sequence = 0;       // orders a worker's segments by age, without a clock

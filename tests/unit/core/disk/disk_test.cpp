@@ -1,9 +1,11 @@
 // What Disk promises, checked on the real one and on the simulated one, so that the two agree.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "core/disk/folder_disk.hpp"
+#include "core/disk/posix_file.hpp"
 #include "core/runtime/event_loop.hpp"
 #include "tests/unit/core/scratch_folder.hpp"
 #include "tests/world/world.hpp"
@@ -55,6 +57,65 @@ TYPED_TEST(AnyDisk, ReadsWhatWasWrittenAndZerosInHoles) {
     disk.write("a/b/file", 2, {Buffer::copy_of("one"), {}, Buffer::copy_of("two")}, Reuse::soon).value();
     disk.sync("a/b/file").value();
     EXPECT_EQ(disk.read("a/b/file", 0, 8)->view(), std::string_view("\0\0onetwo", 8));
+  });
+}
+
+// A set of one file, of eight blocks, written past the page cache. Only `cache_size` of it may be let in.
+struct SetOfFiles : testing::Test {
+  static constexpr Bytes kBlock = 8 * kMiB, kSize = 8 * kBlock;
+
+  void run(const std::function<void()>& body) {
+    block_on(loop, [&] {
+      disk.write("file", 0, {bytes}, Reuse::rarely).value();
+      disk.add_to_set("file", "set");
+      body();
+    });
+  }
+  Status scan(
+      Index block, const std::function<void()>& meanwhile = [] {}) {
+    seen.clear();
+    return disk.scan("file", block * kBlock, kBlock - 8, kMiB, [&](Bytes, const Buffer& stretch) {
+      seen += stretch.view();
+      meanwhile();
+    });
+  }
+  std::string_view expected(Index block) const { return bytes.view().substr(block * kBlock, kBlock - 8); }
+  bool is_cached(Index block) const {
+    return PosixFile(scratch.path() / "file", O_RDONLY).map_to_read(block * kBlock, kBlock).cached(kMiB) ==
+           kBlock;
+  }
+
+  ScratchFolder scratch;
+  EventLoop loop;
+  Bytes cache_size = kGiB;
+  FolderDisk disk{scratch.path(), 0, [this] { return cache_size; }};
+  const Buffer bytes = noise(kSize, 1);
+  std::string seen;
+};
+
+TEST_F(SetOfFiles, IsLetIntoTheCacheOnlyAsFarAsItFitsAndIsReadAlikeEitherWay) {
+  cache_size = 3 * kBlock;
+  run([&] {
+    if (is_cached(0)) GTEST_SKIP() << "this file system keeps everything in memory";
+    for (int pass = 0; pass < 2; ++pass) {
+      for (Index block = 0; block < 8; ++block) {
+        EXPECT_TRUE(scan(block) && seen == expected(block)) << block;
+        EXPECT_TRUE(disk.read("file", block * kBlock, kBlock - 8)->view() == expected(block)) << block;
+      }
+    }
+    EXPECT_TRUE(is_cached(0));
+    EXPECT_FALSE(is_cached(6) || is_cached(7));
+  });
+}
+
+TEST_F(SetOfFiles, OneThatShrinksWhileItIsScannedIsCorrupt) {
+  run([&] {
+    scan(1).value();
+    const Status scanned =
+        scan(1, [&] { std::filesystem::resize_file(scratch.path() / "file", kBlock + kMiB); });
+    EXPECT_EQ(scanned.error().code, Code::corrupt);
+    EXPECT_EQ(scan(2).error().code, Code::corrupt);
+    EXPECT_TRUE(scan(0) && seen == expected(0));
   });
 }
 
