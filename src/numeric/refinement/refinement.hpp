@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "numeric/refinement/corrector.hpp"
 #include "numeric/refinement/gate.hpp"
 
 namespace farsolve::numeric {
@@ -29,10 +30,19 @@ struct RefinementStep {
   double size;        // ‖y‖₁ afterwards
 };
 
-// Iterative refinement of one right-hand side: y ← y + F⁻¹·(c − S·y), where F is what the factors
-// multiply out to. With low-precision factors, each step starts from the combination of earlier ones
-// with the least residual. That is GCR, the equal of GMRES and of Anderson mixing. It costs no further
-// solve or product, and every step measures the true residual of an iterate, so none is spent on checking.
+// What refinement works with.
+template <Entry E>
+struct Tools {
+  const RemoteSystem<E>& system;
+  const Gate<E>& gate;
+  Corrector<E>& corrector;
+};
+
+// Iterative refinement of one right-hand side: y ← y + M⁻¹·(c − S·y), where M is what the factors
+// multiply out to, or the fine copy. With low-precision factors, each step starts from the combination of
+// earlier ones with the least residual. That is GCR, the equal of GMRES and of Anderson mixing. It costs no
+// further solve or product, and every step measures the true residual of an iterate, so none is spent on
+// checking.
 template <Entry E>
 class Refinement {
  public:
@@ -49,20 +59,13 @@ class Refinement {
   const RefinementStep& best() const { return steps_.at(best_); }
   const std::vector<RefinementStep>& steps() const { return steps_; }
   bool tolerable() const { return !steps_.empty() && best().errors.*goal_.measure <= goal_.tolerable; }
-  // If most of x is zero, the rounding of the large rows spills into the small ones. The gate decides then.
-  bool acceptable(const Gate<E>& gate) const {
-    if (tolerable() || !is_rhs() || steps_.empty()) return tolerable();
-    const Errors& errors = best().errors;
-    return errors.has_vanishing_rows && errors.scaled_normwise <= goal_.target &&
-           gate.backward_stable(errors);
-  }
+  bool acceptable(const Gate<E>& gate) const { return !steps_.empty() && is_acceptable(best().errors, gate); }
 
   // Takes all of them as far as they will go, with one solve and one product a step between them.
   // Low-precision factors are of no use if one falls short, so then all stop. While one with c = 0 goes
   // on, it alone is given up for being slow: it can show why, and its passes are paid for anyway.
   // After `most_steps`, another call carries on, and its batch may have grown.
-  static void refine(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement> batch,
-                     Index most_steps = kAll);
+  static void refine(const Tools<E>& tools, std::span<Refinement> batch, Index most_steps = kAll);
 
  private:
   // S·dy = image, and the images are orthonormal.
@@ -70,18 +73,23 @@ class Refinement {
     Vector<E> dy, image;
   };
 
-  static void step(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement* const> active);
-  static std::vector<Refinement*> still_active(const RemoteSystem<E>& system, const Gate<E>& gate,
-                                               std::span<Refinement> batch);
+  static void step(const Tools<E>& tools, std::span<Refinement> batch, std::span<Refinement* const> active);
+  static std::vector<Refinement*> still_active(const Tools<E>& tools, std::span<Refinement> batch);
 
   bool is_rhs() const { return goal_.measure == &Errors::unguarded; }
   bool is_homogeneous() const { return goal_.measure == &Errors::size; }
+  bool is_acceptable(const Errors& errors, const Gate<E>& gate) const;
   void write_residual(E* out);
+  auto demand(double accuracy) const -> decltype(Corrector<E>::Request::is_enough);
   void correct(const E* correction);
+  void correct_finely(const E* correction, bool narrows);
   void round_to_zeros();
+  void drop_cancelled_entries(double share, bool keeps_zeros);
+  void note_terms(const Measurement<E>& measurement);
+  bool has_arrived(const Gate<E>& gate) const;
   bool go_on_without_zeros(const Gate<E>& gate);
   bool go_on_without_directions();
-  void record(const Measurement<E>& measurement, const Gate<E>& gate);
+  void record(const Measurement<E>& measurement, const Tools<E>& tools);
   void accelerate(Measurement<E> measurement, Index depth);
   bool about_to_arrive() const;
   void set_noise_aside(const std::vector<float>& row_errors);
@@ -94,6 +102,8 @@ class Refinement {
   Vector<E> residual_;  // of trial_.y, before the next correction
   Vector<E> noise_;     // a further part of that residual, which is not worth correcting; or empty
   double residual_unit_ = 1;
+  std::vector<float> row_targets_;  // for the next residual, from the last one's terms; or empty
+  bool has_faint_rows_ = false;     // whose terms are far smaller than the others'
   Vector<E> correction_;
   std::deque<Direction> directions_;
   std::vector<Vector<E>> deflated_;  // orthonormal

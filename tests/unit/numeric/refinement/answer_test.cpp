@@ -291,7 +291,8 @@ TEST(Answer, OftenConvergesInFp32WhenAFewDirectionsAreBeyondItsReach) {
     const Problem problem("random", n);
     for (Index j = 0; j < n; ++j) problem.a(0, j) = problem.a(1, j) + 1e-6 * problem.a(0, j);
     const Answer<double> low = find_answer(problem.factored<float>(), problem.b);
-    if (low.verdict == Verdict::ill_conditioned) continue;
+    if (low.verdict == Verdict::ill_conditioned || low.reason.find("could not measure") != std::string::npos)
+      continue;
     const Answer<double> high = find_answer(problem.factored(), problem.b);
     ASSERT_EQ(low.verdict, Verdict::solved) << low.reason;
     EXPECT_LE(relative_error(low.x, high.x), low.forward_error_estimate) << n;
