@@ -99,7 +99,8 @@ class Sliced(Source):
 
     def _least_height(self) -> int:
         in_order = self.description["access"] == "in_order"
-        return max(1, SLAB_BYTES // (self.dtype.itemsize * math.prod(self._shape[1:]) or 1)) if in_order else 1
+        row_bytes = self.dtype.itemsize * math.prod(self._shape[1:])
+        return max(1, SLAB_BYTES // row_bytes) if in_order and row_bytes else 1
 
     def _slice(self, first: int, rows: int) -> Array:
         end = min(self._shape[0], first + rows)
