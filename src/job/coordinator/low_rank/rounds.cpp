@@ -1,0 +1,229 @@
+#include "job/coordinator/low_rank/rounds.hpp"
+
+#include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+#include "job/protocol/hold_points.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+namespace numerics = numeric::low_rank::skeleton;
+using lu::skeleton::Report;
+
+constexpr Seconds kQuiet{0.15}, kRetryInterval{0.2};
+// In a larger group the coordinator takes no task, since every level waits for it.
+constexpr Index kMostWorkersWithCoordinator = 8;
+constexpr double kRootDensity = 0.5;
+
+Holders by_number(const std::map<Index, std::vector<WorkerId>>& held, Index groups) {
+  Holders holders(groups);
+  for (const auto& [number, workers] : held) holders.at(number) = workers;
+  return holders;
+}
+
+}  // namespace
+
+Rounds::Rounds(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group,
+               const Checkpoint& checkpoint, const RecoveredState& recovered, const Tiling& tiling)
+    : services_(services),
+      job_journal_(job_journal),
+      worker_group_(worker_group),
+      checkpoint_(checkpoint),
+      recovered_(recovered),
+      starts_(tiling.starts),
+      plan_(origin_of(tiling), tiling.starts) {
+  if (!recovered.links.empty()) {
+    wire::GetLinks request;
+    request.set_epoch(job_journal.epoch());
+    const auto ask = [&](WorkerId worker) {
+      return worker_group.peers().call<wire::Done>(worker, request)->payload;
+    };
+    const Result<Buffer> joined =
+        recovered.with_links.empty()
+            ? services.store.get_blob(checkpoint.rounds().links())
+            : worker_group.peers().ask_any(worker_group.peers().nearest_first(recovered.with_links), {kQuiet},
+                                           ask);
+    for (const Buffer& link : split_buffers(joined.value(), std::ssize(recovered.links))) plan_.add(link);
+    validate(plan_.digests() == recovered.links, "the links are those that were asked for");
+    probe(plan_.root() ? "rounds.took_up_all_links" : "rounds.took_up_some_links");
+  }
+  for (const auto* held : {&recovered.outcomes, &recovered.group_factors})
+    validate(held->empty() || (held->begin()->first >= 0 && held->rbegin()->first < plan_.groups()),
+             "a group is in one of the levels");
+  keepers_ = by_number(recovered.group_factors, plan_.groups());
+}
+
+bool Rounds::need_strips() const {
+  const bool saved = checkpoint_.rounds().group_factors_size() == plan_.groups();
+  return !plan_.root() || (!saved && std::ssize(recovered_.group_factors) < plan_.groups());
+}
+
+wire::StartRounds Rounds::start(const Holders& strips) {
+  wire::StartRounds start;
+  start.set_epoch(job_journal_.epoch());
+  start.set_coordinator(worker_group_.self());
+  start.set_links(std::ssize(plan_.links()));
+  start.set_twins(services_.settings.twins != 0);
+  start.set_lot(job_journal_.attempt().factors());
+  for (const lu::WorkerSlot& slot : worker_group_.worker_slots()) start.add_threads(slot.threads);
+  if (worker_group_.size() - std::ranges::count(start.threads(), 0) > kMostWorkersWithCoordinator)
+    start.set_threads(int(worker_group_.self()), 0);
+  encode_holders(strips, *start.mutable_strips());
+  encode_holders(by_number(recovered_.outcomes, plan_.groups()), *start.mutable_outcomes());
+  encode_holders(keepers_, *start.mutable_group_factors());
+  for (Index number = 0; const pb::Blob& blob : checkpoint_.rounds().group_factors()) {
+    validate(number < plan_.groups(), "a saved group is in one of the levels");
+    *start.add_checkpoint() = keepers_[number++].empty() ? blob : pb::Blob();
+  }
+  hosts_.emplace(start, worker_group_.peers(), plan_);
+  return start;
+}
+
+bool Rounds::run() {
+  for (Index number = 0; number < std::ssize(plan_.links()); ++number) publish(number);
+  if (plan_.root()) return true;
+  Contacts contacts = measure_contacts();
+  if (plan_.levels() == 0)
+    add_link(plan_.opening(numerics::plan_level(skeleton_options(job_journal_.attempt()), 0, starts_, contacts)));
+  for (Index level = 0; level < plan_.levels(); ++level) {
+    if (plan_.is_closed(level)) {
+      contacts = contacts.merged(plan_.merger(level).members);
+      continue;
+    }
+    const Instant began = now();
+    job_journal_.begin_activity(fmt::format("running the skeleton rounds of level {}", level + 1));
+    Reports reports(plan_.blocks(level));
+    if (!eliminate(level, reports)) return false;
+    if (level == 0) wait_while_held(job_journal_.job().id(), "rounds", services_.directory.self().name);
+    close(level, reports, contacts);
+    JobLog{job_journal_.job().id(), job_journal_.epoch()}.info(
+        "{} rounds of {} groups left {} of {} unknowns, in {:.2f} s", plan_.rounds_of(level).size(),
+        plan_.blocks(level), plan_.merger(level).tiling().n(), plan_.level(level).starts.back(),
+        (now() - began).count());
+  }
+  return true;
+}
+
+// A call that fails is made again, until all the hosts are lost.
+Buffer Rounds::ask_hosts(GroupId id, Seconds between, const std::function<Buffer(WorkerId)>& ask) {
+  const std::vector<Candidate> candidates = hosts_->candidates(id, between);
+  for (;; sleep_for(kRetryInterval)) {
+    const Result<Buffer> reply = worker_group_.peers().ask_any(candidates, ask);
+    const bool is_transient = !reply && (reply.error().code == Code::unavailable || reply.error().code == Code::fenced);
+    if (!is_transient || !hosts_->survive(id)) return reply.value();
+  }
+}
+
+Rounds::Contacts Rounds::measure_contacts() {
+  Contacts contacts(plan_.blocks(0));
+  for_each_index(contacts.groups(), contacts.groups(), [&](Index strip) {
+    wire::MeasureStrip request;
+    request.set_epoch(job_journal_.epoch());
+    request.set_strip(strip);
+    const Buffer ranks = ask_hosts({0, strip}, Seconds(0), [&](WorkerId host) {
+      return worker_group_.peers().call<wire::Done>(host, request)->payload;
+    });
+    contacts.add_strip(strip, lu::skeleton::values_in<Index>(ranks, contacts.groups()));
+  }).value();
+  return contacts;
+}
+
+void Rounds::add_link(const Buffer& link) {
+  plan_.add(link);
+  publish(std::ssize(plan_.links()) - 1);
+}
+
+void Rounds::publish(Index number) {
+  wire::AddLink request;
+  request.set_epoch(job_journal_.epoch());
+  request.set_number(number);
+  worker_group_.peers().call<wire::Done>(worker_group_.self(), request, plan_.links()[number]).value();
+}
+
+bool Rounds::eliminate(Index number, Reports& reports) {
+  const Level& level = plan_.level(number);
+  const std::vector<std::vector<Index>> rounds = plan_.rounds_of(number);
+  Signal reported;
+  const auto ask_for = [&](Index group) {
+    const Need need{{Kind::elimination, number, group}, {lu::skeleton::kDigest, lu::skeleton::kReport}};
+    const Buffer joined = ask_hosts({number, group}, Seconds(0), [&](WorkerId host) {
+      return worker_group_.peers().call<wire::Done>(host, request_for(job_journal_.epoch(), need))->payload;
+    });
+    reports[group] = Report::decode(level, group, split_buffers(joined, std::ssize(need.items)));
+    reported.notify();
+  };
+  const auto ask_for_all = [&] {
+    std::vector<Index> in_order;
+    for (const std::vector<Index>& round : rounds) in_order.insert(in_order.end(), round.begin(), round.end());
+    for_each_index(level.groups(), level.groups(), [&](Index i) { ask_for(in_order[i]); }).value();
+    reported.wait([] { return false; });
+  };
+  bool pays = true;
+  const auto follow = [&] {
+    pb::Attempt& attempt = job_journal_.attempt();
+    for (Index round = 0; pays && round < std::ssize(rounds); ++round) {
+      std::vector<numerics::Survivors> survivors;
+      for (const Index group : rounds[round]) {
+        reported.wait([&] { return reports[group].has_value(); });
+        survivors.push_back(reports[group]->survivors);
+      }
+      pays = number > 0 || round > 0 || numerics::pays(level, survivors);
+      attempt.set_skeleton_rounds(std::max(attempt.skeleton_rounds(), plan_.rounds_before(number) + round + 1));
+    }
+  };
+  race({ask_for_all, follow}).value();
+  return pays;
+}
+
+void Rounds::close(Index number, const Reports& known, Contacts& contacts) {
+  const Level& level = plan_.level(number);
+  std::vector<Report> reports;
+  std::vector<numerics::Survivors> survivors;
+  std::vector<lu::skeleton::Seal> seals;
+  for (const std::optional<Report>& report : known)
+    reports.push_back(*report), survivors.push_back(report->survivors), seals.push_back(report->seal);
+  if (!are_of_one_history(level, reports))
+    throw Failure(error(Code::conflict, "a task of level {} gave two results", number + 1));
+  Buffer link;
+  offload(Lane::io, [&] {
+    const lu::skeleton::Merger merger = numerics::plan_merger(level, contacts, std::move(survivors));
+    contacts = contacts.merged(merger.members);
+    link = plan_.closing(merger, seals, numerics::next_level(level, merger, contacts));
+  });
+  add_link(link);
+}
+
+Bytes Rounds::root_bytes() const {
+  const pb::Attempt& attempt = job_journal_.attempt();
+  const double entries = kRootDensity * double(plan_.root()->n()) * double(plan_.root()->n());
+  return std::min(attempt.compressed_bytes(),
+                  Bytes(entries * double(numbers_per_entry(attempt.dtype()) * attempt.bits() / 8)));
+}
+
+void Rounds::place_shelves(TeamSize size, Team& team) const {
+  Holders keepers = keepers_;
+  keepers.resize(plan_.groups());
+  const Bytes memory = std::ranges::min(worker_group_.members(), {}, &Member::memory).memory;
+  lu::skeleton::place_shelves(worker_group_.worker_slots(), plan_, keepers, {root_bytes(), memory}, size,
+                              worker_group_.self(), team);
+}
+
+pb::Blob Rounds::save_group(Index number) {
+  wire::SaveGroup request;
+  request.set_epoch(job_journal_.epoch());
+  request.set_group(number);
+  std::vector<Candidate> savers;
+  for (const WorkerId keeper : hosts_->keepers(number)) savers.push_back({keeper, kUntilDone});
+  for (const Candidate& host : hosts_->candidates(plan_.group_at(number), kUntilDone))
+    savers.push_back({host.worker, kUntilDone});
+  pb::Blob blob;
+  worker_group_.peers()
+      .ask_any(savers,
+               [&](WorkerId saver) {
+                 return blob = worker_group_.peers().call<pb::Blob>(saver, request)->message, Buffer();
+               })
+      .value();
+  return blob;
+}
+
+}  // namespace farsolve::job::low_rank

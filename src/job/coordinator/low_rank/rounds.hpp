@@ -1,0 +1,54 @@
+#pragma once
+
+#include "job/coordinator/low_rank/plan.hpp"
+#include "job/protocol/attempt_failure.hpp"
+#include "job/protocol/rounds_wire.hpp"
+
+namespace farsolve::job::low_rank {
+
+// The coordinator's side of an attempt's skeleton rounds, in one epoch. It plans each level and asks for all its
+// eliminations at once. The workers then wait only for their neighbours. Calls throw Failure.
+class Rounds {
+ public:
+  // Takes up the links that are left of the attempt. All but the tiling must outlive it.
+  Rounds(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group,
+         const Checkpoint& checkpoint, const RecoveredState& recovered, const Tiling& tiling);
+
+  const Plan& plan() const { return plan_; }
+  // Whether some task has yet to run, or to run again.
+  bool need_strips() const;
+  // What the workers must be told before run(). `strips` may be empty unless they are needed.
+  wire::StartRounds start(const Holders& strips);
+  // Until the root is known. Returns false as soon as it is clear that the first level eliminates too little.
+  // Throws conflict if a task has given two different results.
+  bool run();
+
+  // Adds the holders of the factors to a team for the root.
+  void place_shelves(TeamSize size, Team& team) const;
+  // About.
+  Bytes root_bytes() const;
+  pb::Blob save_group(Index number);
+
+ private:
+  using Contacts = numeric::low_rank::skeleton::Contacts;
+  using Reports = std::vector<std::optional<lu::skeleton::Report>>;
+
+  Buffer ask_hosts(GroupId id, Seconds between, const std::function<Buffer(WorkerId)>& ask);
+  Contacts measure_contacts();
+  void add_link(const Buffer& link);
+  void publish(Index number);
+  bool eliminate(Index level, Reports& reports);
+  void close(Index level, const Reports& reports, Contacts& contacts);
+
+  const Services& services_;
+  JobJournal& job_journal_;
+  WorkerGroup& worker_group_;
+  const Checkpoint& checkpoint_;
+  const RecoveredState& recovered_;
+  const std::vector<Index> starts_;
+  Plan plan_;
+  Holders keepers_;  // of each group's factors
+  std::optional<HostTable> hosts_;
+};
+
+}  // namespace farsolve::job::low_rank

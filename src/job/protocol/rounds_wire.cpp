@@ -1,0 +1,73 @@
+#include "job/protocol/rounds_wire.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+// About what it takes to fetch a task's inputs and run it.
+constexpr Seconds kSilenceBeforeRunningAgain{0.5};
+constexpr Index kMostLevels = 64;
+
+}  // namespace
+
+wire::GetResults request_for(Epoch epoch, const Need& need) {
+  wire::GetResults request;
+  request.set_epoch(epoch);
+  request.set_kind(int(need.task.kind));
+  request.set_level(need.task.level);
+  request.set_group(need.task.group);
+  assign(request.mutable_items(), need.items);
+  return request;
+}
+
+Need need_in(const wire::GetResults& request) {
+  validate(is_below(request.kind(), int(Kind::remainder) + 1) && is_below(request.level(), kMostLevels) &&
+               !request.items().empty(),
+           "results are of a task");
+  return {{Kind(request.kind()), request.level(), request.group()},
+          {request.items().begin(), request.items().end()}};
+}
+
+HostTable::HostTable(const wire::StartRounds& start, const Peers& peers, const Plan& plan)
+    : peers_(peers),
+      plan_(plan),
+      strips_(decode_holders(start.strips(), peers.size())),
+      outcomes_(decode_holders(start.outcomes(), peers.size())),
+      factors_(decode_holders(start.group_factors(), peers.size())),
+      twins_(start.twins()),
+      lot_(start.lot()) {
+  validate(start.threads_size() == peers.size() && all_below(start.threads(), kGiB) &&
+               is_below(start.coordinator(), peers.size()) &&
+               (strips_.empty() || std::ssize(strips_) == plan.blocks(0)),
+           "rounds have the workers and the strips of their attempt");
+  for (WorkerId worker = 0; worker < peers.size(); ++worker) {
+    validate(is_below(peers[worker].site(), kGiB), "a worker is at a site");
+    worker_slots_.push_back({peers[worker].site(), start.threads(int(worker))});
+  }
+}
+
+const Hosts& HostTable::of(GroupId id) {
+  if (!levels_.contains(id.level)) {
+    Holders keepers(plan_.blocks(id.level));
+    for (Index group = 0; group < std::ssize(keepers); ++group) {
+      if (const Index number = plan_.number_of({id.level, group}); number < std::ssize(outcomes_))
+        keepers[group] = outcomes_[number];
+    }
+    levels_[id.level] = lu::skeleton::place_groups(worker_slots_, keepers, id.level == 0 ? strips_ : Holders(),
+                                                   twins_, lot_ >> id.level);
+  }
+  return levels_.at(id.level).at(id.group);
+}
+
+std::vector<Candidate> HostTable::candidates(GroupId id, Seconds between) {
+  const Hosts& hosts = of(id);
+  std::vector<Candidate> candidates;
+  for (const WorkerId host : peers_.nearest_first(hosts.ready)) candidates.push_back({host, between});
+  for (const WorkerId host : hosts.spare) candidates.push_back({host, kSilenceBeforeRunningAgain});
+  return candidates;
+}
+
+std::vector<WorkerId> HostTable::keepers(Index number) const {
+  return number < std::ssize(factors_) ? factors_[number] : std::vector<WorkerId>();
+}
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,110 @@
+#include "job/worker/low_rank/shelf_holder.hpp"
+
+#include "core/probe.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+using lu::skeleton::kEagerHolders;
+
+constexpr Index kGroupsInFlight = 4;
+
+}  // namespace
+
+ShelfHolder::ShelfHolder(const Services& services, Peers& peers, Factors& factors, TaskHost& host,
+                         Holders holders)
+    : services_(services), peers_(peers), factors_(factors), host_(host), holders_(std::move(holders)) {
+  validate(holders_.size() == shelves_.size(), "a team has every shelf");
+  for (Index shelf = 0; shelf < std::ssize(shelves_); ++shelf) {
+    const auto place = std::ranges::find(holders_[shelf], peers.self());
+    if (place != holders_[shelf].end() && place - holders_[shelf].begin() < kEagerHolders) begin_filling(shelf);
+  }
+}
+
+void ShelfHolder::begin_filling(Index shelf) {
+  if (!begun_.insert(shelf).second) return;
+  unfilled_.insert(shelf);
+  scope_.spawn([this, shelf] {
+    if (const Status status = capture([&] { fill(shelf); }); !status && status_) status_ = status;
+    changed_.notify();
+  });
+}
+
+void ShelfHolder::fill(Index shelf) {
+  const Plan& plan = host_.plan();
+  for_each_index(std::ssize(shelves_[shelf]), kGroupsInFlight, [&](Index i) {
+    const Index number = shelves_[shelf][i];
+    const GroupId id = plan.group_at(number);
+    const Bytes more = factors_.rounds->has(factors_of(id)) ? 0 : plan.seals()[number].size;
+    // The coordinator hears of it, and ends the epoch.
+    if (more > 0 && !factors_.has_room(more, services_.directory.self().memory))
+      changed_.wait([] { return false; });
+    const Level& level = plan.level(id.level);
+    lu::skeleton::GroupFactors factors(level,
+                                       host_.obtain_factors(number, holders_[shelf])[lu::skeleton::kFactors]);
+    validate(factors.group() == id.group, "a source sends the group that was asked for");
+    groups_.emplace(number, Group{factors, lu::skeleton::Footprint::of(level, factors)});
+  }).value();
+  unfilled_.erase(shelf);
+}
+
+std::vector<const ShelfHolder::Group*> ShelfHolder::await_groups(const wire::SweepGroups& request) {
+  const Index shelf = request.shelf();
+  validate(is_below(shelf, std::ssize(shelves_)) && std::ranges::count(holders_[shelf], peers_.self()) > 0,
+           "a sweep goes to the shelf's holder");
+  if (request.digest() != host_.plan().digest())
+    throw Failure(error(Code::conflict, "{} has other skeletons", peers_[peers_.self()].name()));
+  if (!begun_.contains(shelf)) probe("rounds.filled_shelf_when_asked");
+  begin_filling(shelf);
+  changed_.wait([&] { return !unfilled_.contains(shelf); });
+  std::vector<const Group*> groups;
+  for (const Index number : request.groups()) {
+    validate(groups_.contains(number), "a group is on its shelf");
+    groups.push_back(&groups_.at(number));
+  }
+  return groups;
+}
+
+Buffer ShelfHolder::footprints(const wire::SweepGroups& request) {
+  std::vector<Buffer> encoded;
+  for (const Group* group : await_groups(request)) encoded.push_back(group->footprint.encode());
+  return join_buffers(encoded);
+}
+
+Buffer ShelfHolder::sweep(const wire::SweepGroups& request, const Buffer& rows) {
+  const std::vector<const Group*> groups = await_groups(request);
+  validate(request.rhs_count() > 0 && !groups.empty(), "a sweep has groups and right-hand sides");
+  return with_entry(factors_.attempt.dtype(),
+                    [&]<class E>(E) { return sweep<numeric::LowPrecision<E>>(groups, request, rows); });
+}
+
+template <numeric::Scalar T>
+Buffer ShelfHolder::sweep(const std::vector<const Group*>& groups, const wire::SweepGroups& request,
+                          const Buffer& rows) {
+  const Sweep sweep = request.forward() ? Sweep::forward : Sweep::backward;
+  const numeric::Op op = request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain;
+  std::vector<Index> sent_starts{0}, back_starts{0};
+  for (const Group* group : groups) {
+    sent_starts.push_back(sent_starts.back() + group->footprint.rows(lu::skeleton::sends_halo(sweep)));
+    back_starts.push_back(back_starts.back() + group->footprint.rows(!lu::skeleton::sends_halo(sweep)));
+  }
+  const numeric::Matrix<T> sent(rows, sent_starts.back(), request.rhs_count());
+  const numeric::Matrix<T> back(back_starts.back(), sent.cols);
+  const Index threads = std::min(services_.directory.self().threads, std::ssize(groups));
+  for_each_index(threads, threads, [&](Index thread) {
+    offload(Lane::compute, [&] {
+      for (Index i = thread; i < std::ssize(groups); i += threads)
+        lu::skeleton::sweep_group<T>(groups[i]->factors, op, sweep,
+                                     sent.row_range(sent_starts[i], sent_starts[i + 1]),
+                                     back.row_range(back_starts[i], back_starts[i + 1]));
+    });
+  }).value();
+  return back.buffer();
+}
+
+void ShelfHolder::report(wire::PollReply& poll_reply) const {
+  status_.value();
+  if (!unfilled_.empty()) poll_reply.set_has_tiles(false);
+}
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,325 @@
+#include "job/worker/low_rank/task_host.hpp"
+
+#include "core/probe.hpp"
+#include "job/worker/low_rank/strip_tiles.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+using lu::skeleton::kFirstPiece;
+
+// The epoch ends when no host is left, so a call that fails is simply made again until then.
+constexpr Seconds kRetryInterval{0.2};
+// Before the next worker that has the same results is asked.
+constexpr Seconds kQuiet{0.08};
+// That get a link from one relay, which gets it from the coordinator.
+constexpr Index kWorkersPerRelay = 16;
+// A survey that waits for its pieces takes some ten megabytes.
+constexpr Index kSurveysAheadPerThread = 8;
+
+WorkerId relay_of(const Peers& peers) {
+  std::vector<WorkerId> near;
+  for (WorkerId worker = 0; worker <= peers.self(); ++worker) {
+    if (peers.is_near(worker)) near.push_back(worker);
+  }
+  return near[(near.size() - 1) / kWorkersPerRelay * kWorkersPerRelay];
+}
+
+}  // namespace
+
+TaskHost::TaskHost(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
+                   const wire::StartRounds& start)
+    : services_(services), peers_(peers), factors_(factors), timeline_(timeline), start_(start) {
+  check_holdings();
+  if (start.coordinator() != peers.self()) spawn([this] { follow_links(); });
+  if (start.links() < links_for({Kind::remainder, 0})) fetch_own_columns();
+}
+
+// It may have restarted since it said what it had, and then the checkpoint must take its place.
+void TaskHost::check_holdings() const {
+  for (Index number = 0; number < start_.group_factors_size(); ++number) {
+    if (std::ranges::count(hosts_.keepers(number), peers_.self()) > 0 &&
+        (number >= plan().groups() || !held_.has(factors_of(plan().group_at(number)))))
+      throw Failure(error(Code::unavailable, "{} has lost its factors", peers_[peers_.self()].name()));
+  }
+}
+
+void TaskHost::spawn(std::function<void()> body) {
+  scope_.spawn([this, body = std::move(body)] {
+    if (const Status status = capture(body); !status && status_) status_ = status;
+    changed_.notify();
+  });
+}
+
+void TaskHost::follow_links() {
+  std::vector<WorkerId> sources{relay_of(peers_), start_.coordinator()};
+  std::erase(sources, peers_.self());
+  wire::GetLink request;
+  request.set_epoch(start_.epoch());
+  while (!plan().root()) {
+    request.set_number(std::ssize(plan().links()));
+    const auto link = peers_.ask_any(
+        sources, {kQuiet}, [&](WorkerId source) { return peers_.call<wire::Done>(source, request)->payload; });
+    link ? add_link(request.number(), link.value()) : sleep_for(kRetryInterval);
+  }
+}
+
+void TaskHost::add_link(Index number, const Buffer& link) {
+  if (number < std::ssize(plan().links())) return;
+  held_.plan.add(link);
+  differs_ |=
+      std::erase_if(held_.results, [this](const auto& entry) { return !held_.fits(entry.first, entry.second); });
+  changed_.notify();
+}
+
+void TaskHost::await_links(Index count) {
+  changed_.wait([&] { return std::ssize(plan().links()) >= count || plan().root(); });
+  validate(count > 0 && count <= std::ssize(plan().links()), "a task is in one of the levels");
+}
+
+Buffer TaskHost::link(Index number) { return await_links(number + 1), plan().links()[number]; }
+
+const std::shared_ptr<const Tiling>& TaskHost::root() {
+  changed_.wait([this] { return plan().root() != nullptr; });
+  return plan().root();
+}
+
+// One request to each strip for all of this worker's groups, while the first level is still being planned.
+void TaskHost::fetch_own_columns() {
+  std::vector<Index> own;
+  for (Index group = 0; group < std::ssize(hosts_.strips()); ++group) {
+    if (std::ranges::count(hosts_.of({0, group}).ready, peers_.self()) == 0 ||
+        held_.results.contains({Kind::elimination, 0, group}))
+      continue;
+    own.push_back(group);
+    running_.insert({Kind::column, 0, group});
+  }
+  if (own.empty()) return;
+  spawn([this, own] {
+    std::vector<Need> needs;
+    for (Index strip = 0; strip < plan().blocks(0); ++strip) needs.push_back({{Kind::strip, 0, strip}, own});
+    const std::vector<Results> strips = fetch_all(needs);
+    for (std::size_t j = 0; j < own.size(); ++j) {
+      Results column;
+      for (const Results& tiles : strips) column.push_back(tiles[j]);
+      keep({Kind::column, 0, own[j]}, std::move(column));
+    }
+  });
+}
+
+wire::StripRanks TaskHost::measure(Index strip) {
+  validate(is_below(strip, plan().blocks(0)), "a strip is in the matrix");
+  wire::StripRanks ranks;
+  for (const Buffer& tile : await_all({Kind::row, 0, strip})) {
+    const PackedTiles packed(tile);
+    validate(packed.size() == 1, "a strip has one tile for each column");
+    ranks.add_ranks(packed.shape(0).rank);
+  }
+  return ranks;
+}
+
+Buffer TaskHost::serve(const wire::GetResults& request) {
+  const Need need = need_in(request);
+  if (request.only_if_held() && !held_.has(need))
+    throw Failure(error(Code::not_found, "{} does not have those results", peers_[peers_.self()].name()));
+  await_links(links_for(need.task));
+  validate(is_below(need.task.group, plan().blocks(need.task.level)) &&
+               (need.task.kind == Kind::strip ? need.task.level > 0 : need.task.level < plan().levels()),
+           "a task is in one of the levels");
+  const Results items = await(need);
+  Buffer joined;
+  offload(Lane::io, [&] { joined = join_buffers(items); });
+  timeline_.count_transfer(joined.size(), 0);
+  return joined;
+}
+
+Buffer TaskHost::ask(WorkerId host, const wire::GetResults& request) {
+  if (host == peers_.self()) return serve(request);
+  const Buffer joined = peers_.call<wire::Done>(host, request)->payload;
+  timeline_.count_transfer(0, joined.size());
+  return joined;
+}
+
+Results TaskHost::fetch(const Need& need) {
+  const auto [kind, level, group] = need.task;
+  if (held_.has(need)) return await(need);
+  if (kind == Kind::strip && level == 0) {
+    changed_.wait([this] { return !hosts_.strips().empty(); });  // or else the next epoch has them
+    return fetch_strip_tiles(peers_, start_.epoch(), hosts_.strips()[group], group, need.items);
+  }
+  const wire::GetResults request = request_for(start_.epoch(), need);
+  for (;; sleep_for(kRetryInterval)) {
+    const auto joined = peers_.ask_any(hosts_.candidates({level, group}, kQuiet),
+                                       [&](WorkerId host) { return ask(host, request); });
+    if (joined) return split_buffers(joined.value(), std::ssize(need.items));
+  }
+}
+
+std::vector<Results> TaskHost::fetch_all(const std::vector<Need>& needs) {
+  std::vector<Results> all(needs.size());
+  for_each_index(std::ssize(needs), std::ssize(needs), [&](Index i) { all[i] = fetch(needs[i]); }).value();
+  return all;
+}
+
+Results TaskHost::obtain_factors(Index number, std::vector<WorkerId> others) {
+  root();
+  const GroupId id = plan().group_at(number);
+  const Need need = factors_of(id);
+  if (held_.has(need)) return await(need);
+  std::vector<WorkerId> holders = hosts_.keepers(number);
+  if (holders.empty() && !hosts_.strips().empty()) holders = hosts_.of(id).ready;
+  holders = peers_.nearest_first(holders);
+  holders.insert(holders.end(), others.begin(), others.end());
+  wire::GetResults request = request_for(start_.epoch(), need);
+  request.set_only_if_held(true);
+  std::optional<Results> items;
+  while (!items) {
+    const auto joined = peers_.ask_any(holders, {kQuiet}, [&](WorkerId holder) { return ask(holder, request); });
+    items = joined ? split_buffers(joined.value(), std::ssize(need.items)) : restore(number);
+    if (!items) hosts_.strips().empty() ? sleep_for(kRetryInterval) : void(items = fetch(need));
+  }
+  if (!held_.fits(need.task, *items)) stop_for_other_bits();
+  held_.results.try_emplace(need.task, *items);
+  return *items;
+}
+
+std::optional<Results> TaskHost::restore(Index number) {
+  if (number >= start_.checkpoint_size() || start_.checkpoint(int(number)).size() == 0) return std::nullopt;
+  const auto bytes = services_.store.get_blob(start_.checkpoint(int(number)));
+  if (bytes) return probe("rounds.restored_group"), split_buffers(bytes.value(), kFirstPiece);
+  checkpoint_lost_ |= bytes.error().code != Code::unavailable && hosts_.strips().empty();
+  return std::nullopt;
+}
+
+void TaskHost::begin(TaskId task) {
+  if (running_.insert(task).second) spawn([this, task] { keep(task, run(task)); });
+}
+
+void TaskHost::keep(TaskId task, Results results) {
+  if (!held_.fits(task, results)) stop_for_other_bits();
+  held_.results[task] = std::move(results);
+  running_.erase(task);
+  changed_.notify();
+}
+
+Results TaskHost::await_all(TaskId task) {
+  while (!held_.results.contains(task)) {
+    begin(task);
+    changed_.wait([&] { return !running_.contains(task); });
+  }
+  return held_.results.at(task);
+}
+
+// A worker may have only the factors of an elimination, and must then run it for its pieces.
+Results TaskHost::await(const Need& need) {
+  if (!held_.has(need)) {
+    begin(need.task);
+    changed_.wait([&] { return !running_.contains(need.task); });
+    validate(held_.has(need), "an item is among a task's results");
+  }
+  Results items;
+  for (const Index item : need.items) items.push_back(held_.results.at(need.task)[item]);
+  return items;
+}
+
+Results TaskHost::run(TaskId task) {
+  if (task.kind == Kind::elimination) return eliminate(task);
+  if (task.kind == Kind::remainder) return remainder(task);
+  if (task.kind == Kind::strip) return merge_strip(task);
+  Results gathered;
+  for (const Results& items : fetch_all(needs_of(plan(), task)))
+    gathered.insert(gathered.end(), items.begin(), items.end());
+  return gathered;
+}
+
+Results TaskHost::eliminate(TaskId task) {
+  const Level& level = plan().level(task.level);
+  const bool is_spare = std::ranges::count(hosts_.of({task.level, task.group}).ready, peers_.self()) == 0;
+  if (is_spare) probe("rounds.ran_task_at_spare_host");
+  if (plan().is_closed(task.level)) probe("rounds.ran_task_of_closed_level");
+  Results row, column, pieces, results;
+  bool has_pieces = false;
+  lu::skeleton::Eliminate finish;
+  const auto survey = [&] {
+    side_by_side([&] { row = await_all(task.as(Kind::row)); },
+                 [&] { column = await_all(task.as(Kind::column)); });
+    const Index most_ahead = kSurveysAheadPerThread * services_.directory.self().threads;
+    changed_.wait([&] { return has_pieces || surveys_ahead_ < most_ahead; });
+    ++surveys_ahead_;
+    compute(task, "survey", [&] { finish = lu::skeleton::survey(dtype_, level, task.group, row, column); });
+    column.clear(), held_.results.erase(task.as(Kind::column));
+  };
+  side_by_side(survey, [&] {
+    pieces = await_all(task.as(Kind::earlier_pieces));
+    has_pieces = true;
+    changed_.notify();
+  });
+  compute(task, "eliminate", [&] { results = finish(pieces); });
+  --surveys_ahead_;
+  if (!plan().is_closed(task.level)) begin(task.as(Kind::later_pieces));
+  return results;
+}
+
+Results TaskHost::remainder(TaskId task) {
+  const Level& level = plan().level(task.level);
+  const Merger& merger = plan().merger(task.level);
+  await({task.as(Kind::elimination), {kFirstPiece}});
+  const std::array kinds{Kind::row, Kind::earlier_pieces, Kind::elimination, Kind::later_pieces};
+  std::array<Results, kinds.size()> inputs;
+  for_each_index(kinds.size(), kinds.size(), [&](Index i) { inputs[i] = await_all(task.as(kinds[i])); }).value();
+  if (!are_sealed(plan(), task.as(Kind::earlier_pieces), inputs[1]) ||
+      !are_sealed(plan(), task.as(Kind::later_pieces), inputs[3]))
+    stop_for_other_bits();
+  Results results;
+  compute(task, "remaining rows", [&] {
+    results =
+        lu::skeleton::remainder(dtype_, level, merger, task.group, inputs[0], inputs[1], inputs[2], inputs[3]);
+  });
+  for (const Kind input : {Kind::row, Kind::earlier_pieces, Kind::later_pieces})
+    held_.results.erase(task.as(input));
+  return results;
+}
+
+Results TaskHost::merge_strip(TaskId task) {
+  const Level& level = plan().level(task.level - 1);
+  const Merger& merger = plan().merger(task.level - 1);
+  const std::vector<Results> remainders = fetch_all(needs_of(plan(), task));
+  Results tiles(merger.blocks());
+  for_each_index(merger.blocks(), services_.directory.self().threads, [&](Index j) {
+    compute(task, "merge",
+            [&] { tiles[j] = lu::skeleton::merged_tile(dtype_, level, merger, task.group, j, remainders); });
+  }).value();
+  return tiles;
+}
+
+// The most urgent of the waiting tasks gets the next free thread. Without room, none does, until the coordinator
+// has heard of that and ends the epoch.
+void TaskHost::compute(TaskId task, std::string_view name, const std::function<void()>& work) {
+  const auto urgency = urgency_of(plan(), task);
+  {
+    const auto place = waiting_for_thread_.insert(urgency);
+    const std::shared_ptr<void> leave(nullptr, [&](void*) { waiting_for_thread_.erase(place); });
+    changed_.wait([&] { return free_threads_ > 0 && *waiting_for_thread_.begin() == urgency; });
+  }
+  if (!factors_.has_room(0, services_.directory.self().memory)) changed_.wait([] { return false; });
+  --free_threads_;
+  changed_.notify();
+  const std::shared_ptr<void> give_back(nullptr, [this](void*) { ++free_threads_, changed_.notify(); });
+  const double start_s = timeline_.clock_s();
+  offload(Lane::compute, work);
+  timeline_.add(wire::Span::COMPUTE, name, task.level, start_s);
+}
+
+// Whatever it made of them would belong to another history. The coordinator hears of it, and ends the attempt.
+void TaskHost::stop_for_other_bits() {
+  differs_ = true;
+  for (;;) changed_.wait([] { return false; });
+}
+
+void TaskHost::report(wire::PollReply& poll_reply) const {
+  status_.value();
+  poll_reply.set_rounds_differ(differs_);
+  if (checkpoint_lost_) poll_reply.set_checkpoint_lost(true);
+}
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "job/protocol/rounds_wire.hpp"
+#include "job/protocol/timeline.hpp"
+#include "job/worker/low_rank/factors.hpp"
+
+namespace farsolve::job::low_rank {
+
+// Does the I/O for a worker's skeleton tasks in one epoch. A task runs when somebody asks for its results, and
+// asks for its inputs in turn. So what a lost worker had is made again as far as it is needed, and no further.
+// Calls wait in a fiber, and throw Failure.
+class TaskHost {
+ public:
+  TaskHost(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
+           const wire::StartRounds& start);
+
+  const Plan& plan() const { return held_.plan; }
+  void add_link(Index number, const Buffer& link);
+  Buffer link(Index number);
+  // Waits until the last level is closed.
+  const std::shared_ptr<const Tiling>& root();
+
+  wire::StripRanks measure(Index strip);
+  Buffer serve(const wire::GetResults& request);
+  // From the nearest host that answers.
+  Results fetch(const Need& need);
+  // As factors_of() has them. It keeps them, and tries the `others` before the checkpoint and the hosts.
+  Results obtain_factors(Index number, std::vector<WorkerId> others = {});
+
+  void report(wire::PollReply& poll_reply) const;
+
+ private:
+  void check_holdings() const;
+  void spawn(std::function<void()> body);
+  void follow_links();
+  void await_links(Index count);
+  void fetch_own_columns();
+
+  void begin(TaskId task);
+  Results await(const Need& need);
+  Results await_all(TaskId task);
+  void keep(TaskId task, Results results);
+  Results run(TaskId task);
+  std::vector<Results> fetch_all(const std::vector<Need>& needs);
+  Results eliminate(TaskId task);
+  Results remainder(TaskId task);
+  Results merge_strip(TaskId task);
+  void compute(TaskId task, std::string_view name, const std::function<void()>& work);
+  Buffer ask(WorkerId host, const wire::GetResults& request);
+  std::optional<Results> restore(Index number);
+  [[noreturn]] void stop_for_other_bits();
+
+  const Services& services_;
+  Peers& peers_;
+  Factors& factors_;
+  Timeline& timeline_;
+  const wire::StartRounds start_;
+  const Dtype dtype_ = factors_.attempt.dtype();
+  lu::skeleton::HeldRounds& held_ = factors_.rounds.value();
+  HostTable hosts_{start_, peers_, held_.plan};
+  std::set<TaskId> running_;
+  std::multiset<std::pair<Index, Index>> waiting_for_thread_;  // by urgency
+  Index free_threads_ = services_.directory.self().threads;
+  Index surveys_ahead_ = 0;
+  bool differs_ = false;
+  bool checkpoint_lost_ = false;
+  Status status_;
+  Signal changed_;
+  Scope scope_{services_.runtime};
+};
+
+}  // namespace farsolve::job::low_rank
