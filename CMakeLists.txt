@@ -33,6 +33,7 @@ target_compile_options(examples PRIVATE -ffp-contract=off)
 set_target_properties(examples PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 include(cmake/tmglib.cmake)
 add_layer(src/lu FOLDERS . dense/layout dense/exchange dense/tasks dense/stealing dense dense/triangular low_rank
+                         skeleton
           USES numeric)
 add_layer(src/net/tls USES core OpenSSL::SSL)
 if(ipsec_mb)

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "numeric/low_rank/compression/compression.hpp"
+#include "scheduler/low_rank_cost_model.hpp"
 
 namespace farsolve::scheduler {
 namespace {
@@ -130,6 +131,9 @@ std::optional<pb::Attempt> next_rung(const pb::Job& job, bool compressible) {
   if (low_rank.empty() && (compressible || only_low_rank(job)))
     return low_rank_rung(job, first_tile(job), kAccuracies[0]);
   if (!low_rank.empty() && dense.empty()) {
+    // Whatever went wrong after the compression, the rounds may be to blame.
+    if (const pb::Attempt& last = *low_rank.back(); last.skeleton_levels() > 0 && last.compressed_bytes() > 0)
+      return low_rank_rung(job, last.panel_width(), {last.tolerance(), last.bits()});
     const auto again = low_rank_in_best_scales(job, *low_rank.back());
     if (again || only_low_rank(job)) return again;
   }
@@ -152,6 +156,11 @@ bool is_worth_sampling(const pb::Job& job, const Settings& settings) {
                       options.panel_width() < std::min(kNarrowestCompressed, settings.low_rank_from_n);
   return !options.has_method() && !options.fp64_only() && !narrow && job.n() >= settings.low_rank_from_n &&
          climbed(job, pb::LOW_RANK).empty() && climbed(job, pb::DENSE).empty();
+}
+
+Index skeleton_levels(const pb::Job& job, const Settings& settings) {
+  const Index from_n = settings.skeleton_from_n > 0 ? settings.skeleton_from_n : low_rank::kRoundsPayFrom;
+  return job.n() >= from_n && climbed(job, pb::LOW_RANK).empty() ? settings.skeleton_levels : 0;
 }
 
 bool may_be_low_rank(const pb::Job& job, const Settings& settings) {

@@ -6,9 +6,10 @@
 #include "core/config.hpp"
 #include "farsolve/job.pb.h"
 
-// The retry ladder: low rank, low rank with a tighter tolerance, dense in low precision, FP64, a smaller d,
-// shuffled columns, the smallest d that time allows. Rungs that the last failure shows to be hopeless are
-// skipped. It is a function of the job's record, so it is bounded across restarts too.
+// The retry ladder: skeleton rounds, low rank without them, low rank with a tighter tolerance, dense in low
+// precision, FP64, a smaller d, shuffled columns, the smallest d that time allows. Rungs that the last
+// failure shows to be hopeless are skipped. It is a function of the job's record, so it is bounded across
+// restarts too.
 namespace farsolve::scheduler {
 
 // Whether the choice of method is open, and the matrix is large enough for a sample to decide it.
@@ -17,6 +18,9 @@ bool is_worth_sampling(const pb::Job& job, const Settings& settings);
 bool may_be_low_rank(const pb::Job& job, const Settings& settings);
 // Otherwise a slow or rough low-rank attempt is still its best hope.
 bool may_go_dense(const pb::Job& job);
+
+// Of skeleton rounds, for a low-rank attempt that is about to start. Only a job's first has any.
+Index skeleton_levels(const pb::Job& job, const Settings& settings);
 
 // What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);

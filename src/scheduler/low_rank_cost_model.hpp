@@ -7,6 +7,8 @@
 namespace farsolve::scheduler::low_rank {
 
 inline constexpr Index kUsualPasses = 6;
+// The order from which skeleton rounds save more time than their rougher factors cost (journal/1320).
+inline constexpr Index kRoundsPayFrom = 30'000;
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 Bytes memory_of(const Problem& problem, Index workers);

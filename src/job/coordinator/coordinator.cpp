@@ -316,6 +316,7 @@ class Coordinator {
     if (attempt_failure.final && !attempt.reused_factors() && !in_other_scales)
       return end(job_journal, pb::FAILED, attempt_failure.detail);
     job_journal.save();
+    if (attempt_failure.keeps_tiles) carried_.rhs.reset(), low_rank::Run::pass_on_tiles(job_journal);
   }
 
   // At once, since every further epoch would take more memory.

@@ -167,7 +167,8 @@ std::vector<lu::WorkerSlot> WorkerGroup::worker_slots() const {
   std::vector<lu::WorkerSlot> worker_slots;
   for (const Member& member : members_) {
     const bool excused = member.draining && (!all_draining || barred_.contains(member.name));
-    worker_slots.push_back({site_number(services_, member), excused ? 0 : member.threads});
+    worker_slots.push_back(
+        {site_number(services_, member), excused || is_lost(std::ssize(worker_slots)) ? 0 : member.threads});
   }
   return worker_slots;
 }

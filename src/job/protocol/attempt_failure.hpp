@@ -14,8 +14,9 @@ namespace farsolve::job {
 struct AttemptFailure {
   std::string outcome;
   std::string detail;
-  bool final = false;   // no other attempt could do better
-  bool passes = false;  // the attempt is not to blame, and has no outcome: it goes on later
+  bool final = false;        // no other attempt could do better
+  bool passes = false;       // the attempt is not to blame, and has no outcome: it goes on later
+  bool keeps_tiles = false;  // the next attempt may start from this one's compressed matrix
 };
 
 // Whether the workers may multiply in split bf16, with twelve times FP32's error.

@@ -17,6 +17,8 @@ Index held_step(const std::string& job_id);
 
 // For a coordinator, which writes its name to the file ID.reached if it has to wait. The points:
 //   loading     the workers have their plan, and no tiles yet
+//   rounds      the first level of skeleton rounds has run, and its skeletons are not yet merged
+//   root        the rounds have ended, and no worker has the root's tiles yet
 //   refining    before each product with A
 //   storing     x is verified, and on no disk
 //   publishing  x is stored, and is not yet the job's result

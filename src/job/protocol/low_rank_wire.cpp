@@ -39,14 +39,16 @@ wire::StartTeam encode_team(const Team& team) {
     encoded.set_first(slab.first);
     encoded.set_end(slab.end);
     assign(encoded.mutable_holders(), slab.holders);
+    assign(encoded.mutable_deputies(), slab.deputies);
   }
+  encode_holders(team.shelves, *message.mutable_shelves());
   return message;
 }
 
 Team decode_team(const wire::StartTeam& message, Index columns, Index workers) {
   validate(message.holders_size() == columns && is_below(message.finished(), columns + 1),
            "a team has every column");
-  Team team{{}, message.finished(), {}};
+  Team team{{}, message.finished(), {}, decode_holders(message.shelves(), workers)};
   for (const auto& holders : message.holders()) {
     const bool finished = std::ssize(team.holders) < team.finished;
     validate(all_between(holders.workers(), finished ? 0 : kNobody, workers) &&
@@ -57,9 +59,12 @@ Team decode_team(const wire::StartTeam& message, Index columns, Index workers) {
   Index end = 0;
   for (const auto& slab : message.slabs()) {
     validate(slab.first() == std::exchange(end, slab.end()) && slab.first() < end &&
-                 all_below(slab.holders(), workers),
+                 all_below(slab.holders(), workers) && all_below(slab.deputies(), workers),
              "slabs follow one another, and lie in the worker group");
-    team.slabs.push_back({slab.first(), slab.end(), {slab.holders().begin(), slab.holders().end()}});
+    team.slabs.push_back({slab.first(),
+                          slab.end(),
+                          {slab.holders().begin(), slab.holders().end()},
+                          {slab.deputies().begin(), slab.deputies().end()}});
   }
   validate(end == columns, "slabs cover the columns");
   return team;

@@ -52,8 +52,8 @@ const Hosts& HostTable::of(GroupId id) {
       if (const Index number = plan_.number_of({id.level, group}); number < std::ssize(outcomes_))
         keepers[group] = outcomes_[number];
     }
-    levels_[id.level] = lu::skeleton::place_groups(worker_slots_, keepers, id.level == 0 ? strips_ : Holders(),
-                                                   twins_, lot_ >> id.level);
+    levels_[id.level] = lu::skeleton::place_groups(
+        worker_slots_, keepers, id.level == 0 ? strips_ : Holders(), twins_, lot_ >> id.level);
   }
   return levels_.at(id.level).at(id.group);
 }
@@ -64,6 +64,18 @@ std::vector<Candidate> HostTable::candidates(GroupId id, Seconds between) {
   for (const WorkerId host : peers_.nearest_first(hosts.ready)) candidates.push_back({host, between});
   for (const WorkerId host : hosts.spare) candidates.push_back({host, kSilenceBeforeRunningAgain});
   return candidates;
+}
+
+bool HostTable::survive() {
+  const auto is_left = [this](WorkerId host) { return !peers_.is_lost(host); };
+  for (Index level = 0; level == 0 || plan_.is_closed(level - 1); ++level) {
+    for (Index group = 0; group < plan_.blocks(level); ++group) {
+      const Hosts& hosts = of({level, group});
+      if (std::ranges::none_of(hosts.ready, is_left) && std::ranges::none_of(hosts.spare, is_left))
+        return false;
+    }
+  }
+  return true;
 }
 
 std::vector<WorkerId> HostTable::keepers(Index number) const {

@@ -18,6 +18,10 @@ using lu::skeleton::Plan;
 using lu::skeleton::Results;
 using lu::skeleton::TaskId;
 
+inline numeric::low_rank::skeleton::Options skeleton_options(const pb::Attempt& attempt) {
+  return numeric::low_rank::skeleton::options_for(accuracy_of(attempt), attempt.skeleton_levels());
+}
+
 wire::GetResults request_for(Epoch epoch, const Need& need);
 // Throws Failure.
 Need need_in(const wire::GetResults& request);
@@ -36,9 +40,11 @@ class HostTable {
 
   // The plan must know the level's matrix.
   const Hosts& of(GroupId id);
-  // Those that are ready follow one another after `between`, the nearest first. A spare one is asked only after
-  // a silence so long that to run the task again is quicker than to wait.
+  // Those that are ready follow one another after `between`, the nearest first. A spare one is asked only
+  // after a silence so long that to run the task again is quicker than to wait.
   std::vector<Candidate> candidates(GroupId id, Seconds between);
+  // Whether every group that the plan knows has a host that is not lost.
+  bool survive();
   const Holders& strips() const { return strips_; }
   // That had the group's factors when the epoch began.
   std::vector<WorkerId> keepers(Index number) const;

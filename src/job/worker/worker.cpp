@@ -69,6 +69,7 @@ class Worker::State {
     serve_control();
     serve_session();
     serve_low_rank();
+    serve_rounds();
     serve_refinement();
     listen();
     registrations_.push_back(
@@ -158,6 +159,8 @@ class Worker::State {
   }
   static std::string span_name(const wire::Compress&) { return "compress"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
+  static std::string span_name(const wire::SweepGroups&) { return "triangular solves"; }
+  static std::string span_name(const wire::SaveGroup&) { return "save a group's factors"; }
   static std::string span_name(const wire::RefineBatch&) { return "refine a batch"; }
   static std::string span_name(const wire::SavePanel&) { return "save a panel"; }
   static std::string span_name(const wire::GatherSlab&) { return "gather a slab"; }
@@ -312,6 +315,41 @@ class Worker::State {
     serve_in_session<wire::SweepSlab, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer& y) {
           return Done{{}, session.member().sweep(request, y)};
+        });
+  }
+
+  // For low-rank requests whose reply is only its payload.
+  template <class Request>
+  void serve_bytes(const auto& handler) {
+    serve_in_session<Request, wire::Done, low_rank::Session>(
+        [handler](low_rank::Session& session, const Request& request, const Buffer& payload) {
+          return With<wire::Done>{{}, handler(session, request, payload)};
+        });
+  }
+
+  void serve_rounds() {
+    using low_rank::Session;
+    serve_bytes<wire::GetLinks>([](Session& session, const auto&, const Buffer&) { return session.links(); });
+    serve_bytes<wire::StartRounds>(
+        [](Session& session, const auto& start, const Buffer&) { return session.start(start), Buffer(); });
+    serve_bytes<wire::MeasureStrip>([](Session& session, const auto& request, const Buffer&) {
+      return session.host().measure(request.strip());
+    });
+    serve_bytes<wire::AddLink>([](Session& session, const auto& request, const Buffer& link) {
+      return session.host().add_link(request.number(), link), Buffer();
+    });
+    serve_bytes<wire::GetLink>([](Session& session, const auto& request, const Buffer&) {
+      return session.host().link(request.number());
+    });
+    serve_bytes<wire::GetResults>(
+        [](Session& session, const auto& request, const Buffer&) { return session.host().serve(request); });
+    serve_bytes<wire::SweepGroups>([](Session& session, const auto& request, const Buffer& rows) {
+      return request.rhs_count() == 0 ? session.shelves().footprints(request)
+                                      : session.shelves().sweep(request, rows);
+    });
+    serve_in_session<wire::SaveGroup, pb::Blob, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return With{session.save_group(request.group())};
         });
   }
 

@@ -153,6 +153,10 @@ class TeamBuilder {
 
 }  // namespace
 
+bool Slab::is_with(WorkerId worker) const {
+  return std::ranges::count(holders, worker) + std::ranges::count(deputies, worker) > 0;
+}
+
 const Slab& Team::slab_of(Index step) const { return *std::ranges::upper_bound(slabs, step, {}, &Slab::end); }
 
 Team form_team(std::span<const WorkerSlot> worker_slots, std::span<const Holdings> holdings, Index columns,
@@ -172,7 +176,7 @@ bool survives(const Team& team, const std::set<WorkerId>& lost) {
     return holders.empty() || std::ranges::any_of(holders, is_left);
   };
   return std::ranges::all_of(team.holders, has_holder) &&
-         std::ranges::all_of(team.slabs, has_holder, &Slab::holders);
+         std::ranges::all_of(team.slabs, has_holder, &Slab::holders) && each_has_one_left(team.shelves, lost);
 }
 
 }  // namespace farsolve::lu::low_rank

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "lu/holders.hpp"
 #include "lu/low_rank/engine.hpp"
-#include "lu/worker_slot.hpp"
 
 namespace farsolve::lu::low_rank {
 
@@ -18,7 +18,9 @@ struct Slab {
   Index first = 0;
   Index end = 0;
   std::vector<WorkerId> holders = {};
+  std::vector<WorkerId> deputies = {};  // keep copies for the solves of their own sites
 
+  bool is_with(WorkerId worker) const;  // as a holder or a deputy
   bool contains(Index step) const { return first <= step && step < end; }
 };
 
@@ -30,6 +32,7 @@ struct Team {
   std::vector<std::vector<WorkerId>> holders;
   Index finished = 0;  // columns, when the team was formed
   std::vector<Slab> slabs;
+  Holders shelves = {};  // if it factors the root of skeleton rounds: see lu/skeleton/placement.hpp
 
   const Slab& slab_of(Index step) const;
 };
@@ -53,7 +56,7 @@ Team form_team(std::span<const WorkerSlot> worker_slots, std::span<const Holding
                Index finished, TeamSize size, WorkerId coordinator);
 
 bool has_columns(const Team& team, WorkerId worker);  // unfinished ones
-// Whether every column and every slab has a holder left.
+// Whether every column, slab and shelf has a holder left.
 bool survives(const Team& team, const std::set<WorkerId>& lost);
 
 }  // namespace farsolve::lu::low_rank

@@ -29,9 +29,9 @@ struct Room {
   Bytes memory;  // of a worker
 };
 
-// A solve takes some twenty hops, so it must stay within a site even while a worker there is paused. If memory
-// allows, each site gets two holders of every shelf and every slab of the root, the coordinator's site first.
-// `keepers` have each group's factors already.
+// A solve takes some twenty hops, so it must stay within a site even while a worker there is paused. If
+// memory allows, each site gets two holders of every shelf and every slab of the root, the coordinator's site
+// first. `keepers` have each group's factors already.
 void place_shelves(std::span<const WorkerSlot> worker_slots, const Plan& plan, const Holders& keepers,
                    Room room, low_rank::TeamSize size, WorkerId coordinator, low_rank::Team& team);
 

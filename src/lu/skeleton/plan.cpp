@@ -7,10 +7,12 @@ namespace farsolve::lu::skeleton {
 using numeric::low_rank::join_buffers;
 using numeric::low_rank::split_buffers;
 
-Plan::Plan(PanelDigest origin, std::vector<Index> starts) : origin_(origin), first_starts_(std::move(starts)) {}
+Plan::Plan(PanelDigest origin, std::vector<Index> starts)
+    : origin_(origin), first_starts_(std::move(starts)) {}
 
 Buffer Plan::link_of(const Buffer& merger, std::span<const Seal> seals, const Buffer& level) const {
-  return join_buffers(std::array{bytes_of<PanelDigest>(std::array{digest()}), merger, bytes_of(seals), level});
+  return join_buffers(
+      std::array{bytes_of<PanelDigest>(std::array{digest()}), merger, bytes_of(seals), level});
 }
 
 Buffer Plan::opening(const Level& first) const { return link_of({}, {}, first.encode()); }

@@ -25,11 +25,11 @@ struct GroupId {
   Index group = 0;
 };
 
-// All that has been decided in an attempt's rounds, as a chain of *links*. The first plans level 0. Each later
-// one closes a level, with its merger and its seals, and plans the next level or leaves the root.
+// All that has been decided in an attempt's rounds, as a chain of *links*. The first plans level 0. Each
+// later one closes a level, with its merger and its seals, and plans the next level or leaves the root.
 //
-// A link holds the digest of the one before, and the first that of the analysis. The last digest is the origin
-// of the root's history. So one digest names every pivot of the attempt up to there.
+// A link holds the digest of the one before, and the first that of the analysis. The last digest is the
+// origin of the root's history. So one digest names every pivot of the attempt up to there.
 class Plan {
  public:
   // `starts` are those of the analysis' tiling.

@@ -5,11 +5,12 @@
 #include "numeric/low_rank/substitution.hpp"
 
 // A triangular solve through the levels. The caller has all of a level's right-hand sides y. In each round it
-// sends every shelf the rows that its groups read, and takes back those that they write. A holder keeps nothing
-// between two rounds, so its twin can take over at any one.
+// sends every shelf the rows that its groups read, and takes back those that they write. A holder keeps
+// nothing between two rounds, so its twin can take over at any one.
 //
-// The rows are one matrix, group after group. A group's own rows go both ways. Those of its halo follow them: what
-// is to be added to y as it comes back from a forward sweep, and y itself on the way into a backward one.
+// The rows are one matrix, group after group. A group's own rows go both ways. Those of its halo follow them:
+// what is to be added to y as it comes back from a forward sweep, and y itself on the way into a backward
+// one.
 namespace farsolve::lu::skeleton {
 
 using numeric::low_rank::Sweep;

@@ -47,7 +47,8 @@ std::vector<Tile<T>> unpacked(const Results& items) {
 }
 
 void add_pieces(const Level& level, const Results& gathered, std::vector<Piece>& pieces) {
-  for (Index i = 0; i < std::ssize(gathered); i += kItemsPerPiece) pieces.emplace_back(level, gathered[i + 1]);
+  for (Index i = 0; i < std::ssize(gathered); i += kItemsPerPiece)
+    pieces.emplace_back(level, gathered[i + 1]);
 }
 
 Results results_of(const numerics::Outcome& outcome, const Results& earlier_pieces) {
@@ -143,7 +144,8 @@ Results remainder(Dtype dtype, const Level& level, const Merger& merger, Index g
   std::ranges::sort(pieces, {}, &Piece::from);
   Results results;
   with_single(dtype, [&]<class T>(T) {
-    for (const PackedTiles& tile : numerics::remaining_rows<T>(level, merger, group, unpacked<T>(row), pieces))
+    for (const PackedTiles& tile :
+         numerics::remaining_rows<T>(level, merger, group, unpacked<T>(row), pieces))
       results.push_back(tile.bytes());
   });
   return results;

@@ -62,8 +62,8 @@ bool are_of_one_history(const Level& level, std::span<const Report> reports);
 // Whether `pieces`, as gathered, are of the eliminations that the plan has sealed.
 bool are_sealed(const Plan& plan, TaskId gathering, const Results& pieces);
 
-// The arithmetic. Arguments are the results of the gathering tasks, and the level must outlive the function that
-// survey() returns. All throw Failure if their inputs do not fit.
+// The arithmetic. Arguments are the results of the gathering tasks, and the level must outlive the function
+// that survey() returns. All throw Failure if their inputs do not fit.
 using Eliminate = std::function<Results(const Results& earlier_pieces)>;
 Eliminate survey(Dtype dtype, const Level& level, Index group, const Results& row, const Results& column);
 Results remainder(Dtype dtype, const Level& level, const Merger& merger, Index group, const Results& row,

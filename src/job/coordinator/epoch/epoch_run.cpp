@@ -70,7 +70,8 @@ EpochRun::Ending EpochRun::run() {
   };
   race({do_work, watch, [this] { keep_record(); }}).value();
   update_record();
-  keep_tiles_ = !std::holds_alternative<AttemptFailure>(*ending);
+  const auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending);
+  keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles;
   solved_ = std::holds_alternative<Solution>(*ending);
   if (solved_) complete_checkpoint();
   return std::move(*ending);

@@ -45,15 +45,15 @@ Checkpoint::Checkpoint(const Services& services, JobJournal& job_journal, Worker
     const auto bytes = services.store.get_blob(job_journal.attempt().saved_factors());
     wire::LowRankEntry all;
     if (bytes && all.ParseFromArray(bytes->data(), int(bytes->size()))) add(all);
-    if (analysis_) return;
+    if (head_.has_analysis()) return;
   }
   for (Index i = 1; i < job_journal.entries(); ++i) add(job_journal.entry<wire::LowRankEntry>(i));
 }
 
 void Checkpoint::add(const wire::LowRankEntry& entry) {
-  if (entry.has_analysis()) analysis_ = entry.analysis(), origin_ = entry.origin();
+  if (entry.has_analysis()) head_ = entry, head_.clear_panels();
   for (const wire::SavedPanel& panel : entry.panels()) {
-    validate(analysis_ && panel.report().step() == steps(), "the log has no gaps");
+    validate(head_.has_analysis() && panel.report().step() == steps(), "the log has no gaps");
     panels_.push_back(panel);
   }
 }
@@ -68,14 +68,30 @@ auto Checkpoint::until_saved(const Put& put) {
   }
 }
 
-void Checkpoint::save_all(const Buffer& analysis, const Team& team, const History& history, Signal& grown) {
-  const auto save_analysis = [&] {
-    if (analysis_) return;
-    const pb::Blob blob = until_saved(
-        [&] { return save_blob(services_.store, job_journal_.job().id(), analysis, worker_group_.peers()); });
-    *unlogged_analysis_.mutable_analysis() = blob;
-    unlogged_analysis_.set_origin(history.origin());
+pb::Blob Checkpoint::save(const Buffer& bytes) {
+  return until_saved(
+      [&] { return save_blob(services_.store, job_journal_.job().id(), bytes, worker_group_.peers()); });
+}
+
+void Checkpoint::save_head(const Head& head) {
+  if (head_.has_analysis()) return;
+  wire::LowRankEntry entry;
+  entry.set_origin(head.origin);
+  const auto save_rounds = [&] {
+    if (!head.rounds) return;
+    std::vector<pb::Blob> groups(head.rounds->groups());
+    for_each_index(std::ssize(groups), kSavesAtOnce, [&](Index number) {
+      groups[number] = until_saved([&] { return head.save_group(number); });
+    }).value();
+    assign(entry.mutable_group_factors(), groups);
+    assign(entry.mutable_link_digests(), head.rounds->digests());
+    *entry.mutable_links() = save(join_buffers(head.rounds->links()));
   };
+  side_by_side([&] { *entry.mutable_analysis() = save(head.analysis); }, save_rounds);
+  unlogged_head_ = std::move(entry);
+}
+
+void Checkpoint::save_all(const Head& head, const Team& team, const History& history, Signal& grown) {
   const std::vector<WorkerId> idle = savers_in(worker_group_, team);
   const auto save_panel = [&](Index step) {
     grown.wait([&] { return history.steps() > step; });
@@ -92,28 +108,27 @@ void Checkpoint::save_all(const Buffer& analysis, const Team& team, const Histor
     unlogged_[step] = saved;
   };
   const Index first = steps();
-  side_by_side(save_analysis, [&] {
-    for_each_index(std::ssize(team.holders) - first, kSavesAtOnce, [&](Index i) {
-      save_panel(first + i);
-    }).value();
-  });
+  side_by_side([&] { save_head(head); },
+               [&] {
+                 for_each_index(std::ssize(team.holders) - first, kSavesAtOnce, [&](Index i) {
+                   save_panel(first + i);
+                 }).value();
+               });
   if (!job_journal_.attempt().has_saved_factors()) save_index();
 }
 
 void Checkpoint::save_index() {
-  wire::LowRankEntry all = unlogged_analysis_;
-  if (analysis_) *all.mutable_analysis() = *analysis_, all.set_origin(origin_);
+  wire::LowRankEntry all = head_.has_analysis() ? head_ : unlogged_head_;
   assign(all.mutable_panels(), panels_);
   for (const auto& [step, panel] : unlogged_) *all.add_panels() = panel;
-  const Buffer bytes = Buffer::copy_of(all.SerializeAsString());
-  const pb::Blob blob = until_saved(
-      [&] { return save_blob(services_.store, job_journal_.job().id(), bytes, worker_group_.peers()); });
+  const pb::Blob blob = save(Buffer::copy_of(all.SerializeAsString()));
   *job_journal_.attempt().mutable_saved_factors() = blob;
 }
 
 Status Checkpoint::commit() {
-  wire::LowRankEntry entry = analysis_ ? wire::LowRankEntry() : unlogged_analysis_;
-  for (Index step = steps(); (analysis_ || entry.has_analysis()) && unlogged_.contains(step); ++step)
+  wire::LowRankEntry entry = head_.has_analysis() ? wire::LowRankEntry() : unlogged_head_;
+  for (Index step = steps(); (head_.has_analysis() || entry.has_analysis()) && unlogged_.contains(step);
+       ++step)
     *entry.add_panels() = unlogged_.at(step);
   if (!entry.has_analysis() && entry.panels().empty()) return capture([this] { job_journal_.save(); });
 

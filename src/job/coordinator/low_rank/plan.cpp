@@ -9,9 +9,12 @@ namespace {
 constexpr double kFactorBytes = 1.3, kColumnBytes = 2.2;
 // Of a worker's memory, for one slab and for its columns.
 constexpr double kSlabShare = 1.0 / 6, kColumnShare = 1.0 / 3;
+// A root is factored in a second or two, in which its slabs must be filled.
+constexpr Bytes kRootSlabBytes = 48 * kMiB;
+constexpr Index kMostRootSlabs = 6;
 
 PanelDigest best_origin(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
-  if (checkpoint.analysis()) return checkpoint.origin();
+  if (checkpoint.head().has_analysis()) return checkpoint.head().origin();
   std::map<PanelDigest, Index> holdings;
   for (const wire::SurvivingState& surviving : worker_group.surviving()) {
     if (surviving.has_low_rank())
@@ -20,6 +23,29 @@ PanelDigest best_origin(const WorkerGroup& worker_group, const Checkpoint& check
   return holdings.empty()
              ? 0
              : std::ranges::max_element(holdings, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+// Those of the checkpoint, or else of the worker that got furthest.
+std::vector<PanelDigest> best_links(const WorkerGroup& worker_group, const Checkpoint& checkpoint,
+                                    PanelDigest origin) {
+  const auto& saved = checkpoint.head().link_digests();
+  if (checkpoint.head().has_analysis()) return {saved.begin(), saved.end()};
+  const auto progress_of = [origin](const wire::SurvivingState& surviving) {
+    const wire::LowRankSurvivingState& held = surviving.low_rank();
+    return std::tuple(held.origin() == origin, held.links_size(), held.panels_size());
+  };
+  const auto& links = std::ranges::max_element(worker_group.surviving(), {}, progress_of)->low_rank().links();
+  return {links.begin(), links.end()};
+}
+
+// A worker's results are of the links that it knows, so they count only if all of those do.
+void note_rounds(WorkerId worker, const wire::LowRankSurvivingState& held, RecoveredState& recovered) {
+  if (recovered.links.empty() ||
+      std::ranges::mismatch(held.links(), recovered.links).in1 != held.links().end())
+    return;
+  if (held.links_size() == std::ssize(recovered.links)) recovered.with_links.push_back(worker);
+  for (const Index number : held.outcomes()) recovered.outcomes[number].push_back(worker);
+  for (const Index number : held.group_factors()) recovered.group_factors[number].push_back(worker);
 }
 
 Holdings holdings_of(const wire::LowRankSurvivingState& surviving, const History& history) {
@@ -37,9 +63,16 @@ Holdings holdings_of(const wire::LowRankSurvivingState& surviving, const History
 
 }  // namespace
 
-RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
-  RecoveredState recovered{
-      History(best_origin(worker_group, checkpoint)), {}, std::vector<Holdings>(worker_group.size())};
+RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Checkpoint& checkpoint,
+                                    const pb::Attempt& attempt) {
+  RecoveredState recovered;
+  recovered.origin = best_origin(worker_group, checkpoint);
+  recovered.holdings.resize(worker_group.size());
+  if (attempt.skeleton_levels() > 0) recovered.links = best_links(worker_group, checkpoint, recovered.origin);
+  recovered.history = History(!recovered.links.empty()        ? recovered.links.back()
+                              : attempt.skeleton_levels() > 0 ? 0
+                                                              : recovered.origin);
+  std::vector<WorkerId> in_ring;
   std::map<PanelDigest, wire::PanelReport> reports;
   for (const wire::SavedPanel& saved : checkpoint.panels()) {
     validate(recovered.history.record(id_of(saved.report())), "a checkpoint is one history");
@@ -48,13 +81,16 @@ RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Check
   std::vector<PanelId> held;
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
     const wire::SurvivingState& surviving = worker_group.surviving()[worker];
-    if (!surviving.has_low_rank() || surviving.low_rank().origin() != recovered.history.origin()) continue;
+    if (!surviving.has_low_rank() || surviving.low_rank().origin() != recovered.origin) continue;
     recovered.with_analysis.push_back(worker);
     for (const Index strip : surviving.low_rank().strips()) recovered.compressors[strip] = worker;
     for (const wire::GatheredRows& gathered : surviving.low_rank().gathered()) {
       auto& best = recovered.gatherers[gathered.strip()];
       if (gathered.rows_size() >= best.second.rows_size()) best = {worker, gathered};
     }
+    note_rounds(worker, surviving.low_rank(), recovered);
+    if (surviving.low_rank().ring_origin() != recovered.history.origin()) continue;
+    in_ring.push_back(worker);
     for (const wire::PanelReport& panel : surviving.low_rank().panels()) {
       held.push_back(id_of(panel));
       reports.emplace(panel.digest(), panel);
@@ -63,7 +99,7 @@ RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Check
   recovered.history.extend_by_longest(held);
   for (const PanelDigest digest : recovered.history.digests())
     recovered.reports.push_back(reports.at(digest));
-  for (const WorkerId worker : recovered.with_analysis)
+  for (const WorkerId worker : in_ring)
     recovered.holdings[worker] = holdings_of(worker_group.surviving()[worker].low_rank(), recovered.history);
   return recovered;
 }
@@ -77,16 +113,18 @@ std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_grou
   return worker_slots;
 }
 
-TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt) {
+TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt,
+                   Bytes size) {
   const auto memory = double(std::ranges::min(worker_group.members(), {}, &Member::memory).memory);
   const auto holders_for = [&](double bytes_per_byte, double share) {
-    return Index(
-        std::ceil(bytes_per_byte * double(attempt.compressed_bytes()) / (share * std::max(memory, 1.0))));
+    return Index(std::ceil(bytes_per_byte * double(size) / (share * std::max(memory, 1.0))));
   };
   const Index ring = settings.ring_size > 0 ? settings.ring_size : kUsualRing;
+  const Index for_root =
+      attempt.skeleton_levels() > 0 ? std::min(ceil_div(size, kRootSlabBytes), kMostRootSlabs) : 1;
   return {.replicas = attempt.single_holders() || settings.twins == 0 ? 1 : 2,
           .ring = std::max(ring, holders_for(kColumnBytes, kColumnShare)),
-          .slabs = std::max(settings.least_slabs, holders_for(kFactorBytes, kSlabShare)),
+          .slabs = std::max({settings.least_slabs, for_root, holders_for(kFactorBytes, kSlabShare)}),
           .lot = attempt.factors()};
 }
 
@@ -99,6 +137,21 @@ bool needs_strips(const Team& team, const RecoveredState& recovered) {
     }
   }
   return false;
+}
+
+Seconds lost_before_team(const pb::Job& job, const pb::Progress& before, const RecoveredState& recovered,
+                         bool knows_analysis) {
+  if (before.step() > 0 || job.attempts().rbegin()->reused_factors()) return {};
+  const auto missing = [&](const auto& held) {
+    return std::max(0.0, 1 - double(held.size()) / double(std::max<Index>(before.steps(), 1)));
+  };
+  // What earlier faults have cost is in the phases' times as well.
+  double spent_s = job.timing().load_s();
+  for (const pb::Recovery& earlier : job.recoveries()) spent_s -= earlier.lost_work_s();
+  const bool has_analysis = knows_analysis || recovered.origin != 0;
+  const double loading_s = std::max(spent_s, 0.0) * (has_analysis ? missing(recovered.compressors) : 1);
+  const bool in_rounds = job.attempts().rbegin()->skeleton_levels() > 0;
+  return Seconds(loading_s + (in_rounds ? job.timing().factor_s() * missing(recovered.outcomes) : 0));
 }
 
 // A step costs a column as much as it has blocks below the step's.

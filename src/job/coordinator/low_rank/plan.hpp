@@ -6,7 +6,11 @@ namespace farsolve::job::low_rank {
 
 // What is left of an attempt when an epoch begins: one history, and what each worker has of it.
 struct RecoveredState {
-  History history{0};                      // its origin is 0 if nobody has an analysis
+  PanelDigest origin = 0;                                          // of the analysis, if anybody has one
+  std::vector<PanelDigest> links;                                  // of the skeleton rounds
+  std::vector<WorkerId> with_links;                                // all of them
+  std::map<Index, std::vector<WorkerId>> outcomes, group_factors;  // by group: who has them
+  History history{0};                      // of the panels. Its origin is 0 if there can be none yet
   std::vector<wire::PanelReport> reports;  // by step
   std::vector<Holdings> holdings;          // by worker
   std::map<Index, WorkerId> compressors;   // by strip
@@ -15,12 +19,15 @@ struct RecoveredState {
 };
 
 // Takes the longest history that extends the checkpoint, and whose panels some worker has.
-RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Checkpoint& checkpoint);
+RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Checkpoint& checkpoint,
+                                    const pb::Attempt& attempt);
 
 // With those marked that the queue has reserved for the job's team.
 std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_group, const pb::Job& job);
 
-TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt);
+// For a matrix that takes so many bytes, compressed.
+TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt,
+                   Bytes size);
 
 // Whether some holder has yet to load a column from A.
 bool needs_strips(const Team& team, const RecoveredState& recovered);
@@ -31,5 +38,9 @@ struct Loss {
   Index columns = 0;
 };
 Loss loss_of(const RecoveredState& recovered, Index step, Index columns);
+// What must be done again of the ordering, the compression and the skeleton rounds, after a fault that met
+// the job `before` there. At the most, since a phase's time is known only as a whole.
+Seconds lost_before_team(const pb::Job& job, const pb::Progress& before, const RecoveredState& recovered,
+                         bool knows_analysis);
 
 }  // namespace farsolve::job::low_rank

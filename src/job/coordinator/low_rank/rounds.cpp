@@ -40,7 +40,7 @@ Rounds::Rounds(const Services& services, JobJournal& job_journal, WorkerGroup& w
     };
     const Result<Buffer> joined =
         recovered.with_links.empty()
-            ? services.store.get_blob(checkpoint.rounds().links())
+            ? services.store.get_blob(checkpoint.head().links())
             : worker_group.peers().ask_any(worker_group.peers().nearest_first(recovered.with_links), {kQuiet},
                                            ask);
     for (const Buffer& link : split_buffers(joined.value(), std::ssize(recovered.links))) plan_.add(link);
@@ -54,7 +54,7 @@ Rounds::Rounds(const Services& services, JobJournal& job_journal, WorkerGroup& w
 }
 
 bool Rounds::need_strips() const {
-  const bool saved = checkpoint_.rounds().group_factors_size() == plan_.groups();
+  const bool saved = checkpoint_.head().group_factors_size() == plan_.groups();
   return !plan_.root() || (!saved && std::ssize(recovered_.group_factors) < plan_.groups());
 }
 
@@ -71,7 +71,7 @@ wire::StartRounds Rounds::start(const Holders& strips) {
   encode_holders(strips, *start.mutable_strips());
   encode_holders(by_number(recovered_.outcomes, plan_.groups()), *start.mutable_outcomes());
   encode_holders(keepers_, *start.mutable_group_factors());
-  for (Index number = 0; const pb::Blob& blob : checkpoint_.rounds().group_factors()) {
+  for (Index number = 0; const pb::Blob& blob : checkpoint_.head().group_factors()) {
     validate(number < plan_.groups(), "a saved group is in one of the levels");
     *start.add_checkpoint() = keepers_[number++].empty() ? blob : pb::Blob();
   }
@@ -84,7 +84,8 @@ bool Rounds::run() {
   if (plan_.root()) return true;
   Contacts contacts = measure_contacts();
   if (plan_.levels() == 0)
-    add_link(plan_.opening(numerics::plan_level(skeleton_options(job_journal_.attempt()), 0, starts_, contacts)));
+    add_link(
+        plan_.opening(numerics::plan_level(skeleton_options(job_journal_.attempt()), 0, starts_, contacts)));
   for (Index level = 0; level < plan_.levels(); ++level) {
     if (plan_.is_closed(level)) {
       contacts = contacts.merged(plan_.merger(level).members);
@@ -109,8 +110,9 @@ Buffer Rounds::ask_hosts(GroupId id, Seconds between, const std::function<Buffer
   const std::vector<Candidate> candidates = hosts_->candidates(id, between);
   for (;; sleep_for(kRetryInterval)) {
     const Result<Buffer> reply = worker_group_.peers().ask_any(candidates, ask);
-    const bool is_transient = !reply && (reply.error().code == Code::unavailable || reply.error().code == Code::fenced);
-    if (!is_transient || !hosts_->survive(id)) return reply.value();
+    const bool is_transient =
+        !reply && (reply.error().code == Code::unavailable || reply.error().code == Code::fenced);
+    if (!is_transient || !survive()) return reply.value();
   }
 }
 
@@ -130,6 +132,7 @@ Rounds::Contacts Rounds::measure_contacts() {
 
 void Rounds::add_link(const Buffer& link) {
   plan_.add(link);
+  if (!survive()) throw Failure(error(Code::unavailable, "all the hosts of a skeleton task are lost"));
   publish(std::ssize(plan_.links()) - 1);
 }
 
@@ -154,7 +157,8 @@ bool Rounds::eliminate(Index number, Reports& reports) {
   };
   const auto ask_for_all = [&] {
     std::vector<Index> in_order;
-    for (const std::vector<Index>& round : rounds) in_order.insert(in_order.end(), round.begin(), round.end());
+    for (const std::vector<Index>& round : rounds)
+      in_order.insert(in_order.end(), round.begin(), round.end());
     for_each_index(level.groups(), level.groups(), [&](Index i) { ask_for(in_order[i]); }).value();
     reported.wait([] { return false; });
   };
@@ -168,7 +172,8 @@ bool Rounds::eliminate(Index number, Reports& reports) {
         survivors.push_back(reports[group]->survivors);
       }
       pays = number > 0 || round > 0 || numerics::pays(level, survivors);
-      attempt.set_skeleton_rounds(std::max(attempt.skeleton_rounds(), plan_.rounds_before(number) + round + 1));
+      attempt.set_skeleton_rounds(
+          std::max(attempt.skeleton_rounds(), plan_.rounds_before(number) + round + 1));
     }
   };
   race({ask_for_all, follow}).value();

@@ -6,8 +6,8 @@
 
 namespace farsolve::job::low_rank {
 
-// The coordinator's side of an attempt's skeleton rounds, in one epoch. It plans each level and asks for all its
-// eliminations at once. The workers then wait only for their neighbours. Calls throw Failure.
+// The coordinator's side of an attempt's skeleton rounds, in one epoch. It plans each level and asks for all
+// its eliminations at once. The workers then wait only for their neighbours. Calls throw Failure.
 class Rounds {
  public:
   // Takes up the links that are left of the attempt. All but the tiling must outlive it.
@@ -22,6 +22,8 @@ class Rounds {
   // Until the root is known. Returns false as soon as it is clear that the first level eliminates too little.
   // Throws conflict if a task has given two different results.
   bool run();
+  // Whether every task can still be run, given the strips.
+  bool survive() { return !hosts_ || hosts_->survive(); }
 
   // Adds the holders of the factors to a team for the root.
   void place_shelves(TeamSize size, Team& team) const;

@@ -1,5 +1,6 @@
 #include "job/coordinator/low_rank/run.hpp"
 
+#include <ranges>
 #include <set>
 
 #include "core/probe.hpp"
@@ -16,6 +17,8 @@ namespace {
 
 // Of the budget for lost work, the most by which the checkpoint may lag.
 constexpr double kMostLag = 0.4;
+// In which a worker whose call has failed may turn out to be lost.
+constexpr Seconds kTimeToBlame{0.5};
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -26,16 +29,24 @@ AttemptFailure lost_checkpoint() {
   return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
 }
 
-std::set<WorkerId> slab_holders_of(const Team& team) {
+AttemptFailure other_skeletons() {
+  probe("rounds.twins_disagreed");
+  return {"inaccurate", "a skeleton task gave other numbers when it was run again"};
+}
+
+// Of slabs and of shelves, from the start.
+std::set<WorkerId> holders_of(const Team& team) {
   std::set<WorkerId> holders;
   for (const Slab& slab : team.slabs) holders.insert(slab.holders.begin(), slab.holders.end());
+  for (const std::vector<WorkerId>& shelf : team.shelves)
+    holders.insert(shelf.begin(), shelf.begin() + std::min(std::ssize(shelf), lu::skeleton::kEagerHolders));
   return holders;
 }
 
 // A step counts as one wide-area round if its multipliers cross between sites.
 void describe_team(const Team& team, const WorkerGroup& worker_group, Index steps, const pb::Traffic& before,
                    pb::Job& job) {
-  std::set<WorkerId> members = slab_holders_of(team);
+  std::set<WorkerId> members = holders_of(team);
   for (Index column = team.finished; column < std::ssize(team.holders); ++column)
     members.insert(team.holders[column].begin(), team.holders[column].end());
   members.erase(kNobody);
@@ -61,17 +72,17 @@ Resources resources_of(const Settings& settings, const WorkerGroup& worker_group
   double threads = 0;
   for (const Member& member : worker_group.members())
     sites.insert(member.site), threads += double(member.threads);
-  const TeamSize size = team_size(settings, worker_group, attempt);
+  const TeamSize size = team_size(settings, worker_group, attempt, attempt.compressed_bytes());
   return {.ring = std::min(size.ring, ceil_div(worker_group.size(), size.replicas)),
           .workers = worker_group.size(),
           .threads = threads / double(worker_group.size()),
           .sites = std::ssize(sites)};
 }
 
-void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index blocks, pb::Attempt& attempt) {
+void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index blocks, Bytes size,
+                      pb::Attempt& attempt) {
   const Index cells = cells_for(blocks);
   std::vector<Index> sums(cells * cells), counts(cells);
-  Bytes size = 0;
   for (const auto& [step, report] : reports) {
     const Index column = step * cells / blocks;
     for (Index row = 0; row < std::min<Index>(cells, report.ranks_size()); ++row)
@@ -95,6 +106,8 @@ std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::opt
     pb::Attempt attempt = *fresh;
     if (n >= context.services.settings.sketch_from_n && attempt.tolerance() > 0)
       attempt.set_samples(kSketchSamples);
+    attempt.set_skeleton_levels(
+        scheduler::skeleton_levels(context.job_journal.job(), context.services.settings));
     context.job_journal.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
                                       kOrdering);
   }
@@ -108,10 +121,28 @@ bool Run::adopt(JobJournal& job_journal, const wire::FoundFactors& found) {
   return true;
 }
 
+void Run::pass_on_tiles(JobJournal& job_journal) {
+  const std::optional<pb::Attempt> next = scheduler::next_attempt(job_journal.job());
+  const pb::Attempt attempt = job_journal.attempt();
+  if (!next || next->method() != pb::LOW_RANK || next->tolerance() != attempt.tolerance() ||
+      next->panel_width() != attempt.panel_width() ||
+      next->scaled_for_transpose() != attempt.scaled_for_transpose())
+    return;
+  pb::Attempt heir = *next;
+  heir.set_outcome("running");
+  heir.set_factors(attempt.factors());
+  heir.set_scales(attempt.scales());
+  heir.set_rounding(attempt.rounding());
+  heir.set_samples(attempt.samples());
+  heir.set_compressed_bytes(attempt.compressed_bytes());
+  probe("rounds.passed_on_tiles");
+  job_journal.start_attempt(heir, ceil_div(job_journal.job().n(), heir.panel_width()), wire::LowRankEntry());
+}
+
 Run::Run(const EpochContext& context)
     : EpochRun(context),
       checkpoint_(services_, job_journal_, worker_group_),
-      recovered_(find_recovered_state(worker_group_, checkpoint_)),
+      recovered_(find_recovered_state(worker_group_, checkpoint_, job_journal_.attempt())),
       history_(recovered_.history),
       compression_(services_, job_journal_, worker_group_, matrix_, recovered_),
       traffic_before_(job_journal_.job().traffic()),
@@ -122,44 +153,108 @@ Run::Run(const EpochContext& context)
 
 // Workers hold a request until they are ready for it, so nothing waits for all to be prepared or started.
 EpochRun::Ending Run::work() {
-  const Index old_step = job_journal_.job().progress().step();
+  const pb::Progress before = job_journal_.job().progress();
   enter_phase("loading");
   const auto parts = input_.readers();
   matrix_.set_readers(worker_group_, parts);
-  if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, old_step);
+  if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, before);
   std::optional<Ending> ending;
-  const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); }});
+  const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); },
+                              [&] { ending = await_attempt_failure(); }});
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
+  if (auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending)) {
+    attempt_failure->keeps_tiles = rounds_ && compressed_ && !attempt_failure->final &&
+                                   !attempt_failure->passes && !job_journal_.attempt().reused_factors();
+  }
   return std::move(*ending);
 }
 
 EpochRun::Ending Run::solve() {
   pass_hold_point("loading");
   if (auto attempt_failure = obtain_analysis())
-    return *attempt_failure;  // P·A·Q, so that most tiles have low rank
-  std::optional<AttemptFailure> given_up;
-  race({[&] { given_up = compress(); },  // A_ij ≈ X_ij·Y_ij
-        [&] { changed_.wait([this] { return attempt_failure_.has_value(); }), given_up = attempt_failure_; }})
-      .value();
-  if (given_up) return *given_up;
+    return *attempt_failure;  // P·A·Q, so that tiles have low rank
+  if (job_journal_.attempt().skeleton_levels() > 0) {
+    const Status taken_up = capture(
+        [&] { rounds_.emplace(services_, job_journal_, worker_group_, checkpoint_, recovered_, tiling()); });
+    if (!taken_up && taken_up.error().code != Code::unavailable && recovered_.with_links.empty())
+      return lost_checkpoint();
+    taken_up.value();
+  }
+  if (auto attempt_failure = compress()) return *attempt_failure;  // A_ij ≈ X_ij·Y_ij
   job_journal_.job().clear_reason();
-
   enter_phase("factoring");
+  return rounds_ ? factor_with_rounds() : factor_on_team();
+}
+
+// Workers hold their tasks' requests until they are told of the rounds, so nothing waits for all to be.
+EpochRun::Ending Run::factor_with_rounds() {
+  const wire::StartRounds start = rounds_->start(compression_.holders());
+  const auto factor = [&]() -> Ending {
+    const Result<bool> paid = capture([&] { return rounds_->run(); });
+    if (!paid && paid.error().code == Code::conflict) return other_skeletons();
+    pb::Attempt& attempt = job_journal_.attempt();
+    if (paid.value()) {
+      attempt.set_skeleton_rounds(plan()->rounds_before(plan()->levels()));
+      job_journal_.begin_activity(fmt::format("factoring a root of {} unknowns", ring_tiling().n()));
+      pass_hold_point("root");
+    } else {
+      probe("rounds.did_not_pay");
+      log().info("Skeleton rounds would eliminate too little");
+      job_journal_.job().mutable_progress()->clear_activity();
+      attempt.clear_skeleton_levels(), attempt.clear_skeleton_rounds();
+      rounds_.reset();
+    }
+    log_time("The skeleton rounds");
+    return factor_on_team();
+  };
+  std::optional<Ending> ending;
+  race({[&] { worker_group_.each([&](WorkerId worker) { tell(worker, start); }), idle(); },
+        [&] { ending = factor(); }})
+      .value();
+  return std::move(*ending);
+}
+
+EpochRun::Ending Run::factor_on_team() {
+  const PanelDigest origin = rounds_ ? plan()->digest() : origin_of(tiling());
+  if (history_.origin() != origin) history_ = History(origin);
+  job_journal_.job().mutable_progress()->set_steps(ring_tiling().blocks());
+  Team team = plan_team();
+  if (rounds_) rounds_->place_shelves(team_size(), team);
+  if (!survives(team, worker_group_.lost()))
+    throw Failure(error(Code::unavailable, "a worker was lost with tiles that no other has"));
+  team_ = std::move(team);
+  factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_);
+  update_progress();
   log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
              double(job_journal_.attempt().compressed_bytes()) / 1e6, job_journal_.job().progress().workers(),
              job_journal_.attempt().twins() ? " twice" : "");
   const auto keep_checkpoint = [&] {
     // Reused factors have served, and a job that loses them makes its own.
-    if (first_step() < tiling().blocks() || !job_journal_.attempt().reused_factors())
-      checkpoint_.save_all(encoded_analysis_, *team_, history_, changed_);
+    if (first_step() == ring_tiling().blocks() && job_journal_.attempt().reused_factors()) return;
+    const auto save_group = [this](Index number) { return rounds_->save_group(number); };
+    checkpoint_.save_all({encoded_analysis_, origin_of(tiling()), plan(), save_group}, *team_, history_,
+                         changed_);
   };
   std::optional<Ending> ending;
-  race({[&] { start_team(), idle(); },          // P·A·Q ≈ L·U
-        [&] { ending = factor_and_refine(); },  // x += (L·U)⁻¹·(b − A·x)
-        [&] { ending = await_attempt_failure(); }, [&] { keep_checkpoint(), idle(); }})
+  race({[&] { start_team(), idle(); },  // P·A·Q ≈ L·U
+        [&] { ending = refine(); },     // x += (L·U)⁻¹·(b − A·x)
+        [&] { keep_checkpoint(), idle(); }})
       .value();
   return std::move(*ending);
+}
+
+void Run::log_time(std::string_view of) {
+  log().info("{} took {:.2f} s", of, (now() - std::exchange(last_logged_, now())).count());
+}
+
+// A worker that has died is noticed a moment after its call fails.
+void Run::tell(WorkerId worker, const auto& request) {
+  const auto told = worker_group_.call<wire::Done>(worker, request);
+  if (told) return;
+  race({[&] { worker_group_.peers().await_loss_among(std::array{worker}); }, [] { sleep_for(kTimeToBlame); }})
+      .value();
+  if (!worker_group_.is_lost(worker)) told.value();
 }
 
 void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
@@ -175,21 +270,23 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   common.set_n(job.n());
   common.set_rows_per_part(job.matrix().rows_per_part());
   assign(common.mutable_worker_group(), worker_group_.peers().all());
-  common.set_origin(recovered_.history.origin());
+  common.set_origin(recovered_.origin);
+  assign(common.mutable_links(), recovered_.links);
+  common.set_ring_origin(recovered_.history.origin());
   assign(common.mutable_history(), recovered_.history.digests());
   worker_group_.each([&](WorkerId worker) {
     wire::PrepareLowRank request = common;
     request.set_self(worker);
     assign(request.mutable_parts(), parts[worker]);
-    const auto prepared = worker_group_.call<wire::Done>(worker, request);
-    if (!worker_group_.is_lost(worker)) prepared.value();
+    tell(worker, request);
     worker_group_.set_prepared(worker);
   });
 }
 
-void Run::record_recovery(const Fault& fault, Index step_before) {
+void Run::record_recovery(const Fault& fault, const pb::Progress& before) {
   pb::Job& job = job_journal_.job();
-  const Index old_step = std::max(step_before, first_step());
+  const Index old_step = std::max(before.step(), first_step());
+  const Seconds before_team = lost_before_team(job, before, recovered_, carried_.analysis.has_value());
   pb::Recovery& recovery = carried_.recoveries.add(job, fault, old_step, first_step());
   Index columns = std::max(job.progress().steps(), old_step);
   for (const Holdings& holdings : recovered_.holdings) {
@@ -197,7 +294,8 @@ void Run::record_recovery(const Fault& fault, Index step_before) {
   }
   validate(columns <= job.n(), "a column is in the matrix");
   const Loss loss = loss_of(recovered_, old_step, columns);
-  recovery.set_lost_work_s(recovery.lost_work_s() + loss.share * job.timing().factor_s());
+  recovery.set_lost_work_s(recovery.lost_work_s() + before_team.count() +
+                           loss.share * job.timing().factor_s());
   if (old_step > 0) recovery.set_replayed_tiles(loss.columns * columns);
   if (old_step > 0 && loss.columns > 0) probe("low_rank.replayed_column");
 }
@@ -205,7 +303,7 @@ void Run::record_recovery(const Fault& fault, Index step_before) {
 // From this coordinator's memory, from a worker, from the checkpoint, or else afresh.
 std::optional<AttemptFailure> Run::obtain_analysis() {
   const Index n = job_journal_.job().n(), width = job_journal_.attempt().panel_width();
-  const PanelDigest origin = history_.origin();
+  const PanelDigest origin = recovered_.origin;
   const bool for_transpose = job_journal_.attempt().scaled_for_transpose();
   const std::uint64_t scales = job_journal_.attempt().scales();
   const bool carried = carried_.analysis && carried_.analysis_for_transpose == for_transpose &&
@@ -226,7 +324,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
                                 ? worker_group_.self()
                                 : holders[0];
     const Result<Buffer> bytes = holders.empty()
-                                     ? services_.store.get_blob(*checkpoint_.analysis())
+                                     ? services_.store.get_blob(checkpoint_.head().analysis())
                                      : worker_group_.peers().call<wire::Done>(holder, request)->payload;
     if (!bytes && bytes.error().code != Code::unavailable) return lost_checkpoint();
     carried_.analysis = decode_analysis(n, bytes.value());
@@ -235,30 +333,34 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   carried_.analysis_width = width;
   carried_.analysis_for_transpose = for_transpose;
   carried_.analysis_scales = scales;
-  if (origin == 0) history_ = History(origin_of(tiling()));
   offload(Lane::compute, [&] { encoded_analysis_ = encode_analysis(*carried_.analysis); });
-  job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
+  if (first_step() == 0) job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
+  log_time("Ordering");
   return std::nullopt;
 }
 
-Team Run::plan_team() {
-  for (const Holdings& holdings : recovered_.holdings) {
-    for (const ColumnState& column : holdings.columns)
-      validate(column.number < tiling().blocks(), "a column is in the matrix");
-  }
-  validate(first_step() <= tiling().blocks(), "a panel is in the matrix");
-  return form_team(worker_slots_for_team(worker_group_, job_journal_.job()), recovered_.holdings,
-                   tiling().blocks(), first_step(),
-                   team_size(services_.settings, worker_group_, job_journal_.attempt()),
-                   worker_group_.self());
+TeamSize Run::team_size() const {
+  return low_rank::team_size(services_.settings, worker_group_, job_journal_.attempt(), ring_bytes());
 }
 
-// Only new columns need strips.
+Team Run::plan_team() {
+  const Index blocks = ring_tiling().blocks();
+  for (const Holdings& holdings : recovered_.holdings) {
+    for (const ColumnState& column : holdings.columns)
+      validate(column.number < blocks, "a column is in the matrix");
+  }
+  validate(first_step() <= blocks, "a panel is in the matrix");
+  return form_team(worker_slots_for_team(worker_group_, job_journal_.job()), recovered_.holdings, blocks,
+                   first_step(), team_size(), worker_group_.self());
+}
+
+// Only tasks and new columns need strips.
 std::optional<AttemptFailure> Run::compress() {
-  const bool needed = job_journal_.attempt().compressed_bytes() == 0 || needs_strips(plan_team(), recovered_);
+  const bool needed = job_journal_.attempt().compressed_bytes() == 0 || (rounds_ && rounds_->need_strips()) ||
+                      needs_strips(plan_team(), recovered_);
   if (auto attempt_failure = compression_.run(tiling(), encoded_analysis_, needed)) return attempt_failure;
-  team_ = plan_team();
-  factors_.emplace(worker_group_.peers(), job_journal_.epoch(), team_->slabs, *carried_.analysis, history_);
+  compressed_ = true;
+  if (needed) log_time("Compressing");
   return std::nullopt;
 }
 
@@ -266,29 +368,31 @@ void Run::start_team() {
   wire::StartTeam plain = encode_team(*team_);
   plain.set_epoch(job_journal_.epoch());
   plain.set_compressed_bytes(job_journal_.attempt().compressed_bytes());
-  encode_holders(compression_.holders(), *plain.mutable_strips());
+  plain.set_matrix_bytes(ring_bytes());
+  plain.set_home_site(worker_group_.peers()[worker_group_.self()].site());
+  if (!rounds_) encode_holders(compression_.holders(), *plain.mutable_strips());
   wire::StartTeam with_checkpoint = plain;
   for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();
-  const std::set<WorkerId> slab_holders = slab_holders_of(*team_);
   worker_group_.each([&](WorkerId worker) {
-    const auto started =
-        worker_group_.call<wire::Done>(worker, slab_holders.contains(worker) ? with_checkpoint : plain);
-    if (!worker_group_.is_lost(worker)) started.value();
+    const auto is_with_it = [worker](const Slab& slab) { return slab.is_with(worker); };
+    tell(worker, std::ranges::any_of(team_->slabs, is_with_it) ? with_checkpoint : plain);
   });
 }
 
-EpochRun::Ending Run::factor_and_refine() {
+EpochRun::Ending Run::refine() {
   side_by_side([this] { fetch_right_hand_sides(); },
                [this] { changed_.wait([this] { return finished(); }); });
   if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
+  log_time("The tournament LU");
   enter_phase("refining");
   wire::RefineBatch common;
   common.set_epoch(job_journal_.epoch());
   assign(common.mutable_history(), history_.digests());
-  Helpers helpers(services_, worker_group_, job_journal_.job(), matrix_, common, slab_holders_of(*team_));
+  Helpers helpers(services_, worker_group_, job_journal_.job(), matrix_, common, holders_of(*team_));
   const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
     return find_answer(factors_->as_remote<E>(), history_.digests().back(), &helpers);
   });
+  log_time(fmt::format("Refining, with {} triangular solves,", factors_->solves()));
   return conclude(answer, growth_);
 }
 
@@ -323,16 +427,17 @@ void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
   const std::string& name = worker_group_.members()[worker].name;
   known_panels_[worker] += poll_reply.panels_size();
   for (const wire::PanelReport& report : poll_reply.panels()) {
-    validate(team_ && is_below(report.step(), tiling().blocks()), "a panel is in the matrix");
+    validate(team_ && is_below(report.step(), ring_tiling().blocks()), "a panel is in the matrix");
     history_.record(id_of(report)) ? record(report) : void(disagreement_at_ = report.step());
   }
   const pb::Attempt& attempt = job_journal_.attempt();
-  if (scheduler::may_go_dense(job_journal_.job()) && !attempt.reused_factors() &&
+  if (scheduler::may_go_dense(job_journal_.job()) && !attempt.reused_factors() && !rounds_ &&
       !poll_reply.panels().empty() && !attempt_failure_)
     attempt_failure_ =
         poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, worker_group_, attempt));
   if (poll_reply.has_disagreement_at()) disagreement_at_ = poll_reply.disagreement_at();
   if (poll_reply.out_of_memory()) note_shortage(name, poll_reply.crowded());
+  if (poll_reply.rounds_differ() && rounds_) attempt_failure_ = other_skeletons();
   if (poll_reply.checkpoint_lost()) attempt_failure_ = lost_checkpoint();
   services_.utilisations.on_poll_reply(job_journal_.attempt().factors(), job_journal_.epoch(),
                                        worker_group_.size(), worker_group_.members()[worker], poll_reply);
@@ -362,16 +467,26 @@ void Run::note_shortage(const std::string& worker, bool crowded) {
   }
 }
 
+// Until the columns have their tiles, and each shelf is with a holder from which the others can fetch it.
+bool Run::may_need_tiles() const {
+  if (!team_) return true;
+  const std::set<WorkerId> takers = rounds_ ? holders_of(*team_) : std::set<WorkerId>();
+  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
+    const bool takes_tiles = takers.contains(worker) || has_columns(*team_, worker);
+    if (takes_tiles && !worker_group_.is_lost(worker) && !poll_replies_[worker].has_tiles()) return true;
+  }
+  return std::ranges::any_of(team_->shelves, [this](const std::vector<WorkerId>& holders) {
+    return std::ranges::all_of(holders | std::views::take(lu::skeleton::kEagerHolders),
+                               [this](WorkerId holder) { return worker_group_.is_lost(holder); });
+  });
+}
+
 // A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.
 bool Run::carry_on(const Fault& fault) {
-  if (!team_ || !survives(*team_, worker_group_.lost())) return false;
+  if (!compressed_ || (team_ && !survives(*team_, worker_group_.lost()))) return false;
   // If most are out of reach, the cut is more likely around the coordinator.
   if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
-  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
-    const bool may_need_tiles =
-        !worker_group_.is_lost(worker) && has_columns(*team_, worker) && !poll_replies_[worker].has_tiles();
-    if (may_need_tiles && !compression_.survives()) return false;
-  }
+  if (may_need_tiles() && !(compression_.survives() && (!rounds_ || rounds_->survive()))) return false;
   probe("low_rank.carried_on");
   JobLog{job_journal_.job().id(), job_journal_.epoch()}.warn("Going on, although {}", fault.cause);
   carried_.recoveries.add(job_journal_.job(), fault, history_.steps(), history_.steps());
@@ -395,7 +510,8 @@ void Run::update_progress() {
   if (team_) {
     describe_team(*team_, worker_group_, history_.steps() - first_step(), traffic_before_, job);
     job_journal_.attempt().set_twins(has_twins(*team_));
-    describe_factors(reports_, tiling().blocks(), job_journal_.attempt());
+    describe_factors(reports_, ring_tiling().blocks(), rounds_ ? plan()->factor_bytes() : 0,
+                     job_journal_.attempt());
   }
   job_journal_.attempt().set_growth(growth_.max_u);
   note_growth(*job_journal_.attempt().mutable_growth_curve(), history_.steps(), progress.steps(), growth_);

@@ -2,17 +2,21 @@
 
 #include "job/coordinator/epoch/epoch_run.hpp"
 #include "job/coordinator/low_rank/compression.hpp"
+#include "job/coordinator/low_rank/rounds.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
 
 namespace farsolve::job::low_rank {
 
-// An epoch of a low-rank attempt: order, compress, factor on a team, and refine.
+// An epoch of a low-rank attempt: order, compress, run the skeleton rounds, factor what is left on a team,
+// and refine.
 class Run final : public EpochRun {
  public:
   // As for DenseRun.
   static std::unique_ptr<EpochRun> begin(const EpochContext& context,
                                          const std::optional<pb::Attempt>& fresh);
   static bool adopt(JobJournal& job_journal, const wire::FoundFactors& found);
+  // After a failure that keeps the tiles: starts the next attempt, if it can use them.
+  static void pass_on_tiles(JobJournal& job_journal);
 
   explicit Run(const EpochContext& context);
   Index first_step() const override { return recovered_.history.steps(); }
@@ -25,22 +29,34 @@ class Run final : public EpochRun {
   void update_progress() override;
   Status commit() override { return checkpoint_.commit(); }
 
-  Ending solve();
   void prepare(const std::vector<std::vector<wire::StoredBlock>>& parts);
-  void record_recovery(const Fault& fault, Index step_before);
+  void tell(WorkerId worker, const auto& request);
+  void record_recovery(const Fault& fault, const pb::Progress& before);
+  Ending solve();
   std::optional<AttemptFailure> obtain_analysis();
   std::optional<AttemptFailure> compress();
+  Ending factor_with_rounds();
+  Ending factor_on_team();
+  TeamSize team_size() const;
   Team plan_team();
   void start_team();
-  Ending factor_and_refine();
+  Ending refine();
+  void log_time(std::string_view of);
   void estimate_time_left();
   AttemptFailure await_attempt_failure();
   void record(const wire::PanelReport& report);
   [[noreturn]] void settle_disagreement(const std::string& what);
+  bool may_need_tiles() const;
   bool lacks_workers() const;
   void note_shortage(const std::string& worker, bool crowded);
   const Tiling& tiling() const { return carried_.analysis->tiling; }
-  bool finished() const { return team_ && history_.steps() == tiling().blocks(); }
+  const Plan* plan() const { return rounds_ ? &rounds_->plan() : nullptr; }
+  // Of the matrix that the team factors.
+  const Tiling& ring_tiling() const { return rounds_ ? *rounds_->plan().root() : tiling(); }
+  Bytes ring_bytes() const {
+    return rounds_ ? rounds_->root_bytes() : job_journal_.attempt().compressed_bytes();
+  }
+  bool finished() const { return team_ && history_.steps() == ring_tiling().blocks(); }
 
   Checkpoint checkpoint_;
   const RecoveredState recovered_;
@@ -48,11 +64,14 @@ class Run final : public EpochRun {
   Compression compression_;
   std::map<Index, wire::PanelReport> reports_;  // by step
   Buffer encoded_analysis_;
+  bool compressed_ = false;
+  std::optional<Rounds> rounds_;
   std::optional<Team> team_;
   std::optional<DistributedFactors> factors_;
 
   const pb::Traffic traffic_before_;
   const Instant began_ = now();
+  Instant last_logged_ = began_;
   const bool began_short_of_workers_ = lacks_workers();
   std::vector<wire::PollReply> poll_replies_;
   std::vector<Index> known_panels_;  // by worker

@@ -33,8 +33,13 @@ Seconds time_since(std::optional<Instant>& since, bool holds) {
 
 StallDetector::Mark StallDetector::mark_of(const pb::Job& job) {
   const pb::Progress& progress = job.progress();
-  return {job.attempts_size(),         progress.step(),         progress.flops(),
-          progress.solved_rhs_count(), progress.result_waits(), progress.triangular_solves()};
+  return {job.attempts_size(),
+          progress.step(),
+          progress.flops(),
+          progress.solved_rhs_count(),
+          progress.result_waits(),
+          progress.triangular_solves(),
+          job.attempts().empty() ? 0 : job.attempts().rbegin()->skeleton_rounds()};
 }
 
 // It doubles, so that a phase that is only slow gets to its end.

@@ -22,7 +22,7 @@ class StallDetector {
 
  private:
   // Attempts, step, arithmetic, solved right-hand sides, waits to store x, triangular solves.
-  using Mark = std::tuple<int, Index, double, Index, Index, Index>;
+  using Mark = std::tuple<int, Index, double, Index, Index, Index, Index>;
 
   // Since the job last got further than it had ever been.
   struct Standstill {

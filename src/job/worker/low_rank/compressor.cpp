@@ -33,7 +33,7 @@ void Compressor::adopt(const Buffer& encoded_analysis) {
     analysis = decode_analysis(rows_.shape().n, encoded_analysis);
     origin = origin_of(analysis.tiling);
   });
-  factors_.adopt(encoded_analysis, std::move(analysis), origin, services_.directory.self().memory);
+  factors_.adopt(encoded_analysis, std::move(analysis), origin);
 }
 
 wire::Compressed Compressor::compress(const wire::Compress& request) {

@@ -1,7 +1,8 @@
 #include "job/worker/low_rank/distributed_factors.hpp"
 
+#include <ranges>
+
 #include "core/probe.hpp"
-#include "job/passes/hedged_request.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -10,28 +11,65 @@ using numeric::Matrix;
 using numeric::Op;
 using numeric::View;
 
-// The twin is asked too once a sweep has taken this much of its usual time, and this much more.
-constexpr double kLateFactor = 1.5;
-constexpr Seconds kLateMargin{0.1}, kLateMarginInQueue{1};
+// A helper's sweeps queue behind those of others, and its workers are busier.
+constexpr Patience kPatience{Seconds(0.04), Seconds(3)}, kPatienceInQueue{Seconds(0.2)};
+// To copy fewer takes less time than to pass the work to a thread.
+constexpr Index kMostEntriesOnLoop = 1 << 19;
+
+void run_for_entries(Index entries, const std::function<void()>& work) {
+  entries <= kMostEntriesOnLoop ? work() : offload(Lane::io, work);
+}
 
 }  // namespace
 
-DistributedFactors::DistributedFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs,
+DistributedFactors::DistributedFactors(Peers& peers, Epoch epoch, const Team& team, const Plan* rounds,
                                        const Analysis& analysis, const History& history)
     : peers_(peers),
       epoch_(epoch),
-      slabs_(std::move(slabs)),
+      team_(team),
+      rounds_(rounds),
       analysis_(analysis),
       history_(history),
-      usual_times_(2 * slabs_.size()),
-      late_margin_(kLateMargin) {}
-
-void DistributedFactors::share_holders(Index turn) {
-  late_margin_ = kLateMarginInQueue;
-  for (Slab& slab : slabs_) {
-    if (!slab.holders.empty())
-      std::ranges::rotate(slab.holders, slab.holders.begin() + turn % std::ssize(slab.holders));
+      patience_(kPatience) {
+  if (!rounds) return;
+  std::vector<Index> shelf_of(rounds->groups());
+  for (Index shelf = 0; const std::vector<Index>& groups : lu::skeleton::shelves_of(*rounds)) {
+    for (const Index number : groups) shelf_of[number] = shelf;
+    ++shelf;
   }
+  for (Index level = 0; level < rounds->levels(); ++level) {
+    levels_.emplace_back();
+    for (const std::vector<Index>& groups : rounds->rounds_of(level)) {
+      Round& round = levels_.back().emplace_back();
+      for (const Index group : groups) {
+        const Index number = rounds->number_of({level, group});
+        round[shelf_of[number]].push_back(number);
+      }
+    }
+  }
+}
+
+void DistributedFactors::share_holders(Index turn) { turn_ = turn, patience_ = kPatienceInQueue; }
+
+// Turns go round the holders at this site, if it has several, or else round all of them.
+std::vector<WorkerId> DistributedFactors::in_order(std::vector<WorkerId> holders) const {
+  const Index near =
+      std::ranges::stable_partition(holders, [this](WorkerId one) { return peers_.is_near(one); }).begin() -
+      holders.begin();
+  const Index sharing = near > 1 ? near : std::ssize(holders);
+  if (sharing > 0) std::rotate(holders.begin(), holders.begin() + turn_ % sharing, holders.begin() + sharing);
+  return holders;
+}
+
+Buffer DistributedFactors::ask(const std::vector<WorkerId>& holders, const auto& request, const Buffer& rows,
+                               const char* if_twin) {
+  const std::vector<WorkerId> order = in_order(holders);
+  const auto ask_one = [&](WorkerId holder) {
+    const Buffer reply = peers_.call<wire::Done>(holder, request, rows)->payload;
+    if (holder != order[0]) probe(if_twin);
+    return reply;
+  };
+  return peers_.ask_any(order, patience_, ask_one).value();
 }
 
 template <numeric::Entry E>
@@ -42,47 +80,114 @@ numeric::RemoteSystem<E> DistributedFactors::as_remote() {
           .rough = true};
 }
 
-// Forwards through the slabs, and then backwards. The last does both at once.
 template <numeric::Entry E>
 Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
   using T = numeric::LowPrecision<E>;
   ++solves_;
   Matrix<T> y;
-  offload(Lane::compute, [&] { y = analysis_.to_positions<E>(op, b); });
-  wire::SweepSlab request;
-  request.set_epoch(epoch_);
-  request.set_adjoint(op == Op::adjoint);
-  request.set_rhs_count(b.cols);
-  const Index last = std::ssize(slabs_) - 1;
-  for (Index hop = 0; hop <= 2 * last; ++hop) {
-    request.set_forward(hop <= last);
-    request.set_backward(hop >= last);
-    sweep<T>(request, hop <= last ? hop : 2 * last - hop, y);
-  }
+  side_by_side([this] { learn_footprints(); },
+               [&] { offload(Lane::compute, [&] { y = analysis_.to_positions<E>(op, b); }); });
+  solve_level<T>(0, op, y);
   Matrix<E> x;
   offload(Lane::compute, [&] { x = analysis_.from_positions<E>(op, y); });
   return x;
 }
 
 template <numeric::Scalar T>
-void DistributedFactors::sweep(wire::SweepSlab request, Index slab, View<T> y) {
-  request.set_slab(slab);
-  request.set_digest(history_.digests()[slabs_[slab].end - 1]);
-  const Positions positions = positions_for(analysis_.tiling, slabs_[slab], request);
+void DistributedFactors::solve_level(Index level, Op op, View<T> y) {
+  if (level == std::ssize(levels_)) return solve_root<T>(op, y);
+  const lu::skeleton::Merger& merger = rounds_->merger(level);
+  for (const Round& round : levels_[level]) sweep_round<T>(round, op, Sweep::forward, y);
+  Matrix<T> next;
+  run_for_entries(y.rows * y.cols, [&] { next = merger.ascend<T>(rounds_->level(level), y); });
+  solve_level<T>(level + 1, op, next);
+  run_for_entries(y.rows * y.cols, [&] { merger.descend<T>(rounds_->level(level), next, y); });
+  for (const Round& round : std::views::reverse(levels_[level]))
+    sweep_round<T>(round, op, Sweep::backward, y);
+}
+
+wire::SweepGroups DistributedFactors::request_for(Index shelf, const std::vector<Index>& groups) const {
+  wire::SweepGroups request;
+  request.set_epoch(epoch_);
+  request.set_digest(rounds_->digest());
+  request.set_shelf(shelf);
+  assign(request.mutable_groups(), groups);
+  return request;
+}
+
+void DistributedFactors::learn_footprints() {
+  const auto turn = learning_.acquire();
+  if (!rounds_ || !footprints_.empty()) return;
+  const auto shelves = lu::skeleton::shelves_of(*rounds_);
+  std::vector<lu::skeleton::Footprint> footprints(rounds_->groups());
+  for_each_index(std::ssize(shelves), std::ssize(shelves), [&](Index shelf) {
+    const std::vector<Index>& groups = shelves[shelf];
+    const Buffer joined =
+        ask(team_.shelves.at(shelf), request_for(shelf, groups), {}, "rounds.twin_shelf_was_first");
+    for (Index i = 0; const Buffer& bytes : split_buffers(joined, std::ssize(groups))) {
+      const GroupId id = rounds_->group_at(groups[i]);
+      footprints[groups[i++]] = lu::skeleton::Footprint::decode(rounds_->level(id.level), id.group, bytes);
+    }
+  }).value();
+  footprints_ = std::move(footprints);
+}
+
+// What comes back is added in the order of the shelves, so that the bits do not depend on who is quickest.
+template <numeric::Scalar T>
+void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, View<T> y) {
+  struct Visit {
+    wire::SweepGroups request;
+    std::vector<const lu::skeleton::Footprint*> groups = {};
+    Buffer back = {};
+  };
+  std::vector<Visit> visits;
+  Index entries = 0;
+  for (const auto& [shelf, groups] : round) {
+    Visit& visit = visits.emplace_back(Visit{request_for(shelf, groups)});
+    visit.request.set_adjoint(op == Op::adjoint);
+    visit.request.set_forward(sweep == Sweep::forward);
+    visit.request.set_rhs_count(y.cols);
+    for (const Index number : groups) visit.groups.push_back(&footprints_[number]);
+    entries += rows_in(visit.groups, true) * y.cols;
+  }
+  for_each_index(std::ssize(visits), std::ssize(visits), [&](Index i) {
+    Visit& visit = visits[i];
+    Matrix<T> sent;
+    run_for_entries(entries, [&] { sent = lu::skeleton::rows_to_send<T>(visit.groups, sweep, y); });
+    visit.back = ask(team_.shelves[visit.request.shelf()], visit.request, sent.buffer(),
+                     "rounds.twin_shelf_was_first");
+  }).value();
+  run_for_entries(entries, [&] {
+    for (const Visit& visit : visits) lu::skeleton::take_back<T>(visit.groups, sweep, visit.back, y);
+  });
+}
+
+// Forwards through the slabs, and then backwards. The last does both at once.
+template <numeric::Scalar T>
+void DistributedFactors::solve_root(Op op, View<T> y) {
+  wire::SweepSlab request;
+  request.set_epoch(epoch_);
+  request.set_adjoint(op == Op::adjoint);
+  request.set_rhs_count(y.cols);
+  const Index last = std::ssize(team_.slabs) - 1;
+  for (Index hop = 0; hop <= 2 * last; ++hop) {
+    request.set_forward(hop <= last);
+    request.set_backward(hop >= last);
+    sweep_slab<T>(request, hop <= last ? hop : 2 * last - hop, y);
+  }
+}
+
+template <numeric::Scalar T>
+void DistributedFactors::sweep_slab(wire::SweepSlab request, Index number, View<T> y) {
+  const Slab& slab = team_.slabs[number];
+  request.set_slab(number);
+  request.set_digest(history_.digests()[slab.end - 1]);
+  const Positions positions = positions_for(rounds_ ? *rounds_->root() : analysis_.tiling, slab, request);
   const View<T> rows = y.row_range(positions.first, positions.end);
-  const Buffer sent = Matrix<T>::copy_of(rows).buffer();
-  const std::vector<WorkerId> holders = slabs_[slab].holders;
-  // A slab has more of one triangle than of the other.
-  Seconds& usual = usual_times_[2 * slab + (request.forward() != request.adjoint())];
+  std::vector<WorkerId> holders = slab.holders;
+  holders.insert(holders.end(), slab.deputies.begin(), slab.deputies.end());
   const Buffer swept =
-      hedged_request(std::ssize(holders), kLateFactor * usual + late_margin_, [&](Index i) {
-        const Instant began = now();
-        const Buffer reply = peers_.call_unless_lost<wire::Done>(holders[i], request, sent)->payload;
-        if (i > 0) probe("low_rank.twin_slab_was_first");
-        usual = usual > Seconds(0) ? std::min(now() - began, kLateFactor * usual) : now() - began;
-        std::iter_swap(slabs_[slab].holders.begin(), std::ranges::find(slabs_[slab].holders, holders[i]));
-        return reply;
-      }).value();
+      ask(holders, request, Matrix<T>::copy_of(rows).buffer(), "low_rank.twin_slab_was_first");
   numeric::copy<T>(Matrix<T>(swept, rows.rows, rows.cols), rows);
 }
 

@@ -1,17 +1,18 @@
 #pragma once
 
-#include "job/protocol/low_rank_wire.hpp"
-#include "job/protocol/peers.hpp"
+#include "job/protocol/rounds_wire.hpp"
+#include "lu/skeleton/sweeps.hpp"
 #include "numeric/refinement/remote_system.hpp"
 
 namespace farsolve::job::low_rank {
 
-// Finished low-rank factors, which lie in slabs on a worker group, as a worker that refines uses them.
+// Finished low-rank factors, which lie in slabs and shelves on a worker group, as a worker that refines uses
+// them.
 class DistributedFactors {
  public:
-  // The last two must outlive it.
-  DistributedFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
-                     const History& history);
+  // `rounds` is null if there were none. The last four must outlive it.
+  DistributedFactors(Peers& peers, Epoch epoch, const Team& team, const Plan* rounds,
+                     const Analysis& analysis, const History& history);
 
   // For one of many helpers, whose sweeps queue at the holders. Every other `turn` goes to the twins.
   void share_holders(Index turn);
@@ -22,18 +23,35 @@ class DistributedFactors {
   Index solves() const { return solves_; }  // begun so far
 
  private:
+  using Round = std::map<Index, std::vector<Index>>;  // the groups of each shelf, by their numbers
+
   template <numeric::Entry E>
   numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b);
   template <numeric::Scalar T>
-  void sweep(wire::SweepSlab request, Index slab, numeric::View<T> y);
+  void solve_level(Index level, numeric::Op op, numeric::View<T> y);
+  template <numeric::Scalar T>
+  void sweep_round(const Round& round, numeric::Op op, Sweep sweep, numeric::View<T> y);
+  template <numeric::Scalar T>
+  void solve_root(numeric::Op op, numeric::View<T> y);
+  template <numeric::Scalar T>
+  void sweep_slab(wire::SweepSlab request, Index slab, numeric::View<T> y);
+  void learn_footprints();
+  wire::SweepGroups request_for(Index shelf, const std::vector<Index>& groups) const;
+  std::vector<WorkerId> in_order(std::vector<WorkerId> holders) const;
+  Buffer ask(const std::vector<WorkerId>& holders, const auto& request, const Buffer& rows,
+             const char* if_twin);
 
   Peers& peers_;
   const Epoch epoch_;
-  std::vector<Slab> slabs_;  // the holder that answered last is first
+  const Team& team_;
+  const Plan* const rounds_;
   const Analysis& analysis_;
   const History& history_;
-  std::vector<Seconds> usual_times_;  // of each slab's two sweeps
-  Seconds late_margin_;
+  std::vector<std::vector<Round>> levels_;
+  std::vector<lu::skeleton::Footprint> footprints_;  // by group, from the first solve on
+  Semaphore learning_{1};
+  Index turn_ = 0;
+  Patience patience_;
   Index solves_ = 0;
 };
 

@@ -19,11 +19,13 @@ constexpr Bytes kBlameless = 16 * kMiB;
 
 }  // namespace
 
-void Factors::keep_to(const History& history) {
-  if (history.origin() != origin) {
-    analysis.reset(), engine.reset(), gathering.clear(), strips.clear(), panels.clear(), origin = 0;
-    return;
-  }
+void Factors::keep_to(PanelDigest analysis_origin, std::span<const PanelDigest> links,
+                      const History& history) {
+  if (analysis_origin != origin)
+    analysis.reset(), rounds.reset(), gathering.clear(), strips.clear(), origin = 0;
+  if (rounds) rounds->keep_to(links);
+  if (!analysis || history.origin() != ring_origin)
+    ring_tiling.reset(), engine.reset(), panels.clear(), ring_origin = 0;
   if (!engine) return;
   std::erase_if(panels,
                 [&](const auto& entry) { return !history.contains(PanelId::of(entry.second.lower)); });
@@ -34,15 +36,23 @@ void Factors::keep_to(const History& history) {
   });
 }
 
-void Factors::adopt(Buffer encoded, Analysis decoded, PanelDigest digest, Bytes memory) {
+void Factors::adopt(Buffer encoded, Analysis decoded, PanelDigest digest) {
   if (analysis && digest == origin) return;
-  keep_to(History(digest));
+  keep_to(digest, {}, History(0));
   encoded_analysis = std::move(encoded);
   analysis = std::make_shared<const Analysis>(std::move(decoded));
   origin = digest;
   scaling = analysis->scaling;
-  engine = Engine::create(attempt.dtype(), {analysis, &analysis->tiling}, accuracy_of(attempt), origin,
-                          memory / kMemoryPerWindow);
+  rounds = {lu::skeleton::Plan(origin, analysis->tiling.starts)};
+}
+
+void Factors::begin_ring(std::shared_ptr<const Tiling> of, PanelDigest digest, Accuracy accuracy,
+                         Bytes memory) {
+  if (engine && digest == ring_origin) return;
+  panels.clear();
+  ring_tiling = std::move(of);
+  ring_origin = digest;
+  engine = Engine::create(attempt.dtype(), ring_tiling, accuracy, ring_origin, memory / kMemoryPerWindow);
 }
 
 const Tiling& Factors::tiling() const {
@@ -51,7 +61,7 @@ const Tiling& Factors::tiling() const {
 }
 
 Bytes Factors::memory_at_rest() const {
-  Bytes size = engine ? engine->size() : 0;
+  Bytes size = (engine ? engine->size() : 0) + (rounds ? rounds->size() : 0);
   for (const auto& [step, panel] : panels) size += panel.size();
   for (const auto& [strip, some] : gathering) {
     for (const Buffer& row : some.rows) size += row.size();
@@ -85,7 +95,7 @@ bool Factors::has_room(Bytes more, Bytes memory) {
 
 void Factors::describe(wire::FoundFactors& found) const {
   found.set_tiles(std::ssize(panels));
-  found.set_steps(analysis ? tiling().blocks() : 0);
+  found.set_steps(ring_tiling ? ring_tiling->blocks() : 0);
 }
 
 void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving) {
@@ -101,7 +111,15 @@ void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving
       if (!some.rows[row].empty()) gathered.add_rows(row);
     }
   }
-  for (const auto& [step, panel] : panels) *held.add_panels() = report_of(tiling(), panel);
+  assign(held.mutable_links(), rounds->plan.digests());
+  for (const auto& [task, items] : rounds->results) {
+    if (task.kind != lu::skeleton::Kind::elimination) continue;
+    held.add_group_factors(rounds->plan.number_of({task.level, task.group}));
+    if (std::ssize(items) > lu::skeleton::kFirstPiece) held.add_outcomes(*held.group_factors().rbegin());
+  }
+  if (!engine) return;
+  held.set_ring_origin(ring_origin);
+  for (const auto& [step, panel] : panels) *held.add_panels() = report_of(*ring_tiling, panel);
   for (const ColumnState& column : engine->columns()) {
     wire::ColumnState& state = *held.add_columns();
     state.set_number(column.number);

@@ -6,6 +6,7 @@
 #include "job/protocol/iterate_backup.hpp"
 #include "job/protocol/low_rank_wire.hpp"
 #include "job/worker/session/held_factors.hpp"
+#include "lu/skeleton/tasks.hpp"
 
 namespace farsolve::job::low_rank {
 
@@ -18,11 +19,14 @@ struct Gathering {
 struct Factors final : HeldFactors {
   using HeldFactors::HeldFactors;
 
-  // Drops all that is not of this history, and the columns that it has finished.
-  void keep_to(const History& history);
+  // Drops all that is not of this analysis, these links of skeleton rounds and this history of panels, and
+  // the columns that the history has finished.
+  void keep_to(PanelDigest analysis_origin, std::span<const PanelDigest> links, const History& history);
   // Drops everything, unless the analysis is the one that it has.
-  void adopt(Buffer encoded, Analysis decoded, PanelDigest digest, Bytes memory);
+  void adopt(Buffer encoded, Analysis decoded, PanelDigest digest);
   const Tiling& tiling() const;  // throws Failure before there is an analysis
+  // Has the engine and the panels be of this matrix: the compressed one, or the root of the rounds.
+  void begin_ring(std::shared_ptr<const Tiling> of, PanelDigest digest, Accuracy accuracy, Bytes memory);
 
   // Whether `more` fits beside what it has, in a worker's `memory`. If not, the shortage lasts for the epoch.
   bool has_room(Bytes more, Bytes memory);
@@ -39,6 +43,9 @@ struct Factors final : HeldFactors {
   PanelDigest origin = 0;
   std::map<Index, Gathering> gathering;              // by strip, until it is compressed
   std::map<Index, std::vector<PackedTiles>> strips;  // that were compressed here: a tile for each column
+  std::optional<lu::skeleton::HeldRounds> rounds;    // with the analysis
+  std::shared_ptr<const Tiling> ring_tiling;
+  PanelDigest ring_origin = 0;
   std::unique_ptr<Engine> engine;
   std::map<Index, Panel> panels;  // that were finished here, or belong to a slab of this worker's
   KeptIterates iterates;

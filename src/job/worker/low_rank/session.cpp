@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
+#include "job/worker/low_rank/strip_tiles.hpp"
 #include "matrix/survey.hpp"
 
 namespace farsolve::job::low_rank {
@@ -23,7 +24,9 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
   validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
   validate(is_below(plan.attempt().samples(), kSketchSamples + 1), "a sketch has few samples");
   validate(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
-  factors_->keep_to(History(plan.origin(), {plan.history().data(), std::size_t(plan.history_size())}));
+  factors_->keep_to(plan.origin(), {plan.links().data(), std::size_t(plan.links_size())},
+                    History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
+  factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
   factors_->shortage = Factors::Shortage::none;
 }
 
@@ -32,18 +35,80 @@ Session::~Session() {
   if (!solved_ || !member_) return;
   const Shield shield;
   member_->keep_only_slabs();
+  shelves_.reset(), host_.reset();
+  factors_->rounds->keep_only_factors();
   factors_->strips.clear();
   factors_->iterates.clear();
   factors_->solved = true;
 }
 
+// It may have restarted, or made room for another job, since it said what it had. Others would wait for ever.
+void Session::check_strips(const Holders& strips) const {
+  for (Index strip = 0; strip < std::ssize(strips); ++strip) {
+    if (std::ranges::count(strips[strip], peers_.self()) > 0 && !factors_->strips.contains(strip))
+      throw Failure(error(Code::unavailable, "{} has lost its tiles", peers_[peers_.self()].name()));
+  }
+  if (!factors_->analysis)
+    throw Failure(error(Code::unavailable, "{} has lost its analysis", peers_[peers_.self()].name()));
+}
+
+Buffer Session::links() const {
+  validate(factors_->rounds.has_value(), "links are asked of a worker that has them");
+  return join_buffers(factors_->rounds->plan.links());
+}
+
+void Session::start(const wire::StartRounds& start) {
+  if (member_) return;  // they did not pay
+  validate(!host_, "rounds start once in an epoch");
+  check_strips(decode_holders(start.strips(), peers_.size()));
+  factors_->expected_bytes = 0;
+  host_.emplace(services_, peers_, *factors_, timeline_, start);
+  started_.notify();
+}
+
+TeamMember::FetchTiles Session::begin_ring(const wire::StartTeam& plan) {
+  const Bytes memory = services_.directory.self().memory;
+  if (!plan.shelves().empty()) {
+    const auto& root = host().root();
+    const Plan& rounds = host_->plan();
+    factors_->begin_ring(root, rounds.digest(), rounds.level(0).options.tiles, memory);
+    return [this, level = rounds.levels()](Index strip, const std::vector<Index>& columns) {
+      return host_->fetch({{Kind::strip, level, strip}, columns});
+    };
+  }
+  const Holders strips = decode_holders(plan.strips(), peers_.size());
+  check_strips(strips);
+  if (host_) host_->abandon();
+  factors_->attempt.set_skeleton_levels(0);
+  factors_->begin_ring({factors_->analysis, &factors_->tiling()}, factors_->origin,
+                       accuracy_of(factors_->attempt), memory);
+  return [this, strips](Index strip, const std::vector<Index>& columns) {
+    validate(strip < std::ssize(strips), "a new column's tiles are with peers");
+    return fetch_strip_tiles(peers_, epoch(), strips[strip], strip, columns);
+  };
+}
+
 void Session::start(const wire::StartTeam& plan) {
+  TeamMember::FetchTiles fetch_tiles = begin_ring(plan);
   validate(!member_, "a team starts once in an epoch");
   factors_->attempt.set_compressed_bytes(plan.compressed_bytes());
   factors_->expected_bytes = 0;
   factors_->gathering.clear();
-  member_.emplace(services_, peers_, *factors_, timeline_, plan, job_id_);
+  member_.emplace(services_, peers_, *factors_, timeline_, plan, job_id_, std::move(fetch_tiles));
+  if (!plan.shelves().empty())
+    shelves_.emplace(services_, peers_, *factors_, *host_, member_->team().shelves);
   started_.notify();
+}
+
+TaskHost& Session::host() {
+  started_.wait([this] { return host_.has_value(); });
+  return *host_;
+}
+
+ShelfHolder& Session::shelves() {
+  member();
+  validate(shelves_.has_value(), "only skeleton rounds have shelves");
+  return *shelves_;
 }
 
 TeamMember& Session::member() {
@@ -56,10 +121,19 @@ wire::SavedPanel Session::save(Index step) {
   Buffer bytes;
   offload(Lane::io, [&] { bytes = panel.encode(); });
   wire::SavedPanel saved;
-  *saved.mutable_report() = report_of(factors_->tiling(), panel);
+  *saved.mutable_report() = report_of(*factors_->ring_tiling, panel);
   *saved.mutable_blob() = save_blob(services_.store, job_id_, bytes, peers_);
   probe("low_rank.saved_panel");
   return saved;
+}
+
+pb::Blob Session::save_group(Index number) {
+  const Results items = host().obtain_factors(number);
+  Buffer bytes;
+  offload(Lane::io, [&] { bytes = join_buffers(items); });
+  const pb::Blob blob = save_blob(services_.store, job_id_, bytes, peers_);
+  probe("rounds.saved_group");
+  return blob;
 }
 
 RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) {
@@ -79,8 +153,10 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
   const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, rhs_range.count);
   if (grant.rhs_count < rhs_range.count) throw Failure(error(Code::unavailable, "it is short of memory"));
   matrix_.set_readers(parts);
-  const History history(factors_->origin, {request.history().data(), std::size_t(request.history_size())});
-  DistributedFactors factors(peers_, epoch(), slabs, *factors_->analysis, history);
+  const History history(factors_->ring_origin,
+                        {request.history().data(), std::size_t(request.history_size())});
+  DistributedFactors factors(peers_, epoch(), member().team(), shelves_ ? &host_->plan() : nullptr,
+                             *factors_->analysis, history);
   factors.share_holders(rhs_range.first / rhs_range.count);
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
   const Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
@@ -114,6 +190,8 @@ wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   const Instant due = now() + interval;
   if (started_.wait_for(interval, [this] { return member_.has_value(); }))
     member_->report(request, std::max<Seconds>(due - now(), {}), poll_reply);
+  if (host_) host_->report(poll_reply);
+  if (shelves_) shelves_->report(poll_reply);
   poll_reply.set_out_of_memory(factors_->shortage != Factors::Shortage::none);
   poll_reply.set_crowded(factors_->shortage == Factors::Shortage::crowded);
   return poll_reply;

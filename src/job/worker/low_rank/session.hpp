@@ -2,6 +2,7 @@
 
 #include "job/passes/distributed_matrix.hpp"
 #include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/shelf_holder.hpp"
 #include "job/worker/low_rank/team_member.hpp"
 #include "job/worker/session/epoch_session.hpp"
 
@@ -17,10 +18,15 @@ class Session final : public EpochSession {
   Compressor& compressor() { return compressor_; }
   const Buffer& analysis() const { return factors_->encoded_analysis; }
   wire::Compressed compress(const wire::Compress& request, const Buffer& payload);
+  Buffer links() const;  // joined
+  void start(const wire::StartRounds& start);
   void start(const wire::StartTeam& plan);
-  // Others may be started first, so this waits.
+  // Others may be started first, so these wait.
+  TaskHost& host();
   TeamMember& member();
+  ShelfHolder& shelves();
   wire::SavedPanel save(Index step);
+  pb::Blob save_group(Index number);
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, const Buffer& b);
   void keep_iterates(RhsRange rhs_range, Buffer iterates) {
@@ -32,11 +38,15 @@ class Session final : public EpochSession {
  private:
   With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
   wire::PollReply report(const wire::Poll& request, Seconds interval) override;
+  void check_strips(const Holders& strips) const;
+  TeamMember::FetchTiles begin_ring(const wire::StartTeam& plan);
 
   const std::string job_id_;
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
   Compressor compressor_;
+  std::optional<TaskHost> host_;
+  std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
   DistributedMatrix matrix_;
   Semaphore refining_{1};

@@ -17,7 +17,8 @@ ShelfHolder::ShelfHolder(const Services& services, Peers& peers, Factors& factor
   validate(holders_.size() == shelves_.size(), "a team has every shelf");
   for (Index shelf = 0; shelf < std::ssize(shelves_); ++shelf) {
     const auto place = std::ranges::find(holders_[shelf], peers.self());
-    if (place != holders_[shelf].end() && place - holders_[shelf].begin() < kEagerHolders) begin_filling(shelf);
+    if (place != holders_[shelf].end() && place - holders_[shelf].begin() < kEagerHolders)
+      begin_filling(shelf);
   }
 }
 

@@ -58,8 +58,9 @@ void TaskHost::follow_links() {
   request.set_epoch(start_.epoch());
   while (!plan().root()) {
     request.set_number(std::ssize(plan().links()));
-    const auto link = peers_.ask_any(
-        sources, {kQuiet}, [&](WorkerId source) { return peers_.call<wire::Done>(source, request)->payload; });
+    const auto link = peers_.ask_any(sources, {kQuiet}, [&](WorkerId source) {
+      return peers_.call<wire::Done>(source, request)->payload;
+    });
     link ? add_link(request.number(), link.value()) : sleep_for(kRetryInterval);
   }
 }
@@ -67,8 +68,8 @@ void TaskHost::follow_links() {
 void TaskHost::add_link(Index number, const Buffer& link) {
   if (number < std::ssize(plan().links())) return;
   held_.plan.add(link);
-  differs_ |=
-      std::erase_if(held_.results, [this](const auto& entry) { return !held_.fits(entry.first, entry.second); });
+  differs_ |= std::erase_if(held_.results,
+                            [this](const auto& entry) { return !held_.fits(entry.first, entry.second); });
   changed_.notify();
 }
 
@@ -107,15 +108,15 @@ void TaskHost::fetch_own_columns() {
   });
 }
 
-wire::StripRanks TaskHost::measure(Index strip) {
+Buffer TaskHost::measure(Index strip) {
   validate(is_below(strip, plan().blocks(0)), "a strip is in the matrix");
-  wire::StripRanks ranks;
+  std::vector<Index> ranks;
   for (const Buffer& tile : await_all({Kind::row, 0, strip})) {
     const PackedTiles packed(tile);
     validate(packed.size() == 1, "a strip has one tile for each column");
-    ranks.add_ranks(packed.shape(0).rank);
+    ranks.push_back(packed.shape(0).rank);
   }
-  return ranks;
+  return lu::skeleton::bytes_of<Index>(ranks);
 }
 
 Buffer TaskHost::serve(const wire::GetResults& request) {
@@ -174,7 +175,8 @@ Results TaskHost::obtain_factors(Index number, std::vector<WorkerId> others) {
   request.set_only_if_held(true);
   std::optional<Results> items;
   while (!items) {
-    const auto joined = peers_.ask_any(holders, {kQuiet}, [&](WorkerId holder) { return ask(holder, request); });
+    const auto joined =
+        peers_.ask_any(holders, {kQuiet}, [&](WorkerId holder) { return ask(holder, request); });
     items = joined ? split_buffers(joined.value(), std::ssize(need.items)) : restore(number);
     if (!items) hosts_.strips().empty() ? sleep_for(kRetryInterval) : void(items = fetch(need));
   }
@@ -192,7 +194,7 @@ std::optional<Results> TaskHost::restore(Index number) {
 }
 
 void TaskHost::begin(TaskId task) {
-  if (running_.insert(task).second) spawn([this, task] { keep(task, run(task)); });
+  if (running_.insert(task).second && !abandoned_) spawn([this, task] { keep(task, run(task)); });
 }
 
 void TaskHost::keep(TaskId task, Results results) {
@@ -266,14 +268,16 @@ Results TaskHost::remainder(TaskId task) {
   await({task.as(Kind::elimination), {kFirstPiece}});
   const std::array kinds{Kind::row, Kind::earlier_pieces, Kind::elimination, Kind::later_pieces};
   std::array<Results, kinds.size()> inputs;
-  for_each_index(kinds.size(), kinds.size(), [&](Index i) { inputs[i] = await_all(task.as(kinds[i])); }).value();
+  for_each_index(kinds.size(), kinds.size(), [&](Index i) {
+    inputs[i] = await_all(task.as(kinds[i]));
+  }).value();
   if (!are_sealed(plan(), task.as(Kind::earlier_pieces), inputs[1]) ||
       !are_sealed(plan(), task.as(Kind::later_pieces), inputs[3]))
     stop_for_other_bits();
   Results results;
   compute(task, "remaining rows", [&] {
-    results =
-        lu::skeleton::remainder(dtype_, level, merger, task.group, inputs[0], inputs[1], inputs[2], inputs[3]);
+    results = lu::skeleton::remainder(dtype_, level, merger, task.group, inputs[0], inputs[1], inputs[2],
+                                      inputs[3]);
   });
   for (const Kind input : {Kind::row, Kind::earlier_pieces, Kind::later_pieces})
     held_.results.erase(task.as(input));
@@ -292,8 +296,8 @@ Results TaskHost::merge_strip(TaskId task) {
   return tiles;
 }
 
-// The most urgent of the waiting tasks gets the next free thread. Without room, none does, until the coordinator
-// has heard of that and ends the epoch.
+// The most urgent of the waiting tasks gets the next free thread. Without room, none does, until the
+// coordinator has heard of that and ends the epoch.
 void TaskHost::compute(TaskId task, std::string_view name, const std::function<void()>& work) {
   const auto urgency = urgency_of(plan(), task);
   {
@@ -310,10 +314,18 @@ void TaskHost::compute(TaskId task, std::string_view name, const std::function<v
   timeline_.add(wire::Span::COMPUTE, name, task.level, start_s);
 }
 
-// Whatever it made of them would belong to another history. The coordinator hears of it, and ends the attempt.
+// Whatever it made of them would belong to another history. The coordinator hears of it, and ends the
+// attempt.
 void TaskHost::stop_for_other_bits() {
   differs_ = true;
   for (;;) changed_.wait([] { return false; });
+}
+
+void TaskHost::abandon() {
+  abandoned_ = true;
+  scope_.cancel();
+  scope_.join();
+  held_.results.clear();
 }
 
 void TaskHost::report(wire::PollReply& poll_reply) const {

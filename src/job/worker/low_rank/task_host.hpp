@@ -6,9 +6,9 @@
 
 namespace farsolve::job::low_rank {
 
-// Does the I/O for a worker's skeleton tasks in one epoch. A task runs when somebody asks for its results, and
-// asks for its inputs in turn. So what a lost worker had is made again as far as it is needed, and no further.
-// Calls wait in a fiber, and throw Failure.
+// Does the I/O for a worker's skeleton tasks in one epoch. A task runs when somebody asks for its results,
+// and asks for its inputs in turn. So what a lost worker had is made again as far as it is needed, and no
+// further. Calls wait in a fiber, and throw Failure.
 class TaskHost {
  public:
   TaskHost(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
@@ -20,13 +20,16 @@ class TaskHost {
   // Waits until the last level is closed.
   const std::shared_ptr<const Tiling>& root();
 
-  wire::StripRanks measure(Index strip);
+  // The ranks of its tiles.
+  Buffer measure(Index strip);
   Buffer serve(const wire::GetResults& request);
   // From the nearest host that answers.
   Results fetch(const Need& need);
   // As factors_of() has them. It keeps them, and tries the `others` before the checkpoint and the hosts.
   Results obtain_factors(Index number, std::vector<WorkerId> others = {});
 
+  // The attempt goes on without the rounds.
+  void abandon();
   void report(wire::PollReply& poll_reply) const;
 
  private:
@@ -62,6 +65,7 @@ class TaskHost {
   std::multiset<std::pair<Index, Index>> waiting_for_thread_;  // by urgency
   Index free_threads_ = services_.directory.self().threads;
   Index surveys_ahead_ = 0;
+  bool abandoned_ = false;
   bool differs_ = false;
   bool checkpoint_lost_ = false;
   Status status_;

@@ -1,7 +1,6 @@
 #include "job/worker/low_rank/team_member.hpp"
 
 #include "core/probe.hpp"
-#include "job/worker/low_rank/strip_tiles.hpp"
 #include "numeric/low_rank/substitution.hpp"
 
 namespace farsolve::job::low_rank {
@@ -14,7 +13,7 @@ constexpr Index kPanelsInFlight = 4;
 }  // namespace
 
 TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
-                       const wire::StartTeam& plan, std::string job_id)
+                       const wire::StartTeam& plan, std::string job_id, FetchTiles fetch_strip)
     : services_(services),
       peers_(peers),
       factors_(factors),
@@ -22,7 +21,7 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
       plan_(plan),
       job_id_(std::move(job_id)),
       team_(decode_team(plan, tiling_.blocks(), peers.size())),
-      strips_(decode_holders(plan.strips(), peers.size())) {
+      fetch_strip_(std::move(fetch_strip)) {
   check_holdings();
   for (const wire::GroupMember& peer : peers.all()) worker_slots_.push_back({.site = peer.site()});
   const auto replica_of = [&](Index column) {
@@ -41,8 +40,9 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
   if (!has_tiles_) spawn([this, fresh] { fetch_tiles(fresh); });
   spawn([this] { fetch_multipliers(); });
   for (Index thread = 0; thread < services.directory.self().threads; ++thread) spawn([this] { compute(); });
-  for (const Slab& slab : team_.slabs) {
-    if (holds(slab)) spawn([this, &slab] { fill(slab); });
+  const bool at_home = peers[peers.self()].site() == plan.home_site();
+  for (Index i = 0; i < std::ssize(team_.slabs); ++i) {
+    if (holds(team_.slabs[i]) || (at_home && team_.slabs[i].is_with(peers.self()))) begin_filling(i);
   }
 }
 
@@ -50,10 +50,8 @@ TeamMember::~TeamMember() = default;
 
 // It may have restarted, or made room for another job, since it said what it had. Others would wait for ever.
 void TeamMember::check_holdings() const {
-  for (Index i = 0; i < tiling_.blocks(); ++i) {
-    const bool owes_strip = i < std::ssize(strips_) && std::ranges::count(strips_[i], peers_.self()) > 0;
-    const bool owes_panel = i < team_.finished && std::ranges::count(team_.holders[i], peers_.self()) > 0;
-    if ((owes_strip && !factors_.strips.contains(i)) || (owes_panel && !factors_.panels.contains(i)))
+  for (Index i = 0; i < team_.finished; ++i) {
+    if (std::ranges::count(team_.holders[i], peers_.self()) > 0 && !factors_.panels.contains(i))
       throw Failure(error(Code::unavailable, "{} has lost its tiles", peers_[peers_.self()].name()));
   }
 }
@@ -75,13 +73,12 @@ void TeamMember::await_room(Bytes more) {
 }
 
 void TeamMember::fetch_tiles(const std::vector<Index>& columns) {
-  validate(std::ssize(strips_) == tiling_.blocks(), "a new column's tiles are with peers");
   // They stay as they came until the last is unpacked.
-  const double packed = double(plan_.compressed_bytes()) * double(columns.size()) / double(tiling_.blocks());
+  const double packed = double(plan_.matrix_bytes()) * double(columns.size()) / double(tiling_.blocks());
   await_room(Bytes(std::clamp(packed * (1 + 32.0 / factors_.attempt.bits()), 0.0, 0x1p60)));
   std::vector<std::vector<Buffer>> tiles(tiling_.blocks());  // by strip
   for_each_index(tiling_.blocks(), tiling_.blocks(), [&](Index strip) {
-    tiles[strip] = fetch_strip_tiles(peers_, plan_.epoch(), strips_[strip], strip, columns);
+    tiles[strip] = fetch_strip_(strip, columns);
   }).value();
   for (std::size_t j = 0; j < columns.size(); ++j) {
     std::vector<PackedTiles> column;
@@ -136,11 +133,14 @@ void TeamMember::keep(Panel panel) {
   changed_.notify();
 }
 
-void TeamMember::fill(const Slab& slab) {
-  for_each_index(slab.end - slab.first, kPanelsInFlight, [&](Index i) {
-    if (!factors_.panels.contains(slab.first + i)) await_room();
-    keep(get_panel(slab.first + i));
-  }).value();
+void TeamMember::begin_filling(Index number) {
+  if (!filling_.insert(number).second) return;
+  spawn([this, &slab = team_.slabs[number]] {
+    for_each_index(slab.end - slab.first, kPanelsInFlight, [&](Index i) {
+      if (!factors_.panels.contains(slab.first + i)) await_room();
+      keep(get_panel(slab.first + i));
+    }).value();
+  });
 }
 
 Panel TeamMember::get_panel(Index step) {
@@ -215,10 +215,12 @@ With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
 }
 
 Buffer TeamMember::sweep(const wire::SweepSlab& request, const Buffer& payload) {
-  validate(is_below(request.slab(), std::ssize(team_.slabs)) && holds(team_.slabs[request.slab()]),
-           "a sweep goes to the slab's holder");
+  validate(
+      is_below(request.slab(), std::ssize(team_.slabs)) && team_.slabs[request.slab()].is_with(peers_.self()),
+      "a sweep goes to the slab's holder");
   validate(request.rhs_count() > 0, "a sweep has right-hand sides");
   const Slab& slab = team_.slabs[request.slab()];
+  begin_filling(request.slab());
   // Each digest covers the one before it, so the last vouches for the whole slab.
   PanelDigest expected = request.digest();
   for (Index step = slab.end - 1; step >= slab.first; --step) {
@@ -275,7 +277,8 @@ void TeamMember::keep_only_slabs() {
   scope_.cancel();
   scope_.join();
   engine_.keep_only([](const ColumnState&) { return false; });
-  std::erase_if(factors_.panels, [this](const auto& entry) { return !holds(team_.slab_of(entry.first)); });
+  std::erase_if(factors_.panels,
+                [this](const auto& entry) { return !team_.slab_of(entry.first).is_with(peers_.self()); });
 }
 
 }  // namespace farsolve::job::low_rank

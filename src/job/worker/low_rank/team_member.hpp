@@ -11,8 +11,11 @@ namespace farsolve::job::low_rank {
 // arithmetic, and serves panels to the others. Calls wait in a fiber, and throw Failure.
 class TeamMember {
  public:
+  // Some tiles of one strip of the matrix that the team factors.
+  using FetchTiles = std::function<std::vector<Buffer>(Index strip, const std::vector<Index>& columns)>;
+
   TeamMember(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
-             const wire::StartTeam& plan, std::string job_id);
+             const wire::StartTeam& plan, std::string job_id, FetchTiles fetch_strip);
   ~TeamMember();
 
   const Team& team() const { return team_; }
@@ -32,7 +35,7 @@ class TeamMember {
   void fetch_tiles(const std::vector<Index>& columns);
   void fetch_multipliers();
   void compute();
-  void fill(const Slab& slab);
+  void begin_filling(Index slab);
   void keep(Panel panel);
   Buffer fetch(Index step, bool whole, const std::vector<Source>& sources);
   std::optional<Buffer> restore(Index step);
@@ -47,10 +50,11 @@ class TeamMember {
   Timeline& timeline_;
   const wire::StartTeam plan_;
   const std::string job_id_;
-  const Tiling& tiling_ = factors_.tiling();
+  const Tiling& tiling_ = *factors_.ring_tiling;
   Engine& engine_ = *factors_.engine;
   const Team team_;
-  const Holders strips_;
+  const FetchTiles fetch_strip_;
+  std::set<Index> filling_;  // slabs
   std::vector<lu::WorkerSlot> worker_slots_;
   PanelFetcher fetcher_{peers_};
   std::vector<wire::PanelReport> reports_;  // of the panels that were finished here in this epoch

@@ -41,6 +41,7 @@ Json attempts_of(const pb::Job& job) {
                         {"shuffled_columns", attempt.shuffled_columns()},
                         {"reused_factors", attempt.reused_factors()},
                         {"passes", attempt.passes()},
+                        {"skeleton_rounds", attempt.skeleton_rounds()},
                         {"growth", attempt.growth()}});
   }
   return attempts;
