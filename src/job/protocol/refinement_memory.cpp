@@ -71,7 +71,8 @@ RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::
 
   // The directions may have some room beyond what is planned, which nobody is charged for.
   const Bytes vectors = (count + extra) * vector_size(job);
-  const Bytes ample = std::max(numeric::kMostDirectionBytes, 2 * past_directions(attempt) * vectors);
+  const Bytes ample = std::max(numeric::kMostDirectionBytes * (attempt.method() == pb::LOW_RANK ? 2 : 1),
+                               2 * past_directions(attempt) * vectors);
   Grant grant{.rhs_count = count, .direction_bytes = std::min(ample, room - kWorkingVectors * vectors)};
   const double share = double((count + extra) * each) / double(room);
   if (share * kCapacityPerSmallBatch > 1) grant.permit = turns_.acquire(Bytes(share * double(capacity_)));
