@@ -127,9 +127,12 @@ double number_in(const Json& document, const char* key) {
 std::string attempt_summary(const Json& attempt, bool with_detail) {
   const std::string detail = with_detail ? text(attempt, "detail") : "";
   const bool low_rank = text(attempt, "method") == "low-rank";
-  return fmt::format("{}, {}, panel width {}{}{}: {}{}", text(attempt, "method"),
+  const Index rounds = attempt.value("skeleton_rounds", 0);
+  return fmt::format("{}, {}, panel width {}{}{}{}: {}{}", text(attempt, "method"),
                      low_rank ? "tolerance " + measure(attempt, "tolerance") : text(attempt, "precision"),
-                     text(attempt, "panel_width"), attempt.at("shuffled_columns") ? ", shuffled columns" : "",
+                     text(attempt, "panel_width"),
+                     rounds > 0 ? fmt::format(", {} skeleton rounds", rounds) : "",
+                     attempt.at("shuffled_columns") ? ", shuffled columns" : "",
                      attempt.at("reused_factors") ? ", reused factors" : "", text(attempt, "outcome"),
                      detail.empty() ? "" : " (" + detail + ")");
 }

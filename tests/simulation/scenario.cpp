@@ -406,6 +406,32 @@ Scenario Scenario::draw_low_rank(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_rounds(Seed seed, Index workers) {
+  Random rng(17 * seed);
+  Scenario scenario = draw_low_rank(seed, workers);
+  const auto [name, dtype] = rng.pick(
+      std::array{std::pair("tridiagonal", pb::FLOAT64), std::pair("parter", pb::FLOAT64),
+                 std::pair("lehmer", pb::FLOAT64), std::pair("parter", pb::FLOAT64),
+                 std::pair("hilbert", pb::FLOAT64), std::pair("random", pb::FLOAT64),
+                 std::pair("complex-springs-1e-10", pb::COMPLEX128), std::pair("antennas", pb::COMPLEX128)});
+  ClientTask owner{
+      .id = "job",
+      .system = std::make_shared<System>(family_named(name, dtype), rng.from_to(150, 400), 1, rng)};
+  owner.options.set_panel_width(rng.from_to(10, 40));
+  scenario.client_tasks = {owner};
+  if (rng.happens(0.5)) scenario.client_tasks.push_back(draw_borrower(rng, owner));
+  if (rng.happens(0.2)) {
+    add_many_rhs(rng, scenario.client_tasks, 5, 12);
+    scenario.settings.batch_bytes = 2 * owner.system->n * kNumberBytes;
+  }
+  use_low_rank(rng, scenario.client_tasks);
+  keep_jobs_admissible(scenario);
+  scenario.rounds = true, scenario.has_tiny_worker = false;
+  scenario.settings.skeleton_from_n = 1;
+  scenario.settings.skeleton_levels = rng.happens(0.8) ? 2 : 1;
+  return scenario;
+}
+
 Scenario Scenario::draw_deferred_parity(Seed seed, Index workers) {
   Random rng(7 * seed);
   Scenario scenario = rng.happens(0.85) ? draw_low_rank(seed, workers) : draw(seed, workers);

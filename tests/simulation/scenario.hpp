@@ -71,6 +71,8 @@ struct Scenario {
   static Scenario draw_directed_fault(Seed seed, Index workers = 0);
   // Any of those worlds, with jobs that use the low-rank method or may choose it, on teams of all sizes.
   static Scenario draw_low_rank(Seed seed, Index workers = 0);
+  // The same, with matrices that skeleton rounds make much smaller.
+  static Scenario draw_rounds(Seed seed, Index workers = 0);
   // The same, with clients that stay, so that jobs start with two copies of their matrix.
   static Scenario draw_deferred_parity(Seed seed, Index workers = 0);
   // Low-rank jobs with so many right-hand sides that helpers refine them.
@@ -109,6 +111,7 @@ struct Scenario {
   bool damages_voters = false;        // see Faults::damage_voters
   bool rewinds_voters = false;        // see Faults::rewind_voters
   bool low_rank = false;              // the faults aim at that method
+  bool rounds = false;                // and at its skeleton rounds
   bool defers_parity = false;         // see Faults::strike_provisional_job
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint
   bool has_tiny_worker = false;       // which has no room for its share of any low-rank factors

@@ -24,6 +24,7 @@ constexpr Seed kManyRhsSeeds = 60;
 constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kSharesSeeds = 100;
 constexpr Seed kLowRankSeeds = 240;
+constexpr Seed kRoundsSeeds = 80;
 constexpr Seed kFailingDiskSeeds = 60;
 constexpr Seed kSecondMinoritySeeds = 60;
 
@@ -106,6 +107,22 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "node.delegate_failed",
                                          "solve.queued_again_for_dense",
                                          "solve.reused_factors"};
+
+constexpr const char* kRoundsPaths[] = {"audit.adjoint_sweep_of_shelf",
+                                        "audit.group_factors",
+                                        "audit.panel",
+                                        "audit.root_of_one_level",
+                                        "audit.sweep_of_shelf",
+                                        "low_rank.carried_on",
+                                        "rounds.did_not_pay",
+                                        "rounds.filled_shelf_when_asked",
+                                        "rounds.passed_on_tiles",
+                                        "rounds.ran_task_at_spare_host",
+                                        "rounds.ran_task_of_closed_level",
+                                        "rounds.took_up_all_links",
+                                        "rounds.took_up_some_links",
+                                        "rounds.twin_shelf_was_first",
+                                        "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
 Campaign chosen_campaign(Seed usual_seeds = kUsualSeeds) {
@@ -211,6 +228,16 @@ TEST(Simulation, KeepsEveryPromiseForLowRankJobs) {
     return findings.paths.at("low_rank.restored_panel").seeds.contains(seed);
   };
   EXPECT_GE(std::ranges::count_if(findings.paths.at("fault.team_wiped").seeds, was_restored), 10);
+}
+
+TEST(Simulation, KeepsEveryPromiseThroughSkeletonRounds) {
+  Campaign campaign = chosen_campaign(kRoundsSeeds);
+  campaign.draw = Scenario::draw_rounds;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kRoundsSeeds || campaign.workers != 0) return;
+  for (const char* path : kRoundsPaths) EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
 TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {

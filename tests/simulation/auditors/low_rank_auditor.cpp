@@ -36,7 +36,7 @@ void LowRankAuditor::on_record(const pb::Job& job, const System& system,
   expect(job.progress().checkpoint_step() == steps, "{} reports checkpoint {}, and its log has {} panels",
          job.id(), job.progress().checkpoint_step(), steps);
 
-  Checkpoint& earlier = checkpoints_[{job.id(), attempt.factors()}];
+  Checkpoint& earlier = checkpoints_[{job.id(), attempt.factors(), job.attempts_size()}];
   expect(std::ranges::mismatch(earlier.chain, chain).in1 == earlier.chain.end(),
          "the checkpoint of {} in epoch {} does not extend the one before", job.id(), job.epoch());
   if (std::ssize(earlier.chain) > 1 && job.recoveries_size() > earlier.recoveries) {
@@ -55,38 +55,67 @@ std::vector<PanelDigest> LowRankAuditor::chain_in(const pb::Job& job, std::span<
   for (const control::Entry& stored : log) {
     const auto entry = control::decode<wire::LowRankEntry>(stored);
     expect(!entry.has_analysis() || chain.empty(), "the log of {} has two analyses", job.id());
-    if (entry.has_analysis()) chain.push_back(entry.origin());
+    if (entry.has_links()) factoring_roots_.insert(job.epoch());
+    if (entry.has_analysis())
+      chain.push_back(entry.has_links() ? *entry.link_digests().rbegin() : entry.origin());
     for (const wire::SavedPanel& panel : entry.panels()) {
       const PanelId id = id_of(panel.report());
       expect(id.step == std::ssize(chain) - 1 && id.previous == chain.back(),
              "the log of {} is not one chain at step {}", job.id(), id.step);
-      replay_of(job.epoch()).check(id, "the checkpoint");
+      if (!is_excused(job.epoch())) replay_of(job.epoch()).check(id, "the checkpoint");
       chain.push_back(id.digest);
     }
   }
   return chain;
 }
 
-LowRankReplay& LowRankAuditor::replay_of(Epoch epoch) {
+LowRankReplay& LowRankAuditor::replay_of(Epoch epoch, bool rounds) {
   expect(epochs_.contains(epoch), "epoch {} has panels, and is in no job's record", epoch);
   Attempt& attempt = *epochs_.at(epoch);
-  if (!attempt.replay) attempt.replay.emplace(attempt.system, attempt.record);
-  return *attempt.replay;
+  std::optional<LowRankReplay>& replay = rounds ? attempt.with_rounds : attempt.replay;
+  if (!replay) replay.emplace(attempt.system, attempt.record, rounds);
+  return *replay;
 }
 
 // Twins may part, but all that an epoch saves or solves with lies on one chain.
 void LowRankAuditor::check_one_history(Epoch epoch, PanelDigest digest, std::string_view whose) {
-  if (!relied_on_[epoch].insert(digest).second) return;
+  if (is_excused(epoch) || !relied_on_[epoch].insert(digest).second) return;
   for (const PanelDigest other : relied_on_[epoch])
     expect(!replay_of(epoch).conflict(digest, other), "epoch {} has two histories: see {}", epoch, whose);
 }
 
+void LowRankAuditor::follow_rounds(const Event& event) {
+  const auto is_judged = [this](Epoch epoch) { return !epochs_.at(epoch)->rounds_excused; };
+  if (const auto start = message_in<wire::StartRounds>(event)) running_rounds_.insert(start->epoch());
+  if (const auto team = message_in<wire::StartTeam>(event)) {
+    if (team->shelves().empty())
+      factoring_roots_.erase(team->epoch());
+    else
+      factoring_roots_.insert(team->epoch());
+  }
+  if (const auto added = message_in<wire::AddLink>(event); added && is_judged(added->epoch()))
+    replay_of(added->epoch(), true).check_link(added->number(), event.packet->payload, event.from);
+  if (const auto asked = result_calls_.answered_by(event)) {
+    const Epoch epoch = asked->message.epoch();
+    epochs_.at(epoch)->rounds_excused |= event.packet_was_altered;
+    if (is_judged(epoch))
+      replay_of(epoch, true)
+          .rounds()
+          .check_results(need_in(asked->message), event.packet->payload, event.from);
+  }
+  if (const auto asked = group_sweeps_.answered_by(event); asked && is_judged(asked->message.epoch()))
+    replay_of(asked->message.epoch(), true).rounds().check_sweep(*asked, event.packet->payload, event.from);
+}
+
 void LowRankAuditor::on_event(const Event& event) {
-  if (const auto asked = tile_calls_.answered_by(event); asked && event.packet_was_altered)
-    replay_of(asked->message.epoch()).excuse(asked->message.columns(0));
+  follow_rounds(event);
+  if (const auto asked = tile_calls_.answered_by(event); asked && event.packet_was_altered) {
+    epochs_.at(asked->message.epoch())->rounds_excused |= running_rounds_.contains(asked->message.epoch());
+    replay_of(asked->message.epoch(), false).excuse(asked->message.columns(0));
+  }
   if (const auto asked = panel_calls_.answered_by(event); asked && !asked->message.only_size())
     check_panel(event, asked->message);
-  if (const auto asked = polls_.answered_by(event)) {
+  if (const auto asked = polls_.answered_by(event); asked && !is_excused(asked->message.epoch())) {
     const auto poll_reply = body_of<wire::PollReply>(event);
     for (const wire::PanelReport& report : poll_reply.panels())
       replay_of(asked->message.epoch()).check(id_of(report), event.from);
@@ -99,6 +128,7 @@ void LowRankAuditor::on_event(const Event& event) {
 }
 
 void LowRankAuditor::check_panel(const Event& reply, const wire::GetPanel& request) {
+  if (is_excused(request.epoch())) return;
   LowRankReplay& replay = replay_of(request.epoch());
   const Buffer& bytes = reply.packet->payload;
   if (request.whole()) {
@@ -113,6 +143,7 @@ void LowRankAuditor::check_panel(const Event& reply, const wire::GetPanel& reque
 // Whichever twin answers, it has used the panels of the history that it was asked for, to the bit.
 void LowRankAuditor::check_sweep(const Event& reply, const With<wire::SweepSlab>& asked) {
   const wire::SweepSlab& request = asked.message;
+  if (is_excused(request.epoch())) return;
   const LowRankReplay& replay = replay_of(request.epoch());
   const auto slab = replay.between(slab_ends_[{request.epoch(), request.slab() - 1}], request.digest());
   if (slab.empty()) return probe("audit.sweep_not_judged");

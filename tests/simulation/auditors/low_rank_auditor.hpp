@@ -5,8 +5,8 @@
 
 namespace farsolve::simulation {
 
-// Judges low-rank attempts by the job table and by what is sent: their logs, every panel that is reported or
-// passed on, and every sweep of a triangular solve.
+// Judges low-rank attempts by the job table and by what is sent: their logs, the results of skeleton tasks,
+// every panel that is reported or passed on, and every sweep of a triangular solve.
 class LowRankAuditor {
  public:
   // For each write of a running job whose attempt is a low-rank one.
@@ -22,13 +22,21 @@ class LowRankAuditor {
     const System& system;
     const pb::Attempt record;
     std::optional<LowRankReplay> replay = {};  // many attempts end before their first panel
+    std::optional<LowRankReplay> with_rounds = {};
+    // Some worker got other numbers for a skeleton task. From then on only the answer can be judged.
+    bool rounds_excused = false;
   };
   struct Checkpoint {
     std::vector<PanelDigest> chain;  // the origin, and then each step's digest
     Index recoveries = 0;
   };
 
-  LowRankReplay& replay_of(Epoch epoch);
+  LowRankReplay& replay_of(Epoch epoch, bool rounds);
+  LowRankReplay& replay_of(Epoch epoch) { return replay_of(epoch, factoring_roots_.contains(epoch)); }
+  bool is_excused(Epoch epoch) const {
+    return factoring_roots_.contains(epoch) && epochs_.at(epoch)->rounds_excused;
+  }
+  void follow_rounds(const Event& event);
   std::vector<PanelDigest> chain_in(const pb::Job& job, std::span<const control::Entry> log);
   void check_one_history(Epoch epoch, PanelDigest digest, std::string_view whose);
   void check_panel(const Event& reply, const job::wire::GetPanel& request);
@@ -36,12 +44,15 @@ class LowRankAuditor {
 
   std::map<std::uint64_t, Attempt> attempts_;  // by their factors' id
   std::map<Epoch, Attempt*> epochs_;
-  std::map<std::pair<std::string, std::uint64_t>, Checkpoint> checkpoints_;  // by job and attempt
+  std::set<Epoch> running_rounds_, factoring_roots_;
+  std::map<std::tuple<std::string, std::uint64_t, int>, Checkpoint> checkpoints_;  // by job and attempt
   std::map<Epoch, std::set<PanelDigest>> relied_on_;  // by the checkpoint and the sweeps
   std::map<std::pair<Epoch, Index>, PanelDigest> slab_ends_;
   Calls<job::wire::GetStripTiles> tile_calls_;
   Calls<job::wire::GetPanel> panel_calls_;
   Calls<job::wire::Poll> polls_;
+  Calls<job::wire::GetResults> result_calls_;
+  Calls<job::wire::SweepGroups> group_sweeps_;
   Calls<job::wire::SweepSlab> sweeps_;
 };
 

@@ -9,7 +9,7 @@ namespace farsolve::simulation {
 
 using namespace numeric::low_rank;
 
-LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt)
+LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, bool rounds)
     : dtype_(attempt.dtype()), accuracy_(job::low_rank::accuracy_of(attempt)) {
   job::with_entry(dtype_, [&]<class E>(E) {
     const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
@@ -21,6 +21,12 @@ LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt)
     columns_ = compress_all(a, analysis, accuracy_);
   });
   origin_ = origin_of(*tiling_);
+  if (rounds) tiling_ = std::make_shared<Tiling>(rounds_.emplace(attempt, *tiling_, columns_).root());
+}
+
+void LowRankReplay::check_link(Index number, const Buffer& link, std::string_view whose) {
+  rounds().check_link(number, link, whose);
+  origin_ = rounds().root_origin().value_or(origin_);
 }
 
 double LowRankReplay::share_of_entries() const {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "job/protocol/low_rank_wire.hpp"
+#include "tests/simulation/auditors/rounds_replay.hpp"
 #include "tests/simulation/system.hpp"
 
 namespace farsolve::simulation {
@@ -16,7 +16,11 @@ class LowRankReplay {
   using PanelId = job::low_rank::PanelId;
   using PanelDigest = job::low_rank::PanelDigest;
 
-  LowRankReplay(const System& system, const pb::Attempt& attempt);
+  // With `rounds`, the panels are those of the root that the attempt's skeleton rounds leave.
+  LowRankReplay(const System& system, const pb::Attempt& attempt, bool rounds = false);
+  RoundsReplay& rounds() { return rounds_.value(); }
+  // Of the rounds. The last is the origin of the panels.
+  void check_link(Index number, const Buffer& link, std::string_view whose);
   const job::low_rank::Tiling& tiling() const { return *tiling_; }
   // Of A's entries, how many its compressed tiles keep.
   double share_of_entries() const;
@@ -47,6 +51,7 @@ class LowRankReplay {
   const job::low_rank::Accuracy accuracy_;
   std::shared_ptr<const job::low_rank::Tiling> tiling_;
   PanelDigest origin_;
+  std::optional<RoundsReplay> rounds_;
   std::vector<std::vector<job::low_rank::PackedTiles>> columns_;
   std::set<Index> excused_;
   std::map<PanelDigest, job::low_rank::Multipliers> multipliers_;

@@ -58,6 +58,13 @@ const std::vector<Aim>& low_rank_aims() {
   return aims;
 }
 
+const std::vector<Aim>& rounds_aims() {
+  static const std::vector<Aim> aims{
+      at<wire::StartRounds>(1), at<wire::MeasureStrip>(2), at<wire::GetLink>(2),     at<wire::GetResults>(5),
+      at<wire::GetResults>(40), at<wire::SaveGroup>(2),    at<wire::SweepGroups>(10)};
+  return aims;
+}
+
 }  // namespace
 
 const std::vector<Faults::Kind> Faults::kKinds{&Faults::crash,
@@ -156,7 +163,9 @@ world::Node* Faults::await(std::uint64_t kind, Index events, Seconds timeout) {
 }
 
 world::Node& Faults::await_trigger() {
-  const Aim aim = rng_.pick(scenario_.low_rank ? low_rank_aims() : aims());
+  const Aim aim = rng_.pick(scenario_.rounds && rng_.happens(0.6) ? rounds_aims()
+                            : scenario_.low_rank                  ? low_rank_aims()
+                                                                  : aims());
   Node* victim = await(aim.kind, 1 + Index(rng_.between(0, aim.events * std::ssize(cluster_.workers()))));
   if (!victim) victim = rng_.pick(cluster_.workers());
   if (rng_.happens(0.5)) sleep_for(Seconds(rng_.across(0.001, 0.5)));

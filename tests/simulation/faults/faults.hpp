@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "job/protocol/wire.hpp"
+#include "job/protocol/rounds_wire.hpp"
 #include "tests/simulation/calls.hpp"
 #include "tests/simulation/faults/fault_budget.hpp"
 
@@ -37,7 +37,7 @@ class Faults {
     Names to;
     bool both_ways;
   };
-  enum class Altered { tiles, multipliers, panel, upper };
+  enum class Altered { tiles, multipliers, panel, upper, piece };
   using Cuts = std::list<Cut>;
   using Kind = void (Faults::*)(Node& victim);
 
@@ -162,6 +162,7 @@ class Faults {
   std::optional<job::wire::StartTeam> team_;  // the latest
   Calls<job::wire::GetStripTiles> tile_calls_;
   Calls<job::wire::GetPanel> panel_calls_;
+  Calls<job::wire::GetResults> result_calls_;
   std::optional<Altered> alters_;  // in the next reply that has such numbers
 };
 

@@ -58,7 +58,13 @@ void Faults::alter_numbers(const Event& event) {
     if (whole ? alters_ == Altered::panel || alters_ == Altered::upper : alters_ == Altered::multipliers)
       pieces = whole ? 3 : 0;
   }
-  if (!pieces || !alter_first_number(*event.packet, *pieces, alters_ == Altered::upper)) return;
+  if (const auto asked = result_calls_.answered_by(event); asked && alters_ == Altered::piece) {
+    const job::low_rank::Need need = job::low_rank::need_in(asked->message);
+    if (need.task.kind == lu::skeleton::Kind::elimination && need.items.back() >= lu::skeleton::kFirstPiece)
+      pieces = std::ssize(need.items);
+  }
+  const bool in_second = alters_ == Altered::upper || alters_ == Altered::piece;
+  if (!pieces || !alter_first_number(*event.packet, *pieces, in_second)) return;
   note(alters_ == Altered::upper ? "altered_only_u" : "altered_numbers", event.to);
   event.packet_was_altered = true;
   alters_.reset();
@@ -69,8 +75,11 @@ void Faults::alter_numbers(const Event& event) {
 void Faults::make_twins_differ() {
   for (Index left = rng_.from_to(1, 3); left > 0; --left) {
     const Altered what =
-        rng_.pick(std::array{Altered::tiles, Altered::multipliers, Altered::panel, Altered::upper});
-    if (what != Altered::tiles) await(Event::kind_of<wire::GetPanel>(), rng_.from_to(1, 40), kTimeout);
+        scenario_.rounds && rng_.happens(0.5)
+            ? Altered::piece
+            : rng_.pick(std::array{Altered::tiles, Altered::multipliers, Altered::panel, Altered::upper});
+    if (what != Altered::tiles && what != Altered::piece)
+      await(Event::kind_of<wire::GetPanel>(), rng_.from_to(1, 40), kTimeout);
     alters_ = what;
     await(Event::kind_of<wire::EndEpoch>(), 1, kTimeout);
   }
@@ -120,6 +129,7 @@ void Faults::wipe_team(Node& victim) {
   std::set<Index> members;
   for (const auto& twins : team_->holders()) members.insert(twins.workers().begin(), twins.workers().end());
   for (const auto& slab : team_->slabs()) members.insert(slab.holders().begin(), slab.holders().end());
+  for (const auto& shelf : team_->shelves()) members.insert(shelf.workers(0));
   const Nodes team = nodes_of(members);
   if (std::ssize(team) > fault_budget_.workers_left()) return stop(team, "team_lost");
   probe("fault.team_wiped");

@@ -7,6 +7,7 @@ namespace farsolve::job::low_rank {
 namespace {
 
 using lu::skeleton::kFirstPiece;
+using lu::skeleton::Merger;
 
 // The epoch ends when no host is left, so a call that fails is simply made again until then.
 constexpr Seconds kRetryInterval{0.2};
@@ -32,7 +33,7 @@ TaskHost::TaskHost(const Services& services, Peers& peers, Factors& factors, Tim
     : services_(services), peers_(peers), factors_(factors), timeline_(timeline), start_(start) {
   check_holdings();
   if (start.coordinator() != peers.self()) spawn([this] { follow_links(); });
-  if (start.links() < links_for({Kind::remainder, 0})) fetch_own_columns();
+  if (start.links() < links_for(TaskId{Kind::remainder, 0})) fetch_own_columns();
 }
 
 // It may have restarted since it said what it had, and then the checkpoint must take its place.
