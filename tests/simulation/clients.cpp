@@ -398,7 +398,8 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
     }
     // LossAuditor has judged a lost checkpoint when it happened.
     if (outcome == "checkpoint_lost" || &attempt == &*job.attempts().rbegin()) continue;
-    if (attempt.skeleton_levels() > 0 && scenario_.twins_differ) continue;
+    if (attempt.skeleton_levels() > 0 && (scenario_.twins_differ || rounds_are_too_rough(system, attempt)))
+      continue;
     // The first factors are in A's scales, and the condition of A says nothing of their use for Aᵀ.
     if (attempt.precision() == pb::FP32 && !attempt.scaled_for_transpose() &&
         attempt.detail().starts_with("The factors of A do not serve its transpose") &&

@@ -425,6 +425,10 @@ Scenario Scenario::draw_rounds(Seed seed, Index workers) {
     scenario.settings.batch_bytes = 2 * owner.system->n * kNumberBytes;
   }
   use_low_rank(rng, scenario.client_tasks);
+  // So many groups that their skeletons are worth a second level.
+  if (name == std::string_view("tridiagonal") && owner.system->n > 250) {
+    for (ClientTask& client_task : scenario.client_tasks) client_task.options.set_panel_width(5);
+  }
   keep_jobs_admissible(scenario);
   scenario.rounds = true, scenario.has_tiny_worker = false;
   scenario.settings.skeleton_from_n = 1;

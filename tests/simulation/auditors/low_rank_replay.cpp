@@ -29,6 +29,28 @@ void LowRankReplay::check_link(Index number, const Buffer& link, std::string_vie
   origin_ = rounds().root_origin().value_or(origin_);
 }
 
+bool rounds_are_too_rough(const System& system, const pb::Attempt& attempt) {
+  constexpr Index kSteps = 8;
+  constexpr double kLeastKept = 0.3;  // of the error, in a step
+  return job::with_entry(attempt.dtype(), [&]<class E>(E) {
+    const auto a = LocalMatrix<E>::of({system.a.as<const E>().data(), system.n, system.n});
+    const ReferenceLu<E> lu(a, analyse(a, attempt.panel_width()), job::low_rank::accuracy_of(attempt),
+                            attempt.skeleton_levels());
+    const numeric::Matrix<E> error(system.n, 1);
+    const std::span<E> entries(error.data, system.n);
+    for (Index i = 0; i < system.n; ++i) entries[i] = std::cos(double(i * i));
+    double kept = 1;
+    for (Index step = 0; step < kSteps && kept > 0; ++step) {
+      const auto product = lu.as_system().multiply(error, numeric::Summation::working);
+      const numeric::Matrix<E> found = lu.solve(numeric::Op::plain, product.signed_sum);
+      std::ranges::transform(entries, std::span(found.data, system.n), entries.begin(), std::minus{});
+      kept = std::abs(std::ranges::max(entries, {}, [](E entry) { return std::abs(entry); }));
+      for (E& entry : entries) entry /= kept;
+    }
+    return kept > kLeastKept;
+  });
+}
+
 double LowRankReplay::share_of_entries() const {
   Index entries = 0;
   for (const auto& column : columns_) {

@@ -59,4 +59,8 @@ class LowRankReplay {
   std::map<PanelDigest, std::pair<PanelId, std::string>> waiting_;  // with who has it
 };
 
+// Whether the sequential reference's factors, with the attempt's skeleton rounds, leave some error nearly as
+// it is. Then refinement may fail without any fault.
+bool rounds_are_too_rough(const System& system, const pb::Attempt& attempt);
+
 }  // namespace farsolve::simulation
