@@ -426,8 +426,8 @@ Scenario Scenario::draw_rounds(Seed seed, Index workers) {
   }
   use_low_rank(rng, scenario.client_tasks);
   // So many groups that their skeletons are worth a second level.
-  if (name == std::string_view("tridiagonal") && owner.system->n > 250) {
-    for (ClientTask& client_task : scenario.client_tasks) client_task.options.set_panel_width(5);
+  if (name == std::string_view("parter") && owner.system->n > 300) {
+    for (ClientTask& client_task : scenario.client_tasks) client_task.options.set_panel_width(8);
   }
   keep_jobs_admissible(scenario);
   scenario.rounds = true, scenario.has_tiny_worker = false;

@@ -6,8 +6,16 @@ namespace {
 // About what it takes to fetch a task's inputs and run it.
 constexpr Seconds kSilenceBeforeRunningAgain{0.5};
 constexpr Index kMostLevels = 64;
+// Narrower tiles were asked for, so those of the later levels and the root are no wider.
+constexpr Index kNarrowestUsualTile = 256;
 
 }  // namespace
+
+numeric::low_rank::skeleton::Options skeleton_options(const pb::Attempt& attempt) {
+  auto options = numeric::low_rank::skeleton::options_for(accuracy_of(attempt), attempt.skeleton_levels());
+  if (attempt.panel_width() < kNarrowestUsualTile) options.width = attempt.panel_width();
+  return options;
+}
 
 wire::GetResults request_for(Epoch epoch, const Need& need) {
   wire::GetResults request;

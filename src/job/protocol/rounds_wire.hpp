@@ -18,9 +18,7 @@ using lu::skeleton::Plan;
 using lu::skeleton::Results;
 using lu::skeleton::TaskId;
 
-inline numeric::low_rank::skeleton::Options skeleton_options(const pb::Attempt& attempt) {
-  return numeric::low_rank::skeleton::options_for(accuracy_of(attempt), attempt.skeleton_levels());
-}
+numeric::low_rank::skeleton::Options skeleton_options(const pb::Attempt& attempt);
 
 wire::GetResults request_for(Epoch epoch, const Need& need);
 // Throws Failure.

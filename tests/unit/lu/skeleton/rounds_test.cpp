@@ -27,7 +27,7 @@ struct Rounds {
     analysis.tiling = tiling;
     root = matrix = compress_all(a, analysis, {});
     numerics::Options options = numerics::options_for({}, 2);
-    options.fewest_groups = 2;
+    options.fewest_groups = 2, options.width = 16;
     reference = numerics::run_rounds<float>(options, tiling, root, a.for_each);
     plan.add(plan.opening(reference[0].level));
     for (Index level = 0; level < std::ssize(reference); ++level) {
