@@ -21,7 +21,7 @@
 namespace farsolve::job {
 namespace {
 
-constexpr Seconds kFindFactorsTimeout{2.5};
+constexpr Seconds kTimeToFindFactors{0.25}, kFindFactorsTimeout{2.5};
 constexpr Seconds kLongestBackoff{5};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
@@ -258,7 +258,7 @@ class Coordinator {
     request.set_matrix(matrix_key(job_journal.job()));
     std::map<std::uint64_t, wire::FoundFactors> found;
     const auto workers = services_.directory.workers();
-    for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
+    const auto ask = [&](Index i) {
       if (!workers[i].live) return;
       const auto reply =
           services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsTimeout);
@@ -268,7 +268,19 @@ class Coordinator {
           reply->message.attempt().rounding_changes() <=> entry->second.attempt().rounding_changes();
       if (std::is_gt(age)) entry->second = reply->message;
       if (!first && std::is_eq(age)) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
-    }).value();
+    };
+    // Low-rank factors are held twice, so there is no need to wait for a worker that is paused.
+    const auto until_enough = [&] {
+      const auto are_whole = [&](const auto& entry) {
+        return scheduler::may_reuse(job_journal.job(), entry.second.attempt()) &&
+               entry.second.attempt().method() == pb::LOW_RANK &&
+               entry.second.tiles() >= entry.second.steps();
+      };
+      do sleep_for(kTimeToFindFactors);
+      while (std::ranges::none_of(found, are_whole));
+    };
+    race({[&] { for_each_index(std::ssize(workers), std::ssize(workers), ask).value(); }, until_enough})
+        .value();
     add_saved_factors(job_journal.job(), found);
 
     for (auto& [id, factors] : found) {

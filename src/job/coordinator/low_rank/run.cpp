@@ -194,18 +194,17 @@ EpochRun::Ending Run::factor_with_rounds() {
     const Result<bool> paid = capture([&] { return rounds_->run(); });
     if (!paid && paid.error().code == Code::conflict) return other_skeletons();
     pb::Attempt& attempt = job_journal_.attempt();
+    job_journal_.job().mutable_progress()->clear_activity();
     if (paid.value()) {
       attempt.set_skeleton_rounds(plan()->rounds_before(plan()->levels()));
-      job_journal_.begin_activity(fmt::format("factoring a root of {} unknowns", ring_tiling().n()));
       pass_hold_point("root");
     } else {
       probe("rounds.did_not_pay");
       log().info("Skeleton rounds would eliminate too little");
-      job_journal_.job().mutable_progress()->clear_activity();
       attempt.clear_skeleton_levels(), attempt.clear_skeleton_rounds();
       rounds_.reset();
     }
-    log_time("The skeleton rounds");
+    log_time("The skeleton rounds", !plan() || plan()->digests() != recovered_.links);
     return factor_on_team();
   };
   std::optional<Ending> ending;
@@ -232,7 +231,11 @@ EpochRun::Ending Run::factor_on_team() {
   const auto keep_checkpoint = [&] {
     // Reused factors have served, and a job that loses them makes its own.
     if (first_step() == ring_tiling().blocks() && job_journal_.attempt().reused_factors()) return;
-    const auto save_group = [this](Index number) { return rounds_->save_group(number); };
+    // Until the first panel is there, the groups' hosts are making the root.
+    const auto save_group = [this](Index number) {
+      changed_.wait([this] { return history_.steps() > 0; });
+      return rounds_->save_group(number);
+    };
     checkpoint_.save_all({encoded_analysis_, origin_of(tiling()), plan(), save_group}, *team_, history_,
                          changed_);
   };
@@ -244,8 +247,9 @@ EpochRun::Ending Run::factor_on_team() {
   return std::move(*ending);
 }
 
-void Run::log_time(std::string_view of) {
-  log().info("{} took {:.2f} s", of, (now() - std::exchange(last_logged_, now())).count());
+void Run::log_time(std::string_view of, bool did_work) {
+  const Seconds took = now() - std::exchange(last_logged_, now());
+  if (did_work) log().info("{} took {:.2f} s", of, took.count());
 }
 
 // A worker that has died is noticed a moment after its call fails.
@@ -335,7 +339,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   carried_.analysis_scales = scales;
   offload(Lane::compute, [&] { encoded_analysis_ = encode_analysis(*carried_.analysis); });
   if (first_step() == 0) job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
-  log_time("Ordering");
+  log_time("Ordering", !carried && origin == 0);
   return std::nullopt;
 }
 
@@ -360,7 +364,7 @@ std::optional<AttemptFailure> Run::compress() {
                       needs_strips(plan_team(), recovered_);
   if (auto attempt_failure = compression_.run(tiling(), encoded_analysis_, needed)) return attempt_failure;
   compressed_ = true;
-  if (needed) log_time("Compressing");
+  log_time("Compressing", needed);
   return std::nullopt;
 }
 
@@ -383,7 +387,7 @@ EpochRun::Ending Run::refine() {
   side_by_side([this] { fetch_right_hand_sides(); },
                [this] { changed_.wait([this] { return finished(); }); });
   if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
-  log_time("The tournament LU");
+  log_time("The tournament LU", first_step() < history_.steps());
   enter_phase("refining");
   wire::RefineBatch common;
   common.set_epoch(job_journal_.epoch());

@@ -41,7 +41,7 @@ class Run final : public EpochRun {
   Team plan_team();
   void start_team();
   Ending refine();
-  void log_time(std::string_view of);
+  void log_time(std::string_view of, bool did_work = true);
   void estimate_time_left();
   AttemptFailure await_attempt_failure();
   void record(const wire::PanelReport& report);

@@ -72,6 +72,20 @@ void TaskHost::add_link(Index number, const Buffer& link) {
   differs_ |= std::erase_if(held_.results,
                             [this](const auto& entry) { return !held_.fits(entry.first, entry.second); });
   changed_.notify();
+  if (number > 0 && number >= start_.links()) begin_next_matrix(number);
+}
+
+// Sooner than anybody can ask for it.
+void TaskHost::begin_next_matrix(Index level) {
+  for (const auto& [kind, of] : {std::pair(Kind::remainder, level - 1), std::pair(Kind::strip, level)}) {
+    for (Index group = 0; group < plan().blocks(of); ++group) {
+      if (is_ready_host({of, group})) begin({kind, of, group});
+    }
+  }
+}
+
+bool TaskHost::is_ready_host(GroupId id) {
+  return std::ranges::count(hosts_.of(id).ready, peers_.self()) > 0;
 }
 
 void TaskHost::await_links(Index count) {
@@ -90,9 +104,7 @@ const std::shared_ptr<const Tiling>& TaskHost::root() {
 void TaskHost::fetch_own_columns() {
   std::vector<Index> own;
   for (Index group = 0; group < std::ssize(hosts_.strips()); ++group) {
-    if (std::ranges::count(hosts_.of({0, group}).ready, peers_.self()) == 0 ||
-        held_.results.contains({Kind::elimination, 0, group}))
-      continue;
+    if (!is_ready_host({0, group}) || held_.results.contains({Kind::elimination, 0, group})) continue;
     own.push_back(group);
     running_.insert({Kind::column, 0, group});
   }
@@ -237,8 +249,7 @@ Results TaskHost::run(TaskId task) {
 
 Results TaskHost::eliminate(TaskId task) {
   const Level& level = plan().level(task.level);
-  const bool is_spare = std::ranges::count(hosts_.of({task.level, task.group}).ready, peers_.self()) == 0;
-  if (is_spare) probe("rounds.ran_task_at_spare_host");
+  if (!is_ready_host({task.level, task.group})) probe("rounds.ran_task_at_spare_host");
   if (plan().is_closed(task.level)) probe("rounds.ran_task_of_closed_level");
   Results row, column, pieces, results;
   bool has_pieces = false;

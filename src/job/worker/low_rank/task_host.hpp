@@ -38,6 +38,8 @@ class TaskHost {
   void follow_links();
   void await_links(Index count);
   void fetch_own_columns();
+  void begin_next_matrix(Index level);
+  bool is_ready_host(GroupId id);
 
   void begin(TaskId task);
   Results await(const Need& need);

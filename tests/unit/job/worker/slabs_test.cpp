@@ -41,6 +41,7 @@ class Slabs : public testing::Test {
       Peers peers(node.rpc(), {plan.worker_group().begin(), plan.worker_group().end()}, 0);
       UtilisationMeter utilisations(node.rpc());
       RefinementMemory memory(kGiB, [] { return 0; });
+      matrix::Surveys surveys;
       body({node.runtime(),
             node.rpc(),
             node.disk(),
@@ -49,7 +50,8 @@ class Slabs : public testing::Test {
             jobs,
             {},
             utilisations,
-            memory},
+            memory,
+            surveys},
            peers);
       return true;
     };
