@@ -3,6 +3,7 @@
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/dense/band_solver.hpp"
+#include "matrix/survey.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/store/cluster.hpp"
 #include "tests/world/simulated_etcd.hpp"
