@@ -254,6 +254,10 @@ paths:
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
         - {name: matrix_dtype, in: query, schema: {$ref: "#/components/schemas/MatrixDtype"}}
+        - name: home
+          in: query
+          description: The worker that is to keep the rows. It is quickest to send them there. By default, where the plan says.
+          schema: {type: string}
         - name: home_site
           in: query
           description: Where the rows should be factored. By default, where the plan says.
@@ -377,6 +381,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
       summary: A sender that stays says every two seconds what it has sent, and learns whether the job is acknowledged.
+      parameters:
+        - {name: wait_s, in: query, schema: {type: number, maximum: 2}, description: "The reply may wait so long, or until a commit calls the roll. Then ask again at once."}
       requestBody: {$ref: "#/components/requestBodies/Share"}
       responses:
         "200": {$ref: "#/components/responses/Acknowledgement"}
@@ -632,7 +638,8 @@ components:
               input_sha256: {type: string, description: Empty until the commit.}
               assembled: {type: boolean, description: The matrix is all that the senders of the sealed upload had sent.}
               fingerprint: {type: string, description: "The commit's, or empty."}
-              parts_requested_at_s: {type: number, description: "When it changes, send what the list of parts lacks."}
+              parts_requested_at_s: {type: number, description: "When it changes, send `wanted_parts`, or if that is empty, what the list of parts lacks."}
+              wanted_parts: {type: array, items: {type: integer}, description: Of A.}
     Done:
       description: Done.
       content: {application/json: {schema: {type: object}}}
@@ -854,6 +861,7 @@ components:
         upload: {type: string, description: The number of the run's upload.}
         share_homes: {type: array, items: {type: string}, description: "With `by_homes`: part p is in the share of the worker share_homes[p mod their number]. It never changes for a run."}
         rereadable: {type: boolean, description: Every sender so far has said so.}
+        room_of_sites: {type: object, additionalProperties: {type: integer}, description: "How many parts a sender with slow links may keep at each site, by naming other homes. It is empty if parts get their second copies at once anyway."}
         takes_parts: {type: boolean, description: "The job is uploading, or is committed and has lost some of its input."}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
@@ -936,6 +944,8 @@ components:
         acknowledged: {type: boolean, description: "It is saved. A large job may start, and even end, before that."}
         input_sha256: {type: string, nullable: true, description: "Names A, b and the transposition, from the commit on."}
         takes_parts: {type: boolean, description: As in the plan.}
+        parts_requested_at_s: {type: number, description: As in the acknowledgement.}
+        wanted_parts: {type: array, items: {type: integer}, description: Likewise.}
         rereadable: {type: boolean, description: As in the plan.}
         uploads:
           type: array
@@ -988,6 +998,8 @@ components:
           type: object
           description: solve runs from leaving the queue to the verified result; load, factor and refine are in it.
           properties:
+            answered: {type: number, nullable: true, description: From its first byte to its end.}
+            acknowledged: {type: number, nullable: true, description: From its first byte. It may be after the answer.}
             upload: {type: number}
             queued: {type: number}
             solve: {type: number}

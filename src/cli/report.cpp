@@ -83,6 +83,10 @@ std::string answer_report(const Json& job) {
          line("time",
               fmt::format("upload {}, queued {}, solve {} (load {}, factor {}, refine {})", took("upload"),
                           took("queued"), took("solve"), took("load"), took("factor"), took("refine"))) +
+         line("in all", fmt::format("answered after {}, {}", took("answered"),
+                                    seconds.value("acknowledged", Json()).is_number()
+                                        ? "acknowledged after " + took("acknowledged")
+                                        : "not acknowledged yet")) +
          line("between sites", fmt::format("{} to upload; {} and {} rounds to solve", sent("upload"),
                                            sent("solve"), text(job, "wan_rounds"))) +
          line("result sha256", text(job, "result_sha256"));

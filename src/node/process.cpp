@@ -10,6 +10,7 @@
 #include "control/etcd/etcd_client.hpp"
 #include "control/voter/precedence.hpp"
 #include "control/voter/voter.hpp"
+#include "core/busy_cores.hpp"
 #include "core/data_format.hpp"
 #include "core/disk/folder_disk.hpp"
 #include "core/idle_buffers.hpp"
@@ -147,6 +148,7 @@ class RealWorker {
         loop, config.api_address, net::tls::Context::for_api(config.tls),
         [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads);
     memory_is_short = [this] { return leaves_uploads_short(worker_.solver(), worker_.members().self()); };
+    cores_are_busy = CoreMeter(config.settings.threads);
   }
   ~RealWorker() {
     memory_is_short = [] { return false; };

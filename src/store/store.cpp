@@ -9,6 +9,7 @@
 #include "store/remote/eraser.hpp"
 #include "store/remote/local_store_service.hpp"
 #include "store/remote/parity_sender.hpp"
+#include "store/repair/copy_sender.hpp"
 #include "store/repair/repair_scanner.hpp"
 #include "store/repair/scrub.hpp"
 
@@ -18,7 +19,7 @@ namespace {
 constexpr Index kBlobBlocksAtOnce = 4;
 constexpr std::size_t kLongestBucketName = 1024;
 constexpr std::size_t kDigestSize = 32;
-constexpr int kProtectRounds = 4;
+constexpr int kProtectRounds = 4, kCopyRounds = 2;
 // That lists every file, so it is rarer on a disk with many.
 constexpr Seconds kVerifyEvery{15};
 constexpr double kBucketsPerVerify = 10'000;
@@ -55,15 +56,15 @@ Status check_heard(const std::set<std::string>& answered, const ClusterMap& clus
 }
 
 Purpose purpose_of(Redundancy redundancy) {
+  if (redundancy == Redundancy::one_copy) return Purpose::one_copy;
   return redundancy == Redundancy::full ? Purpose::put : Purpose::copies;
 }
 
-// Of blocks 0, 1, ... with these digests. Fails if one cannot be read.
-Result<std::vector<BlockId>> unprotected(const Inventory& found, const std::string& bucket,
-                                         const std::vector<Digest>& digests, Redundancy redundancy) {
+// Fails if one cannot be read.
+Result<std::vector<BlockId>> unprotected(const Inventory& found, const std::vector<BlockId>& wanted,
+                                         Redundancy redundancy) {
   std::vector<BlockId> blocks;
-  for (Index i = 0; i < std::ssize(digests); ++i) {
-    const BlockId id{bucket, i, digests[i]};
+  for (const BlockId& id : wanted) {
     const auto health = found.block_health.find(id);
     if (health == found.block_health.end() || !health->second.is_readable()) {
       if (is_conclusive(std::ssize(found.answered), *found.cluster_map)) {
@@ -98,12 +99,13 @@ struct Store::Parts {
   std::optional<LocalStoreService> service;
   std::optional<Repairer> repairer;
   std::optional<ParitySender> parity_sender;
+  std::optional<CopySender> copy_sender;
   // From maintain() on.
   AskRetention retention;
   std::optional<GarbageCollector> collector;
   std::optional<CacheKeeper> cache_keeper;
   std::optional<RepairScanner> repair_scanner;
-  Scope scrubbing{runtime};
+  Scope background{runtime};
 };
 
 Store::Store(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, const Settings& settings)
@@ -118,6 +120,8 @@ Status Store::open() {
   parts.repairer.emplace(parts.rpc, parts.peers, parts.local_store, parts.fetcher, parts.block_writer,
                          parts.pace);
   parts.parity_sender.emplace(parts.rpc, parts.peers, parts.local_store);
+  parts.copy_sender.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, parts.block_writer,
+                            parts.pace);
   return {};
 }
 
@@ -136,21 +140,44 @@ Status Store::for_whole_cluster(const std::function<void()>& body) {
 }
 
 Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& home_site,
-                           const std::string& home_worker, Redundancy redundancy, Precedence precedence) {
+                           const std::string& home_worker, Redundancy redundancy, Precedence precedence,
+                           std::optional<std::uint64_t> checksum) {
   if (id.bucket.empty() || id.bucket.size() > kLongestBucketName || id.digest.size() != kDigestSize) {
     return error(Code::invalid, "a block needs a bucket's name and a SHA-256 digest");
   }
   parts_->eraser.revoke(id);
+  const bool has_one_copy = redundancy == Redundancy::one_copy;
+  if (has_one_copy && home_worker == parts_->peers.self().name && put_here(id, bytes, checksum))
+    return Receipt{{parts_->peers.self().site}};
   const std::string home = home_site.empty() ? parts_->peers.self().site : home_site;
   const auto outcome = parts_->block_writer.spread({.id = id,
                                                     .bytes = std::move(bytes),
+                                                    .checksum = checksum,
                                                     .home_site = home,
                                                     .home_worker = home_worker,
                                                     .purpose = purpose_of(redundancy),
                                                     .precedence = precedence,
                                                     .uploaded = is_input(id)});
   if (!outcome) return outcome.error();
+  if (has_one_copy) ask_for_second_copy(id, outcome->holders.front());
   return outcome->receipt;
+}
+
+// If it fails, the block goes elsewhere.
+Status Store::put_here(const BlockId& id, const Buffer& bytes, std::optional<std::uint64_t> checksum) {
+  const Label label{bytes.size(), checksum ? *checksum : checksum_of(bytes), bytes.size(), true};
+  const Status written = parts_->local_store.write({{id, Shape{}, label}, bytes});
+  if (written) parts_->copy_sender->owe(id);
+  return written;
+}
+
+void Store::ask_for_second_copy(const BlockId& id, const std::string& holder) {
+  parts_->background.spawn([this, id, holder] {
+    pb::StoreSendCopies request;
+    *request.add_blocks() = to_message(id);
+    const auto cluster_map = parts_->peers.cluster_map();
+    if (const Member* worker = cluster_map->find(holder)) parts_->copy_sender->order(*worker, request);
+  });
 }
 
 Result<Buffer> Store::get(const BlockId& id, const std::vector<std::string>& holders) {
@@ -181,8 +208,19 @@ std::optional<BlockId> Store::whole_copy_of(const std::string& bucket, Index ind
   return std::nullopt;
 }
 
-bool Store::has_whole_copy(const BlockId& id) const {
-  return std::ranges::any_of(parts_->local_store.pieces_of(id), &Shape::whole, &Piece::shape);
+bool Store::has_whole_copy(const BlockId& id) const { return parts_->local_store.has_whole_copy(id); }
+
+bool Store::has_other_version(const BlockId& id) const {
+  std::optional key = LocalStore::Key{id.index};
+  while ((key = parts_->local_store.key_after(id.bucket, key)) && key->index == id.index) {
+    if (key->digest != id.digest) return true;
+  }
+  return false;
+}
+
+Glimpse Store::glimpse(const std::string& bucket) {
+  const Inventory found = take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::briefly, .pin = true});
+  return {holdings(found), std::ssize(found.cluster_map->live()) - std::ssize(found.answered)};
 }
 
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket, Redundancy expected, Pin pin) {
@@ -234,17 +272,31 @@ Result<std::vector<std::vector<Holding>>> Store::quorum_inventories(
 
 Result<std::vector<Holding>> Store::protect(const std::string& bucket, const std::vector<Digest>& digests,
                                             Redundancy redundancy, Bytes* wan_bytes) {
+  std::vector<BlockId> blocks;
+  for (const Digest& digest : digests) blocks.push_back({bucket, std::ssize(blocks), digest});
+  return protect_blocks(bucket, blocks, redundancy, wan_bytes);
+}
+
+Result<std::vector<Holding>> Store::protect_blocks(const std::string& bucket,
+                                                   const std::vector<BlockId>& blocks, Redundancy redundancy,
+                                                   Bytes* wan_bytes) {
   require(parts_->repairer.has_value(), "the store is open");
+  require(redundancy != Redundancy::one_copy, "one copy protects nothing");
   Bytes uncounted = 0;
   Bytes& sent = wan_bytes ? *wan_bytes : uncounted;
   Status repaired;
-  for (int round = 0; round < kProtectRounds; ++round) {
+  // Second copies come in a round of their own, which does not count.
+  for (int round = 0, copy_rounds = 0; round < kProtectRounds;) {
     const Inventory found =
         take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
-    const auto wanting = unprotected(found, bucket, digests, redundancy);
+    const auto wanting = unprotected(found, blocks, redundancy);
     if (!wanting) return wanting.error();
     if (wanting->empty()) return holdings(found);
     if (!repaired && round > 1) return repaired.error();
+    if (copy_rounds++ < kCopyRounds &&
+        parts_->copy_sender->order(wanting.value(), found, CopySender::Haste::awaited).size() <
+            wanting->size())
+      continue;
     std::vector<BlockId> bare, damaged;
     for (const BlockId& id : wanting.value()) {
       const BlockHealth& health = found.block_health.at(id);
@@ -256,6 +308,7 @@ Result<std::vector<Holding>> Store::protect(const std::string& bucket, const std
                    repaired = parts_->repairer->repair_all(damaged, found, Repairer::Pace::full_speed,
                                                            redundancy, sent);
                  });
+    ++round;
   }
   return error(Code::unavailable, "workers kept failing while {} was being protected", bucket);
 }
@@ -263,7 +316,7 @@ Result<std::vector<Holding>> Store::protect(const std::string& bucket, const std
 void Store::erase(const BlockId& id) { parts_->eraser.erase(id); }
 
 Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes,
-                                 Precedence precedence) {
+                                 Precedence precedence, Redundancy redundancy) {
   std::vector<Digest> digests(ceil_div(bytes.size(), kBlobBlockSize));
   const std::vector<Member> homes = parts_->peers.cluster_map()->live();
   const Status stored = for_each_index(std::ssize(digests), kBlobBlocksAtOnce, [&](Index i) {
@@ -271,7 +324,7 @@ Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes, Bytes*
     const Buffer block = bytes.slice(offset, std::min(kBlobBlockSize, bytes.size() - offset));
     digests[i] = digest_of(block);
     const std::string home = homes.empty() ? "" : homes[(checksum(bucket) + i) % homes.size()].site;
-    const Bytes sent = put({bucket, i, digests[i]}, block, home, {}, Redundancy::full, precedence)->wan_bytes;
+    const Bytes sent = put({bucket, i, digests[i]}, block, home, {}, redundancy, precedence)->wan_bytes;
     if (wan_bytes) *wan_bytes += sent;
   });
   if (!stored) return stored.error();
@@ -317,9 +370,9 @@ void Store::maintain(AskRetention retention, AnnounceEviction announce) {
                           parts.retention, std::move(announce));
   parts.cache_keeper.emplace(parts.peers, *parts.collector);
   parts.repair_scanner.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, *parts.repairer,
-                               *parts.cache_keeper, parts.retention,
+                               *parts.copy_sender, *parts.cache_keeper, parts.retention,
                                [this](const pb::Blob& blob) { return get_blob(blob); });
-  parts.scrubbing.spawn([&parts] { scrub(parts.local_store, parts.pace); });
+  parts.background.spawn([&parts] { scrub(parts.local_store, parts.pace); });
 }
 
 std::shared_ptr<void> Store::on_drop(DropListener listener) {
@@ -467,13 +520,16 @@ bool Store::is_copying_caches(const std::string& prefix, const std::vector<Membe
     const auto wait = are_several ? Peers::Wait::for_failure_timeout : Peers::Wait::unless_silent;
     const Inventory found = take_inventory(parts_->peers, buckets[i], {.wait = wait});
     if (lacks_a_holder(found.answered)) return void(is_copying = true);
-    if (parts_->cache_keeper->blocks_to_copy(found).empty()) {
+    const std::vector<BlockId> to_copy = parts_->cache_keeper->blocks_to_copy(found);
+    if (to_copy.empty()) {
       if (!are_several) return;
       const std::vector<Holding> blocks = parts_->cache_keeper->held_only_by(holders, buckets[i], found);
       at_risk.insert(at_risk.end(), blocks.begin(), blocks.end());
       return;
     }
     is_copying = true;
+    if (retention.value() != Retention::cache)
+      parts_->copy_sender->order(to_copy, found, CopySender::Haste::needed);
     // There may have been no room at the scanner's last look.
     pb::StoreAlert alert;
     alert.add_buckets(buckets[i]);

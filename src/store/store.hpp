@@ -37,11 +37,12 @@ class Store {
   // protected in `body`, which runs again if the cluster turns out to be larger. It may throw Failure.
   Status for_whole_cluster(const std::function<void()>& body);
 
-  // Returns once that redundancy is fsynced. `id.digest` is trusted. One copy goes to `home_site` if it can;
-  // empty means this one. Within that site it goes to `home_worker`, if there is such a one.
+  // Returns once that redundancy is fsynced. `id.digest` is trusted, and so is `checksum`. One copy goes to
+  // `home_site` if it can; empty means this one. Within that site it goes to `home_worker`, if there is such
+  // a one.
   Result<Receipt> put(const BlockId& id, Buffer bytes, const std::string& home_site = {},
                       const std::string& home_worker = {}, Redundancy redundancy = Redundancy::full,
-                      Precedence precedence = Precedence::usual);
+                      Precedence precedence = Precedence::usual, std::optional<std::uint64_t> checksum = {});
   // Checked bytes, from this disk, else from `holders`, else from any copy, else from parity.
   Result<Buffer> get(const BlockId& id, const std::vector<std::string>& holders = {});
   // The same, faster, for work that can be done again: the scanner sees this disk's bytes before they are
@@ -52,12 +53,16 @@ class Store {
   // Never waits.
   bool has_piece_of(const std::string& bucket, Index index) const;
   bool has_whole_copy(const BlockId& id) const;
+  // Whether it has a piece of a block with this index and another digest.
+  bool has_other_version(const BlockId& id) const;
   // Some block with this index, of which this worker has a whole copy.
   std::optional<BlockId> whole_copy_of(const std::string& bucket, Index index) const;
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
   // Silent workers get the whole failure timeout unless the blocks have parity to spare for them.
   Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full,
                                          Pin pin = Pin::yes);
+  // The same, without waiting for workers that pause.
+  Glimpse glimpse(const std::string& bucket);
   // The same, asking only the named workers, and giving each the whole failure timeout to answer.
   Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);
   // The same, for when a missed block would be lost: fails unless all `witnesses`, and most live workers,
@@ -70,16 +75,21 @@ class Store {
                                                                const std::vector<std::string>& witnesses);
   // Gives blocks 0, 1, ... with these digests that redundancy, at full speed, and returns an inventory that
   // shows it. Fails with not_found if one is gone. Keep the bucket first, or it may be evicted again. Adds
-  // what it sends between sites to `wan_bytes`, as it goes.
+  // what it sends between sites to `wan_bytes`, as it goes, but for second copies that were still to follow:
+  // those count in Holding::wan_bytes.
   Result<std::vector<Holding>> protect(const std::string& bucket, const std::vector<Digest>& digests,
                                        Redundancy redundancy = Redundancy::full, Bytes* wan_bytes = nullptr);
+  // The same for any of a bucket's blocks.
+  Result<std::vector<Holding>> protect_blocks(const std::string& bucket, const std::vector<BlockId>& blocks,
+                                              Redundancy redundancy, Bytes* wan_bytes = nullptr);
   // Best effort, for blocks that have been superseded.
   void erase(const BlockId& id);
 
   // Bytes of any size, as blocks 0, 1, ... of a bucket. Adds what it sent between sites to `wan_bytes`. Their
   // home copies are dealt to all sites.
   Result<pb::Blob> put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes = nullptr,
-                            Precedence precedence = Precedence::usual);
+                            Precedence precedence = Precedence::usual,
+                            Redundancy redundancy = Redundancy::full);
   Result<Buffer> get_blob(const pb::Blob& blob);
   // Fills `bytes` with whole blocks of it, from number `first` on.
   Status read_blob(const pb::Blob& blob, Index first, const Buffer& bytes);
@@ -130,6 +140,9 @@ class Store {
                          const std::function<bool(const std::string& bucket)>& is_lent);
 
  private:
+  Status put_here(const BlockId& id, const Buffer& bytes, std::optional<std::uint64_t> checksum);
+  void ask_for_second_copy(const BlockId& id, const std::string& holder);
+
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

@@ -1,4 +1,4 @@
-"""Jobs that start with two copies of their matrix, and are acknowledged later."""
+"""Jobs that start with one copy of their matrix, and are acknowledged later."""
 
 import signal
 import sys
@@ -38,14 +38,20 @@ def holders_of_first_row(cluster: Cluster, system: System) -> list[str]:
 
 
 def await_window(cluster: Cluster, job_id: str) -> Json:
-    job = cluster.watch(job_id, lambda job: job["state"] == "running")
+    """From then on, no second copy sets out until the job has ended."""
+    job = cluster.watch(job_id, lambda job: job["state"] == "running" and job["step"] > 0)
     assert not job["acknowledged"]
     return job
 
 
-def wipe_both_copies(cluster: Cluster, system: System) -> None:
+def solve_and_acknowledge(cluster: Cluster, system: System, job_id: str) -> Json:
+    cluster.solve(system, id=job_id, **SLOWLY)
+    return cluster.watch(job_id, lambda job: job["acknowledged"])
+
+
+def wipe_all_copies(cluster: Cluster, system: System) -> None:
     holders = holders_of_first_row(cluster, system)
-    assert len(holders) == 2
+    assert len(holders) in (1, 2)
     cluster.wipe(*holders)
     release_all()
     cluster.restart(*holders)
@@ -91,7 +97,7 @@ def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
     with ThreadPoolExecutor() as thread:
         submitted = thread.submit(submit, cluster, system, "job")
         await_window(cluster, "job")
-        wipe_both_copies(cluster, system)
+        wipe_all_copies(cluster, system)
         submitted.result()
     cluster.wipe(*MINORITY)
     cluster.finish("job", system)
@@ -106,7 +112,7 @@ def test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost(
     await_window(cluster, "job")
     first_run.kill()
     job = c.Job("job", N, c.REAL)
-    wipe_both_copies(cluster, system)
+    wipe_all_copies(cluster, system)
     job.fill_from(np.load(system.a))
     for option, value in SLOWLY.items():
         job.set(option, str(value))
@@ -130,7 +136,7 @@ def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, exam
             cluster.finish(job_id, system)
             cluster.watch(job_id, lambda job: job["acknowledged"])
             system = example("bridge", N)
-    wipe_both_copies(cluster, system)
+    wipe_all_copies(cluster, system)
     cluster.watch("lost", lambda job: job["state"] == "uploading")
     cluster.solve(other, id="lost")
 
@@ -170,11 +176,10 @@ def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_j
     hold("job", HELD_AT)
     clients = start(cluster, system)
     await_window(cluster, "job")
-    cluster.watch("job", lambda job: job["step"] > 0)
     for client in clients:
         client.process.send_signal(signal.SIGSTOP)
     try:
-        wipe_both_copies(cluster, system)
+        wipe_all_copies(cluster, system)
         job = cluster.watch("job", lambda job: job["state"] in ("uploading", "solved"))
         assert job["state"] == "uploading", "the job ended before the fault"
         cluster.solve(example("random", N), id="job")
@@ -247,7 +252,7 @@ def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: N
                                                                   example: Example) -> None:
     # Spare copies need a disk that is half free, or has 16 GiB. The machine's own may be neither.
     cluster, system = new_cluster(settings=DEFERRING | {"disk_mb": 2000}), example("dam", N)
-    cluster.solve(system, id="quick", **SLOWLY)
+    solve_and_acknowledge(cluster, system, "quick")
     holders = holders_of_first_row(cluster, system)
     cluster.ask("may-stop", *holders, wait=True, timeout=120)
     cluster.wipe(*holders)
@@ -258,7 +263,7 @@ def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: N
 
 def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
-    job = cluster.solve(system, id="quick", **SLOWLY)
+    job = solve_and_acknowledge(cluster, system, "quick")
     assert job["acknowledged"] and job["seconds"]["queued"] == 0
     assert 0 < job["wan_bytes"]["upload"] < 1.2 * 8 * N * N
     assert len(holders_of_first_row(cluster, system)) == 2
@@ -278,7 +283,7 @@ def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, examp
 def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(new_cluster: NewCluster,
                                                                          example: Example) -> None:
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
-    cluster.solve(system, id="owner", **SLOWLY)
+    solve_and_acknowledge(cluster, system, "owner")
     holders = holders_of_first_row(cluster, system)
     assert len(holders) == 2
     cluster.kill(*holders)  # so the commits have to wait

@@ -79,6 +79,7 @@ void Uploader::open(const Json& shape) {
   if (shape.contains("admit_only")) return;
   patience_ = cluster_.ride_out_outages();
   if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
+  homes_ = std::make_shared<HomeChooser>(plan_, cut().count(), cut().size(0));
   observer_.on_created(plan_.at("job"));
   rhs_count_ = shape.value("rhs_count", Index(1));
   has_scales_ = shape.value("scales", false);
@@ -116,8 +117,10 @@ Index Uploader::home_number(Index part) const {
   return homes.at(part % homes.size());
 }
 
-Endpoint Uploader::home_of(Index part) const {
-  const Json& home = plan_.at("endpoints").at(std::size_t(home_number(part)));
+Endpoint Uploader::home_of(Index part) const { return endpoint(home_number(part)); }
+
+Endpoint Uploader::endpoint(Index number) const {
+  const Json& home = plan_.at("endpoints").at(std::size_t(number));
   return {home.at("name"), home.at("site"), home.at("address")};
 }
 
@@ -206,14 +209,19 @@ void Uploader::put(const Part& part, Request request) {
     throw Failure(
         error(Code::conflict, "other numbers are being uploaded as job {}; choose another id", id_));
   }
-  const Endpoint home = part.kind == "rhs" ? Endpoint{} : home_of(part.index);
+  bool stored = false;
+  const auto ticket = part.kind == "rhs" ? std::nullopt : std::optional(homes_->take(part.index));
+  const std::shared_ptr<void> on_exit(nullptr, [&, homes = homes_](void*) {
+    if (ticket) homes->give_back(*ticket, stored);
+  });
+  const Endpoint home = ticket ? endpoint(ticket->home) : Endpoint{};
   const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
-                                         : fmt::format("home_site={}", escape(home.site));
+                                         : fmt::format("home={}", escape(home.name));
   request.method = "PUT";
   request.content_type = kNumbers;
   request.target = fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index,
                                escape(run_), cut().n, name_of(part.dtype), detail, part.sha256);
-  sent_ += call_while_open(request, home).has_value();
+  sent_ += stored = call_while_open(request, home).has_value();
 }
 
 void Uploader::send_pieces(const Buffer& all) {

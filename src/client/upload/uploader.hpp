@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/upload/fingerprint.hpp"
+#include "client/upload/home_chooser.hpp"
 #include "client/upload/scratch_pool.hpp"
 #include "client/upload/upload.hpp"
 
@@ -110,6 +111,7 @@ class Uploader {
  private:
   bool needed(const Part& part) const { return !closed_ && !holds(part); }
   void read_and_send(Part& part, ScratchPool& pool, const Buffer& held);
+  Endpoint endpoint(Index number) const;
   void put(const Part& part, Request request);
   // Returns nothing if the job takes no more.
   std::optional<Json> call_while_open(const Request& request, const Endpoint& home);
@@ -120,7 +122,8 @@ class Uploader {
   const UploadObserver& observer_;
   std::mutex observer_mutex_;
   Json plan_;
-  std::shared_ptr<void> patience_;  // from when it is open
+  std::shared_ptr<HomeChooser> homes_;  // by that plan
+  std::shared_ptr<void> patience_;      // from when it is open
   std::string run_;
   Index rhs_count_ = 1;
   bool has_scales_ = false;

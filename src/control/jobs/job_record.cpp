@@ -40,8 +40,11 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
     *allowed.mutable_shared_with() = after.shared_with();
     if (after.contested()) allowed.set_contested(true);
     if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
+    if (!after.acknowledgement_unrecorded()) allowed.clear_acknowledgement_unrecorded();
     if (awaits_acknowledgement(before)) {
-      if (!after.has_provisional()) allowed.clear_provisional();
+      if (!after.has_provisional()) allowed.clear_provisional(), allowed.set_acknowledgement_unrecorded(true);
+      *allowed.mutable_stored_at_sites() = after.stored_at_sites();
+      *allowed.mutable_wanted_parts() = after.wanted_parts();
       allowed.mutable_timing()->set_acknowledged_at_s(after.timing().acknowledged_at_s());
       if (after.has_claim()) *allowed.mutable_claim() = after.claim();
       allowed.set_parity_wan_bytes(after.parity_wan_bytes());

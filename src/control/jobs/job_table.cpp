@@ -9,6 +9,7 @@
 #include "control/etcd/pages.hpp"
 #include "control/jobs/fair_queue.hpp"
 #include "control/jobs/job_record.hpp"
+#include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
 #include "core/api/dtype.hpp"
 #include "core/api/job_id.hpp"
@@ -107,8 +108,8 @@ void set_running(KeyValue& etcd, Draft& draft, const std::string& coordinator, c
 }
 
 int finality(const pb::Job& job) {
-  if (job.state() == pb::DELETED) return 3;
-  if (has_ended(job.state())) return 2;
+  if (job.state() == pb::DELETED) return 4;
+  if (has_ended(job.state())) return awaits_acknowledgement(job) ? 2 : 3;
   return job.state() == pb::UPLOADING || job.has_provisional() ? 0 : 1;
 }
 

@@ -20,7 +20,7 @@ pb::MatrixUse::Phase phase_of(const pb::Job& job) {
   if (has_given_up_room(job)) return pb::MatrixUse::WITHOUT_ROOM;
   if (!has_ended(job.state())) return pb::MatrixUse::ACTIVE;
   if (awaits_acknowledgement(job)) return pb::MatrixUse::UNACKNOWLEDGED;
-  return job.recorded_state() == job.state() ? pb::MatrixUse::DONE : pb::MatrixUse::UNRECORDED;
+  return is_on_record(job) ? pb::MatrixUse::DONE : pb::MatrixUse::UNRECORDED;
 }
 
 // Only a job that was committed has checked its matrix, and a tombstone no longer describes it.
@@ -32,7 +32,10 @@ std::optional<pb::Matrix> record_by(const pb::Job& job) {
   record.set_n(job.n());
   record.set_dtype(job.matrix().dtype());
   *record.mutable_stored() = job.matrix();
-  record.set_durability(is_acknowledged(job) ? durability_to_be_saved(job) : pb::TWO_SITES);
+  // A load case has no sender for A, so its commit has seen to two copies.
+  record.set_durability(is_acknowledged(job)      ? durability_to_be_saved(job)
+                        : job.matrix_of().empty() ? pb::ONE_COPY
+                                                  : pb::TWO_SITES);
   return record;
 }
 

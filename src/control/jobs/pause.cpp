@@ -73,7 +73,7 @@ bool retry_is_due(const pb::Job& job) {
 void resume(pb::Job& job) {
   job.clear_pause();
   job.clear_reason();
-  job.clear_takes_parts_again();
+  stop_taking_parts(job);
 }
 
 // Where nothing restarts the workers, a deadly job would take all of them in the end. But they may have died

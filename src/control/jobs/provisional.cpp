@@ -16,6 +16,10 @@ bool awaits_acknowledgement(const pb::Job& job) {
   return job.has_provisional() && job.state() != pb::CANCELLED;
 }
 
+bool is_on_record(const pb::Job& job) {
+  return job.recorded_state() == job.state() && !job.acknowledgement_unrecorded();
+}
+
 bool is_abandoned(const pb::Job& job, const Settings& settings) {
   const double latest_s = std::max(job.timing().ended_at_s(), job.parts_requested_at_s());
   return has_ended(job.state()) && this_runtime().cluster_time_s() - latest_s > settings.upload_expiry_s;
@@ -37,22 +41,31 @@ bool waits_for_parity(const pb::Job& job) {
 
 void give_up_room(pb::Job& job) {
   if (!has_ended(job.state())) put_parity_first(job), job.set_reason(kGaveUpRoom);
-  job.clear_takes_parts_again();
+  stop_taking_parts(job);
   job.mutable_claim()->set_state(pb::Claim::WAITING);
   job.mutable_claim()->clear_parity_granted();
 }
 
 bool has_given_up_room(const pb::Job& job) { return awaits_acknowledgement(job) && !holds_room(job.claim()); }
 
-void request_parts(pb::Job& job) {
+void request_parts(pb::Job& job, const std::vector<Index>& wanted) {
+  constexpr std::size_t kMostListed = 4096;  // every sender keeps reading the job
   if (job.state() != pb::UPLOADING) job.set_takes_parts_again(true);
   job.set_parts_requested_at_s(this_runtime().cluster_time_s());
+  job.clear_wanted_parts();
+  if (wanted.size() <= kMostListed) job.mutable_wanted_parts()->Assign(wanted.begin(), wanted.end());
+}
+
+void stop_taking_parts(pb::Job& job) {
+  job.clear_takes_parts_again();
+  job.clear_wanted_parts();
 }
 
 void acknowledge(pb::Job& job, pb::Durability checked) {
   require(checked >= durability_to_be_saved(job), "a job is acknowledged only once it is saved");
+  job.set_acknowledgement_unrecorded(has_ended(job.state()));
   job.clear_provisional();
-  job.clear_takes_parts_again();
+  stop_taking_parts(job);
   job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());
   if (waits_for_parity(job) || (is_paused(job) && job.pause().cause() == pb::Pause::MISSING_INPUT))
     resume(job);

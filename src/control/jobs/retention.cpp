@@ -54,13 +54,19 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
   // Data format 2 had "declared" buckets, which nothing reads.
   if ((bucket.kind == "rhs" && is_of_dropped_upload(bucket, job)) || bucket.kind == "declared")
     return Retention::drop;
+  // It must outlast voters that have forgotten it, and whoever aborts again and again must not fill the
+  // disks.
+  if (bucket.kind == "mark") {
+    if (!record.has_job() || has_ended(job.state())) return Retention::drop;
+    return is_of_dropped_upload(bucket, job) ? Retention::cache : Retention::keep;
+  }
   const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch";
   if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return Retention::keep;
   if (bucket.kind == "rhs" && awaits_acknowledgement(job) && !is_abandoned(job, settings))
     return Retention::keep;
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
-  if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
+  if (!job.input_digest().empty() && !is_on_record(job)) return Retention::keep;
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
     return beside_matrix(job, look, settings);

@@ -175,8 +175,26 @@ class Membership::State {
       if (history.awaits_founding()) throw Failure(founding_pending());
       change(record);
     };
-    registry.edit(worker, within_generation, also);
-    std::ignore = history.anchor(kRegistryKey, [](const Entry&) { return true; });
+    const Status edited = capture([&] { registry.edit(worker, within_generation, also); });
+    // A removal that is repeated finds no worker, and that too is believed.
+    if (edited || edited.error().code == Code::not_found) anchor_registry();
+    edited.value();
+  }
+
+  // Without enough live workers to confirm anything, no generation is founded unless an operator orders it.
+  // And removing the others is the way out of that state, so it must not fail.
+  void anchor_registry() {
+    const Status anchored = history.anchor(kRegistryKey, [](const Entry&) { return true; });
+    if (anchored) return;
+    Roster roster;
+    Names live;
+    for (const Member& worker : registry.workers()) {
+      roster[worker.name].set_site(worker.site);
+      if (worker.live) live.insert(worker.name);
+    }
+    if (!Electorate(roster).check_can_confirm(live)) return;
+    throw Failure(error(Code::unavailable, "the change is made, but cannot be put on record yet: {}",
+                        anchored.error().message));
   }
 
   void refresh_registry() {

@@ -11,6 +11,7 @@
 #include "job/coordinator/epoch/result.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
 #include "job/coordinator/low_rank/run.hpp"
+#include "job/coordinator/record/lost_parts.hpp"
 #include "job/coordinator/record/stall_detector.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/hold_points.hpp"
@@ -96,6 +97,9 @@ class Coordinator {
     side_by_side([&] { responders.emplace(form(job_journal)); },
                  [&] { parts = capture([&] { return locate_parts(services_, job, carried_.exclusions); }); });
     WorkerGroup& worker_group = *responders;
+    if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
+        Wait::over)
+      return;
     const Input input(std::move(parts).value(), worker_group);
     std::optional<pb::Attempt> fresh;
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);

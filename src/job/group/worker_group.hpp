@@ -25,6 +25,7 @@ struct Fault {
 struct Exclusions {
   std::map<std::string, Instant> absent;   // left out without asking
   std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
+  std::set<std::string> recalled;          // that were let in again once, for parts that only they hold
   // Of each worker, the processes that have answered a fence.
   std::map<std::string, std::set<std::uint64_t>> incarnations;
 };

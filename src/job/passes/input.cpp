@@ -44,6 +44,13 @@ std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {
   return holders;
 }
 
+bool Input::outlives(const std::set<WorkerId>& lost) const {
+  return std::ranges::all_of(parts_, [&](const wire::StoredBlock& part) {
+    const std::vector<WorkerId> holders = holders_of(part);
+    return holders.empty() || !std::ranges::all_of(holders, [&](WorkerId one) { return lost.contains(one); });
+  });
+}
+
 std::set<WorkerId> Input::keepers() const {
   const auto worker_slots = worker_group_.worker_slots();
   std::set<lu::SiteId> working_sites;
@@ -101,6 +108,9 @@ std::vector<matrix::Part> Input::sample(Index count) const {
 std::vector<std::vector<wire::StoredBlock>> Input::deal(
     Index workers, const std::function<bool(const wire::StoredBlock&, WorkerId)>& is_near) const {
   std::vector<std::vector<wire::StoredBlock>> readers(worker_group_.size());
+  const std::vector<Member>& members = worker_group_.members();
+  double mean_threads = 0;
+  for (const Member& member : members) mean_threads += double(member.threads) / double(members.size());
   for (const wire::StoredBlock& part : parts_) {
     std::vector<WorkerId> candidates = holders_of(part);
     const bool only_parity = candidates.empty();
@@ -109,7 +119,7 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal(
 
     const double due = 1 + kReadingSlack * (part.index() + 1) / workers;
     const WorkerId reader = std::ranges::min(candidates, {}, [&](WorkerId worker) {
-      const Index load = std::ssize(readers[worker]);
+      const double load = double(readers[worker].size()) * mean_threads / double(members[worker].threads);
       return std::pair(load > due || !is_near(part, worker), load);
     });
     readers[reader].push_back(part);

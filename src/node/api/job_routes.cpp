@@ -16,7 +16,7 @@ namespace farsolve::node {
 namespace {
 
 constexpr Bytes kLeastPartCost = 256 * kKiB;  // of memory, however small the part
-constexpr double kMaxWaitS = 30;
+constexpr double kMaxWaitS = 30, kMaxSenderWaitS = 2;
 constexpr Index kMostWorkersInDetail = 32;  // unless a caller asks
 constexpr Index kMostTimelineBins = 1000;
 constexpr std::size_t kMostUploadsMeasured = 8;  // in one list
@@ -190,7 +190,8 @@ HttpReply Api::put_part(const HttpRequest& request) {
             .index = parse_number<Index>("the part", request.path[4]),
             .digest = parse_digest(parameter(request, "sha256")),
             .run = parameter(request, "run"),
-            .asked_at = now()};
+            .asked_at = now(),
+            .home = parameter(request, "home")};
   const Bytes cost = memory_for_numbers(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
   const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
                                 : part_memory_.acquire(request.caller.name, cost);
@@ -276,10 +277,15 @@ HttpReply Api::acknowledgement(const HttpRequest& request) {
 
 HttpReply Api::hear_sender(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  const auto [share, memory] = read_document(request);
-  const RunOfJob of{id, parse_shape(share).parts(), share.value("run", "")};
-  const pb::Job job = worker_.jobs().glance(id).value();
-  worker_.uploads().hear_sender(job, of, parse_share(share)).value();
+  const Seconds wait(
+      std::min(kMaxSenderWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
+  Document document = read_document(request);
+  const RunOfJob of{id, parse_shape(document.json).parts(), document.json.value("run", "")};
+  const pb::Share share = parse_share(document.json);
+  document = {};
+  pb::Job job = worker_.jobs().glance(id).value();
+  worker_.uploads().hear_sender(job, of, share, wait).value();
+  if (wait > Seconds(0)) job = worker_.jobs().glance(id).value();
   return reply_with(acknowledgement_document({job}, of.run));
 }
 

@@ -6,6 +6,7 @@
 #include "core/api/label.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
+#include "node/ingest/marks.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/uploads/homes.hpp"
@@ -128,7 +129,10 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (!sender.admit_only) plan.upload = upload_for(plan.job, sender.run).value();
     plan.resumed = earlier && upload_for(earlier.value(), sender.run);
     plan.endpoints = takers(members_);
-    plan.homes = deal_homes(members_.workers());
+    const MatrixParts parts{shape.n, matrix_of.empty() ? shape.matrix_dtype : plan.job.matrix().dtype()};
+    plan.homes = deal_homes(members_.workers(), parts);
+    if (has_one_copy(plan.job, plan.upload) && plan.upload.homes().empty())
+      plan.room_of_sites = room_of_sites(plan.endpoints, parts);
     return plan;
   });
   if (!outcome && outcome.error().code == Code::not_found && was_open) return withdrawn(id);
@@ -219,7 +223,7 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const Sender& sender)
   // Once, so that the shares fit together whichever workers come and go.
   if (!sender.by_homes || !upload.homes().empty()) return;
   for (const Member& worker : takers(members_)) upload.add_workers(worker.name);
-  for (const Index home : deal_homes(members_.workers())) upload.add_homes(std::uint32_t(home));
+  for (const Index home : deal_homes(members_.workers(), parts)) upload.add_homes(std::uint32_t(home));
 }
 
 pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
@@ -251,8 +255,11 @@ Status Uploads::abort(const std::string& id, std::uint64_t number) {
       if (job.state() == pb::UPLOADING && has_upload(job, number)) abort_upload(job, number);
       return {};
     };
-    table_.update(id, change).value();
+    const pb::Job job = table_.update(id, change).value();
     for (const auto kind : {"matrix", "rhs"}) store_.reconsider(bucket_name(kind, id, number));
+    const auto successor = std::ranges::find(job.uploads(), number, &pb::Upload::aborted);
+    if (number != 0 && successor != job.uploads().end() && !successor->run().empty())
+      put_mark(store_, id, number, Mark::aborted);
   });
 }
 

@@ -151,11 +151,16 @@ void Uploads::note_refused(const RunOfJob& of, const pb::Share& share) {
 store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& part,
                                              const std::string& home_site) {
   const std::vector<Member> workers = takers(members_);
-  const std::vector<Index> homes = deal_homes(members_.workers());
-  const Member& home = workers[homes[part.index % homes.size()]];
-  const auto redundancy =
-      store_part(to, part, "matrix", home_site.empty() ? home.site : home_site, home.name);
-  if (const MatrixParts& parts = to.upload.parts; home.name == members_.self().name) {
+  auto home = std::ranges::find(workers, part.home, &Member::name);
+  if (home == workers.end()) {
+    const std::vector<Index> homes = deal_homes(members_.workers(), to.upload.parts);
+    home = workers.begin() + homes[part.index % homes.size()];
+  }
+  const bool has_other_site = !home_site.empty() && home_site != home->site;
+  const auto redundancy = store_part(to, part, "matrix", has_other_site ? home_site : home->site,
+                                     has_other_site ? "" : home->name);
+  note_other_version(to, part);
+  if (const MatrixParts& parts = to.upload.parts; home->name == members_.self().name) {
     surveys_.note(
         {bucket_of(to.job, "matrix", to.upload.number), parts.n, parts.rows_per_part(), parts.dtype},
         part.index, part.digest, part.bytes);
@@ -176,9 +181,12 @@ void Uploads::store_assembled_part(const UploadKey& upload, const Part& part) {
   store_matrix_part(to, part, {});
 }
 
-store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string& kind) const {
-  return kind == "matrix" && control::defers_parity(job, settings_) ? store::Redundancy::two_copies
-                                                                    : store::Redundancy::full;
+store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string& kind,
+                                          std::uint64_t upload) const {
+  if (kind != "matrix" || !control::defers_parity(job, settings_)) return store::Redundancy::full;
+  const auto listed = std::ranges::find(job.uploads(), upload, &pb::Upload::number);
+  return listed != job.uploads().end() && has_one_copy(job, *listed) ? store::Redundancy::one_copy
+                                                                     : store::Redundancy::two_copies;
 }
 
 store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, const std::string& kind,
@@ -187,8 +195,9 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
   const store::BlockId block{bucket_of(job, kind, to.upload.number), part.index, part.digest};
   if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
 
-  const store::Redundancy redundancy = redundancy_for(job, kind);
-  const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy);
+  const store::Redundancy redundancy = redundancy_for(job, kind, to.upload.number);
+  const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy,
+                                  store::Precedence::usual, part.checksum);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(stall(job, to.upload.number));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
   hold_to_quota(to, part.bytes.size());
@@ -343,7 +352,7 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::opti
     if (!upload || job.state() == pb::DELETED) return StoredParts{};
     const auto safe_parts = [&](const std::string& kind) {
       std::vector<store::BlockId> parts;
-      const store::Redundancy redundancy = redundancy_for(job, kind);
+      const store::Redundancy redundancy = redundancy_for(job, kind, upload->number());
       const std::string bucket = bucket_of(job, kind, upload->number());
       for (const store::Holding& holding : store_.inventory(bucket, redundancy, pin_for(job)).value()) {
         if (holding.has(redundancy)) parts.push_back(holding.id);

@@ -5,8 +5,10 @@
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/job_id.hpp"
+#include "core/api/run.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "node/ingest/marks.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/promised_room.hpp"
@@ -20,10 +22,21 @@ namespace {
 constexpr int kTriesToClose = 3;  // a touch may come between
 // So that a reply comes well within a client's timeout.
 constexpr Seconds kLongestAssembly{10};
+constexpr Seconds kLookForLostPartsAfter{1};  // by each sender that stays
+constexpr Index kMostSendersWaiting = 16;     // at one worker, where each takes the place of another request
 
 Error begun_again(const std::string& id) {
   probe("node.upload_begun_again");
   return error(Code::unavailable, "the upload of job {} was begun again during the commit", id);
+}
+
+Error contradicted(const std::string& id, const pb::Upload& upload) {
+  probe("node.contradicted_run_refused");
+  return error(
+      Code::conflict,
+      "the run {} of job {} has uploaded some rows twice, with different numbers; a run has one matrix, "
+      "so upload all of it under a new name",
+      upload.run(), id);
 }
 
 // Of a load case: the matrix is gone, or it may not be pinned.
@@ -67,6 +80,9 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
   job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
   if (input.has_parity) return control::acknowledge(job, pb::PARITY);
+  job.mutable_claim()->set_uncopied_size(input.uncopied_size);
+  // It may end before it has its parity, and an ended job can claim nothing.
+  if (submission.options.keep_s() > 0) job.mutable_claim()->set_parity_granted(true);
   job.mutable_provisional()->set_committed_at_s(this_runtime().cluster_time_s());
 }
 
@@ -79,35 +95,84 @@ bool means_matrix_of(const pb::Job& job, const Submission& submission) {
 
 }  // namespace
 
-Status Uploads::hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share) {
+Status Uploads::hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share, Seconds wait) {
   return capture([&] {
     check_share(share, of.parts);
     const auto upload = upload_for(job, of.run);
-    if (!upload || job.state() != pb::UPLOADING) return;
+    if (control::is_acknowledged(job)) return;
+    if (waiting_senders_.use_count() > kMostSendersWaiting) wait = {};
+    const auto waits = waiting_senders_;
+    if (!upload || job.state() != pb::UPLOADING)
+      return wait > Seconds(0) ? sleep_for(std::min(wait, kLookForLostPartsAfter)) : void();
     check_fits(job, upload.value(), of.parts).value();
-    shares_.hear({job.id(), of.parts, upload->number()}, share);
+    shares_.hear({job.id(), of.parts, upload->number()}, share, wait);
   });
 }
 
+// Only while somebody can send each part again.
+bool Uploads::has_one_copy(const pb::Job& job, const pb::Upload& upload) const {
+  const bool is_own = job.state() == pb::UPLOADING || job.matrix_of().empty();
+  return is_own && upload.rereadable() && control::defers_parity(job, settings_);
+}
+
+// A commit would find both versions, but only if both last until then, and it has not looked already.
+void Uploads::note_other_version(const Admitted& to, const Part& part) {
+  const auto upload = std::ranges::find(to.job.uploads(), to.upload.number, &pb::Upload::number);
+  if (to.job.state() != pb::UPLOADING || !is_named_run(upload->run()) || upload->contradicted()) return;
+  if (!store_.has_other_version({to.upload.bucket(), part.index, part.digest})) return;
+  put_mark(store_, part.job_id, upload->number(), Mark::contradicted);
+  const auto mark = [&](pb::Job& latest) -> Status {
+    if (latest.state() == pb::UPLOADING) contradict_upload(latest, upload->number());
+    return {};
+  };
+  const pb::Job job = table_.update(part.job_id, mark).value();
+  if (job.state() != pb::UPLOADING && has_upload(job, upload->number()))
+    throw Failure(refuse_other_numbers(job, upload->run()));
+}
+
+// Each of the three waits for the workers that pause, so they wait together.
 Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Instant deadline) {
   const UploadKey key{job.id(), parts_of(upload), upload.number()};
-  const auto completion =
-      capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline); });
+  const bool is_open = job.state() == pb::UPLOADING, needs_senders = is_open && upload.run().empty();
+  Result<Shares::Heard> heard = Shares::Heard();
+  Scope roll_call;
+  if (needs_senders) roll_call.spawn([&] { heard = capture([&] { return shares_.call_roll(key); }); });
+  Result<Completion> completion = Completion();
+  std::set<Mark> marks;
+  side_by_side(
+      [&] {
+        completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline); });
+      },
+      [&] {
+        if (is_open && !needs_senders) marks = find_marks(store_, job.id(), upload.number());
+      });
+  if (marks.contains(Mark::aborted)) {
+    abort(job.id(), upload.number()).value();
+    throw Failure(begun_again(job.id()));
+  }
+  const bool names_conflict = !completion && completion.error().code == Code::conflict;
+  if (is_open && !names_conflict && (upload.contradicted() || marks.contains(Mark::contradicted)))
+    throw Failure(contradicted(job.id(), upload));
   if (!completion && completion.error().code == Code::invalid) {
     std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
-      if (takes_parts(latest)) control::request_parts(latest);
+      if (takes_parts(latest))
+        control::request_parts(latest, {latest.wanted_parts().begin(), latest.wanted_parts().end()});
       return {};
     });
   }
-  if (completion->parts_left > 0 || !upload.run().empty() || job.state() != pb::UPLOADING)
-    return completion.value();
-  const std::vector<Index> rows = shares_.rows_without_sender(key, completion->digests);
-  if (rows.empty()) return completion.value();
+  if (completion->parts_left > 0 || !needs_senders) return completion.value();
+
+  // Senders are heard only once they have sent all, which may have been late in this roll call.
+  const bool was_over = roll_call.size() == 0;
+  roll_call.join();
+  if (was_over && !heard->rows_without_sender.empty()) heard = shares_.call_roll(key);
+  if (heard->rows_without_sender.empty())
+    return shares_.hold_to(heard.value(), key, completion->digests), completion.value();
   throw Failure(
       error(Code::invalid,
             "rows {} of A (counting from 0) have no sender that stays, and may be left from another "
             "run; upload them again with --stay, or upload and commit all rows with one --run",
-            as_ranges(rows)));
+            as_ranges(heard->rows_without_sender)));
 }
 
 Result<Completion> Uploads::assemble(const std::string& id, const std::string& run) {
@@ -187,13 +252,17 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   const bool too_large_for_dense = !fits_densely(shape, members_.workers());
   pb::Claim committed = open_job.claim();
   committed.set_rhs_size(submission.shape.rhs_size());
-  committed.set_parity_deferred(open_job.rereadable() && submission.rereadable);
+  committed.set_parity_deferred(open_job.rereadable() && submission.rereadable &&
+                                submission.options.keep_s() == 0);
   claims_.check_growth(open_job, committed);
   const auto secured = capture([&] {
     if (!shares && !submission.matrix_parts)
       submission.matrix_parts = complete(open_job, upload).digests, submission.assembled = true;
-    const auto redundancy = submission.rereadable && upload.rereadable() ? redundancy_for(open_job, "matrix")
-                                                                         : store::Redundancy::full;
+    auto redundancy = submission.rereadable && upload.rereadable()
+                          ? redundancy_for(open_job, "matrix", upload.number())
+                          : store::Redundancy::full;
+    if (shares)
+      redundancy = std::max(redundancy, store::Redundancy::two_copies);  // nobody would send it again
     StoredInput stored = secure_input(store_, members_, submission, open_job.matrix(), redundancy).value();
     // Strays cannot be erased before the acknowledgement, and might leave a deferred parity no room.
     if (!stored.has_parity &&
@@ -219,10 +288,11 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
         (shares && job.matrix_of() != submission.matrix_of)) {
       return begun_again(id);
     }
+    if (submission.assembled && upload_for(job, submission.run)->contradicted())
+      return contradicted(id, upload);
     enqueue(job, submission, input);
     job.set_too_large_for_dense(too_large_for_dense);
-    const bool parity_first =
-        !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank || control::pins_matrix(job);
+    const bool parity_first = !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank;
     if (job.has_provisional() && parity_first) control::put_parity_first(job);
     return {};
   };

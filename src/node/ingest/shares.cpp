@@ -66,7 +66,7 @@ bool Shares::has(const Matrix& matrix, const pb::Share& share) {
   const auto by_part = pieces_by_part(share.piece_headers(), matrix.parts);
   if (by_part.empty()) return true;
   const std::vector<Member> workers = takers(directory_);
-  const std::vector<Index> homes = deal_homes(directory_.workers());
+  const std::vector<Index> homes = deal_homes(directory_.workers(), matrix.parts);
   bool all_agree = true;
   for_each_index(std::ssize(by_part), kMostCutPartsInShare, [&](Index i) {
     const auto& [part, headers] = *std::next(by_part.begin(), i);
@@ -105,25 +105,32 @@ void Shares::forget_old_roll_calls() {
   std::erase_if(roll_calls_, [](const auto& call) { return now() - call.second.asked_at > 2 * kTimeout; });
 }
 
-void Shares::hear(const UploadKey& upload, const pb::Share& share) {
+void Shares::hear(const UploadKey& upload, const pb::Share& share, Seconds wait) {
   forget_old_roll_calls();
   for (auto& [number, call] : roll_calls_) {
     if (call.upload != upload.name() || call.size > kMostHeard) continue;
     call.heard.push_back(share);
     call.size += Bytes(sizeof share + share.ByteSizeLong());
   }
+  const auto is_new = [name = upload.name(), since = now()](const auto& call) {
+    return call.second.upload == name && call.second.asked_at > since;
+  };
+  if (wait > Seconds(0))
+    roll_called_.wait_for(wait, [&] { return std::ranges::any_of(roll_calls_, is_new); });
 }
 
 pb::Senders Shares::heard_since_asked(const pb::AskSenders& question) {
   forget_old_roll_calls();
-  const RollCall& call =
-      roll_calls_.try_emplace(question.roll_call(), RollCall{question.upload(), now()}).first->second;
+  const auto [entry, is_new] =
+      roll_calls_.try_emplace(question.roll_call(), RollCall{question.upload(), now()});
+  if (is_new) roll_called_.notify();
+  const RollCall& call = entry->second;
   pb::Senders senders;
   for (std::size_t i = question.known(); i < call.heard.size(); ++i) *senders.add_shares() = call.heard[i];
   return senders;
 }
 
-std::vector<Index> Shares::rows_without_sender(const UploadKey& upload, const std::vector<Digest>& digests) {
+Shares::Heard Shares::call_roll(const UploadKey& upload) {
   const std::uint64_t roll_call = this_runtime().random();
   const std::vector<Member> workers = directory_.workers();
   std::vector<bool> heard(upload.parts.n);
@@ -150,21 +157,23 @@ std::vector<Index> Shares::rows_without_sender(const UploadKey& upload, const st
   race({[&] { for_each_index(std::ssize(workers), std::ssize(workers), keep_asking).value(); },
         await_all_rows})
       .value();
-  std::vector<Index> rows;
+  Heard outcome;
   for (Index row = 0; row < upload.parts.n; ++row) {
-    if (!heard[row]) rows.push_back(row);
+    if (!heard[row]) outcome.rows_without_sender.push_back(row);
   }
-  if (!rows.empty()) return rows;
+  for (auto& [digest, share] : shares) outcome.shares.push_back(std::move(share));
+  return outcome;
+}
 
-  for_each_index(std::ssize(shares), kSharesAtOnce, [&](Index i) {
-    if (has({upload.bucket(), upload.parts, digests}, std::next(shares.begin(), i)->second)) return;
+void Shares::hold_to(const Heard& heard, const UploadKey& upload, const std::vector<Digest>& digests) {
+  for_each_index(std::ssize(heard.shares), kSharesAtOnce, [&](Index i) {
+    if (has({upload.bucket(), upload.parts, digests}, heard.shares[i])) return;
     throw Failure(
         error(Code::conflict,
               "some rows of job {} were uploaded with different numbers than their sender has; give "
               "each run a name of its own, with --run",
               upload.job_id));
   }).value();
-  return {};
 }
 
 }  // namespace farsolve::node

@@ -26,11 +26,19 @@ class Shares {
   // Whether the matrix has the share's numbers. Fails with not_found if it takes a part that is gone to tell.
   bool has(const Matrix& matrix, const pb::Share& share);
 
-  // A sender has sent this share, and stays. It says so every two seconds, to any worker. It does not wait.
-  void hear(const UploadKey& upload, const pb::Share& share);
-  // A roll call of a few seconds at most. Only a sender that is heard after the question counts, so one that
-  // was killed a moment ago does not. Fails with conflict if one has sent other numbers than these parts.
-  std::vector<Index> rows_without_sender(const UploadKey& upload, const std::vector<Digest>& digests);
+  // A sender has sent this share, and stays. It says so every two seconds, to any worker. It returns after
+  // `wait`, or when a roll call begins, for the sender to say it again.
+  void hear(const UploadKey& upload, const pb::Share& share, Seconds wait = {});
+
+  struct Heard {
+    std::vector<pb::Share> shares;
+    std::vector<Index> rows_without_sender;
+  };
+  // It takes a few seconds at most. Only a sender that is heard after the question counts, so one that was
+  // killed a moment ago does not.
+  Heard call_roll(const UploadKey& upload);
+  // Fails with conflict if a sender has sent other numbers than these parts.
+  void hold_to(const Heard& heard, const UploadKey& upload, const std::vector<Digest>& digests);
 
  private:
   struct RollCall {
@@ -48,6 +56,7 @@ class Shares {
   const Directory& directory_;
   store::Store& store_;
   std::map<std::uint64_t, RollCall> roll_calls_;
+  Signal roll_called_;
   Semaphore reading_;
   std::vector<Rpc::Registration> services_;
 };

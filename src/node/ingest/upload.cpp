@@ -112,9 +112,18 @@ void abort_upload(pb::Job& job, std::uint64_t number) {
     if (upload.number() != number) continue;
     probe("node.upload_aborted");
     if (!is_named_run(upload.run())) upload.clear_rounding();  // its senders that are left open it again
+    upload.set_aborted(number);
+    upload.clear_contradicted();
     upload.set_number(next_number(job));
   }
   keep_job_in_step(job);
+}
+
+void contradict_upload(pb::Job& job, std::uint64_t number) {
+  for (pb::Upload& upload : *job.mutable_uploads()) {
+    if (upload.number() == number) upload.set_contradicted(true);
+  }
+  check_invariants(job);
 }
 
 void keep_only_upload(pb::Job& job, std::uint64_t number) {

@@ -36,6 +36,8 @@ Status check_fits(const pb::Job& job, const pb::Upload& upload, const MatrixPart
 pb::Upload& open_upload(pb::Job& job, const std::string& run, const MatrixParts& parts, bool rereadable);
 // What it holds is void, and its run goes on in an empty upload.
 void abort_upload(pb::Job& job, std::uint64_t number);
+// From then on, only a commit that names its parts itself can seal it.
+void contradict_upload(pb::Job& job, std::uint64_t number);
 // Drops all the others. The commit does so, and so does an upload that they leave no room for.
 void keep_only_upload(pb::Job& job, std::uint64_t number);
 bool has_upload(const pb::Job& job, std::uint64_t number);

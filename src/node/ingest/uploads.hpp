@@ -27,7 +27,8 @@ struct UploadPlan {
   pb::Upload upload;     // its number is zero if the sender was only admitted
   bool resumed = false;  // some parts may be stored already
   std::vector<Member> endpoints;
-  std::vector<Index> homes;  // see deal_homes()
+  std::vector<Index> homes;                    // see deal_homes()
+  std::map<std::string, Index> room_of_sites;  // none if the sender must keep to those homes
 };
 
 // What a client says of itself when it opens an upload.
@@ -59,6 +60,7 @@ struct Part {
   std::string run = {};
   Instant asked_at = Instant::max();           // see JobHints
   std::optional<std::uint64_t> checksum = {};  // made before the digest was checked
+  std::string home = {};                       // the worker that its sender has chosen, if any
 };
 
 struct StoredParts {
@@ -105,8 +107,9 @@ class Uploads {
 
   // seal.cpp
 
-  // A sender that stays says what it has sent. `job` may be a hint.
-  Status hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share);
+  // A sender that stays says what it has sent. `job` may be a hint. Returns after `wait`, or once the sender
+  // should say it again.
+  Status hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share, Seconds wait = {});
   // Does for a few seconds what a commit without digests begins with. It has no digests for a job that has
   // been committed, whose matrix may be another run's.
   Result<Completion> assemble(const std::string& id, const std::string& run = {});
@@ -148,11 +151,13 @@ class Uploads {
   void store_assembled_part(const UploadKey& upload, const Part& part);
   store::Redundancy store_part(const Admitted& to, const Part& part, const std::string& kind,
                                const std::string& home_site, const std::string& home_worker);
-  store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
+  store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind, std::uint64_t upload) const;
   Error stall(const pb::Job& job, std::uint64_t upload);
   bool drop_other_uploads(const pb::Job& job, std::uint64_t upload);
   void hold_to_quota(const Admitted& to, Bytes part_size);
 
+  bool has_one_copy(const pb::Job& job, const pb::Upload& upload) const;
+  void note_other_version(const Admitted& to, const Part& part);
   Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max());
   pb::Job seal(const pb::Job& open_job, Submission submission);
   void close_load_case(const Submission& submission);
@@ -176,6 +181,7 @@ class Uploads {
   std::map<std::string, Instant> touched_;
   std::map<std::string, Instant> stalled_since_;
   std::map<std::string, Arrived> fractions_;
+  const std::shared_ptr<void> waiting_senders_ = std::make_shared<char>();  // each has a copy
   Scope scope_;
   Assembler assembler_;  // last, since its fibers use all the rest
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/jobs/provisional.hpp"
+
 namespace farsolve::node {
 namespace {
 
@@ -59,7 +61,7 @@ void JobCache::note(pb::Job job) {
   const std::string id = job.id();
   if (job.state() == pb::DELETED) {
     jobs_.erase(id);
-  } else if (!has_ended(job.state()) || job.recorded_state() == job.state()) {
+  } else if (!has_ended(job.state()) || control::is_on_record(job)) {
     jobs_[id] = std::make_shared<JobView>(JobView{std::move(job)});
   } else if (jobs_.contains(id) && !job.attempts().empty() &&
              jobs_.at(id)->job.attempts_size() == job.attempts_size()) {

@@ -26,6 +26,7 @@ pb::JobState state_to_record(const pb::Job& job) {
 
 bool needs_record(const pb::Job& job) {
   const pb::JobState state = state_to_record(job);
+  if (job.acknowledgement_unrecorded()) return true;
   return job.recorded_state() != state && !(state == pb::QUEUED && job.has_provisional());
 }
 
@@ -60,8 +61,8 @@ pb::Job record_of(pb::Job job) {
     job.clear_low_rank_allocation();
     job.clear_recent_coordinators();
   }
-  // Once an outcome is on record, nothing is left for an acknowledgement to promise.
-  if (control::awaits_acknowledgement(job)) job.clear_provisional();
+  control::stop_taking_parts(job);
+  job.clear_acknowledgement_unrecorded();
   job.set_recorded_state(job.state());
   return job;
 }
@@ -202,10 +203,12 @@ Status Records::write(const pb::Job& job) {
   // Nobody need wait for the note: without it, the record is only written once more.
   std::vector<std::string> buckets = control::input_buckets(job);
   buckets.insert(buckets.end(), {bucket_name("result", job.id()), job.matrix().bucket()});
-  scope_.spawn([this, id = job.id(), input = job.input_digest(), buckets, state] {
+  scope_.spawn([this, id = job.id(), input = job.input_digest(), buckets, state,
+                acknowledged = control::is_acknowledged(job)] {
     std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
-      if (latest.input_digest() == input && stage_of(latest.state()) == stage_of(state))
-        latest.set_recorded_state(state);
+      if (latest.input_digest() != input || stage_of(latest.state()) != stage_of(state)) return {};
+      latest.set_recorded_state(state);
+      if (acknowledged) latest.clear_acknowledgement_unrecorded();
       return {};
     });
     if (state == pb::QUEUED) return;

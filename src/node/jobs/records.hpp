@@ -23,7 +23,8 @@ std::optional<store::BlockId> record_on_file(const pb::Job& job);
 //
 // No client is told of an acknowledgement, an ending or a deletion before it is on record. A record is
 // written only after the job table has decided, so the loser of a race for an id never leaves one. Nor does
-// a provisional job before it ends, since its id may yet be bound to other data.
+// a provisional job before it ends, since its id may yet be bound to other data. One that is acknowledged
+// only after its end has two records of that ending.
 class Records {
  public:
   Records(Runtime& runtime, Rpc& rpc, control::Membership& members, control::Accounts& accounts,

@@ -43,14 +43,18 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
   };
   const pb::Durability durability = control::durability_to_be_saved(job);
   const auto redundancy = durability == pb::PARITY ? store::Redundancy::full : store::Redundancy::two_copies;
+  StoredInput input;
   side_by_side(secure_outcome,
-               [&] { secure_again(store, directory, job, {}, redundancy, &wan_bytes).value(); });
+               [&] { input = secure_again(store, directory, job, {}, redundancy, &wan_bytes).value(); });
+  require(input.uncopied_size == 0, "an acknowledged matrix is at two sites");
   if (!ended) check_room_to_end(shape_of(job), directory, store).value();
 
   const auto acknowledge = [&](pb::Job& latest) -> Status {
     if (!same_binding(latest, job)) return {};
     control::acknowledge(latest, durability);
-    latest.set_parity_wan_bytes(wan_bytes);
+    latest.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
+    const Bytes second_copies = std::max<Bytes>(0, input.wan_bytes - job.traffic().upload_wan_bytes());
+    latest.set_parity_wan_bytes(wan_bytes + second_copies);
     return {};
   };
   const pb::Job latest = table.update(job.id(), acknowledge).value();

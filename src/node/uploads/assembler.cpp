@@ -87,7 +87,7 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
 
 void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records) {
   const std::vector<Member> workers = takers(directory_);
-  const std::vector<Index> homes = deal_homes(directory_.workers());
+  const std::vector<Index> homes = deal_homes(directory_.workers(), upload.parts);
   std::map<Index, std::vector<PieceRecord>> by_home;
   for (const PieceRecord& record : records)
     by_home[homes[record.piece().part(upload.parts) % homes.size()]].push_back(record);
@@ -267,7 +267,7 @@ pb::Leftovers Assembler::leftovers(const UploadKey& upload) {
 pb::Arrivals Assembler::arrivals(const UploadKey& upload) {
   std::map<Index, Index> staged = staged_.entries_by_part(upload);
   const std::vector<Member> workers = takers(directory_);
-  const std::vector<Index> homes = deal_homes(directory_.workers());
+  const std::vector<Index> homes = deal_homes(directory_.workers(), upload.parts);
   const std::string bucket = upload.bucket();
   pb::Arrivals reply;
   for (Index slot = 0; slot < std::ssize(homes); ++slot) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <utility>
 
 #include "core/error.hpp"
 
@@ -12,17 +13,40 @@ namespace {
 // A stand-in gets at most one part in so many more than the others.
 constexpr Index kRoundsWithStandIns = 16;
 
-std::vector<Index> round_the_sites(const std::vector<Member>& workers) {
+constexpr Index kMostWeight = 8;
+// A home copy lies beside second copies, parity and other matrices on the disk, and beside factors in memory.
+constexpr Index kDiskPerShare = 4, kMemoryPerShare = 2;
+
+// How many parts each worker gets in a round.
+std::vector<Index> weights_of(const std::vector<Member>& workers, Bytes matrix_size) {
+  const Index fewest = std::max<Index>(1, std::ranges::min(workers, {}, &Member::threads).threads);
+  std::vector<Index> weights;
+  for (const Member& worker : workers)
+    weights.push_back(std::clamp<Index>(worker.threads / fewest, 1, kMostWeight));
+  for (bool lowered = true; std::exchange(lowered, false);) {
+    const Bytes each = matrix_size / std::reduce(weights.begin(), weights.end());
+    for (std::size_t i = 0; i < workers.size(); ++i) {
+      const Bytes room = std::min(workers[i].disk_total / kDiskPerShare, workers[i].memory / kMemoryPerShare);
+      if (weights[i] > 1 && weights[i] * each > room) --weights[i], lowered = true;
+    }
+  }
+  return weights;
+}
+
+std::vector<Index> round_the_sites(const std::vector<Member>& workers, const std::vector<Index>& weights) {
   std::map<std::string, Index> site_size, dealt;
   for (const Member& worker : workers) ++site_size[worker.site];
-  // Each site's workers are spaced evenly over the unit interval.
-  std::vector<std::pair<double, std::string>> places;
-  for (const Member& worker : workers) {
-    places.emplace_back((double(dealt[worker.site]++) + 0.5) / double(site_size[worker.site]), worker.site);
+  // Each site's workers are spaced evenly over the unit interval, and so are each worker's turns.
+  std::vector<std::tuple<double, std::string_view, Index>> turns;
+  for (Index i = 0; i < std::ssize(workers); ++i) {
+    const std::string& site = workers[i].site;
+    const double place = (double(dealt[site]++) + 0.5) / double(site_size[site]);
+    for (Index turn = 0; turn < weights[i]; ++turn)
+      turns.emplace_back((double(turn) + place) / double(weights[i]), site, i);
   }
-  std::vector<Index> homes(workers.size());
-  std::iota(homes.begin(), homes.end(), 0);
-  std::ranges::sort(homes, {}, [&](Index i) { return places[i]; });
+  std::ranges::sort(turns);
+  std::vector<Index> homes;
+  for (const auto& [place, site, worker] : turns) homes.push_back(worker);
   return homes;
 }
 
@@ -35,22 +59,29 @@ std::vector<Member> takers(const Directory& directory) {
   return workers;
 }
 
-std::vector<Index> deal_homes(std::vector<Member> workers) {
+std::vector<Index> deal_homes(std::vector<Member> workers, const MatrixParts& parts) {
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   std::vector<Index> among_takers;
   Index live = 0;
   for (const Member& worker : workers) among_takers.push_back(worker.live ? live++ : -1);
   require(live > 0, "some worker takes parts");
-  const std::vector<Index> order = round_the_sites(workers);
+  const std::vector<Index> order = round_the_sites(workers, weights_of(workers, parts.n * parts.row_size()));
   std::vector<Index> stand_ins, homes;
   for (const Index worker : order) {
     if (workers[worker].live) stand_ins.push_back(among_takers[worker]);
   }
   for (Index round = 0, turn = 0; round < (live == std::ssize(workers) ? 1 : kRoundsWithStandIns); ++round) {
     for (const Index worker : order)
-      homes.push_back(workers[worker].live ? among_takers[worker] : stand_ins[turn++ % live]);
+      homes.push_back(workers[worker].live ? among_takers[worker] : stand_ins[turn++ % stand_ins.size()]);
   }
   return homes;
+}
+
+// Half of what is free, since the parity and the other uploads' claims count on even disks.
+std::map<std::string, Index> room_of_sites(const std::vector<Member>& takers, const MatrixParts& parts) {
+  std::map<std::string, Index> room;
+  for (const Member& worker : takers) room[worker.site] += worker.disk_free / 2 / parts.size(0);
+  return room;
 }
 
 }  // namespace farsolve::node

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "core/api/parts.hpp"
 #include "core/directory.hpp"
 
 // Where the cluster wants the parts of an upload.
@@ -13,6 +15,10 @@ std::vector<Member> takers(const Directory& directory);
 // Part p belongs with takers[homes[p mod homes.size()]]. Neighbours are at different sites as far as the
 // sites' sizes allow, so that every site has rows near every pivot. The takers stand in by turns for a worker
 // that is down, and no other part moves: machines that make their own rows go on storing them themselves.
-std::vector<Index> deal_homes(std::vector<Member> workers);
+// A worker with more threads has more parts, as far as its page cache and its disk hold them.
+std::vector<Index> deal_homes(std::vector<Member> workers, const MatrixParts& parts);
+
+// For each site, the most parts that a sender may keep there because its links to the others are slow.
+std::map<std::string, Index> room_of_sites(const std::vector<Member>& takers, const MatrixParts& parts);
 
 }  // namespace farsolve::node

@@ -59,12 +59,15 @@ bool may_be_input_of(store::Store& store, const pb::Job& job, const store::Block
 
 pb::Job rescue(control::JobTable& table, store::Store& store, const Directory& directory, const pb::Job& job,
                const Submission& submission) {
-  const auto redundancy = job.has_provisional() ? store::Redundancy::two_copies : store::Redundancy::full;
+  const bool has_sender = submission.matrix_parts && submission.rereadable && job.matrix_of().empty();
+  const auto redundancy = !job.has_provisional() ? store::Redundancy::full
+                          : has_sender           ? store::Redundancy::one_copy
+                                                 : store::Redundancy::two_copies;
   secure_again(store, directory, job, submission.matrix_parts, redundancy).value();
   probe("node.input_sent_again");
   const auto close = [&](pb::Job& latest) -> Status {
     if (!needs_input(latest) || latest.input_digest() != job.input_digest()) return {};
-    latest.clear_takes_parts_again();
+    control::stop_taking_parts(latest);
     if (control::is_paused(latest) && latest.pause().cause() == pb::Pause::MISSING_INPUT)
       control::resume(latest);
     return {};

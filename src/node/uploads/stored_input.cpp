@@ -1,6 +1,7 @@
 #include "node/uploads/stored_input.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/api/buckets.hpp"
 #include "core/api/parts.hpp"
@@ -28,7 +29,7 @@ struct Array {
   std::string bucket;
   std::vector<Bytes> sizes;
   std::vector<Digest> digests;
-  bool shared = false;  // it belongs to another job
+  bool shared = false;  // the client will not send it again, as when it belongs to another job
   store::Redundancy redundancy = store::Redundancy::full;
 
   bool names(const store::Holding& holding) const {
@@ -57,6 +58,7 @@ class InputCheck {
       site_of_[worker.name] = worker.site;
       if (!worker.live) down_.push_back(worker.name);
     }
+    input_.has_parity = !only_starts();
   }
 
   void secure_own_matrix() {
@@ -71,8 +73,7 @@ class InputCheck {
     input_.matrix.set_rows_per_part(parts_.rows_per_part());
     const auto store_manifest = [&] {
       const Buffer manifest = Buffer::copy_of(manifest_bytes(a.digests));
-      *input_.matrix.mutable_manifest() =
-          store_.put_blob(bucket_name("manifest", submission_.job_id), manifest).value();
+      *input_.matrix.mutable_manifest() = put_manifest(bucket_name("manifest", submission_.job_id), manifest);
     };
     side_by_side([&] { secure(a); }, store_manifest);
   }
@@ -97,7 +98,7 @@ class InputCheck {
     const auto secure_all = [&] {
       secure({"A", stored.bucket(), sizes_of({parts_.n, stored.dtype()}), digests_in(manifest->view()), false,
               of_matrix_});
-      store_.put_blob(listing.bucket(), manifest.value()).value();
+      put_manifest(listing.bucket(), manifest.value());
     };
     const Status secured = capture(secure_all);
     if (secured || submission_.matrix_parts || secured.error().code == Code::unavailable)
@@ -117,7 +118,45 @@ class InputCheck {
   const StoredInput& input() const { return input_; }
 
  private:
+  bool only_starts() const { return of_matrix_ == store::Redundancy::one_copy; }
+
+  pb::Blob put_manifest(const std::string& bucket, const Buffer& bytes) {
+    const auto redundancy = only_starts() ? store::Redundancy::two_copies : store::Redundancy::full;
+    return store_.put_blob(bucket, bytes, nullptr, store::Precedence::usual, redundancy).value();
+  }
+
+  // Whether the silent workers, with twice as many parts each as any other, would hold so many.
+  static bool may_be_on_the_silent(Index parts, const store::Glimpse& glimpse) {
+    std::map<std::string_view, Index> counts;
+    Index most = 0;
+    for (const store::Holding& holding : glimpse.holdings) {
+      if (!holding.holders.empty()) most = std::max(most, ++counts[holding.holders.front()]);
+    }
+    return parts <= glimpse.silent * 2 * most;
+  }
+
+  void find(Array array) {
+    const bool may_be_unseen = std::exchange(array.redundancy, store::Redundancy::one_copy) == of_matrix_;
+    store::Glimpse glimpse = store_.glimpse(array.bucket);
+    std::vector<Index> unseen = unprotected(array, glimpse.holdings);
+    if (!unseen.empty() && !(may_be_unseen && may_be_on_the_silent(std::ssize(unseen), glimpse))) {
+      store_.quorum_inventory(array.bucket, {}).value();  // or it is this worker that is cut off
+      glimpse.holdings = store_.inventory(array.bucket, array.redundancy).value();
+      if (unseen = unprotected(array, glimpse.holdings); !unseen.empty())
+        throw Failure(not_stored(array, unseen));
+    }
+    if (!unseen.empty()) probe("node.parts_taken_on_trust");
+    for (const Index part : unseen) input_.uncopied_size += array.sizes[part];
+    for (const store::Holding& holding : glimpse.holdings) account_for(array, holding);
+  }
+
+  static Error not_stored(const Array& array, const std::vector<Index>& parts) {
+    return error(array.shared ? Code::unavailable : Code::corrupt, "parts {} of {} are not safely stored",
+                 as_ranges(parts), array.name);
+  }
+
   void secure(const Array& array) {
+    if (only_starts()) return find(array);
     // An inventory need not wait for a pausing worker, but only parity can make up for one.
     const bool has_parity = of_matrix_ == store::Redundancy::full && !wan_bytes_;
     std::vector<store::Holding> holdings;
@@ -132,10 +171,8 @@ class InputCheck {
       if (!repaired && array.shared) throw Failure(why_unreadable());
       holdings = repaired ? repaired.value() : store_.inventory(array.bucket, array.redundancy).value();
     }
-    if (const auto wanting = unprotected(array, holdings); !wanting.empty()) {
-      throw Failure(error(array.shared ? Code::unavailable : Code::corrupt,
-                          "parts {} of {} are not safely stored", as_ranges(wanting), array.name));
-    }
+    if (const auto wanting = unprotected(array, holdings); !wanting.empty())
+      throw Failure(not_stored(array, wanting));
     for (const store::Holding& holding : holdings) account_for(array, holding);
   }
 
@@ -171,7 +208,9 @@ class InputCheck {
       return;
     }
     input_.has_parity &= holding.protected_fully;
-    if (!array.shared) input_.wan_bytes += holding.wan_bytes;
+    if (!holding.has_its_copies && array.redundancy == of_matrix_) input_.uncopied_size += holding.size;
+    const bool is_own_matrix = array.bucket == bucket_name("matrix", submission_.job_id, submission_.upload);
+    if (!array.shared || is_own_matrix) input_.wan_bytes += holding.wan_bytes;
     for (const std::string& holder : holding.holders) {
       if (site_of_.contains(holder)) input_.sites.insert(site_of_.at(holder));
     }
@@ -190,7 +229,7 @@ class InputCheck {
           submission_.matrix_of, down_.size(), down_.front());
     }
     if (submission_.matrix_of == submission_.job_id)
-      return error(Code::not_found, "both copies of some parts of A are lost; submit the same A and b again");
+      return error(Code::not_found, "all copies of some parts of A are lost; submit the same A and b again");
     probe("node.shared_matrix_evicted");
     return error(Code::not_found,
                  "the matrix of job {} has been evicted from the store; submit it again with A.npy",
@@ -240,23 +279,27 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
   return input;
 }
 
-Status secure_again(store::Store& store, const Directory& directory, const pb::Job& job,
-                    const std::optional<std::vector<Digest>>& matrix_parts, store::Redundancy redundancy,
-                    Bytes* wan_bytes) {
+Result<StoredInput> secure_again(store::Store& store, const Directory& directory, const pb::Job& job,
+                                 const std::optional<std::vector<Digest>>& matrix_parts,
+                                 store::Redundancy redundancy, Bytes* wan_bytes) {
   const Submission submission{.job_id = job.id(),
                               .shape = shape_of(job),
                               .matrix_parts = matrix_parts,
                               .matrix_of = job.matrix_of().empty() ? job.id() : job.matrix_of(),
                               .rhs_parts = {job.rhs().digests().begin(), job.rhs().digests().end()},
                               .upload = job.uploads().empty() ? 0 : job.uploads(0).number()};
-  return store.for_whole_cluster([&] {
+  StoredInput input;
+  const Status secured = store.for_whole_cluster([&] {
     InputCheck check(store, directory, submission, redundancy, wan_bytes);
     const auto secure_matrix = [&] {
       job.has_provisional() && !matrix_parts ? check.secure_shared_matrix(job.matrix())
                                              : check.secure_matrix_again(job.matrix());
     };
     side_by_side([&] { check.secure_rhs(); }, secure_matrix);
+    input = check.input();
   });
+  if (!secured) return secured.error();
+  return input;
 }
 
 }  // namespace farsolve::node

@@ -27,6 +27,7 @@ struct BlockId {
 };
 
 enum class Redundancy {
+  one_copy,    // the second follows behind: see CopySender
   two_copies,  // at two sites
   full,        // and parity that outlives any minority of the workers, live or not
 };
@@ -46,7 +47,9 @@ struct Receipt {
 };
 
 struct Holding {
-  bool has(Redundancy wanted) const { return wanted == Redundancy::full ? protected_fully : has_its_copies; }
+  bool has(Redundancy wanted) const {
+    return wanted == Redundancy::full ? protected_fully : wanted == Redundancy::one_copy || has_its_copies;
+  }
 
   BlockId id;
   // The names of the workers with a whole copy, the home copy's first. Empty if only parity is left.
@@ -56,6 +59,12 @@ struct Holding {
   Index tolerance = 0;           // any this many workers may be lost
   Bytes size = 0;                // known only if there are holders
   bool has_its_copies = false;
+};
+
+// What the workers that answer at once hold of a bucket.
+struct Glimpse {
+  std::vector<Holding> holdings;
+  Index silent = 0;  // of the live workers
 };
 
 // What one worker's disk holds.

@@ -53,6 +53,7 @@ Index BlockHealth::tolerance() const {
 }
 
 bool BlockHealth::has_its_copies(const ClusterMap& cluster_map, Purpose purpose) const {
+  if (purpose == Purpose::one_copy) return staying_copies() > 0;
   if (!cluster_map.needs_two_sites(purpose))
     return staying_copies() >= std::min<Index>(2, cluster_map.width());
   std::set<std::string_view> sites;
@@ -62,13 +63,18 @@ bool BlockHealth::has_its_copies(const ClusterMap& cluster_map, Purpose purpose)
   return sites.size() >= 2;
 }
 
+bool BlockHealth::awaits_second_copy() const {
+  const auto is_at_home = [this](const Member* holder) { return holder->site == holders_.front()->site; };
+  return has_home_ && !has_fragments() && std::ranges::all_of(holders_, is_at_home);
+}
+
 bool BlockHealth::is_protected(const ClusterMap& cluster_map, Purpose purpose) const {
   return tolerance() >= cluster_map.tolerance_for(purpose) && has_its_copies(cluster_map, purpose);
 }
 
 bool BlockHealth::needs_repair(const ClusterMap& cluster_map, Purpose purpose) const {
   if (!is_protected(cluster_map, purpose)) return true;
-  if (purpose == Purpose::copies) return false;
+  if (!needs_parity(purpose)) return false;
   const Index wanted = cluster_map.tolerance_for(purpose);
   if (tolerance() >= wanted + ceil_div(cluster_map.slack(), 2)) return false;
   if (staying_copies() >= cluster_map.width()) return false;  // nobody is left to take a fragment

@@ -38,6 +38,8 @@ class BlockHealth {
   Index tolerance() const;
   bool has_its_copies(const ClusterMap& cluster_map, Purpose purpose = Purpose::put) const;
   bool has_home() const { return has_home_; }
+  // It is as a put of one copy leaves it.
+  bool awaits_second_copy() const;
   bool has_fragments() const { return !codes_.empty(); }
   bool is_protected(const ClusterMap& cluster_map, Purpose purpose = Purpose::put) const;
   // Also true while the block is protected but most of its slack has gone and is cheap to restore.

@@ -82,7 +82,7 @@ Index ClusterMap::width() const { return std::min<Index>(std::ssize(ring_), kCod
 Index ClusterMap::wanted_tolerance() const { return minority_of(std::ssize(workers_)); }
 
 Index ClusterMap::tolerance_for(Purpose purpose) const {
-  if (purpose == Purpose::copies) return 0;
+  if (!needs_parity(purpose)) return 0;
   return purpose == Purpose::put ? wanted_tolerance() : std::min(wanted_tolerance(), affordable_on(width()));
 }
 

@@ -12,7 +12,8 @@ inline constexpr Index kMostExpansion = 5;
 
 // A put keeps the promise or fails. Repair comes as close to it as the live workers can afford. The whole
 // copies alone promise nothing.
-enum class Purpose { put, repair, copies };
+enum class Purpose { put, repair, copies, one_copy };
+constexpr bool needs_parity(Purpose purpose) { return purpose == Purpose::put || purpose == Purpose::repair; }
 
 // The workers at one moment, and the protection that they call for.
 class ClusterMap {

@@ -80,6 +80,7 @@ class Planner {
   bool holds_copy(const Member& worker) const { return std::ranges::count(holders_, &worker) > 0; }
 
   bool has_copies() const {
+    if (request_.purpose == Purpose::one_copy) return true;
     if (!two_sites_) return std::ssize(holders_) >= std::min<Index>(2, cluster_map_.width());
     return std::ranges::any_of(holders_, [&](const Member* w) { return w->site != holders_.front()->site; });
   }
@@ -118,7 +119,7 @@ class Planner {
 
   // Completes whichever code costs least: one that workers already hold, or a new one.
   bool add_fragments() {
-    if (request_.purpose == Purpose::copies || std::ssize(holders_) > tolerance_ + cluster_map_.slack())
+    if (!needs_parity(request_.purpose) || std::ssize(holders_) > tolerance_ + cluster_map_.slack())
       return true;
     const Index width = std::min<Index>(std::ssize(usable_), kCodeWidth);
     const Index most_needed = width - tolerance_;

@@ -73,6 +73,9 @@ class LocalStore {
   std::vector<std::string> buckets() const;
   std::optional<BucketState> state(const std::string& bucket) const;
   std::vector<Piece> pieces_of(const BlockId& id) const;
+  bool has_whole_copy(const BlockId& id) const {
+    return std::ranges::any_of(pieces_of(id), &Shape::whole, &Piece::shape);
+  }
   // In the order of the keys. `visit` must not wait.
   void for_each(const std::string& bucket, const std::function<void(const Key&, const Label&)>& visit) const;
   std::optional<Key> key_after(const std::string& bucket, const std::optional<Key>& key) const;

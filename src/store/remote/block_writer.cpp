@@ -90,7 +90,7 @@ class Delivery {
 
   BlockWriter::Outcome outcome() const {
     const BlockHealth health(block_.held, *cluster_map_);
-    return {{health.sites(), wan_bytes_, health.tolerance()}, sent_};
+    return {{health.sites(), wan_bytes_, health.tolerance()}, sent_, health.holders()};
   }
 
   const std::string* full_worker() const {
@@ -302,11 +302,11 @@ BlockWriter::BlockWriter(Runtime& runtime, Peers& peers, Fetcher& fetcher)
       scope_(runtime) {}
 
 Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
-  const Bytes leave_free = block_write.precedence == Precedence::yields && promised_ ? promised_() : 0;
+  const Bytes leave_free = block_write.precedence == Precedence::yields ? promised_room() : 0;
   const auto cluster_map = peers_.cluster_map();
   const Bytes size = block_write.bytes.size();
   const double expansion = std::max(kExpansion, parity_ratio(size, *cluster_map, block_write.purpose));
-  const Bytes memory = block_write.purpose == Purpose::copies
+  const Bytes memory = !needs_parity(block_write.purpose)
                            ? size + 2 * kMemoryPerCall
                            : Bytes(expansion * double(size)) + kMemoryPerCall * cluster_map->width();
   struct Underway {

@@ -30,6 +30,7 @@ class BlockWriter {
   struct Outcome {
     Receipt receipt;
     Bytes sent = 0;
+    std::vector<std::string> holders = {};  // of whole copies
   };
 
   BlockWriter(Runtime& runtime, Peers& peers, Fetcher& fetcher);
@@ -37,6 +38,8 @@ class BlockWriter {
   // Returns as soon as the block is protected. The writes that are its slack go on in the background.
   Result<Outcome> spread(BlockWrite block_write);
   void keep_room(std::function<Bytes()> promised) { promised_ = std::move(promised); }
+  // What the writes that yield leave free. It may wait.
+  Bytes promised_room() const { return promised_ ? promised_() : 0; }
 
  private:
   Peers& peers_;

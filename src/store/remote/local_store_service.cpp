@@ -1,5 +1,7 @@
 #include "store/remote/local_store_service.hpp"
 
+#include "core/api/compact.hpp"
+#include "core/api/parts.hpp"
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
@@ -71,6 +73,10 @@ pb::StoreWritten LocalStoreService::write(const pb::StoreWrite& request, Buffer 
     reply.set_needs_bytes(!stretch);
     if (!stretch) return reply;
     bytes = stretch.value();
+  }
+  if (request.compact()) {
+    validate(request.piece().size() <= kMaxPartBytes, "only a part comes in compact form");
+    offload(Lane::io, [&] { bytes = expand(bytes.view(), request.piece().size()).value(); });
   }
   check_and_write({{from_message(request.piece()), std::move(bytes)}},
                   {request.leave_free(), request.frees_room(), request.may_free_nothing()});

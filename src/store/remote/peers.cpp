@@ -14,6 +14,7 @@ constexpr Seconds kMemory{15};
 constexpr Seconds kRoundTrip{0.3};
 constexpr Seconds kLongestAnswer{15};
 constexpr Seconds kLeastSlow{3};
+constexpr Index kMostPausingOneIn = 4;  // of the workers
 constexpr double kWeightOfLatest = 0.05;
 
 bool most_are_live(const std::vector<Member>& workers) {
@@ -172,6 +173,7 @@ void Peers::call_each(const std::vector<Member>& workers, Wait wait,
     });
   }
   while (!changed.wait_for(kRoundTrip, [&] { return enough || open == 0; })) {
+    if (wait == Wait::briefly && kMostPausingOneIn * open <= std::ssize(workers)) return;
     bool hopeful = wait == Wait::for_failure_timeout && now() - start < failure_timeout_;
     for (std::size_t i = 0; i < workers.size(); ++i) {
       if (!ended[i] && !has_fallen_silent(workers[i])) hopeful = true;

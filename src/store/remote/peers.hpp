@@ -41,9 +41,9 @@ class Peers {
   Seconds slow_after() const;
 
   template <class Reply, class Request>
-  Result<With<Reply>> call(const Member& worker, const Request& request, Seconds timeout,
-                           Buffer payload = {}) {
-    auto reply = rpc_.call<Reply>(worker.address, request, timeout, std::move(payload));
+  Result<With<Reply>> call(const Member& worker, const Request& request, Seconds timeout, Buffer payload = {},
+                           Priority priority = Priority::bulk) {
+    auto reply = rpc_.call<Reply>(worker.address, request, timeout, std::move(payload), priority);
     if (reply) note_heard(worker.name);
     if (reply && !is_sound(reply->message))
       return error(Code::corrupt, "{} sent a malformed reply", worker.name);
@@ -53,10 +53,11 @@ class Peers {
   // A call that may take long, but ends soon after the worker falls silent.
   template <class Reply, class Request>
   Result<Reply> call_while_heard(const Member& worker, const Request& request, Seconds timeout,
-                                 Buffer payload = {}, Seconds grace = {}) {
+                                 Buffer payload = {}, Seconds grace = {},
+                                 Priority priority = Priority::bulk) {
     Reply reply;
     const Status outcome =
-        race({[&] { reply = call<Reply>(worker, request, timeout, payload).value().message; },
+        race({[&] { reply = call<Reply>(worker, request, timeout, payload, priority).value().message; },
               [&] { fail_once_silent(worker, grace); }});
     if (!outcome) return outcome.error();
     return reply;
@@ -64,11 +65,15 @@ class Peers {
   // The same, but it sits out a pause.
   template <class Reply, class Request>
   Result<Reply> call_until_lost(const Member& worker, const Request& request, Seconds timeout,
-                                Buffer payload = {}) {
-    return call_while_heard<Reply>(worker, request, timeout, std::move(payload), failure_timeout_);
+                                Buffer payload = {}, Priority priority = Priority::bulk) {
+    return call_while_heard<Reply>(worker, request, timeout, std::move(payload), failure_timeout_, priority);
   }
 
-  enum class Wait { unless_silent, for_failure_timeout };
+  enum class Wait {
+    briefly,  // for most, and for a round trip
+    unless_silent,
+    for_failure_timeout,
+  };
 
   // The replies that came, by worker. Stops early at a reply that is `enough`.
   template <class Reply, class Request>

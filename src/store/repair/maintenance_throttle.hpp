@@ -10,8 +10,9 @@ class MaintenanceThrottle {
   // For as long as the result lives.
   std::shared_ptr<void> make_way() const { return jobs_; }
 
+  bool has_jobs() const { return jobs_.use_count() > 1; }
   // By which work that can wait is drawn out.
-  double slowdown() const { return jobs_.use_count() > 1 ? kSlowdownForJobs : 1; }
+  double slowdown() const { return has_jobs() ? kSlowdownForJobs : 1; }
 
  private:
   static constexpr double kSlowdownForJobs = 4;

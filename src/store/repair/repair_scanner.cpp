@@ -49,10 +49,11 @@ std::vector<BlockId> needing_repair(const Inventory& found, Purpose purpose) {
 }  // namespace
 
 RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store,
-                             Repairer& repairer, const CacheKeeper& cache_keeper, AskRetention retention,
-                             ProtectionChecker::ReadBlob read_blob)
+                             Repairer& repairer, CopySender& copy_sender, const CacheKeeper& cache_keeper,
+                             AskRetention retention, ProtectionChecker::ReadBlob read_blob)
     : peers_(peers),
       repairer_(repairer),
+      copy_sender_(copy_sender),
       cache_keeper_(cache_keeper),
       retention_(std::move(retention)),
       protection_checker_(runtime, peers, retention_, std::move(read_blob)),
@@ -166,7 +167,7 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   const Inventory found = take_inventory(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
   only_copies ? protection_checker_.forget(bucket) : protection_checker_.note(bucket, found, began);
   const Purpose purpose = only_copies ? Purpose::copies : Purpose::repair;
-  const std::vector<BlockId> wanting =
+  std::vector<BlockId> wanting =
       watched.is_cache ? cache_keeper_.blocks_to_copy(found) : needing_repair(found, purpose);
   const bool is_safe = watched.is_cache
                            ? wanting.empty() && is_conclusive(std::ssize(found.answered), *found.cluster_map)
@@ -174,6 +175,11 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   watched.safe_in = is_safe ? std::optional(found.cluster_map->membership_hash()) : std::nullopt;
   watched.counts = true;
   if (std::ssize(found.answered) < std::ssize(found.cluster_map->live())) watched.due = now() + kAbsenceGrace;
+  // Those of a matrix that is not acknowledged yet must not slow its solve.
+  if (only_copies && !watched.is_cache && !wanting.empty()) {
+    wanting = copy_sender_.order(wanting, found, CopySender::Haste::none);
+    watched.due = now() + kRetryAfter;
+  }
   std::vector<BlockId> overdue = review(found, wanting, watched, purpose);
   if (overdue.empty()) return;
   if (watched.is_cache && caches_must_wait()) return void(watched.due = now() + kTimeForCaches);

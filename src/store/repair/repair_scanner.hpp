@@ -2,6 +2,7 @@
 
 #include "store/repair/cache_keeper.hpp"
 #include "store/repair/change_notifier.hpp"
+#include "store/repair/copy_sender.hpp"
 #include "store/repair/protection_checker.hpp"
 #include "store/repair/repairer.hpp"
 
@@ -12,7 +13,7 @@ namespace farsolve::store {
 class RepairScanner {
  public:
   RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store, Repairer& repairer,
-                const CacheKeeper& cache_keeper, AskRetention retention,
+                CopySender& copy_sender, const CacheKeeper& cache_keeper, AskRetention retention,
                 ProtectionChecker::ReadBlob read_blob);
 
  private:
@@ -41,6 +42,7 @@ class RepairScanner {
 
   Peers& peers_;
   Repairer& repairer_;
+  CopySender& copy_sender_;
   const CacheKeeper& cache_keeper_;
   AskRetention retention_;
   ProtectionChecker protection_checker_;

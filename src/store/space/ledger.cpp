@@ -63,10 +63,13 @@ Bytes Ledger::needed(const pb::Claim& own) const {
     copies += upload.claim.matrix_size();
     others.push_back(upload.claim);
   }
+  Bytes uncopied = 0;
+  for (const pb::Claim& claim : line.committed)
+    uncopied += claim.parity_deferred() ? claim.uncopied_size() : 0;
   for (const auto& [bucket, size] : shared_matrices(own)) whole += size;
   for (const pb::Claim& claim : others)
     (lacks_room_for_parity(claim, settings) ? copies : whole) += claim.matrix_size() / kInputPerRepairRoom;
-  return disks.on_all(copies, Redundancy::two_copies) + disks.on_all(whole) + parity_to_come(own) +
+  return disks.on_all(copies, Redundancy::two_copies) + uncopied + disks.on_all(whole) + parity_to_come(own) +
          room_to_run(own, others);
 }
 

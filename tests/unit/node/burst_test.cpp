@@ -247,6 +247,13 @@ class ShrunkenBurst : public DeferredBurst {
   void send_all_and_lose(const std::vector<std::string>& lost) {
     systems.pop_back();
     for (const System& system : systems) open(system).value(), send(system).value();
+    const auto has_its_copies = [&](const System& system) {
+      const auto holdings = cluster.at("a1", [&](Worker& worker) {
+        return worker.store().inventory(bucket_of(worker, "matrix", system.submission.job_id));
+      });
+      return std::ranges::all_of(holdings.value(), &store::Holding::has_its_copies);
+    };
+    ASSERT_TRUE(world::eventually([&] { return std::ranges::all_of(systems, has_its_copies); }));
     for (const std::string& name : lost) cluster.world.node(name).lose_power();
   }
 

@@ -18,7 +18,10 @@ Json measure(bool known, double value) { return known ? Json(value) : Json(); }
 Json seconds_of(const pb::Timing& timing) {
   // The two times may come from different clocks.
   const auto between = [](double from, double to) { return from > 0 && to > from ? to - from : 0.0; };
-  return {{"upload", between(timing.created_at_s(), control::upload_ended_at_s(timing))},
+  const auto from_first_byte = [&](double to) { return measure(to > 0, between(timing.created_at_s(), to)); };
+  return {{"answered", from_first_byte(timing.ended_at_s())},
+          {"acknowledged", from_first_byte(timing.acknowledged_at_s())},
+          {"upload", between(timing.created_at_s(), control::upload_ended_at_s(timing))},
           {"queued", between(timing.acknowledged_at_s(), timing.started_at_s())},
           {"solve", timing.solve_s()},
           {"load", timing.load_s()},
@@ -177,6 +180,8 @@ Json job_document(const JobView& view) {
           {"acknowledged", view.is_acknowledged()},
           {"input_sha256", job.input_digest().empty() ? Json() : Json(to_hex(job.input_digest()))},
           {"takes_parts", takes_parts(job)},
+          {"wanted_parts", job.wanted_parts()},
+          {"parts_requested_at_s", job.parts_requested_at_s()},
           {"rereadable", job.rereadable()},
           {"uploads", uploads_of(job)},
           {"pause", pause_of(view)},
@@ -223,6 +228,7 @@ Json acknowledgement_document(const JobView& view, const std::string& run) {
   return {{"state", state_of(view)},
           {"acknowledged", view.is_acknowledged()},
           {"takes_parts", takes_parts(view.job)},
+          {"wanted_parts", view.job.wanted_parts()},
           {"upload", std::to_string(upload.number())},
           {"input_sha256", to_hex(view.job.input_digest())},
           {"assembled", view.job.assembled()},
@@ -249,6 +255,7 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
           {"rhs_part_bytes", store::kBlobBlockSize},
           {"endpoints", endpoints},
           {"homes", plan.homes},
+          {"room_of_sites", plan.room_of_sites},
           {"share_homes", share_homes}};
 }
 
@@ -277,7 +284,7 @@ Json protection_document(const store::Protection& protection) {
   auto summary = fmt::format("{} blocks, {} in repair, {} unreadable; {}", protection.blocks,
                              protection.under_protected, protection.unreadable, margin);
   if (const Index jobs = protection.unacknowledged_jobs; jobs > 0)
-    summary += fmt::format("; that leaves out {} unacknowledged job{}, with only two copies so far", jobs,
+    summary += fmt::format("; that leaves out {} unacknowledged job{}, with no parity so far", jobs,
                            jobs == 1 ? "" : "s");
   return {{"summary", summary},
           {"blocks", protection.blocks},

@@ -89,18 +89,20 @@ std::string objection_of_store(Index stopping, bool some_are_down, const store::
 
 std::string objection_of_caches(const std::vector<Member>& stopping, store::Store& store,
                                 control::JobTable& table) {
-  // An open load case keeps the matrix of a job that has ended, but gives it no parity.
+  // An open load case keeps the matrix of a job that has ended, but gives it no parity. A provisional job's
+  // may lack second copies too.
   const auto is_lent = [&](const std::string& bucket) {
     const auto name = parse_bucket_name(bucket);
     if (!name) return false;
     const auto job = table.get(name->job_id);
-    return job ? control::has_ended(job->state()) : job.error().code != Code::not_found;
+    return job ? control::has_ended(job->state()) || job->has_provisional()
+               : job.error().code != Code::not_found;
   };
   bool is_copying = false;
   for_each_index(std::ssize(kCachedKinds), std::ssize(kCachedKinds), [&](Index i) {
     if (store.is_copying_caches(bucket_name(kCachedKinds[i], ""), stopping, is_lent)) is_copying = true;
   }).value();
-  return is_copying ? "the matrix of a job that has ended is still being copied" : "";
+  return is_copying ? "a matrix without parity is still being copied" : "";
 }
 
 std::string objection_for_the_down(Worker& worker) {

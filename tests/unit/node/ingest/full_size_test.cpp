@@ -56,7 +56,12 @@ TEST_P(SendersThatStay, AnswerForEveryRowAndEveryDigest) {
   Cluster cluster(1);
   const auto roll_call = [&] {
     return cluster.at("a1", [&](Worker& worker) {
-      return capture([&] { return worker.uploads().shares().rows_without_sender(upload, digests); });
+      return capture([&] {
+        Shares& shares = worker.uploads().shares();
+        const Shares::Heard heard = shares.call_roll(upload);
+        if (heard.rows_without_sender.empty()) shares.hold_to(heard, upload, digests);
+        return heard.rows_without_sender;
+      });
     });
   };
   cluster.run([&] {

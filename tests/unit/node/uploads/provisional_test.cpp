@@ -86,8 +86,7 @@ TEST_F(Provisional, OnTightWorkersAJobThatGoesDenseLaterWaitsForItsParity) {
   });
 }
 
-// No record follows such an acknowledgement, so nobody notices that it is undone.
-TEST_F(Provisional, AJobThatWasAcknowledgedAfterItsEndKeepsItsIdAndItsResultIfTheVotersForgetThat) {
+TEST_F(Provisional, AJobThatWasAcknowledgedAfterItsEndStaysSoAndKeepsItsResultIfTheVotersForgetThat) {
   cluster.run([&] {
     ASSERT_TRUE(submit(system)->has_provisional());
     while (job().state() != pb::SOLVED) sleep_for(Seconds(0.005));
@@ -102,8 +101,9 @@ TEST_F(Provisional, AJobThatWasAcknowledgedAfterItsEndKeepsItsIdAndItsResultIfTh
     cluster.etcd.roll_back(old);
     sleep_for(Seconds(600));
     EXPECT_EQ(cluster.result("d1", "job").value(), answer);
-    EXPECT_EQ(submit(System("job", 160, 2)).error().code, Code::conflict);
-    EXPECT_FALSE(submit(system)->has_provisional());
+    EXPECT_FALSE(job().has_provisional());
+    EXPECT_EQ(cluster.commit("a1", System("job", 160, 2)).error().code, Code::conflict);
+    EXPECT_FALSE(cluster.commit("a1", system)->has_provisional());
   });
 }
 

@@ -126,16 +126,16 @@ TEST(Homes, GoRoundTheSitesInProportionToTheirWorkers) {
   std::vector<Member> workers;
   for (const char site : std::string("aaaabbcc")) workers.push_back({.site = {site}});
   std::string sites;
-  for (const Index home : deal_homes(workers)) sites += workers[home].site;
+  for (const Index home : deal_homes(workers, {1000})) sites += workers[home].site;
   EXPECT_EQ(sites, "abcaabca");
 }
 
 TEST(Homes, OfLiveWorkersStayWhenAnotherIsDownAndItsPartsAreShared) {
   std::vector<Member> workers;
   for (const char site : std::string("aabbccdd")) workers.push_back({.site = {site}});
-  const std::vector<Index> before = deal_homes(workers);
+  const std::vector<Index> before = deal_homes(workers, {1000});
   workers.back().live = false;
-  const std::vector<Index> after = deal_homes(workers);
+  const std::vector<Index> after = deal_homes(workers, {1000});
   for (std::size_t part = 0; part < after.size(); ++part)
     EXPECT_TRUE(before[part % 8] == 7 || after[part] == before[part % 8]) << part;
   for (Index taker = 0; taker < 7; ++taker)

@@ -1,0 +1,101 @@
+#include "client/upload/home_chooser.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace farsolve::client {
+namespace {
+
+// With hundreds of senders, a slow link takes many seconds over these.
+constexpr Bytes kFirstWindow = 32 * kMiB;
+constexpr Index kMostWindow = 1024;
+// A part is late after this much of the quickest site's time, and this much more for its round trips.
+constexpr double kLateFactor = 1.5;
+constexpr Seconds kLateMargin{0.5};
+// Workers that pause make one part in fifteen late, and a full link every other.
+constexpr double kWeightOfLatest = 0.2, kLateShareOfSlowSite = 0.35;
+constexpr Seconds kLookInterval{0.05};
+// Of 2^32. Its multiples fall evenly, whichever parts a sender has.
+constexpr std::uint32_t kGoldenRatio = 0x9e3779b9;
+
+}  // namespace
+
+HomeChooser::HomeChooser(const Json& plan, Index parts, Bytes part_size) : homes_(plan.at("homes")) {
+  const Json room = plan.value("room_of_sites", Json::object());
+  may_divert_ = room.size() > 1;
+  std::map<std::string, Index> numbers;
+  for (const Json& endpoint : plan.at("endpoints")) {
+    const std::string name = endpoint.at("site");
+    site_of_.push_back(numbers.try_emplace(name, std::ssize(numbers)).first->second);
+    sites_.resize(numbers.size());
+    sites_[site_of_.back()].most_share = room.value(name, 0.0) / double(parts);
+  }
+  for (const Index home : homes_) sites_[site_of_.at(home)].homes.push_back(home);
+  for (Site& site : sites_) site.window = std::max<Index>(2, kFirstWindow / part_size);
+}
+
+std::optional<HomeChooser::Ticket> HomeChooser::try_take(Index part, Instant now) {
+  const std::lock_guard lock(mutex_);
+  return choose(part, now);
+}
+
+HomeChooser::Ticket HomeChooser::take(Index part) {
+  for (std::unique_lock lock(mutex_);; given_back_.wait_for(lock, kLookInterval)) {
+    if (const auto ticket = choose(part, std::chrono::steady_clock::now())) return *ticket;
+  }
+}
+
+std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) {
+  find_late_parts(now);
+  Index home = homes_[part % std::ssize(homes_)];
+  Site* site = &sites_[site_of_[home]];
+  if (may_divert_ && site->is_full()) {
+    if (!site->is_slow) return std::nullopt;
+    const auto cannot_take_it = [this](const Site& other) {
+      return other.is_full() || other.homes.empty() ||
+             double(other.taken) >= other.most_share * double(taken_);
+    };
+    site = &*std::ranges::min_element(
+        sites_, {}, [&](const Site& other) { return std::pair(cannot_take_it(other), other.diverted_here); });
+    if (cannot_take_it(*site)) return std::nullopt;
+    ++site->diverted_here;
+    home = site->homes[std::uint32_t(std::uint32_t(part) * kGoldenRatio) * site->homes.size() >> 32];
+  }
+  site->flights.push_back({taken_, now});
+  ++site->taken;
+  return Ticket{home, taken_++};
+}
+
+void HomeChooser::find_late_parts(Instant now) {
+  std::optional<Seconds> quickest;
+  for (const Site& site : sites_) {
+    if (site.usual) quickest = std::min(*site.usual, quickest.value_or(*site.usual));
+  }
+  if (!quickest) return;
+  for (Site& site : sites_) {
+    for (Flight& flight : site.flights) {
+      if (now - flight.since <= kLateFactor * *quickest + kLateMargin) break;
+      if (std::exchange(flight.late, true)) continue;
+      site.window = std::max<Index>(1, site.window - 1);
+      site.late_share += kWeightOfLatest * (1 - site.late_share);
+      site.is_slow |= site.late_share > kLateShareOfSlowSite;
+    }
+  }
+}
+
+void HomeChooser::give_back(const Ticket& ticket, bool stored, Instant now) {
+  const std::lock_guard lock(mutex_);
+  find_late_parts(now);
+  Site& site = sites_[site_of_[ticket.home]];
+  const auto flight = std::ranges::find(site.flights, ticket.number, &Flight::number);
+  const Seconds took = now - flight->since, usual = site.usual.value_or(took);
+  if (stored) site.usual = usual + kWeightOfLatest * (took - usual);
+  if (stored && !flight->late) {
+    if (2 * std::ssize(site.flights) >= site.window) site.window = std::min(kMostWindow, site.window + 1);
+    site.late_share *= 1 - kWeightOfLatest;
+  }
+  site.flights.erase(flight);
+  given_back_.notify_all();
+}
+
+}  // namespace farsolve::client

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "client/http/json.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::client {
+
+// Chooses the worker that is to keep each part: the one that the cluster has dealt it to, unless the link to
+// that site is slow. The solve is quickest with the rows spread evenly, but an upload that waits for a link
+// loses more than that gains (journal/1241). So a slow link carries what it can, and the rest stays near.
+//
+// Nothing is measured beforehand. Each site has a window of parts in flight, which grows while they are
+// stored about as soon as at the quickest site. A part whose site has a full window waits, until that site
+// has shown itself to be slow. From then on it goes to another that has room. Any number of threads may use
+// it.
+class HomeChooser {
+ public:
+  // `plan` is the reply to the opening of an upload of `parts` parts.
+  HomeChooser(const Json& plan, Index parts, Bytes part_size);
+
+  struct Ticket {
+    Index home;  // among the plan's endpoints
+    Index number;
+  };
+  // Nothing if the part has to wait.
+  std::optional<Ticket> try_take(Index part, Instant now);
+  Ticket take(Index part);
+  // For every ticket, once its request has ended.
+  void give_back(const Ticket& ticket, bool stored, Instant now = std::chrono::steady_clock::now());
+
+ private:
+  struct Flight {
+    Index number;
+    Instant since;
+    bool late = false;
+  };
+  struct Site {
+    bool is_full() const { return std::ssize(flights) >= window; }
+
+    std::vector<Index> homes;  // its share of the plan's
+    double most_share = 0;     // of the parts, for its disks' sake
+    Index window = 0;
+    Index taken = 0, diverted_here = 0;
+    std::list<Flight> flights;
+    std::optional<Seconds> usual;  // for a part to be stored
+    double late_share = 0;         // of late
+    bool is_slow = false;          // for good: if that is wrong, its window grows, and is never full
+  };
+
+  std::optional<Ticket> choose(Index part, Instant now);
+  void find_late_parts(Instant now);
+
+  std::vector<Index> homes_, site_of_;
+  std::vector<Site> sites_;
+  bool may_divert_ = false;
+  Index taken_ = 0;
+  std::mutex mutex_;
+  std::condition_variable given_back_;
+};
+
+}  // namespace farsolve::client

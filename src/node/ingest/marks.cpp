@@ -1,0 +1,27 @@
+#include "node/ingest/marks.hpp"
+
+namespace farsolve::node {
+
+// An upload is also aborted to free full disks.
+void put_mark(store::Store& store, const std::string& job_id, std::uint64_t upload, Mark mark) {
+  const std::string bucket = bucket_name("mark", job_id, upload);
+  const Status stored = store.for_whole_cluster([&] {
+    store
+        .put({bucket, Index(mark), sha256(bucket)}, Buffer::copy_of(bucket), {}, {}, store::Redundancy::full,
+             store::Precedence::may_free_nothing)
+        .value();
+  });
+  if (stored) return;
+  throw Failure(error(Code::unavailable, "the upload of job {} cannot be marked as spoiled yet: {}", job_id,
+                      stored.error().message));
+}
+
+std::set<Mark> find_marks(store::Store& store, const std::string& job_id, std::uint64_t upload) {
+  std::set<Mark> marks;
+  const auto holdings = store.quorum_inventory(bucket_name("mark", job_id, upload), {}).value();
+  for (const store::Holding& holding : holdings)
+    marks.insert(Mark(holding.id.index == Index(Mark::contradicted)));
+  return marks;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "store/remote/block_writer.hpp"
+#include "store/remote/inventory.hpp"
+#include "store/repair/maintenance_throttle.hpp"
+
+namespace farsolve::store {
+
+// Sends the second copies of the blocks whose only copy is on this disk, each to a worker at another site.
+//
+//   1. It only adds, and nothing counts on it: whoever needs two copies takes an inventory afterwards.
+//   2. Unless a bucket's copies are needed, none sets out while either end has a job or busy cores, and on
+//   the
+//      links they yield to all other traffic.
+//   3. A block goes where a put would send it, and is offered first. So to ask again costs no bytes.
+//   4. What it owes is only in memory. After a restart, or if it gives a block up, a repair scanner asks
+//   again.
+//
+// A copy is never sent elsewhere for being slow: on a slow link all are, and substitutes would add to that.
+class CopySender {
+ public:
+  CopySender(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store,
+             const BlockWriter& block_writer, const MaintenanceThrottle& throttle);
+
+  // Never waits.
+  void owe(const BlockId& id);
+
+  enum class Haste {
+    none,
+    needed,   // for the next few seconds
+    awaited,  // and the order returns only once each is sent or given up, or its holder is lost
+  };
+  // Has the holders do it, for those of `blocks` that await their second copy. Returns the others.
+  std::vector<BlockId> order(const std::vector<BlockId>& blocks, const Inventory& inventory, Haste haste);
+  void order(const Member& holder, pb::StoreSendCopies request);
+
+ private:
+  enum class Outcome { done, later };
+
+  pb::StoreCopiesLeft take_order(const pb::StoreSendCopies& request);
+  pb::StoreCopyAnswer consider(const pb::StoreOfferCopy& offer) const;
+  bool has_time() const;
+  bool is_needed(const BlockId& id) const;
+  [[noreturn]] void dispatch();
+  std::optional<BlockId> take_next();
+  Outcome send(const BlockId& id);
+  // Throws Failure if that worker does not take it.
+  Outcome send_to(const Member& worker, const BlockId& id, Bytes size);
+
+  Runtime& runtime_;
+  Peers& peers_;
+  LocalStore& local_store_;
+  const BlockWriter& block_writer_;
+  const MaintenanceThrottle& throttle_;
+  std::set<BlockId> owed_;                           // those in `line_`, and those under way
+  std::map<std::string, std::deque<BlockId>> line_;  // by bucket; none is empty
+  std::map<std::string, Instant> needed_until_;      // likewise
+  Index underway_ = 0;
+  Index news_ = 0;
+  Signal changed_;
+  std::vector<Rpc::Registration> services_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::store
