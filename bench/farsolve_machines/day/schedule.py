@@ -55,7 +55,7 @@ class Day:
         parser.add_argument("--calm", action="store_true", help="no crashes and no pauses")
         parser.add_argument("--burst", type=int, nargs="+", default=[], metavar="N",
                             help="only a matrix of each order, all at once, each with a user and a crash")
-        parser.add_argument("--example", default=Day.example, help="of a burst; its seeds follow the day's")
+        parser.add_argument("--burst-of", default=Day.example, help="its example, whose seeds follow the day's")
         parser.add_argument("--sent-from", default=Day.sent_from,
                             choices=["one-host", "everywhere", "users-sites", "one-site"],
                             help="which machines upload a job: the leader, all, those of its user's site, or "
@@ -64,7 +64,7 @@ class Day:
     @staticmethod
     def of(options: argparse.Namespace) -> "Day":
         return Day(options.n, options.jobs, options.length_s, options.seed, options.calm, options.burst,
-                   options.sent_from, options.example)
+                   options.sent_from, options.burst_of)
 
     def sending_site(self, user: str, sites: list[str]) -> str | None:
         """None if every machine sends its own rows, and no site's name if the leader sends all."""
