@@ -55,7 +55,7 @@ class Day:
         parser.add_argument("--calm", action="store_true", help="no crashes and no pauses")
         parser.add_argument("--burst", type=int, nargs="+", default=[], metavar="N",
                             help="only a matrix of each order, all at once, each with a user and a crash")
-        parser.add_argument("--burst-of", default=Day.example, help="its example, whose seeds follow the day's")
+        parser.add_argument("--burst-of", default=Day.example, help="its example; seeds follow the day's")
         parser.add_argument("--sent-from", default=Day.sent_from,
                             choices=["one-host", "everywhere", "users-sites", "one-site"],
                             help="which machines upload a job: the leader, all, those of its user's site, or "
