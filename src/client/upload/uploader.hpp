@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "client/upload/home_chooser.hpp"
 #include "client/upload/part_reader.hpp"
 #include "client/upload/silent_homes.hpp"
 #include "client/upload/upload.hpp"
@@ -91,6 +92,7 @@ class Uploader {
 
  private:
   bool needed(const Part& part) const { return !closed_ && !holds(part); }
+  Endpoint endpoint(Index number) const;
   // Without `read_again`, it holds the body until it is stored.
   void put(const Part& part, Body body, const std::function<Body()>& read_again);
   // Returns nothing if the job takes no more.
@@ -102,7 +104,8 @@ class Uploader {
   const UploadObserver& observer_;
   std::mutex observer_mutex_;
   Json plan_;
-  std::shared_ptr<void> patience_;  // from when it is open
+  std::shared_ptr<HomeChooser> homes_;  // by that plan
+  std::shared_ptr<void> patience_;      // from when it is open
   std::string run_;
   Index rhs_count_ = 1;
   bool has_scales_ = false;
