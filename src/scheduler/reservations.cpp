@@ -316,6 +316,10 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
   std::vector<Reservation> reservations = candidates(place, method);
   if (job.n() <= settings_.one_site_up_to_n)
     prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites == 1; });
+  if (const std::string& site = job.matrix().kept_at_site(); method == pb::LOW_RANK && !site.empty()) {
+    const auto is_there = [&](Index worker) { return workers_[worker].site == site; };
+    prefer(reservations, [&](const Reservation& one) { return std::ranges::all_of(one.workers, is_there); });
+  }
   if (method == pb::LOW_RANK)  // so that twins are at different sites
     prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites > 1; });
   if (alone_ && job.n() >= kSpreadWhenAlone) {

@@ -14,11 +14,17 @@ constexpr double kLateFactor = 1.5;
 constexpr Seconds kLateMargin{0.5};
 // Workers that pause make one part in fifteen late, and a full link every other.
 constexpr double kWeightOfLatest = 0.2, kLateShareOfSlowSite = 0.35;
+// With a third of its share or less, a site adds too little. Pauses at the start must not look like that.
+constexpr Index kDealtPerKept = 3, kLeastDealt = 16;
 constexpr Seconds kLookInterval{0.05};
 // Of 2^32. Its multiples fall evenly, whichever parts a sender has.
 constexpr std::uint32_t kGoldenRatio = 0x9e3779b9;
 
 }  // namespace
+
+bool HomeChooser::Site::is_too_slow() const {
+  return dealt >= kLeastDealt && kDealtPerKept * kept < dealt && late_share > kLateShareOfSlowSite;
+}
 
 HomeChooser::HomeChooser(const Json& plan, Index parts, Bytes part_size) : homes_(plan.at("homes")) {
   const Json room = plan.value("room_of_sites", Json::object());
@@ -48,16 +54,22 @@ HomeChooser::Ticket HomeChooser::take(Index part) {
 std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) {
   find_late_parts(now);
   Index home = homes_[part % std::ssize(homes_)];
-  Site* site = &sites_[site_of_[home]];
-  if (may_divert_ && site->is_full()) {
-    if (!site->is_slow) return std::nullopt;
-    const auto cannot_take_it = [this](const Site& other) {
-      return other.is_full() || other.homes.empty() ||
+  Site* const dealt = &sites_[site_of_[home]];
+  Site* site = dealt;
+  if (may_divert_ && (dealt->is_full() || dealt->is_too_slow())) {
+    if (!dealt->is_slow) return std::nullopt;
+    const auto is_no_choice = [this](const Site& other) {
+      return other.homes.empty() || other.is_too_slow() ||
              double(other.taken) >= other.most_share * double(taken_);
     };
-    site = &*std::ranges::min_element(
-        sites_, {}, [&](const Site& other) { return std::pair(cannot_take_it(other), other.diverted_here); });
-    if (cannot_take_it(*site)) return std::nullopt;
+    site = &*std::ranges::min_element(sites_, {}, [&](const Site& other) {
+      return std::tuple(is_no_choice(other), other.is_full(), other.diverted_here);
+    });
+    if (is_no_choice(*site)) site = dealt;
+    if (site->is_full()) return std::nullopt;
+  }
+  if (dealt->is_slow) ++dealt->dealt, dealt->kept += site == dealt;
+  if (site != dealt) {
     ++site->diverted_here;
     home = site->homes[std::uint32_t(std::uint32_t(part) * kGoldenRatio) * site->homes.size() >> 32];
   }

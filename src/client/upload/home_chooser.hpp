@@ -14,6 +14,7 @@ namespace farsolve::client {
 // Chooses the worker that is to keep each part: the one that the cluster has dealt it to, unless the link to
 // that site is slow. The solve is quickest with the rows spread evenly, but an upload that waits for a link
 // loses more than that gains (journal/1241). So a slow link carries what it can, and the rest stays near.
+// One that carries very little gets nothing: the solve would wait longer for those rows than they have saved.
 //
 // Nothing is measured beforehand. Each site has a window of parts in flight, which grows while they are
 // stored about as soon as at the quickest site. A part whose site has a full window waits, until that site
@@ -42,11 +43,13 @@ class HomeChooser {
   };
   struct Site {
     bool is_full() const { return std::ssize(flights) >= window; }
+    bool is_too_slow() const;
 
     std::vector<Index> homes;  // its share of the plan's
     double most_share = 0;     // of the parts, for its disks' sake
     Index window = 0;
     Index taken = 0, diverted_here = 0;
+    Index dealt = 0, kept = 0;  // of those, since it was found slow
     std::list<Flight> flights;
     std::optional<Seconds> usual;  // for a part to be stored
     double late_share = 0;         // of late

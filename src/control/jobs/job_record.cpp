@@ -72,6 +72,7 @@ pb::Job outline_of(const pb::Job& job) {
   outline.set_epoch(job.epoch());
   outline.mutable_matrix()->set_bucket(job.matrix().bucket());
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());
+  outline.mutable_matrix()->set_kept_at_site(job.matrix().kept_at_site());
   *outline.mutable_options() = job.options();
   *outline.mutable_allocation() = job.allocation();
   outline.set_panel_width(job.panel_width());

@@ -11,6 +11,10 @@
 namespace farsolve::node {
 namespace {
 
+// Of a matrix's parts at one site. Then the links carry too little for its solve to gain by other sites'
+// workers.
+constexpr double kNearlyAll = 0.75;
+
 // A block that has lost its whole copies is of unknown size until it has been protected again.
 bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
   return is_below(holding.id.index, std::ssize(sizes)) &&
@@ -76,6 +80,10 @@ class InputCheck {
       *input_.matrix.mutable_manifest() = put_manifest(bucket_name("manifest", submission_.job_id), manifest);
     };
     side_by_side([&] { secure(a); }, store_manifest);
+    for (const auto& [site, parts] : homes_at_) {
+      if (parts > 1 && double(parts) > kNearlyAll * double(parts_.count()))
+        input_.matrix.set_kept_at_site(site);
+    }
   }
 
   void secure_shared_matrix(const pb::StoredMatrix& shared) {
@@ -118,6 +126,9 @@ class InputCheck {
   const StoredInput& input() const { return input_; }
 
  private:
+  std::string site_of(const std::string& worker) const {
+    return site_of_.contains(worker) ? site_of_.at(worker) : "";
+  }
   bool only_starts() const { return of_matrix_ == store::Redundancy::one_copy; }
 
   pb::Blob put_manifest(const std::string& bucket, const Buffer& bytes) {
@@ -211,6 +222,8 @@ class InputCheck {
     if (!holding.has_its_copies && array.redundancy == of_matrix_) input_.uncopied_size += holding.size;
     const bool is_own_matrix = array.bucket == bucket_name("matrix", submission_.job_id, submission_.upload);
     if (!array.shared || is_own_matrix) input_.wan_bytes += holding.wan_bytes;
+    if (is_own_matrix && only_starts() && !holding.holders.empty())
+      ++homes_at_[site_of(holding.holders.front())];
     for (const std::string& holder : holding.holders) {
       if (site_of_.contains(holder)) input_.sites.insert(site_of_.at(holder));
     }
@@ -242,6 +255,7 @@ class InputCheck {
   const store::Redundancy of_matrix_;
   Bytes* const wan_bytes_;  // only if parity has been deferred
   std::map<std::string, std::string> site_of_;
+  std::map<std::string, Index> homes_at_;  // of A's parts, by site
   std::vector<std::string> down_;
   std::string shared_bucket_;
   StoredInput input_;
