@@ -4,13 +4,10 @@
 
 #include <algorithm>
 
+#include "net/pacing/socket.hpp"
+
 namespace farsolve::net {
 namespace {
-
-// The kernel doubles it, and uses only what is in flight. Half as much held back 2 Gbit/s at 125 ms.
-constexpr int kBulkBuffer = 32 * kMiB;
-// What is not yet on the wire stays in our queue, where it is shared between peers and not copied.
-constexpr int kUnsentInKernel = kMiB;
 
 // A refused option costs only speed.
 void try_option(auto& socket, int level, int name, const auto& value) {
@@ -33,18 +30,16 @@ void send_at_once(Stream& stream) { try_option(stream.lowest_layer(), IPPROTO_TC
 
 void tune_for_sending(Stream& stream, Priority priority) {
   send_at_once(stream);
-  // Our traffic comes in bursts. CUBIC starts slowly again after each gap; BBR remembers the rate.
-  try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_CONGESTION, "bbr");
-  if (priority == Priority::urgent) return;
-  // Needs CAP_NET_ADMIN. Without it autotuning stays on, up to net.ipv4.tcp_wmem, whereas plain SO_SNDBUF
-  // would turn that off and then be capped far lower.
-  try_option(stream.lowest_layer(), SOL_SOCKET, SO_SNDBUFFORCE, kBulkBuffer);
-  try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentInKernel);
+  if (priority != Priority::urgent) return pacing::tune_for_bulk(stream.lowest_layer().native_handle());
+  try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_CONGESTION,
+             "bbr");  // which does not start slowly after a gap
 }
 
 // Autotuning starts small, and takes three more round trips over a connection's first MiB. Many connections
 // carry little else: a different worker decides each step. Like the send buffer, this needs CAP_NET_ADMIN.
-void tune_for_receiving(Acceptor& acceptor) { try_option(acceptor, SOL_SOCKET, SO_RCVBUFFORCE, kBulkBuffer); }
+void tune_for_receiving(Acceptor& acceptor) {
+  try_option(acceptor, SOL_SOCKET, SO_RCVBUFFORCE, pacing::kBulkBuffer);
+}
 
 void reset(Stream& stream) {
   try_option(stream.lowest_layer(), SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});

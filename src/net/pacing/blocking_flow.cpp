@@ -9,7 +9,9 @@ namespace farsolve::net::pacing {
 using Clock = std::chrono::steady_clock;
 
 BlockingFlow::BlockingFlow(std::shared_ptr<Link> link, int socket)
-    : flow_(std::move(link), connection_of(socket, [this] { wake(); })) {}
+    : flow_(std::move(link), connection_of(socket, [this] { wake(); })) {
+  tune_for_bulk(socket);
+}
 
 Bytes BlockingFlow::await_turn(Bytes wanted, Seconds patience, std::stop_token stop) {
   resumed_at_ = std::min<Instant>(resumed_at_, Clock::now());

@@ -98,7 +98,7 @@ void Flow::poll(Instant now) {
     if (grant.counted == 0) continue;
     const Seconds earliest = link.polled_at_ - grant.at;
     link.in_flight_ -= grant.counted;
-    link.window_.note({grant.in_flight, earliest, now - grant.at});
+    link.window_.note({grant.in_flight, earliest, now - grant.at}, now);
     link.moved_at_ = now;
     if (grant.at >= link.acknowledged_to_) link.acknowledged_to_ = grant.at, link.round_trip_ = earliest;
   }

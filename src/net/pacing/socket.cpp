@@ -30,6 +30,17 @@ Bytes unacknowledged(int socket) {
 
 }  // namespace
 
+void tune_for_bulk(int socket) {
+  // Our traffic comes in bursts. CUBIC starts slowly again after each gap; BBR remembers the rate.
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, "bbr", 3);
+  // Needs CAP_NET_ADMIN. Without it autotuning stays on, up to net.ipv4.tcp_wmem, whereas plain SO_SNDBUF
+  // would turn that off and then be capped far lower.
+  setsockopt(socket, SOL_SOCKET, SO_SNDBUFFORCE, &kBulkBuffer, sizeof kBulkBuffer);
+  // What is not yet on the wire stays with the sender, which shares the link between peers.
+  const int unsent_in_kernel = kMiB;
+  setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_in_kernel, sizeof unsent_in_kernel);
+}
+
 Flow::Connection connection_of(int socket, std::function<void()> wake) {
   return {least_round_trip(socket), [socket] { return unacknowledged(socket); }, std::move(wake)};
 }

@@ -9,7 +9,7 @@
 namespace farsolve::net::pacing {
 namespace {
 
-// The target is three round trips of the empty link, within these. A commit takes three or four round trips,
+// The target is two round trips of the empty link, within these. A commit takes three or four round trips,
 // and its caller waits 4.5 s. With less, the scheduling of a busy core would pass for a queue.
 constexpr Seconds kLeastTarget{0.2}, kMostTarget{0.5};
 // Of a window that yields: room for the time that a grant takes to leave, and for the polling.
@@ -18,21 +18,46 @@ constexpr Seconds kYieldingQueue{0.008};
 constexpr double kMostGrowth = 4;  // in a round trip
 // Of a window that is not used. Others may have taken the link meanwhile.
 constexpr Seconds kHalfLife{3};
+// Holding back leaves so much of the believed distance unfilled, and lasts a little longer for the clocks'
+// skew.
+constexpr double kUnfilled = 0.35;
+constexpr Seconds kMostUnfilled{0.07}, kSkew{0.03};
+// Within this distance, the polling hides a queue.
+constexpr Seconds kNear{0.01};
 
 }  // namespace
 
 Seconds Window::target() const {
-  const Seconds distance = least_round_trip_.value_or(Seconds(0));
+  const Seconds distance = distance_.believed();
   if (manner_ == Manner::yields) return std::min(kYieldingStretch * distance + kYieldingQueue, kMostTarget);
-  return std::clamp(3 * distance, kLeastTarget, kMostTarget);
+  return std::clamp(2 * distance, kLeastTarget, kMostTarget);
 }
 
-void Window::note_round_trip(Seconds round_trip) {
-  least_round_trip_ = std::min(least_round_trip_.value_or(round_trip), round_trip);
+// That is, a longer one than it would if it knew the true distance.
+bool Window::may_keep_a_queue() const {
+  return manner_ == Manner::yields ? distance_.believed() > kNear : target() > kLeastTarget;
 }
 
-void Window::note(const Sample& sample) {
-  note_round_trip(sample.latest);
+// By a route that has grown longer. One that yields is meant to be starved by others' queues.
+bool Window::may_be_starved() const {
+  const Seconds recent = distance_.shortest_of_late();
+  return manner_ == Manner::shares && recent > 1.1 * target() && recent < kMostTarget;
+}
+
+// The target, but for a moment of each period: until its own queue has gone, or a crowd's has shrunk.
+Seconds Window::round_trip_to_fill(Instant now) const {
+  const Seconds since = Distance::time_in_period(now) - kSkew, distance = distance_.believed();
+  const Seconds short_of_it = distance - std::min(kUnfilled * distance, kMostUnfilled);
+  if (may_keep_a_queue() && since < target() - short_of_it) return short_of_it;
+  return may_be_starved() && since < distance_.shortest_of_late() ? distance : target();
+}
+
+void Window::note(const Sample& sample, Instant now) {
+  const Seconds aimed_at = target();
+  const bool kept_a_queue = may_keep_a_queue();
+  distance_.note_at_least(sample.earliest);
+  if (distance_.note_at_most(sample.latest) && kept_a_queue) emptying_until_ = now + 2 * aimed_at;
+  if (now < emptying_until_) return void(size_ = double(least()));
   const auto fitting = [&](Seconds taken) {
     return double(sample.in_flight) * (target() / std::max(taken, target() / kMostGrowth)) + double(least());
   };
@@ -41,11 +66,14 @@ void Window::note(const Sample& sample) {
 }
 
 void Window::advance(Instant now) {
+  distance_.advance(now, may_be_starved());
+  in_use_ = std::clamp(round_trip_to_fill(now) / target(), double(least()) / size_ / 2, 1.0);
+
   if (now - round_began_ < target()) return;
   const Seconds round = now - std::exchange(round_began_, now);
   if (size_ > kFirst) size_ = std::lerp(double(kFirst), size_, std::exp2(-round / kHalfLife));
   size_ = std::min(size_, std::exchange(allowed_, {}).value_or(size_));
-  require(size() >= least(), "a window never closes");
+  require(Bytes(size_) >= least(), "a window never closes");
 }
 
 }  // namespace farsolve::net::pacing

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/units.hpp"
+#include "net/pacing/distance.hpp"
 
 namespace farsolve::net::pacing {
 
@@ -34,19 +34,25 @@ class Window {
   explicit Window(Manner manner = Manner::shares) : manner_(manner) {}
 
   Bytes least() const { return manner_ == Manner::yields ? kLeast / 2 : kLeast; }
-  Bytes size() const { return Bytes(size_); }
+  Bytes size() const { return Bytes(size_ * in_use_); }
   Seconds target() const;
 
-  void note_round_trip(Seconds round_trip);
-  void forget_round_trip() { least_round_trip_.reset(); }  // the route may have changed
-  void note(const Sample& sample);
+  void note_round_trip(Seconds round_trip) { distance_.note_at_most(round_trip); }
+  void forget_round_trip() { distance_.forget(); }  // the route may have changed
+  void note(const Sample& sample, Instant now);
   // Call it after each poll.
   void advance(Instant now);
 
  private:
+  bool may_keep_a_queue() const;
+  bool may_be_starved() const;
+  Seconds round_trip_to_fill(Instant now) const;
+
   const Manner manner_;
   double size_ = kFirst;  // at least least()
-  std::optional<Seconds> least_round_trip_;
+  double in_use_ = 1;     // the part of it, which is less while it holds back
+  Distance distance_;
+  Instant emptying_until_;
   // The most that any sample of this round allows. A queue delays all connections, and a slow peer only one.
   std::optional<double> allowed_;
   Instant round_began_;

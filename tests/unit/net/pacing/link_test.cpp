@@ -42,14 +42,15 @@ class Bottleneck {
     double use = 0;
   };
 
-  Bottleneck(double mbit, Seconds round_trip) : bytes_per_s(mbit * 1e6 / 8), round_trip_(round_trip) {}
+  Bottleneck(double mbit, Seconds distance) : bytes_per_s(mbit * 1e6 / 8), round_trip(distance) {
+    Distance::wall_clock_lead = [] { return Seconds(0); };
+  }
 
   Process& add(Index connections, Index processes = 1) {
     for (Index p = 0; p < processes; ++p) {
       const auto link = std::make_shared<Link>();
       processes_.emplace_back();
-      for (Index c = 0; c < connections; ++c)
-        processes_.back().peers.emplace_back(link, round_trip_ + wait());
+      for (Index c = 0; c < connections; ++c) processes_.back().peers.emplace_back(link, round_trip + wait());
     }
     return processes_.back();
   }
@@ -58,7 +59,7 @@ class Bottleneck {
       Index connections, std::function<bool()> is_held_back = [] { return false; }) {
     const auto link = std::make_shared<Link>(is_held_back);
     processes_.emplace_back();
-    for (Index c = 0; c < connections; ++c) processes_.back().peers.emplace_back(link, round_trip_ + wait());
+    for (Index c = 0; c < connections; ++c) processes_.back().peers.emplace_back(link, round_trip + wait());
     return processes_.back();
   }
 
@@ -84,6 +85,7 @@ class Bottleneck {
   }
 
   double bytes_per_s;
+  Seconds round_trip;
 
  private:
   struct Acknowledgement {
@@ -104,11 +106,10 @@ class Bottleneck {
     }
     for (; !peer.silent && !peer.unsent.empty(); peer.unsent.pop_front()) {
       free_at_ = now_ + wait() + Seconds(double(peer.unsent.front()) / bytes_per_s);
-      wire_.push_back({free_at_ + round_trip_, &peer, peer.unsent.front()});
+      wire_.push_back({free_at_ + round_trip, &peer, peer.unsent.front()});
     }
   }
 
-  const Seconds round_trip_;
   Instant now_{Seconds(1000)}, free_at_;
   std::deque<Process> processes_;
   std::deque<Acknowledgement> wire_;
@@ -150,10 +151,42 @@ TEST(Pacing, TheQueueShrinksAgainAfterTheLinkSlowsDown) {
 TEST(Pacing, LatecomersThatNeverSawTheEmptyLinkDoNotPileUpItsQueue) {
   Bottleneck link(1000, Seconds(0.04));
   for (int latecomer = 0; latecomer < 10; ++latecomer) link.add(16), link.run(5);
+  EXPECT_LT(link.run(5).longest_wait.count(), 0.7);  // the last has yet to find out
   const auto steady = link.run(10);
-  EXPECT_LT(steady.longest_wait.count(), 0.7);
-  // The first has the shortest target, and so the least share.
-  EXPECT_GT(std::ranges::min(steady.shares) * link.bytes_per_s, 2 * Window::kLeast);
+  EXPECT_LT(steady.longest_wait.count(), 0.35);
+  EXPECT_GT(std::ranges::min(steady.shares), 0.07);
+  EXPECT_GT(steady.use, 0.97);
+}
+
+TEST(Pacing, BackgroundTrafficThatJoinedABusyLinkKeepsNoQueueOnceThatIsIdle) {
+  Bottleneck link(1000, Seconds(0.04));
+  Process& upload = link.add(4);
+  link.run(2);
+  for (int process = 0; process < 4; ++process) link.add_background(4);
+  link.run(2);
+  upload.paused = true;
+  link.run(7);
+  const auto steady = link.run(5);
+  EXPECT_LT(steady.longest_wait.count(), 0.05);
+  EXPECT_GT(steady.use, 0.95);
+}
+
+TEST(Pacing, ARouteThatGetsLongerIsFilledAgain) {
+  Bottleneck link(1000, Seconds(0.04));
+  link.add(4, 2);
+  link.run(3);
+  link.round_trip = Seconds(0.3);
+  link.run(22);
+  EXPECT_GT(link.run(5).use, 0.95);
+}
+
+TEST(Pacing, ACrowdsQueueIsNotTakenForALongerRoute) {
+  Bottleneck link(1000, Seconds(0.04));
+  link.add(2, 128);
+  link.run(2);
+  const auto steady = link.run(25);
+  EXPECT_LT(steady.longest_wait.count(), 0.6);
+  EXPECT_GT(steady.use, 0.99);
 }
 
 TEST(Pacing, BackgroundTrafficFillsAnIdleLinkWithHardlyAQueue) {
