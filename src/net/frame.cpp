@@ -38,15 +38,15 @@ Prefix prefix_of(const Frame& frame) {
   return prefix;
 }
 
-Bytes memory_of(const Frame& frame) {
-  return Bytes(sizeof frame) + std::ssize(frame.packet.header) + frame.packet.payload.size();
-}
-
 void expect(bool holds, std::string_view complaint) {
   if (!holds) throw Failure({Code::corrupt, std::string(complaint)});
 }
 
 }  // namespace
+
+Bytes FrameWriter::memory_of(const Frame& frame) {
+  return Bytes(sizeof frame) + std::ssize(frame.packet.header) + frame.packet.payload.size();
+}
 
 void FrameWriter::push(Frame frame) {
   queued_ += memory_of(frame);

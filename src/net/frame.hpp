@@ -34,6 +34,8 @@ class FrameWriter {
  public:
   using Batch = std::array<std::string_view, 3>;
 
+  static Bytes memory_of(const Frame& frame);
+
   void push(Frame frame);
   bool empty() const { return queue_.empty(); }
   Bytes queued() const { return queued_; }  // memory held

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/dispatch.hpp>
 #include <boost/asio/write.hpp>
 
 #include "core/probe.hpp"
@@ -20,14 +21,19 @@ void Inbound::start(bool probed_promptly) {
 }
 
 void Inbound::read() {
+  constexpr Bytes kWorthMoving = 256 * kKiB;
+  if (reader_.awaited() >= kWorthMoving && peer_ && !movers_.empty() && !std::exchange(has_moved_, true)) {
+    if (stream_.move_to(movers_.next())) return end(true);
+    return asio::post(stream_.get_executor(), [self = shared_from_this()] { self->read(); });
+  }
   const std::span<char> space = reader_.space();
   auto on_read = [this, self = shared_from_this()](ErrorCode problem, std::size_t count) {
-    if (closed_) return;
+    if (ended_) return;
     if (tls::is_objection(problem))
       return drop(tls::is_damage(problem) ? "a record is damaged" : problem.message());
     if (problem) return end(true);
     const Status status = reader_.consume(Bytes(count), [this](Frame frame) { take(std::move(frame)); });
-    if (closed_) return;
+    if (ended_) return;
     if (answer_) return answer_and_end();
     status ? read() : drop(status.error().message);
   };
@@ -36,12 +42,14 @@ void Inbound::read() {
 }
 
 void Inbound::take(Frame frame) {
-  if (closed_ || answer_) return;
+  if (ended_ || answer_) return;
   switch (frame.kind) {
     case FrameKind::hello:
       return greet(frame);
     case FrameKind::packet:
-      return listener_.on_packet(*peer_, std::move(frame.packet));
+      return tell([this, from = *peer_, packet = std::move(frame.packet)]() mutable {
+        listener_.on_packet(from, std::move(packet));
+      });
     case FrameKind::goodbye:
       answer_ = Answer::all_arrived;  // a bare close could also mean that this process died
       return;
@@ -52,6 +60,7 @@ void Inbound::greet(const Frame& hello) {
   const Result<Address> sender = sender_of(hello, options_.version);
   if (sender) {
     peer_ = sender.value();
+    tell([this] { greeted_ = true; });
     return;
   }
   probe("net.refused_version");
@@ -70,18 +79,28 @@ void Inbound::drop(std::string_view why) {
 void Inbound::answer_and_end() {
   asio::async_write(stream_, asio::buffer(&*answer_, 1),
                     [this, self = shared_from_this()](ErrorCode, std::size_t) {
-                      if (!closed_) end(false);
+                      if (!ended_) end(false);
                     });
 }
 
 void Inbound::end(bool lossy) {
   if (lossy) reset(stream_);
-  close();
-  listener_.on_end(lossy ? peer_ : std::nullopt);
+  ended_ = true;
+  ErrorCode ignored;
+  stream_.lowest_layer().close(ignored);
+  tell([this, lost = lossy ? peer_ : std::nullopt] { listener_.on_end(lost); });
+}
+
+// A callback that waits for the loop does not keep this alive, since the socket must not outlive its mover.
+void Inbound::tell(std::function<void()> callback) {
+  asio::dispatch(loop_.context(), while_alive(weak_from_this(), [this, callback = std::move(callback)] {
+                   const auto self = shared_from_this();
+                   if (!closed_) callback();
+                 }));
 }
 
 void Inbound::close() {
-  closed_ = true;
+  closed_ = ended_ = true;
   ErrorCode ignored;
   stream_.lowest_layer().close(ignored);
 }

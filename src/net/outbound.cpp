@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/connect.hpp>
+#include <boost/asio/dispatch.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
@@ -18,6 +19,8 @@ namespace {
 constexpr int kConnectTries = 2;
 constexpr Seconds kFollowUpEvery{0.025};
 
+Instant steady_now() { return std::chrono::steady_clock::now(); }
+
 // Asio's default would hand the kernel only 64 KiB at a time.
 std::size_t as_much_as_possible(const ErrorCode& problem, std::size_t) { return problem ? 0 : kGiB; }
 
@@ -29,21 +32,30 @@ Bytes size_of(const FrameWriter::Batch& batch) {
 
 }  // namespace
 
-Outbound::Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer,
+Outbound::Outbound(asio::io_context& context, tls::Context tls, const TcpOptions& options, Address peer,
                    std::shared_ptr<pacing::Link> link, OnEnd on_end)
-    : loop_(loop),
+    : context_(context),
       tls_(std::move(tls)),
       options_(options),
       peer_(std::move(peer)),
       link_(std::move(link)),
       on_end_(std::move(on_end)),
-      resolver_(loop.context()),
-      stream_(loop.context()) {}
+      resolver_(context),
+      stream_(context),
+      timer_(context) {}
+
+// Asio cannot take back a timer that has already expired, so they are counted.
+void Outbound::after(Seconds delay, std::function<void()> action) {
+  timer_.expires_after(std::chrono::ceil<asio::steady_timer::duration>(std::max(delay, Seconds(0))));
+  timer_.async_wait(guarded([this, number = ++timers_set_, action = std::move(action)](ErrorCode) {
+    if (number == timers_set_) action();
+  }));
+}
 
 void Outbound::start(const Address& own_address, Seconds delay, bool probed) {
   probed_ = probed;
   push(hello_from(own_address, options_.version));
-  timer_ = loop_.after(delay, guarded([this] { resolve(); }));
+  asio::dispatch(context_, guarded([this, delay] { after(delay, [this] { resolve(); }); }));
 }
 
 void Outbound::resolve() {
@@ -58,20 +70,19 @@ void Outbound::resolve() {
     return connect(Tcp::resolver::results_type::create({literal, target->port}, target->host, port),
                    kConnectTries);
   }
-  timer_ = loop_.after(options_.connect_limit * kConnectTries,
-                       guarded([this] { give_up("its name was not resolved in time"); }));
+  after(options_.connect_limit * kConnectTries, [this] { give_up("its name was not resolved in time"); });
   resolver_.async_resolve(Tcp::v4(), target->host, port, Tcp::resolver::numeric_service,
                           guarded([this](ErrorCode problem, const auto& endpoints) {
-                            loop_.cancel(timer_);
+                            cancel_timer();
                             problem ? fail(problem) : connect(endpoints, kConnectTries);
                           }));
 }
 
 void Outbound::connect(const Tcp::resolver::results_type& endpoints, int tries_left) {
-  timer_ = loop_.after(options_.connect_limit, guarded([this] { reset(stream_); }));
+  after(options_.connect_limit, [this] { reset(stream_); });
   asio::async_connect(stream_.lowest_layer(), endpoints,
                       guarded([=, this](ErrorCode problem, const Tcp::endpoint&) {
-                        loop_.cancel(timer_);
+                        cancel_timer();
                         const bool timed_out = !stream_.lowest_layer().is_open();
                         if (!problem && !timed_out) return shake_hands();
                         if (!timed_out) return fail(problem);
@@ -85,11 +96,10 @@ void Outbound::shake_hands() {
   watch_for_silence(stream_, options_.silence_limit);
   if (probed_) probe_when_idle(stream_, options_.silence_limit / 2);
   tune_for_sending(stream_, link_ ? Priority::bulk : Priority::urgent);
-  timer_ = loop_.after(options_.handshakes.handshake,
-                       guarded([this] { give_up("it did not finish the handshake"); }));
+  after(options_.handshakes.handshake, [this] { give_up("it did not finish the handshake"); });
   stream_.async_handshake_with(split_address(peer_)->host, tls_,
                                guarded([this](ErrorCode problem, std::size_t) {
-                                 loop_.cancel(timer_);
+                                 cancel_timer();
                                  problem ? fail(problem) : begin_sending();
                                }));
 }
@@ -97,8 +107,12 @@ void Outbound::shake_hands() {
 void Outbound::begin_sending() {
   connected_ = true;
   if (link_) {
-    flow_.emplace(link_, pacing::connection_of(stream_.lowest_layer().native_handle(),
-                                               [this] { write_after(Seconds(0)); }));
+    const auto wake = [this] {
+      asio::post(context_, guarded([this] {
+                   if (awaits_turn_) write();
+                 }));
+    };
+    flow_.emplace(link_, pacing::connection_of(stream_.lowest_layer().native_handle(), wake));
   }
   // A peer answers only at the end, so this read is also how a dead connection shows itself.
   stream_.async_read_some(asio::buffer(&answer_, 1), guarded([this](ErrorCode problem, std::size_t) {
@@ -109,7 +123,7 @@ void Outbound::begin_sending() {
 
 void Outbound::hear_answer() {
   if (answer_ == Answer::incompatible) {
-    warn_rate_limited(loop_.now(),
+    warn_rate_limited(steady_now(),
                       fmt::format("{} refuses version {} of the protocol; its log says which node to upgrade",
                                   peer_, options_.version.current));
     return give_up("its version is incompatible");
@@ -120,36 +134,43 @@ void Outbound::hear_answer() {
 }
 
 bool Outbound::send(Packet packet) {
-  if (writer_.queued() > options_.queue_limit) return false;
+  if (queued_ > options_.queue_limit) return false;
   push({FrameKind::packet, std::move(packet)});
   return true;
 }
 
-void Outbound::say_goodbye() {
-  leaving_ = true;
-  push({FrameKind::goodbye});
-}
+void Outbound::say_goodbye() { push({FrameKind::goodbye}); }
 
 void Outbound::push(Frame frame) {
-  writer_.push(std::move(frame));
-  // Writing on the next turn lets everything sent in this one share a system call.
-  if (connected_ && !std::exchange(writing_, true)) asio::post(loop_.context(), guarded([this] { write(); }));
+  queued_ += FrameWriter::memory_of(frame);
+  idle_since_ = Instant::max();
+  asio::dispatch(context_, guarded([this, frame = std::move(frame)]() mutable {
+                   leaving_ = frame.kind == FrameKind::goodbye;
+                   writer_.push(std::move(frame));
+                   // Writing on the next turn lets everything sent in this one share a system call.
+                   if (connected_ && !std::exchange(writing_, true))
+                     asio::post(context_, guarded([this] { write(); }));
+                 }));
 }
 
 void Outbound::write() {
+  awaits_turn_ = false;
+  idle_since_ = Instant::max();
+  cancel_timer();
   if (size_of(unwritten_) == 0) {
     writing_ = !writer_.empty();
     if (!writing_) {
-      last_write_ = loop_.now();
+      idle_since_ = steady_now();
       follow_up();
       return writer_.release_batch();
     }
+    const Bytes before = writer_.queued();
     unwritten_ = writer_.next_batch();
+    queued_ -= before - writer_.queued();
   }
   if (!flow_) return write_some(size_of(unwritten_));
-  const pacing::Flow::Turn turn = flow_->ask(size_of(unwritten_), loop_.now());
-  loop_.cancel(timer_);  // it may just have been woken
-  turn.granted > 0 ? write_some(turn.granted) : write_after(turn.ask_again_after);
+  const pacing::Flow::Turn turn = flow_->ask(size_of(unwritten_), steady_now());
+  turn.granted > 0 ? write_some(turn.granted) : await_turn(turn.ask_again_after);
 }
 
 void Outbound::write_some(Bytes count) {
@@ -166,20 +187,19 @@ void Outbound::write_some(Bytes count) {
                     }));
 }
 
-void Outbound::write_after(Seconds delay) {
-  loop_.cancel(timer_);
-  timer_ = loop_.after(delay, guarded([this] { write(); }));
+void Outbound::await_turn(Seconds delay) {
+  awaits_turn_ = true;
+  after(delay, [this] { write(); });
 }
 
 // The window grows only by acknowledgements that are seen in time, and the next burst will need it.
 void Outbound::follow_up() {
-  if (flow_ && flow_->follow_up(loop_.now()))
-    timer_ = loop_.after(kFollowUpEvery, guarded([this] { follow_up(); }));
+  if (flow_ && flow_->follow_up(steady_now())) after(kFollowUpEvery, [this] { follow_up(); });
 }
 
 void Outbound::fail(const ErrorCode& problem) {
   if (tls::is_objection(problem))
-    warn_rate_limited(loop_.now(), fmt::format("cannot talk to {}: {}", peer_, problem.message()));
+    warn_rate_limited(steady_now(), fmt::format("cannot talk to {}: {}", peer_, problem.message()));
   give_up(problem.message());
 }
 
@@ -194,7 +214,7 @@ void Outbound::give_up(std::string_view why) {
 void Outbound::close() {
   closed_ = true;
   flow_.reset();
-  loop_.cancel(timer_);
+  timer_.cancel();
   resolver_.cancel();
   ErrorCode ignored;
   stream_.lowest_layer().close(ignored);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "net/frame.hpp"
@@ -10,14 +11,15 @@
 namespace farsolve::net {
 
 // A connection that this node opens to a peer, and the packets waiting for it. It is used once:
-// whatever breaks it loses the queue, and the next packet starts a new one.
+// whatever breaks it loses the queue, and the next packet starts a new one. It works on the thread of its
+// context, and may be called from one other.
 class Outbound : public std::enable_shared_from_this<Outbound> {
  public:
-  // Called once, and never from inside a call to this class.
+  // Called once, on the context's thread, and never from inside a call to this class.
   using OnEnd = std::function<void(bool lossy)>;
 
   // It takes its turns at `link`. One for urgent packets has none.
-  Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer,
+  Outbound(asio::io_context& context, tls::Context tls, const TcpOptions& options, Address peer,
            std::shared_ptr<pacing::Link> link, OnEnd on_end);
 
   // If `probed`, a silent peer is noticed even while there is nothing to send.
@@ -26,9 +28,9 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   bool send(Packet packet);
   // Ends once the peer has confirmed that everything arrived. Send nothing afterwards.
   void say_goodbye();
-  void close();  // no callback follows
+  void close();  // on its thread, or once that has stopped. No callback follows
 
-  bool idle_since(Instant moment) const { return connected_ && !writing_ && last_write_ <= moment; }
+  bool idle_since(Instant moment) const { return idle_since_.load() <= moment; }
 
  private:
   // Wraps a completion handler: it keeps this alive, and does not run after close().
@@ -47,6 +49,9 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
     return {shared_from_this(), std::move(handler)};
   }
 
+  // There is one timer, and this replaces what it was set for.
+  void after(Seconds delay, std::function<void()> action);
+  void cancel_timer() { ++timers_set_; }
   void resolve();
   void connect(const Tcp::resolver::results_type& endpoints, int tries_left);
   void shake_hands();
@@ -55,12 +60,12 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   void push(Frame frame);
   void write();
   void write_some(Bytes count);
-  void write_after(Seconds delay);
+  void await_turn(Seconds delay);
   void follow_up();
   void fail(const ErrorCode& problem);
   void give_up(std::string_view why);
 
-  EventLoop& loop_;
+  asio::io_context& context_;
   const tls::Context tls_;
   const TcpOptions options_;
   const Address peer_;
@@ -71,12 +76,15 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   std::optional<pacing::Flow> flow_;
   FrameWriter writer_;
   FrameWriter::Batch unwritten_;
-  Runtime::Timer timer_ = 0;
-  Instant last_write_;
+  asio::steady_timer timer_;
+  Index timers_set_ = 0;
+  std::atomic<Bytes> queued_ = 0;  // also what is on its way to the writer
+  std::atomic<Instant> idle_since_ = Instant::max();
   Answer answer_ = {};
   bool probed_ = false;
   bool connected_ = false;
   bool writing_ = false;
+  bool awaits_turn_ = false;
   bool leaving_ = false;
   bool closed_ = false;
 };

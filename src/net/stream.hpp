@@ -2,6 +2,9 @@
 
 #include "core/runtime/network.hpp"
 #include "net/tls/stream.hpp"
+// After that, which gives Asio the <utility> that it needs.
+#include <boost/asio/dispatch.hpp>
+#include <boost/asio/steady_timer.hpp>
 
 namespace farsolve::net {
 

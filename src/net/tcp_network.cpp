@@ -16,6 +16,7 @@ namespace {
 // After a failure, so that a stream of packets to a dead peer does not become a stream of connections.
 constexpr Seconds kRetryGap{0.05};
 constexpr Seconds kHelloLimit{60};
+constexpr Index kMostMovers = 8;
 
 class TcpNetwork final : public Network {
  public:
@@ -23,6 +24,7 @@ class TcpNetwork final : public Network {
       : loop_(loop),
         tls_(std::move(tls)),
         options_(options),
+        movers_(options.threads > 1 ? std::min(options.threads, kMostMovers) : 0),
         tls_listener_(loop, address, tls_, options.handshakes,
                       [this](Stream stream) { adopt(std::move(stream)); }),
         address_(tls_listener_.address()) {
@@ -31,6 +33,7 @@ class TcpNetwork final : public Network {
 
   ~TcpNetwork() override {
     loop_.cancel(sweep_timer_);
+    movers_.stop();
     for (const auto& [id, outbound] : outbound_) outbound->close();
     for (const auto& [id, inbound] : inbound_) inbound.connection->close();
   }
@@ -84,13 +87,17 @@ class TcpNetwork final : public Network {
   void open(const Address& peer, Priority priority, Route& route) {
     const Id id = next_id_++;
     const auto link = link_to(peer, priority);
-    const auto connection =
-        std::make_shared<Outbound>(loop_, tls_, options_, peer, link, [=, this](bool lossy) {
-          Route& current = routes_[priority][peer];
-          if (current.connection == outbound_.at(id).get()) current = {nullptr, loop_.now() + kRetryGap};
-          if (lossy) report_loss(peer);
-          outbound_.erase(id);
-        });
+    const auto on_end = [=, this](bool lossy) {
+      asio::dispatch(loop_.context(), while_alive(alive_, [=, this] {
+                       Route& current = routes_[priority][peer];
+                       if (current.connection == outbound_.at(id).get())
+                         current = {nullptr, loop_.now() + kRetryGap};
+                       if (lossy) report_loss(peer);
+                       outbound_.erase(id);
+                     }));
+    };
+    asio::io_context& context = link && !movers_.empty() ? movers_.next() : loop_.context();
+    const auto connection = std::make_shared<Outbound>(context, tls_, options_, peer, link, on_end);
     connection->start(address_, route.not_before - loop_.now(), has_few_connections());
     route.connection = connection.get();
     outbound_.emplace(id, connection);
@@ -105,7 +112,7 @@ class TcpNetwork final : public Network {
           inbound_.erase(id);
         }};
     const auto connection =
-        std::make_shared<Inbound>(loop_, options_, std::move(stream), std::move(listener));
+        std::make_shared<Inbound>(loop_, options_, movers_, std::move(stream), std::move(listener));
     inbound_.emplace(id, Accepted{connection, loop_.now()});
     connection->start(has_few_connections());
   }
@@ -150,6 +157,7 @@ class TcpNetwork final : public Network {
   EventLoop& loop_;
   const tls::Context tls_;
   const TcpOptions options_;
+  Movers movers_;
   TlsListener tls_listener_;
   const Address address_;
   Receiver receiver_;

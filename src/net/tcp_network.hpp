@@ -22,6 +22,8 @@ struct TcpOptions {
   Seconds connect_limit{6};  // for each of two tries
   Seconds idle_limit{30};    // so that a worker soon drops the connections of an upload or a job
   Bytes queue_limit = kGiB;  // for each peer and priority
+  // With more than one, so many threads share the connections that carry large packets. One is the loop.
+  Index threads = 1;
   HandshakeLimits handshakes = {};
   ProtocolVersion version = {};
   // Bulk connections to one site share a window. It is asked as each is opened.

@@ -135,7 +135,8 @@ class RealWorker {
   RealWorker(EventLoop& loop, const NodeConfig& config, scheduler::Speed speed)
       : disk_(config.data_dir, config.settings.disk_mb * kMiB),
         network_(net::listen_tcp(loop, config.address, net::tls::Context::between_nodes(config.tls),
-                                 {.site_of = [this](const Address& peer) { return site_of(peer); }})
+                                 {.threads = config.settings.threads,
+                                  .site_of = [this](const Address& peer) { return site_of(peer); }})
                      .value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),

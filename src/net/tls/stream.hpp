@@ -29,6 +29,17 @@ class Stream {
   executor_type get_executor() { return socket_.get_executor(); }
   Socket& lowest_layer() { return socket_; }
 
+  // From now on its handlers run there. No operation may be under way.
+  ErrorCode move_to(boost::asio::io_context& context) {
+    ErrorCode problem;
+    const int descriptor = socket_.release(problem);
+    if (problem) return problem;
+    Socket moved(context);
+    if (moved.assign(boost::asio::ip::tcp::v4(), descriptor, problem)) return ::close(descriptor), problem;
+    socket_ = std::move(moved);
+    return {};
+  }
+
   // Call one of these once the socket is connected. With an empty context they succeed at once.
   template <class Handler>
   void async_handshake_with(const std::string& host, const Context& context, Handler&& handler) {

@@ -9,15 +9,13 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/http.hpp>
-#include <deque>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "core/address.hpp"
 #include "core/api/http_status.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
-#include "net/tls/stream.hpp"
+#include "net/movers.hpp"
 #include "node/http/connection_table.hpp"
 #include "node/http/target.hpp"
 
@@ -294,17 +292,6 @@ class Connection {
   bool known_ = false;  // the latest request had a good token
 };
 
-// A thread, and the sockets whose bytes it moves.
-struct Mover {
-  asio::io_context io{1};
-  std::jthread thread{[this](std::stop_token stop) {
-    pthread_setname_np(pthread_self(), "http");
-    const auto busy = asio::make_work_guard(io);
-    const std::stop_callback on_stop(stop, [this] { io.stop(); });
-    io.run();
-  }};
-};
-
 tcp::acceptor listen_on(asio::io_context& io, const Address& address) {
   const HostAndPort where = split_address(address).value();
   try {
@@ -330,7 +317,7 @@ class HttpServer::State {
         tls_(std::move(tls)),
         server_context_{std::move(handler)},
         movers_(std::max<Index>(threads, 1)),
-        acceptor_(listen_on(movers_.front().io, address)),
+        acceptor_(listen_on(movers_.next(), address)),
         scope_(runtime) {
     scope_.spawn([this] { accept_forever(); });
   }
@@ -339,9 +326,9 @@ class HttpServer::State {
   void accept_forever() {
     constexpr Seconds kForever{1e9};
     Waiter waiter(runtime_, acceptor_);
-    for (std::size_t turn = 0;; ++turn) {
+    for (;;) {
       const auto permit = connections_.acquire();
-      const auto socket = std::make_shared<net::tls::Stream>(movers_[turn % movers_.size()].io);
+      const auto socket = std::make_shared<net::tls::Stream>(movers_.next());
       if (waiter.wait(kForever, [&](auto done) { acceptor_.async_accept(socket->lowest_layer(), done); })) {
         sleep_for(Seconds(0.1));  // out of descriptors, most likely
         continue;
@@ -375,7 +362,7 @@ class HttpServer::State {
   Runtime& runtime_;
   const net::tls::Context tls_;
   ServerContext server_context_;
-  std::deque<Mover> movers_;
+  net::Movers movers_;
   tcp::acceptor acceptor_;
   Semaphore connections_{kMaxConnections + kMaxLeaving};
   std::vector<ConnectionTable::ConnectionId> gone_;

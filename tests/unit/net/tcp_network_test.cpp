@@ -94,7 +94,7 @@ TEST_F(TcpNetwork, EveryPacketArrivesOnceAndIntactWhenAllSendToAll) {
     constexpr Index kEach = 3000;
     const auto size_of = [](Index i) { return i % 500 == 0 ? 3 * kMiB + i : i % 3 * i * 7; };
     std::deque<Endpoint> nodes;
-    for (int i = 0; i < 3; ++i) nodes.emplace_back(loop);
+    for (Index threads = 1; threads <= 3; ++threads) nodes.emplace_back(loop, TcpOptions{.threads = threads});
     for (Index i = 0; i < kEach; ++i) {
       const Buffer payload = filled(size_of(i), char(i));
       for (Endpoint& from : nodes) {
@@ -110,6 +110,26 @@ TEST_F(TcpNetwork, EveryPacketArrivesOnceAndIntactWhenAllSendToAll) {
         ASSERT_TRUE(distinct.emplace(node.senders[at], i).second);
       }
       EXPECT_THAT(node.losses, IsEmpty());
+    }
+  });
+}
+
+TEST_F(TcpNetwork, WithManyThreadsASendersSuddenEndIsALoss) {
+  run([&] {
+    const TcpOptions options{.threads = 3};
+    for (int round = 0; round < 10; ++round) {
+      Endpoint stays(loop, options), goes(loop, options);
+      for (const Priority priority : {Priority::bulk, Priority::background})
+        goes.network->send(stays.address, {"whole", filled(kMiB, 'w')}, priority);
+      stays.await_packets(2);
+      goes.send(stays.address, "again", filled(kMiB, 'a'));
+      goes.send(stays.address, "cut", Buffer::allocate(64 * kMiB));
+      stays.await_packets(3);
+      EXPECT_THAT(goes.losses, IsEmpty());
+      EXPECT_THAT(stays.losses, IsEmpty());
+      goes.network.reset();
+      stays.await_loss();
+      EXPECT_TRUE(stays.packets[2].payload.view() == std::string(kMiB, 'a'));
     }
   });
 }
