@@ -5,6 +5,7 @@
 #include "control/jobs/retention.hpp"
 #include "core/api/accuracy.hpp"
 #include "core/api/run.hpp"
+#include "core/digest_lanes.hpp"
 #include "core/probe.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
@@ -231,8 +232,12 @@ Status Uploads::put_pieces(const RunOfJob& to, const Buffer& body) {
     std::vector<PieceRecord> records;
     offload(Lane::io, [&] {
       records = PieceRecord::split(body, to.parts);
-      for (const PieceRecord& record : records) {
-        if (!record.is_intact())
+      std::vector<std::string_view> contents;
+      for (const PieceRecord& record : records)
+        contents.push_back(record.bytes().view().substr(PieceRecord::kDigestSize));
+      const std::vector<Digest> digests = sha256_of_each(contents);
+      for (auto digest = digests.begin(); const PieceRecord& record : records) {
+        if (*digest++ != record.digest())
           throw Failure(error(Code::corrupt, "a piece does not have the digest given; send it again"));
         check_finite(record.piece(), record.numbers(), to.parts.dtype).value();
       }

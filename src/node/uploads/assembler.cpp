@@ -64,12 +64,14 @@ bool is_short(Disk& disk, const store::Store& store, const MatrixParts& parts) {
 }  // namespace
 
 Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory,
-                     control::JobTable& table, store::Store& store, StorePart store_part)
+                     control::JobTable& table, store::Store& store, DigestQueue& digests,
+                     StorePart store_part)
     : rpc_(rpc),
       disk_(disk),
       directory_(directory),
       table_(table),
       store_(store),
+      digests_(digests),
       store_part_(std::move(store_part)),
       staged_(runtime, disk),
       memory_(kAssemblyMemory),
@@ -140,13 +142,13 @@ Status Assembler::hold_at(const std::string& worker, const pb::HoldPieces& reque
 
 // A file goes only with the last of its pieces. So on a short disk each part's have a file of their own, and
 // make way for that part.
-void Assembler::stage(const UploadKey& upload, const std::vector<PieceRecord>& records) {
-  if (!is_short(disk_, store_, upload.parts)) return staged_.add(upload, records);
+void Assembler::stage(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse) {
+  if (!is_short(disk_, store_, upload.parts)) return staged_.add(upload, records, reuse);
   std::map<Index, std::vector<PieceRecord>> by_part;
   for (const PieceRecord& record : records) by_part[record.piece().part(upload.parts)].push_back(record);
   const std::vector<std::pair<Index, std::vector<PieceRecord>>> files(by_part.begin(), by_part.end());
   for_each_index(std::ssize(files), kFilesAtOnce, [&](Index i) {
-    staged_.add(upload, files[i].second);
+    staged_.add(upload, files[i].second, reuse);
   }).value();
 }
 
@@ -174,11 +176,11 @@ void Assembler::store_if_other_version(const UploadKey& upload, Index part,
 
 void Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records) {
   const UploadKey upload = UploadKey::parse(request.upload());
-  if (!request.assembles()) return stage(upload, records);
+  if (!request.assembles()) return stage(upload, records, Reuse::rarely);
   std::set<Index> parts;
   for (const PieceRecord& record : records) parts.insert(record.piece().part(upload.parts));
   for (const Index part : parts) store_if_other_version(upload, part, records);
-  stage(upload, records);
+  stage(upload, records, Reuse::soon);
   for (const Index part : parts) {
     Progress& progress = progress_[upload.name()][part];
     if (!request.backup().empty()) progress.backups.insert(request.backup());
@@ -215,7 +217,7 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   }
   if (memory_is_short()) cost = std::max(cost, upload.parts.size(part) * (kAssemblyMemory / kMaxPartBytes));
   const auto permit = memory_.acquire(cost);
-  const GatheredPart gathered = gather_part({rpc_, directory_, store_, staged_}, request);
+  const GatheredPart gathered = gather_part({rpc_, directory_, store_, staged_, digests_}, request);
   const Digest& digest = gathered.outcome.digest();
   if (digest.empty()) return gathered.outcome;
 

@@ -7,6 +7,7 @@
 #include "core/directory.hpp"
 #include "core/runtime/rpc.hpp"
 #include "farsolve/assembly.pb.h"
+#include "node/uploads/digest_queue.hpp"
 #include "node/uploads/staged_pieces.hpp"
 #include "store/store.hpp"
 
@@ -39,7 +40,7 @@ class Assembler {
   using StorePart = std::function<void(const UploadKey&, Index part, const Digest&, const Buffer&)>;
 
   Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, control::JobTable& table,
-            store::Store& store, StorePart store_part);
+            store::Store& store, DigestQueue& digests, StorePart store_part);
 
   // Returns once two workers have each record on disk. The records are intact.
   void distribute(const UploadKey& upload, const std::vector<PieceRecord>& records);
@@ -56,7 +57,7 @@ class Assembler {
   void place(const UploadKey& upload, const std::vector<PieceRecord>& records, std::vector<Member> line);
   Status hold_at(const std::string& worker, const pb::HoldPieces& request,
                  const std::vector<PieceRecord>& records);
-  void stage(const UploadKey& upload, const std::vector<PieceRecord>& records);
+  void stage(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse);
   void store_if_other_version(const UploadKey& upload, Index part, const std::vector<PieceRecord>& records);
   void hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records);
   void assemble_in_background(const UploadKey& upload, Index part);
@@ -74,6 +75,7 @@ class Assembler {
   const Directory& directory_;
   control::JobTable& table_;
   store::Store& store_;
+  DigestQueue& digests_;
   const StorePart store_part_;
   StagedPieces staged_;
   std::map<std::string, Parts> progress_;  // by upload

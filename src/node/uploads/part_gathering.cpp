@@ -56,9 +56,9 @@ class Gathering {
     offload(Lane::io, [&] {
       write_regions(assembly_->gaps(), *part.outcome.mutable_gaps());
       write_regions(assembly_->conflicts(), *part.outcome.mutable_conflicts());
-      if (part.outcome.gaps().empty() && part.outcome.conflicts().empty())
-        part.outcome.set_digest(sha256(part.bytes.view()));
     });
+    if (part.outcome.gaps().empty() && part.outcome.conflicts().empty())
+      part.outcome.set_digest(sources_.digests.digest_of(part.bytes));
     return part;
   }
 

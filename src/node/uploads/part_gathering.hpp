@@ -10,6 +10,7 @@ struct PartSources {
   const Directory& directory;
   store::Store& store;
   StagedPieces& staged;
+  DigestQueue& digests;
 };
 
 struct GatheredPart {

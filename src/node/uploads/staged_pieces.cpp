@@ -5,6 +5,7 @@
 
 #include "core/api/job_id.hpp"
 #include "core/digest.hpp"
+#include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/admission.hpp"
 
@@ -15,6 +16,10 @@ namespace {
 const std::string kFolder = "pieces";
 // As in the store, the last of a disk is for recording the ends of jobs.
 constexpr Bytes kMostSpared = 256 * kMiB, kDiskPerSpared = 64;
+// Most pieces wait only a moment for the rest of their parts. The page cache would cost twenty times as much
+// as to write them past it, and keep them in memory meanwhile.
+constexpr Bytes kLargeFile = 256 * kKiB, kMostInMemory = 128 * kMiB;
+constexpr Seconds kLongestInMemory{10};
 
 std::string_view take_last_field(std::string_view& name) {
   const std::size_t dot = name.rfind('.');
@@ -65,39 +70,72 @@ void StagedPieces::load(const Disk::Entry& entry) {
   take_last_field(name);
   const UploadKey upload = UploadKey::parse(name);
   if (entry.size > kMaxPiecesBytes) return;
-  const Buffer bytes = disk_.read(*file, 0, entry.size).value();
+  const Buffer bytes = disk_.read(file->path, 0, entry.size).value();
   std::vector<PieceRecord> records;
+  std::vector<std::uint64_t> checksums;
   offload(Lane::io, [&] {
     records = PieceRecord::split(bytes, upload.parts);
+    for (const PieceRecord& record : records) checksums.push_back(checksum(record.bytes().view()));
     if (!std::ranges::all_of(records, &PieceRecord::is_intact)) records.clear();
   });
   probe(records.empty() ? "node.pieces_damaged" : "node.pieces_reloaded");
-  enter(upload, records, file);
+  enter(upload, records, checksums, file);
 }
 
 StagedPieces::File StagedPieces::own_file(std::string path) {
-  return {new std::string(std::move(path)), [this](const std::string* unused) {
-            unused_files_.push_back(*unused);
+  return {new FileState{std::move(path)}, [this](const FileState* unused) {
+            unused_files_.push_back(unused->path);
             changed_.notify();
             delete unused;
           }};
 }
 
-void StagedPieces::add(const UploadKey& upload, const std::vector<PieceRecord>& records) {
+void StagedPieces::add(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse) {
   std::vector<PieceRecord> fresh;
-  std::vector<Buffer> bytes;
+  Bytes size = 0;
   for (const PieceRecord& record : records) {
-    if (!knows(upload, record)) fresh.push_back(record), bytes.push_back(record.bytes());
+    if (!knows(upload, record)) fresh.push_back(record), size += record.bytes().size();
   }
   if (fresh.empty()) return;
   check_room(upload, fresh);
   const File file = own_file(fmt::format("{}/{}.{:x}", kFolder, upload.name(), this_runtime().random()));
-  Status written = disk_.write(*file, 0, std::move(bytes), Reuse::soon);
-  if (written) written = disk_.sync(*file);
+  const Buffer bytes = Buffer::allocate(size);
+  std::vector<std::uint64_t> checksums;
+  offload(Lane::io, [&] {
+    for (std::byte* end = bytes.data(); const PieceRecord& record : fresh) {
+      checksums.push_back(checksum(record.bytes().view()));
+      end = std::copy_n(record.bytes().data(), record.bytes().size(), end);
+    }
+  });
+  const bool skips_the_cache = size >= kLargeFile && (reuse == Reuse::rarely || keep_in_memory(file, bytes));
+  write(file, bytes, skips_the_cache ? Reuse::rarely : Reuse::soon);
+  enter(upload, fresh, checksums, file);
+}
+
+bool StagedPieces::keep_in_memory(const File& file, const Buffer& bytes) {
+  std::erase_if(in_memory_, [](const auto& kept) { return kept.expired() || kept.lock()->bytes.empty(); });
+  Bytes size = bytes.size();
+  for (const auto& kept : in_memory_) size += kept.lock()->bytes.size();
+  if (size > kMostInMemory || memory_is_short()) return false;
+  file->bytes = bytes;
+  scope_.spawn([kept = in_memory_.emplace_back(file)] {
+    sleep_for(kLongestInMemory);
+    if (!kept.expired()) kept.lock()->bytes = {};
+  });
+  return true;
+}
+
+// A file ends with its last record, so only whole pages go past the cache.
+void StagedPieces::write(const File& file, const Buffer& bytes, Reuse reuse) {
+  const Bytes direct = reuse == Reuse::rarely ? bytes.size() / kPageSize * kPageSize : 0;
+  Status written;
+  if (direct > 0) written = disk_.write(file->path, 0, {bytes.slice(0, direct)}, Reuse::rarely);
+  if (written)
+    written = disk_.write(file->path, direct, {bytes.slice(direct, bytes.size() - direct)}, Reuse::soon);
+  if (written) written = disk_.sync(file->path);
   if (!written && written.error().code != Code::no_space)
     throw Failure({Code::unavailable, written.error().message});
   written.value();
-  enter(upload, fresh, file);
 }
 
 void StagedPieces::check_room(const UploadKey& upload, const std::vector<PieceRecord>& records) {
@@ -138,11 +176,8 @@ void StagedPieces::check_room(const UploadKey& upload, const std::vector<PieceRe
 }
 
 // `records` are the whole file.
-void StagedPieces::enter(const UploadKey& upload, const std::vector<PieceRecord>& records, const File& file) {
-  std::vector<std::uint64_t> checksums;
-  offload(Lane::io, [&] {
-    for (const PieceRecord& record : records) checksums.push_back(checksum(record.bytes().view()));
-  });
+void StagedPieces::enter(const UploadKey& upload, const std::vector<PieceRecord>& records,
+                         const std::vector<std::uint64_t>& checksums, const File& file) {
   Upload& staged = uploads_[upload.name()];
   staged.job_id = upload.job_id;
   Bytes offset = 0;
@@ -182,10 +217,13 @@ void StagedPieces::read(const UploadKey& upload, const PieceRecord& header,
   const Slot slot = *found;
   const Bytes size = PieceRecord::size_of(slot.piece, upload.parts.dtype);
   bool intact = false;
-  std::ignore = disk_.scan(*slot.file, slot.offset, size, size, [&](Bytes, const Buffer& bytes) {
+  const Scanner use_if_intact = [&](Bytes, const Buffer& bytes) {
     intact = checksum(bytes.view()) == slot.checksum;
     if (intact) use(PieceRecord::split(bytes, upload.parts).front());
-  });
+  };
+  if (const Buffer kept = slot.file->bytes; !kept.empty())
+    offload(Lane::io, [&] { use_if_intact(0, kept.slice(slot.offset, size)); });
+  if (!intact) std::ignore = disk_.scan(slot.file->path, slot.offset, size, size, use_if_intact);
   if (intact) return;
   probe("node.pieces_damaged");
   forget(upload, {header});

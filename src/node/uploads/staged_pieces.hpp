@@ -36,8 +36,9 @@ class StagedPieces {
   // Reads what an earlier process left, in the background. Calls that need it wait.
   StagedPieces(Runtime& runtime, Disk& disk);
 
-  // Returns once they are durable. The records are intact.
-  void add(const UploadKey& upload, const std::vector<PieceRecord>& records);
+  // Returns once they are durable. The records are intact. Those that will be read soon stay in memory for a
+  // while, if there is room.
+  void add(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse = Reuse::soon);
   // Whether it is here, or was until its part was stored. Only the header is needed.
   bool knows(const UploadKey& upload, const PieceRecord& record);
   // The headers of a part's pieces.
@@ -59,7 +60,11 @@ class StagedPieces {
   void drop(const UploadKey& upload);
 
  private:
-  using File = std::shared_ptr<const std::string>;  // its path; the last owner has it removed
+  struct FileState {
+    std::string path;
+    Buffer bytes = {};  // while they are kept in memory
+  };
+  using File = std::shared_ptr<FileState>;  // the last owner has it removed
   using Key = std::array<char, PieceRecord::kDigestSize>;
   struct Slot {
     MatrixPiece piece;
@@ -82,7 +87,10 @@ class StagedPieces {
   void load(const Disk::Entry& entry);
   File own_file(std::string path);
   void check_room(const UploadKey& upload, const std::vector<PieceRecord>& records);
-  void enter(const UploadKey& upload, const std::vector<PieceRecord>& records, const File& file);
+  bool keep_in_memory(const File& file, const Buffer& bytes);
+  void write(const File& file, const Buffer& bytes, Reuse reuse);
+  void enter(const UploadKey& upload, const std::vector<PieceRecord>& records,
+             const std::vector<std::uint64_t>& checksums, const File& file);
   // These wait until the disk has been read, and return null if there is none.
   Part* find(const UploadKey& upload, Index part);
   Slot* find(const UploadKey& upload, const PieceRecord& record);
@@ -90,6 +98,7 @@ class StagedPieces {
 
   Disk& disk_;
   std::vector<std::string> unused_files_;
+  std::vector<File::weak_type> in_memory_;
   Signal changed_;
   bool loaded_ = false;
   std::map<std::string, Upload> uploads_;

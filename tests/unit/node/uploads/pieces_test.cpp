@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "core/probe.hpp"
 #include "tests/unit/node/cluster.hpp"
 
@@ -376,6 +378,39 @@ TEST_P(Pieces, BadOnesAreRefusedAndOverlapsCannotFillTheDisks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Pieces, testing::Range(1, 4));
+
+TEST(StagedPieces, LargeOnesAreReadFromMemoryThenFromTheDiskAndByTheNextProcess) {
+  const UploadKey key{"job", {2048}};
+  const auto record_of = [&](Index first_column) {
+    const MatrixPiece piece{0, 64, StridedRange::consecutive(first_column, 700)};
+    const Buffer bytes = Buffer::allocate(PieceRecord::size_of(piece, pb::FLOAT64));
+    std::iota(bytes.as<double>().begin(), bytes.as<double>().end(), double(first_column));
+    return PieceRecord::seal(piece, bytes);
+  };
+  const PieceRecord at_home = record_of(0), as_backup = record_of(700);
+  const auto has = [&](StagedPieces& staged, const PieceRecord& record) {
+    bool is_same = false;
+    staged.read(key, record,
+                [&](const PieceRecord& found) { is_same = found.bytes().view() == record.bytes().view(); });
+    return is_same;
+  };
+  world::World world;
+  world::Node& node = world.add_node("a1", "a");
+  world.run([&] {
+    node.run([&] {
+      StagedPieces staged(node.runtime(), node.disk());
+      staged.add(key, {at_home}, Reuse::soon);
+      staged.add(key, {as_backup}, Reuse::rarely);
+      node.drive().set_errors({.reads = true});
+      EXPECT_TRUE(has(staged, at_home));
+      node.drive().set_errors({});
+      sleep_for(Seconds(11));
+      EXPECT_TRUE(has(staged, at_home) && has(staged, as_backup));
+      StagedPieces reloaded(node.runtime(), node.disk());
+      EXPECT_TRUE(has(reloaded, at_home) && has(reloaded, as_backup));
+    });
+  });
+}
 
 }  // namespace
 }  // namespace farsolve::node

@@ -1,4 +1,4 @@
-#include "node/ingest/digest_queue.hpp"
+#include "node/uploads/digest_queue.hpp"
 
 #include "core/digest_lanes.hpp"
 #include "core/probe.hpp"

@@ -1,4 +1,4 @@
-#include "node/ingest/digest_queue.hpp"
+#include "node/uploads/digest_queue.hpp"
 
 #include <gtest/gtest.h>
 
