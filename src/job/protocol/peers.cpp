@@ -13,13 +13,12 @@ constexpr Seconds kShortestLook{0.005}, kLongestLook{1};
 // One call of Peers::ask_any.
 class Asking {
  public:
-  Asking(Peers& peers, std::span<const Candidate> candidates, Seconds longest,
-         const std::function<Buffer(WorkerId)>& body)
-      : peers_(peers), longest_(longest), body_(body) {
+  Asking(Peers& peers, std::span<const Candidate> candidates, const std::function<Buffer(WorkerId)>& body)
+      : peers_(peers), body_(body) {
     for (const Candidate& candidate : candidates) {
       if (std::ranges::count(calls_, candidate.worker, &Call::worker) > 0) continue;
       calls_.push_back({candidate});
-      if (candidate.after > Seconds(0)) patience_ = std::min(patience_, candidate.after);
+      if (candidate.after.quiet > Seconds(0)) patience_ = std::min(patience_, candidate.after.quiet);
     }
   }
 
@@ -43,9 +42,9 @@ class Asking {
   };
 
   bool is_over(const Call& call) const { return call.failed || peers_.is_lost(call.worker); }
-  bool is_passed(const Call& call, Seconds quiet) const {
-    return is_over(call) || peers_.silence(call.worker) >= quiet ||
-           (call.asked && now() - *call.asked >= longest_);
+  bool is_passed(const Call& call, Patience patience) const {
+    return is_over(call) || peers_.silence(call.worker) >= patience.quiet ||
+           (call.asked && now() - *call.asked >= patience.longest);
   }
 
   // Nobody is pinged once all have been asked.
@@ -58,19 +57,19 @@ class Asking {
 
   // One that is known to be silent is asked only when it answers again, or nobody else is left.
   void ask_those_due() {
-    const auto are_passed = [this](auto end, Seconds quiet) {
-      return std::all_of(calls_.begin(), end, [&](const Call& call) { return is_passed(call, quiet); });
+    const auto are_passed = [this](auto end, Patience patience) {
+      return std::all_of(calls_.begin(), end, [&](const Call& call) { return is_passed(call, patience); });
     };
-    const bool last_resort = are_passed(calls_.end(), patience_);
+    const bool last_resort = are_passed(calls_.end(), {patience_});
     for (auto call = calls_.begin(); call != calls_.end(); ++call) {
       if (call->asked || is_over(*call) || !are_passed(call, call->after)) continue;
-      last_resort || !is_passed(*call, patience_) ? ask(*call) : peers_.probe(call->worker, patience_);
+      last_resort || !is_passed(*call, {patience_}) ? ask(*call) : peers_.probe(call->worker, patience_);
     }
   }
 
   void ask(Call& call) {
     call.asked = now();
-    if (call.after > Seconds(0) && &call != calls_.data()) probe("solve.asked_next_candidate");
+    if (call.after.quiet > Seconds(0) && &call != calls_.data()) probe("solve.asked_next_candidate");
     scope_.spawn([this, &call] {
       const Result<Buffer> result = capture([&] { return body_(call.worker); });
       call.failed = !result;
@@ -81,7 +80,6 @@ class Asking {
   }
 
   Peers& peers_;
-  const Seconds longest_;
   const std::function<Buffer(WorkerId)>& body_;
   std::vector<Call> calls_;
   Seconds patience_ = kLongestLook;  // the least
@@ -94,15 +92,15 @@ class Asking {
 }  // namespace
 
 Result<Buffer> Peers::ask_any(std::span<const Candidate> candidates,
-                              const std::function<Buffer(WorkerId)>& body, Seconds longest) {
-  return Asking(*this, candidates, longest, body).run();
+                              const std::function<Buffer(WorkerId)>& body) {
+  return Asking(*this, candidates, body).run();
 }
 
 Result<Buffer> Peers::ask_any(std::span<const WorkerId> workers, Patience patience,
                               const std::function<Buffer(WorkerId)>& body) {
   std::vector<Candidate> candidates;
-  for (const WorkerId worker : workers) candidates.push_back({worker, patience.quiet});
-  return ask_any(candidates, body, patience.longest);
+  for (const WorkerId worker : workers) candidates.push_back({worker, patience});
+  return ask_any(candidates, body);
 }
 
 std::vector<WorkerId> Peers::nearest_first(std::vector<WorkerId> workers) const {

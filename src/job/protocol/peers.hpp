@@ -23,16 +23,16 @@ inline Seconds poll_interval(Index worker_group) {
   return std::clamp(Seconds(worker_group / 200.0), kLeastPollInterval, Seconds(4));
 }
 
-// One of several workers that can give the same answer. It is asked once each of those before it has failed,
-// is lost, or has been silent for so long. With no time at all, it is asked along with them.
-struct Candidate {
-  WorkerId worker;
-  Seconds after;
-};
-
 struct Patience {
   Seconds quiet;                 // with a worker that answers no ping
   Seconds longest = kUntilDone;  // with one that does
+};
+
+// One of several workers that can give the same answer. It is asked once each of those before it has failed,
+// is lost, or has used up this patience. With none at all, it is asked along with them.
+struct Candidate {
+  WorkerId worker;
+  Patience after;
 };
 
 // The workers of one epoch, as one of them sees the others. Counts the bytes that cross between sites.
@@ -76,8 +76,7 @@ class Peers {
   // Runs `body` for the candidates in turn, until one returns. A busy worker answers pings, so a queue causes
   // no duplicate work, and nobody need know how long the work takes. Fails as the last does once all have
   // failed or are lost, and at once with a conflict.
-  Result<Buffer> ask_any(std::span<const Candidate> candidates, const std::function<Buffer(WorkerId)>& body,
-                         Seconds longest = kUntilDone);
+  Result<Buffer> ask_any(std::span<const Candidate> candidates, const std::function<Buffer(WorkerId)>& body);
   Result<Buffer> ask_any(std::span<const WorkerId> workers, Patience patience,
                          const std::function<Buffer(WorkerId)>& body);
   // See Liveness.

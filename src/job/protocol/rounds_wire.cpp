@@ -66,11 +66,11 @@ const Hosts& HostTable::of(GroupId id) {
   return levels_.at(id.level).at(id.group);
 }
 
-std::vector<Candidate> HostTable::candidates(GroupId id, Seconds between) {
+std::vector<Candidate> HostTable::candidates(GroupId id, Patience between) {
   const Hosts& hosts = of(id);
   std::vector<Candidate> candidates;
   for (const WorkerId host : peers_.nearest_first(hosts.ready)) candidates.push_back({host, between});
-  for (const WorkerId host : hosts.spare) candidates.push_back({host, kSilenceBeforeRunningAgain});
+  for (const WorkerId host : hosts.spare) candidates.push_back({host, {kSilenceBeforeRunningAgain}});
   return candidates;
 }
 

@@ -40,7 +40,7 @@ class HostTable {
   const Hosts& of(GroupId id);
   // Those that are ready follow one another after `between`, the nearest first. A spare one is asked only
   // after a silence so long that to run the task again is quicker than to wait.
-  std::vector<Candidate> candidates(GroupId id, Seconds between);
+  std::vector<Candidate> candidates(GroupId id, Patience between);
   // Whether every group that the plan knows has a host that is not lost.
   bool survive();
   const Holders& strips() const { return strips_; }

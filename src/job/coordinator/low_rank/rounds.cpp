@@ -11,6 +11,7 @@ namespace numerics = numeric::low_rank::skeleton;
 using lu::skeleton::Report;
 
 constexpr Seconds kQuiet{0.15}, kRetryInterval{0.2};
+constexpr Patience kAtOnce{}, kOnlyAfterFailure{kUntilDone};
 // In a larger group the coordinator takes no task, since every level waits for it.
 constexpr Index kMostWorkersWithCoordinator = 8;
 constexpr double kRootDensity = 0.5;
@@ -83,9 +84,12 @@ bool Rounds::run() {
   for (Index number = 0; number < std::ssize(plan_.links()); ++number) publish(number);
   if (plan_.root()) return true;
   Contacts contacts = measure_contacts();
-  if (plan_.levels() == 0)
-    add_link(
-        plan_.opening(numerics::plan_level(skeleton_options(job_journal_.attempt()), 0, starts_, contacts)));
+  if (plan_.levels() == 0) {
+    const numerics::Options options = skeleton_options(job_journal_.attempt());
+    Buffer link;
+    offload(Lane::io, [&] { link = plan_.opening(numerics::plan_level(options, 0, starts_, contacts)); });
+    add_link(link);
+  }
   for (Index level = 0; level < plan_.levels(); ++level) {
     if (plan_.is_closed(level)) {
       contacts = contacts.merged(plan_.merger(level).members);
@@ -106,7 +110,7 @@ bool Rounds::run() {
 }
 
 // A call that fails is made again, until all the hosts are lost.
-Buffer Rounds::ask_hosts(GroupId id, Seconds between, const std::function<Buffer(WorkerId)>& ask) {
+Buffer Rounds::ask_hosts(GroupId id, Patience between, const std::function<Buffer(WorkerId)>& ask) {
   const std::vector<Candidate> candidates = hosts_->candidates(id, between);
   for (;; sleep_for(kRetryInterval)) {
     const Result<Buffer> reply = worker_group_.peers().ask_any(candidates, ask);
@@ -122,7 +126,7 @@ Rounds::Contacts Rounds::measure_contacts() {
     wire::MeasureStrip request;
     request.set_epoch(job_journal_.epoch());
     request.set_strip(strip);
-    const Buffer ranks = ask_hosts({0, strip}, Seconds(0), [&](WorkerId host) {
+    const Buffer ranks = ask_hosts({0, strip}, kAtOnce, [&](WorkerId host) {
       return worker_group_.peers().call<wire::Done>(host, request)->payload;
     });
     contacts.add_strip(strip, lu::skeleton::values_in<Index>(ranks, contacts.groups()));
@@ -149,7 +153,7 @@ bool Rounds::eliminate(Index number, Reports& reports) {
   Signal reported;
   const auto ask_for = [&](Index group) {
     const Need need{{Kind::elimination, number, group}, {lu::skeleton::kDigest, lu::skeleton::kReport}};
-    const Buffer joined = ask_hosts({number, group}, Seconds(0), [&](WorkerId host) {
+    const Buffer joined = ask_hosts({number, group}, kAtOnce, [&](WorkerId host) {
       return worker_group_.peers().call<wire::Done>(host, request_for(job_journal_.epoch(), need))->payload;
     });
     reports[group] = Report::decode(level, group, split_buffers(joined, std::ssize(need.items)));
@@ -218,9 +222,9 @@ pb::Blob Rounds::save_group(Index number) {
   request.set_epoch(job_journal_.epoch());
   request.set_group(number);
   std::vector<Candidate> savers;
-  for (const WorkerId keeper : hosts_->keepers(number)) savers.push_back({keeper, kUntilDone});
-  for (const Candidate& host : hosts_->candidates(plan_.group_at(number), kUntilDone))
-    savers.push_back({host.worker, kUntilDone});
+  for (const WorkerId keeper : hosts_->keepers(number)) savers.push_back({keeper, kOnlyAfterFailure});
+  for (const Candidate& host : hosts_->candidates(plan_.group_at(number), kOnlyAfterFailure))
+    savers.push_back({host.worker, kOnlyAfterFailure});
   pb::Blob blob;
   worker_group_.peers()
       .ask_any(savers,

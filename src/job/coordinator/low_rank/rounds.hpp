@@ -35,7 +35,7 @@ class Rounds {
   using Contacts = numeric::low_rank::skeleton::Contacts;
   using Reports = std::vector<std::optional<lu::skeleton::Report>>;
 
-  Buffer ask_hosts(GroupId id, Seconds between, const std::function<Buffer(WorkerId)>& ask);
+  Buffer ask_hosts(GroupId id, Patience between, const std::function<Buffer(WorkerId)>& ask);
   Contacts measure_contacts();
   void add_link(const Buffer& link);
   void publish(Index number);

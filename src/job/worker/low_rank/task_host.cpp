@@ -13,6 +13,8 @@ using lu::skeleton::Merger;
 constexpr Seconds kRetryInterval{0.2};
 // Before the next worker that has the same results is asked.
 constexpr Seconds kQuiet{0.08};
+// A level takes about so long, unless a host is slow.
+constexpr Seconds kLongestForTwin{1.5};
 // That get a link from one relay, which gets it from the coordinator.
 constexpr Index kWorkersPerRelay = 16;
 // A survey that waits for its pieces takes some ten megabytes.
@@ -163,7 +165,7 @@ Results TaskHost::fetch(const Need& need) {
   }
   const wire::GetResults request = request_for(start_.epoch(), need);
   for (;; sleep_for(kRetryInterval)) {
-    const auto joined = peers_.ask_any(hosts_.candidates({level, group}, kQuiet),
+    const auto joined = peers_.ask_any(hosts_.candidates({level, group}, {kQuiet, kLongestForTwin}),
                                        [&](WorkerId host) { return ask(host, request); });
     if (joined) return split_buffers(joined.value(), std::ssize(need.items));
   }

@@ -83,7 +83,7 @@ TEST_F(AskingAny, PassesByAPausedWorkerOnceAndAsksItAgainWhenItIsBack) {
 }
 
 TEST_F(AskingAny, AsksTwinsAtOnceAndASpareOnlyWhenBothAreSilentForItsTime) {
-  const std::array<Candidate, 3> candidates{{{1, Seconds(0)}, {2, Seconds(0)}, {3, Seconds(5)}}};
+  const std::array<Candidate, 3> candidates{{{1, {}}, {2, {}}, {3, {Seconds(5)}}}};
   run([&](Peers& peers) {
     peers.ask_any(candidates, ask(peers)).value();
     sleep_for(Seconds(1));
