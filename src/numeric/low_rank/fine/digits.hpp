@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+
+#include "core/units.hpp"
+
+// Runs of doubles in as few whole bytes as an allowed error needs: one scale, and an integer of up to six
+// bytes for each number. A negligible run has only its header, and one that needs more digits, or is not
+// finite, has the doubles themselves. Runs need no alignment.
+namespace farsolve::numeric::low_rank::digits {
+
+// The norm of a run's error may be the larger of the two.
+struct Allowance {
+  double absolute = 0;
+  double relative = 0;  // to the run's norm
+};
+
+inline constexpr Bytes kHeaderSize = 4;
+inline Bytes largest_size(Index numbers) { return kHeaderSize + numbers * Bytes(sizeof(double)); }
+
+// Both return the end of the run.
+std::byte* write(std::span<const double> numbers, Allowance allowance, std::byte* to);
+const std::byte* read(const std::byte* from, std::span<double> numbers);
+
+// The end of a run of so many numbers. Throws Failure if that lies past `end`.
+const std::byte* skip(const std::byte* from, Index numbers, const std::byte* end);
+
+// Summed in the same order on every machine.
+double sum_of_squares(std::span<const double> numbers);
+
+}  // namespace farsolve::numeric::low_rank::digits

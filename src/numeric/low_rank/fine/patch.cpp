@@ -1,0 +1,92 @@
+#include "numeric/low_rank/fine/patch.hpp"
+
+#include "numeric/low_rank/compression/products.hpp"
+
+namespace farsolve::numeric::low_rank {
+namespace {
+
+std::vector<Index> offsets_of(const Tiling& tiling, std::span<const Index> blocks) {
+  std::vector<Index> offsets{0};
+  for (const Index block : blocks) offsets.push_back(offsets.back() + tiling.width(block));
+  return offsets;
+}
+
+Tie inverse_of(Tie tie) {
+  const View<Complex> weights{tie.weights.data(), tie.count, tie.count, tie.count};
+  const SquareLu<Complex> lu(weights);
+  std::ranges::fill(tie.weights, 0);
+  for (Index i = 0; i < tie.count; ++i) weights(i, i) = 1;
+  lu.solve(Op::plain, weights);
+  return tie;
+}
+
+}  // namespace
+
+Index width_of(const Tiling& tiling, std::span<const Index> blocks) { return offsets_of(tiling, blocks).back(); }
+
+Bytes Patch::size() const {
+  Bytes size = 0;
+  for (const FineTile& tile : tiles) size += tile.bytes().size();
+  return size;
+}
+
+// Aᴴ·X is the conjugate of Aᵀ times the conjugate of X.
+template <Entry E>
+Matrix<E> Patch::multiply(const Tiling& tiling, Op op, View<const E> x) const {
+  const bool transposed = op == Op::adjoint;
+  const std::vector<Index> of_x = offsets_of(tiling, transposed ? strips : columns),
+                           of_z = offsets_of(tiling, transposed ? columns : strips);
+  require(x.rows == of_x.back() && tiles.size() == strips.size() * columns.size(), "a patch fits its factor");
+  const Matrix<E> x_transposed = transposed ? adjoint<E>(x) : transpose_of<E>(x);
+  const auto z = Matrix<E>::zeros(of_z.back(), x.cols);
+  for (std::size_t t = 0; t < tiles.size(); ++t) {
+    std::size_t to = t / columns.size(), from = t % columns.size();
+    if (transposed) std::swap(to, from);
+    tiles[t].subtract_product<E>(z.row_range(of_z[to], of_z[to + 1]), transposed,
+                                 x_transposed.col_range(of_x[from], of_x[from + 1]));
+  }
+  for (E& entry : z.buffer().template as<E>()) entry = transposed ? -conjugate(entry) : -entry;
+  return z;
+}
+
+// But for the permutations, S = (R/R')·W⁻¹·T·(C/C').
+TiledProduct::TiledProduct(const Analysis& analysis) : tiling_(analysis.tiling) {
+  const Scaling &of_s = analysis.scaling, &of_t = analysis.balancing;
+  for (const Index i : tiling_.rows)
+    row_factors_.push_back(std::ldexp(1.0, of_s.row_exponents[i] - of_t.row_exponents[i]));
+  for (const Index j : tiling_.columns)
+    column_factors_.push_back(std::ldexp(1.0, of_s.col_exponents[j] - of_t.col_exponents[j]));
+  for (const Tie& tie : analysis.untying.ties) tying_.ties.push_back(inverse_of(tie));
+}
+
+template <Entry E>
+Matrix<E> TiledProduct::before(Op op, View<const E> y) const {
+  const std::vector<Index>& order = op == Op::plain ? tiling_.columns : tiling_.rows;
+  const std::vector<double>& factors = op == Op::plain ? column_factors_ : row_factors_;
+  const Matrix<E> x(y.rows, y.cols);
+  for (Index j = 0; j < y.cols; ++j) {
+    for (Index i = 0; i < y.rows; ++i) x(i, j) = y(order[i], j) * factors[i];
+  }
+  if (op == Op::adjoint) tying_.apply<E>(op, 0, x);
+  return x;
+}
+
+template <Entry E>
+Matrix<E> TiledProduct::after(Op op, Matrix<E> z) const {
+  if (op == Op::plain) tying_.apply<E>(op, 0, z);
+  const std::vector<Index>& order = op == Op::plain ? tiling_.rows : tiling_.columns;
+  const std::vector<double>& factors = op == Op::plain ? row_factors_ : column_factors_;
+  const Matrix<E> y(z.rows, z.cols);
+  for (Index j = 0; j < z.cols; ++j) {
+    for (Index i = 0; i < z.rows; ++i) y(order[i], j) = z(i, j) * factors[i];
+  }
+  return y;
+}
+
+#define INSTANTIATE(E)                                                           \
+  template Matrix<E> Patch::multiply<E>(const Tiling&, Op, View<const E>) const; \
+  template Matrix<E> TiledProduct::before<E>(Op, View<const E>) const;           \
+  template Matrix<E> TiledProduct::after<E>(Op, Matrix<E>) const;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric::low_rank

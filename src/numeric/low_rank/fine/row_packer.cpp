@@ -1,0 +1,147 @@
+#include "numeric/low_rank/fine/row_packer.hpp"
+
+#include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/low_rank/fine/digits.hpp"
+#include "numeric/vectorize.hpp"
+
+namespace farsolve::numeric::low_rank {
+namespace {
+
+// Of the tolerance. Interpolating magnifies rounding errors two or three times.
+constexpr double kRoundingShare = 0.15;
+// The diagonal tile has the largest entries, and their rounding would outweigh all else.
+constexpr double kMostDiagonalError = 1e-7;
+// A float has a column's factor, and a double its product with a row's.
+constexpr int kMostColumnExponent = 120, kMostRowExponent = 800;
+// So many vectors stay in the first-level cache.
+constexpr Index kGatheredAtOnce = 128;
+
+template <Entry E>
+FARSOLVE_VECTORIZED void gather(const E* row, double row_factor, const std::int32_t* columns,
+                                const float* factors, Index count, E* __restrict to) {
+  for (Index j = 0; j < count; ++j) to[j] = row[columns[j]] * (row_factor * factors[j]);
+}
+
+// How much the untying magnifies an error in this row, if it is in a tie.
+std::optional<double> magnification_of(const Untying& untying, Index position) {
+  for (const Tie& tie : untying.ties_between(position, position + 1)) {
+    double sum = 0;
+    for (Index i = 0; i < tie.count; ++i) sum += std::norm(tie.weights[i + (position - tie.first) * tie.count]);
+    return std::sqrt(sum);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+RowPacker::Prepared::Prepared(Order given) : order(std::move(given)) {
+  if (order.samples > 0) sketcher.emplace(order.samples);
+}
+
+RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry) : analysis_(analysis) {
+  const Tiling& tiling = analysis.tiling;
+  const std::vector<int>& exponents = analysis.balancing.col_exponents;
+  has_extreme_columns_ = std::ranges::any_of(exponents, [](int e) { return std::abs(e) > kMostColumnExponent; });
+  for (const Index column : tiling.columns) {
+    by_position_.columns.push_back(std::int32_t(column));
+    by_position_.factors.push_back(has_extreme_columns_ ? 1 : float(power_of_two(exponents[column])));
+  }
+  const Index together = Sketcher::kLanes / reals_per_entry;
+  for (Index first = 0; first < tiling.blocks(); first += together) {
+    const auto width_of = [&](Index lane) { return first + lane < tiling.blocks() ? tiling.width(first + lane) : 0; };
+    Index widest = 0;
+    for (Index lane = 0; lane < together; ++lane) widest = std::max(widest, width_of(lane));
+    for (Index j = 0; j < widest; ++j) {
+      for (Index lane = 0; lane < together; ++lane) {
+        const bool inside = j < width_of(lane);
+        in_lanes_.columns.push_back(inside ? by_position_.columns[tiling.starts[first + lane] + j] : 0);
+        in_lanes_.factors.push_back(inside ? by_position_.factors[tiling.starts[first + lane] + j] : 0);
+      }
+    }
+    lane_starts_.push_back(std::ssize(in_lanes_.columns));
+  }
+}
+
+template <Entry E>
+std::byte* RowPacker::pack_sketches(const Sketcher& sketcher, const E* row, double row_factor,
+                                    const auto& write, std::byte* to) const {
+  constexpr Index kTogether = Sketcher::kLanes / kRealsIn<E>;
+  const Matrix<double> sums = sketcher.begin();
+  const Matrix<E> entries(kTogether, kGatheredAtOnce), samples(kTogether, sketcher.samples());
+  const Matrix<E> run(sketcher.samples(), 1);
+  for (Index group = 0; group + 1 < std::ssize(lane_starts_); ++group) {
+    const Index width = (lane_starts_[group + 1] - lane_starts_[group]) / kTogether;
+    for (Index first = 0; first < width; first += kGatheredAtOnce) {
+      const Index count = std::min(kGatheredAtOnce, width - first);
+      const Index place = lane_starts_[group] + first * kTogether;
+      gather<E>(row, row_factor, &in_lanes_.columns[place], &in_lanes_.factors[place], count * kTogether,
+                entries.data);
+      sketcher.add(as_reals<E>(entries).col_range(0, count), first, sums);
+    }
+    sketcher.finish(sums, as_reals<E>(samples));
+    for (Index lane = 0; lane < std::min(kTogether, analysis_.tiling.blocks() - group * kTogether); ++lane) {
+      for (Index k = 0; k < run.rows; ++k) run(k, 0) = samples(lane, k);
+      to = write(as_reals(std::span(run.data, run.rows)), to);
+    }
+  }
+  return to;
+}
+
+template <Entry E>
+Buffer RowPacker::pack(const Prepared& prepared, Index position, std::span<const Index> own_tiles,
+                       std::span<const E> of_a) const {
+  const Tiling& tiling = analysis_.tiling;
+  const Order& order = prepared.order;
+  require(std::ssize(of_a) == tiling.n(), "a row is whole");
+  const int exponent = analysis_.balancing.row_exponents[tiling.rows[position]];
+  const bool is_extreme = has_extreme_columns_ || std::abs(exponent) > kMostRowExponent;
+  std::vector<E> scaled;
+  if (is_extreme) {
+    scaled.assign(of_a.begin(), of_a.end());
+    for (Index i = 0; double& number : as_reals(std::span(scaled))) {
+      const int of_column = analysis_.balancing.col_exponents[i++ / kRealsIn<E>];
+      number = std::ldexp(number, exponent + (has_extreme_columns_ ? of_column : 0));
+    }
+  }
+  const E* const row = is_extreme ? scaled.data() : of_a.data();
+  const double row_factor = is_extreme ? 1 : power_of_two(exponent);
+
+  // What is left of tied rows is far smaller than they are, so their own norms say nothing.
+  const Index strip = tiling.block_of(position);
+  const auto magnification = magnification_of(analysis_.untying, position);
+  const auto allowance_for = [&](double tolerance, Index samples) {
+    const double of_row = order.least_norm * std::sqrt(double(samples) / double(tiling.width(strip)));
+    return digits::Allowance{kRoundingShare * tolerance * of_row / magnification.value_or(1),
+                             magnification ? 0 : kRoundingShare * tolerance};
+  };
+
+  const std::array<std::span<const Index>, 2> lists{order.whole, own_tiles};
+  Bytes most = order.samples > 0 ? tiling.blocks() * digits::largest_size(order.samples * kRealsIn<E>) : 0;
+  for (const auto& list : lists) {
+    for (const Index tile : list) most += digits::largest_size(tiling.width(tile) * kRealsIn<E>);
+  }
+  const Buffer packed = Buffer::allocate(most);
+  std::byte* to = packed.data();
+  if (prepared.sketcher) {
+    const auto write = [allowance = allowance_for(order.tolerance, order.samples)](auto numbers, std::byte* at) {
+      return digits::write(numbers, allowance, at);
+    };
+    to = pack_sketches<E>(*prepared.sketcher, row, row_factor, write, to);
+  }
+  const Matrix<E> entries(kWidestTile, 1);
+  for (const auto& list : lists) {
+    for (const Index tile : list) {
+      const Index first = tiling.starts[tile], width = tiling.width(tile);
+      gather<E>(row, row_factor, &by_position_.columns[first], &by_position_.factors[first], width, entries.data);
+      const double tolerance = tile == strip ? std::min(order.tolerance, kMostDiagonalError) : order.tolerance;
+      to = digits::write(as_reals(std::span(entries.data, width)), allowance_for(tolerance, 1), to);
+    }
+  }
+  return Buffer::copy_of(packed.view().substr(0, to - packed.data()));
+}
+
+#define INSTANTIATE(E) \
+  template Buffer RowPacker::pack<E>(const Prepared&, Index, std::span<const Index>, std::span<const E>) const;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric::low_rank

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "numeric/low_rank/fine/sketch.hpp"
+#include "numeric/low_rank/ordering/analysis.hpp"
+
+namespace farsolve::numeric::low_rank {
+
+// What a strip's compressor wants of each of the strip's rows. A *run* is a row's part of one tile, or of that
+// tile's sketch. Tiles are named by their block columns.
+struct Order {
+  Index samples = 0;         // unless zero, the runs of all the tiles' sketches come first
+  std::vector<Index> whole;  // then those of these tiles, and last those that are wanted of this row alone
+  // The rounding errors of a tile are to be well within tolerance·max(its norm, least_norm).
+  double tolerance = 0;
+  double least_norm = 0;
+};
+
+// Makes runs from rows of A, where those are stored. A row's bytes depend on nothing but the row and the
+// order. Any number of threads may call it at once.
+class RowPacker {
+ public:
+  // The analysis must outlive it.
+  RowPacker(const Analysis& analysis, Index reals_per_entry);
+
+  // An order, and what all of its rows share.
+  struct Prepared {
+    explicit Prepared(Order given);
+
+    Order order;
+    std::optional<Sketcher> sketcher;
+  };
+
+  // The runs of the row at this position: balanced and permuted, but not yet untied.
+  template <Entry E>
+  Buffer pack(const Prepared& prepared, Index position, std::span<const Index> own_tiles,
+              std::span<const E> of_a) const;
+
+ private:
+  // Where in a row of A some entries lie, and their columns' factors.
+  struct Places {
+    std::vector<std::int32_t> columns;
+    std::vector<float> factors;
+  };
+
+  template <Entry E>
+  std::byte* pack_sketches(const Sketcher& sketcher, const E* row, double row_factor, const auto& write,
+                           std::byte* to) const;
+
+  const Analysis& analysis_;
+  bool has_extreme_columns_ = false;  // their factors are then 1
+  Places by_position_;
+  // For a few tiles at a time, entry after entry, so that each tile has its lanes of a vector.
+  Places in_lanes_;
+  std::vector<Index> lane_starts_{0};
+};
+
+}  // namespace farsolve::numeric::low_rank

@@ -1,0 +1,114 @@
+#include "numeric/low_rank/fine/sketch.hpp"
+
+#include <cstring>
+#include <random>
+
+#include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/vectorize.hpp"
+
+namespace farsolve::numeric::low_rank {
+namespace {
+
+constexpr Index kLanes = Sketcher::kLanes, kBands = Sketcher::kBands;
+using Lanes [[gnu::vector_size(kLanes * sizeof(double)), gnu::aligned(sizeof(double)), gnu::may_alias]] = double;
+using Slots = std::array<std::uint16_t, kBands>;
+
+struct Draws {
+  std::array<Slots, kWidestTile> slots;
+  std::array<std::array<double, kProbes>, kWidestTile> probes;
+};
+
+const Draws& draws() {
+  static const Draws all = [] {
+    std::mt19937_64 random(2);
+    Draws made;
+    for (Index p = 0; p < kWidestTile; ++p) {
+      for (std::uint16_t& draw : made.slots[p]) draw = std::uint16_t(random());
+      for (double& weight : made.probes[p]) weight = std::sqrt(3.0) * 0x1p-63 * double(std::int64_t(random()));
+    }
+    return made;
+  }();
+  return all;
+}
+
+FARSOLVE_VECTORIZED void add_columns(View<const double> columns, const Slots* slots,
+                                     const std::array<double, kProbes>* weights, View<double> sums) {
+  constexpr Index kAhead = 16;
+  Lanes* const buckets = reinterpret_cast<Lanes*>(sums.data);
+  Lanes* const last = buckets + sums.cols - kProbes;
+  Lanes probes[kProbes];
+#pragma GCC unroll 4
+  for (Index k = 0; k < kProbes; ++k) probes[k] = last[k];
+  for (Index p = 0; p < columns.cols; ++p) {
+    __builtin_prefetch(columns.column(std::min(p + kAhead, columns.cols - 1)));
+    const Lanes x = *reinterpret_cast<const Lanes*>(columns.column(p));
+#pragma GCC unroll 4
+    for (Index k = 0; k < kProbes; ++k) probes[k] += x * weights[p][k];
+#pragma GCC unroll 4
+    for (Index band = 0; band < kBands; ++band) buckets[slots[p][band]] += x;
+  }
+#pragma GCC unroll 4
+  for (Index k = 0; k < kProbes; ++k) last[k] = probes[k];
+}
+
+FARSOLVE_VECTORIZED void take_samples(View<double> sums, double factor, View<double> y) {
+  Lanes* const buckets = reinterpret_cast<Lanes*>(sums.data);
+  const Index sparse = y.cols - kProbes;
+  for (Index j = 0; j < y.cols; ++j) {
+    Lanes sample = buckets[sparse + j];
+    if (j < sparse) sample = (buckets[2 * j] - buckets[2 * j + 1]) * factor;
+    if (y.rows == kLanes) *reinterpret_cast<Lanes*>(y.column(j)) = sample;
+    for (Index i = 0; i < y.rows % kLanes; ++i) y(i, j) = sample[i];
+  }
+  std::fill_n(sums.data, kLanes * sums.cols, 0);
+}
+
+}  // namespace
+
+Sketcher::Sketcher(Index samples) : samples_(samples), slots_(kWidestTile) {
+  require(kNarrowestSketch <= samples && samples <= kWidestSketch && (samples - kProbes) % kBands == 0,
+          "a sketch has whole bands");
+  const Index band = (samples - kProbes) / kBands;
+  const Draws& all = draws();
+  for (Index p = 0; p < kWidestTile; ++p) {
+    for (Index k = 0; k < kBands; ++k) slots_[p][k] = 2 * k * band + (all.slots[p][k] * 2 * band >> 16);
+  }
+}
+
+void Sketcher::add(View<const double> columns, Index first, View<double> sums) const {
+  require(columns.rows == kLanes && first + columns.cols <= kWidestTile, "a tile is no wider than Ω");
+  add_columns(columns, slots_.data() + first, draws().probes.data() + first, sums);
+}
+
+void Sketcher::finish(View<double> sums, View<double> y) const {
+  take_samples(sums, std::sqrt(double((samples_ - kProbes) / kBands)), y);
+}
+
+template <Entry E>
+Matrix<E> Sketcher::of(View<const E> a) const {
+  const Matrix<E> y(a.rows, samples_);
+  const Matrix<double> sums = begin();
+  const View<const double> reals = as_reals(a);
+  require(reals.stride >= round_up(reals.rows, kLanes), "rows are stored in whole lanes");
+  for (Index top = 0; top < reals.rows; top += kLanes) {
+    add(reals.row_range(top, top + kLanes), 0, sums);
+    finish(sums, as_reals<E>(y).clipped(top, 0, kLanes, kAll));
+  }
+  return y;
+}
+
+// With an odd number of cache lines from one column to the next, a row's entries use all of the cache's sets.
+template <Entry E>
+Matrix<E> Sketcher::padded(Index rows, Index cols) {
+  constexpr Index kInLine = kLanes / kRealsIn<E>;
+  const Matrix<E> a((ceil_div(rows, kInLine) | 1) * kInLine, cols);
+  for (Index j = 0; j < cols; ++j) std::fill(a.column(j) + rows, a.column(j) + a.rows, E{});
+  return a;
+}
+
+#define INSTANTIATE(E)                                     \
+  template Matrix<E> Sketcher::of<E>(View<const E>) const; \
+  template Matrix<E> Sketcher::padded<E>(Index, Index);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric::low_rank

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "numeric/low_rank/compression/packing.hpp"
+#include "numeric/low_rank/fine/fine_tile.hpp"
+#include "numeric/low_rank/fine/interpolation.hpp"
+#include "numeric/low_rank/fine/row_packer.hpp"
+
+namespace farsolve::numeric::low_rank {
+
+// A *strip* is one block of rows of the tiled matrix. It has a tile for each block column.
+struct Strip {
+  std::vector<PackedTiles> rough;  // for the factors
+  std::vector<FineTile> fine;      // none, if none were asked for or the entries have too few digits
+  double fine_tolerance = 0;
+};
+
+// Compresses a strip, in *rounds*. In each it says what it wants of the strip's rows, is given that, and works
+// on every tile. The first round brings the tiles' sketches, which show a skeleton of rows that spans each. The
+// second brings those rows, or all rows of a tile whose rank is too high for its sketch. Without samples, there
+// is only one round, with all of every tile. The result depends on nothing but the entries and the arguments.
+template <Entry E>
+class StripCompressor {
+ public:
+  // The analysis must outlive it.
+  StripCompressor(const Analysis& analysis, Index strip, Accuracy accuracy);
+
+  bool done() const { return round_ == Round::none; }
+  const Order& order() const { return order_; }
+  // The tiles that are wanted of this row alone, which is counted from the strip's first.
+  std::span<const Index> own_tiles(Index row) const { return own_tiles_[row]; }
+  bool wants(Index row) const { return order_.samples > 0 || !order_.whole.empty() || !own_tiles_[row].empty(); }
+  // About what the round takes of memory.
+  Bytes memory() const;
+  // Of the rough tiles, once the sketches have been seen.
+  std::optional<Index> foreseen_entries() const { return foreseen_entries_; }
+
+  // Given each row as RowPacker made it. Throws Failure if they are not what was wanted.
+  void begin_round(std::vector<Buffer> rows);
+  // Once for each tile. Any number of threads may call it at once.
+  void work(Index column);
+  void end_round();
+
+  Strip result() &&;
+
+ private:
+  using T = LowPrecision<E>;
+  enum class Round { sketches, rows, none };
+
+  struct TileState {
+    Interpolation<E> interpolation;
+    bool from_skeleton = false;
+    Index foreseen_rank = 0;
+    std::vector<const std::byte*> sketch_runs, runs;  // by row, in this round
+    std::optional<PackedTiles> rough;
+    std::optional<FineTile> fine;
+  };
+
+  double allowed_error(double norm) const;
+  double rough_error(double norm) const;
+  Index most_terms(Index column) const;
+  void want_rows();
+  void choose_digits();
+  void read_sketch(Index column);
+  Matrix<E> read_rows(Index column) const;
+  Matrix<E> read_skeleton(Index column) const;
+  void keep_whole(Index column, View<const E> rows);
+  void keep_terms(Index column, const Interpolation<E>& interpolation, View<const E> x, View<const E> y);
+  void keep_rough(Index column, const Tile<T>& tile);
+
+  const Tiling& tiling_;
+  const Untying& untying_;
+  const Index strip_, first_, height_;
+  Accuracy rough_, fine_;
+  Round round_;
+  Order order_;
+  std::vector<std::vector<Index>> own_tiles_;  // by row
+  std::vector<Buffer> rows_;
+  std::vector<TileState> tiles_;
+  std::optional<Index> foreseen_entries_;
+};
+
+}  // namespace farsolve::numeric::low_rank
