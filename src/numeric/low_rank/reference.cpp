@@ -1,12 +1,7 @@
 #include "numeric/low_rank/reference.hpp"
 
-#include <deque>
-#include <map>
 
-#include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
-#include "numeric/low_rank/strip.hpp"
-#include "numeric/low_rank/substitution.hpp"
 #include "numeric/refinement/doubled_products.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -26,47 +21,6 @@ void pass_over(const LocalMatrix<E>& a, const auto& use) {
 }
 
 template <Entry E>
-std::vector<Buffer> packed_strip(const LocalMatrix<E>& a, const RowPacker& packer, const Tiling& tiling,
-                                 Index strip, Accuracy accuracy) {
-  const auto rows = std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip));
-  const Bytes size = packed_row_size(tiling, strip, kRealsIn<E>, accuracy);
-  std::vector<Buffer> packed;
-  for (std::size_t first = 0; first < rows.size(); first = packed.size()) {
-    Index count = 1;  // neighbouring rows are quicker to make together
-    while (first + count < rows.size() && count < kRowsAtOnce && rows[first + count] == rows[first] + count)
-      ++count;
-    a.with_rows(rows[first], count, [&](RowBlock<E> block) {
-      for (Index i = 0; i < count; ++i)
-        packer.pack<E>(rows[first + i], strip, block.row(i),
-                       packed.emplace_back(Buffer::allocate(size)).data());
-    });
-  }
-  return packed;
-}
-
-template <Entry E>
-std::vector<std::vector<Buffer>> packed_skeletons(const LocalMatrix<E>& a, const RowPacker& packer,
-                                                  const Tiling& tiling, Index strip,
-                                                  const std::vector<Skeleton<LowPrecision<E>>>& skeletons,
-                                                  Index bits) {
-  std::map<Index, std::vector<Index>> columns_by_row;
-  for (Index j = 0; j < tiling.blocks(); ++j) {
-    for (const Index i : skeletons[j].rows) columns_by_row[i].push_back(j);
-  }
-  std::vector<std::vector<Buffer>> packed(tiling.blocks());
-  for (const auto& wanted : columns_by_row) {
-    const Index row = tiling.rows[tiling.starts[strip] + wanted.first];
-    a.with_rows(row, 1, [&](RowBlock<E> block) {
-      for (const Index j : wanted.second) {
-        packed[j].push_back(Buffer::allocate(packed_size(tiling.width(j) * kRealsIn<E>, bits)));
-        packer.pack_skeleton_row<E>(row, j, block.row(0), packed[j].back().data());
-      }
-    });
-  }
-  return packed;
-}
-
-template <Entry E>
 Tiling tiling_of(const LocalMatrix<E>& a, const Scaling& for_search, Index width) {
   const NeighbourSearch search(for_search);
   std::vector<Neighbour> neighbours(a.n * kNeighbours);
@@ -79,74 +33,17 @@ Tiling tiling_of(const LocalMatrix<E>& a, const Scaling& for_search, Index width
 }  // namespace
 
 template <Entry E>
-std::vector<std::vector<PackedTiles>> compress_all(const LocalMatrix<E>& a, const Analysis& analysis,
-                                                   Accuracy accuracy) {
-  using T = LowPrecision<E>;
-  const Tiling& tiling = analysis.tiling;
-  const RowPacker packer(analysis.balancing, tiling, accuracy);
-  std::vector<std::vector<PackedTiles>> strips(tiling.blocks()), columns(tiling.blocks());
-  a.for_each(tiling.blocks(), [&](Index i) {
-    const std::vector<Buffer> rows = packed_strip(a, packer, tiling, i, accuracy);
-    const StripCompressor<T> strip(tiling, i, rows, accuracy);
-    std::vector<Skeleton<T>> skeletons;
-    for (Index j = 0; j < tiling.blocks(); ++j) skeletons.push_back(strip.skeleton(j));
-    const auto skeleton_rows = packed_skeletons(a, packer, tiling, i, skeletons, accuracy.bits);
-    for (Index j = 0; j < tiling.blocks(); ++j)
-      strips[i].push_back(strip.tile(j, skeletons[j], skeleton_rows[j]));
-  });
-  for (std::vector<PackedTiles>& strip : strips) {
-    for (Index j = 0; j < tiling.blocks(); ++j) columns[j].push_back(std::move(strip[j]));
-  }
-  return columns;
-}
-
-template <Entry E>
-LocalMatrix<E> LocalMatrix<E>::of(RowBlock<E> a) {
-  return {a.n,
-          [a](Index first, Index rows, const Use& use) {
-            use({a.row(first).data(), rows, a.n});
-          },
-          [](Index count, const Work& work) {
-            for (Index i = 0; i < count; ++i) work(i);
-          }};
-}
-
-template <Entry E>
-ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy)
-    : a_(std::move(a)), analysis_(std::move(analysis)), tiling_(std::make_shared<Tiling>(analysis_.tiling)) {
-  std::deque<BlockColumn<T>> columns;
-  const PanelDigest origin = origin_of(*tiling_);
-  for (auto& packed : compress_all(a_, analysis_, accuracy)) {
-    std::vector<Tile<T>> tiles;
-    for (const PackedTiles& tile : std::exchange(packed, {})) tiles.push_back(tile.unpack<T>(0));
-    columns.emplace_back(tiling_, std::ssize(columns), std::move(tiles), accuracy, origin);
-  }
-
-  while (!columns.empty()) {
-    const Multipliers multipliers = columns.front().factor();
-    panels_.push_back(columns.front().finish(multipliers));
-    columns.pop_front();
-    const auto step = std::make_shared<const Step<T>>(multipliers);
-    a_.for_each(std::ssize(columns), [&](Index j) {
-      columns[j].apply(step);
-      while (columns[j].must_recompress()) columns[j].recompress();
-    });
-  }
-}
-
-template <Entry E>
-Index ReferenceLu<E>::entries() const {
-  Index entries = 0;
-  for (const Panel& panel : panels_) entries += panel.entries();
-  return entries;
-}
+ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels)
+    : a_(std::move(a)),
+      analysis_(std::move(analysis)),
+      copy_(a_, analysis_, accuracy),
+      factors_(analysis_.tiling, copy_.take_columns(),
+               skeleton::options_for(accuracy, levels), a_.for_each) {}
 
 template <Entry E>
 Matrix<E> ReferenceLu<E>::solve(Op op, View<const E> b) const {
   const Matrix<T> y = analysis_.to_positions<E>(op, b);
-  for (const Panel& panel : panels_) substitute<T>(*tiling_, panel, op, Sweep::forward, y, 0);
-  for (auto panel = panels_.rbegin(); panel != panels_.rend(); ++panel)
-    substitute<T>(*tiling_, *panel, op, Sweep::backward, y, 0);
+  factors_.solve(op, y);
   return analysis_.from_positions<E>(op, y);
 }
 
@@ -163,7 +60,8 @@ RemoteSystem<E> ReferenceLu<E>::as_system() const {
           .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
           .solve = [this](Op op, View<const E> b) { return solve(op, b); },
           .multiply = multiply,
-          .rough = true};
+          .rough = true,
+          .fine = copy_.fine()};
 }
 
 template <Entry E>
@@ -184,11 +82,8 @@ Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& 
 }
 
 #define INSTANTIATE(E)                                                                                   \
-  template struct LocalMatrix<E>;                                                                        \
   template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&);                     \
   template class ReferenceLu<E>;                                                                         \
-  template std::vector<std::vector<PackedTiles>> compress_all<E>(const LocalMatrix<E>&, const Analysis&, \
-                                                                 Accuracy);                              \
   template Analysis analyse<E>(const LocalMatrix<E>&, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -1,6 +1,7 @@
 #include "numeric/low_rank/fine/strip.hpp"
 
 #include "numeric/low_rank/fine/digits.hpp"
+#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -25,10 +26,12 @@ auto numbers_of(View<E> a, Index j) {
   return as_reals(std::span(a.column(j), a.rows));
 }
 
-template <Scalar T>
-Tile<T> transposed(const Tile<T>& tile) {
-  if (tile.is_dense()) return {{}, transpose_of<T>(tile.right)};
-  return {transpose_of<T>(tile.right), transpose_of<T>(*tile.left)};
+template <Entry E>
+FARSOLVE_VECTORIZED Matrix<LowPrecision<E>> in_single_precision(View<const E> a) {
+  const Matrix<LowPrecision<E>> single(a.rows, a.cols);
+  for (Index j = 0; j < a.cols; ++j)
+    std::copy_n(as_reals(a).column(j), a.rows * kRealsIn<E>, as_reals<LowPrecision<E>>(single).column(j));
+  return single;
 }
 
 }  // namespace
@@ -101,7 +104,7 @@ void StripCompressor<E>::begin_round(std::vector<Buffer> rows) {
   if (tiles_[strip_].rough) return;
   const Matrix<E> diagonal = read_rows(strip_);
   const View<const E> entries = diagonal.row_range(0, height_);
-  const Matrix<T> single = converted<T, E>(entries);
+  const Matrix<T> single = in_single_precision<E>(entries);
   rough_ = accuracy_beside<T>(single, tiling_.blocks(), rough_);
   const Tile<T> tile{{}, transpose_of<T>(single)};
   tiles_[strip_].rough = PackedTiles::pack<T>({&tile, 1}, 32);
@@ -189,7 +192,7 @@ void StripCompressor<E>::keep_whole(Index column, View<const E> rows) {
     for (Index i = 0; i < rows.cols; ++i) squares += digits::sum_of_squares(numbers_of(rows, i));
     tiles_[column].fine = FineTile::of_rows<E>(rows, kRoundingShare * fine_.allowed_error(std::sqrt(squares)));
   }
-  keep_rough(column, transposed(compress<T>({{}, converted<T, E>(rows)}, rough_)));
+  keep_rough(column, transposed(compress<T>({{}, in_single_precision<E>(rows)}, rough_)));
 }
 
 // The tile is X·Yᵀ. Its rough form is cut from the first terms.
@@ -200,8 +203,8 @@ void StripCompressor<E>::keep_terms(Index column, const Interpolation<E>& interp
   if (fine_.tolerance > 0)
     tiles_[column].fine = FineTile::of_terms<E>(x, y, kRoundingShare * fine_.allowed_error(norm));
   const Index terms = interpolation.rank_for(rough_error(norm)).value();
-  const Tile<T> first{converted<T, E>(x.col_range(0, terms)),
-                      transpose_of<T>(converted<T, E>(y.col_range(0, terms)))};
+  const Tile<T> first{in_single_precision<E>(x.col_range(0, terms)),
+                      transpose_of<T>(in_single_precision<E>(y.col_range(0, terms)))};
   keep_rough(column, compress<T>(first, rough_));
 }
 
