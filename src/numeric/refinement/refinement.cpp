@@ -14,6 +14,18 @@ constexpr Index kPatienceForZeros = 4;
 // Above this, a further step may decide whether the gate is passed, however small the backward error is.
 constexpr double kAmpleResidual = 1e-3;
 
+// With a fine copy, the first correction stops at this many times the copy's accuracy, so that the digits of
+// its last step are not wasted. Later ones go on until each row's residual is this part of its terms, but
+// never far beyond that accuracy.
+constexpr double kShortOfCopy = 30, kRowTarget = 2 * kEpsilon, kBeyondCopy = 0.1;
+// The copy's error on FP32's roundings must be below FP64's.
+constexpr double kAccuracyForNarrowing = 2e-9;
+// Of ‖y‖∞. A row with smaller terms than this is faint: noise in y is much to it.
+constexpr double kFaintRow = 1e-3;
+// Of a correction's largest entry.
+constexpr double kNoiseInFineCorrection = 1e-4, kNoiseInRoughCorrection = 0.05;
+constexpr double kZerosAreRight = 1e-11;
+
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
 // the factors are far off, and the larger n is, the more steps a new factorisation is worth.
 template <Entry E>
@@ -34,7 +46,7 @@ double norm1(const Vector<E>& a) {
 }
 
 template <Entry E>
-double largest(const Vector<E>& a) {
+double largest(std::span<const E> a) {
   return max_abs<E>({a.data(), std::ssize(a), 1, std::ssize(a)});
 }
 
@@ -77,20 +89,21 @@ void Refinement<E>::deflate(View<const E> columns) {
 }
 
 template <Entry E>
-void Refinement<E>::refine(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement> batch,
-                           Index most_steps) {
+void Refinement<E>::refine(const Tools<E>& tools, std::span<Refinement> batch, Index most_steps) {
   for (Index steps = 0; steps < most_steps; ++steps) {
-    const std::vector<Refinement*> active = still_active(system, gate, batch);
+    const std::vector<Refinement*> active = still_active(tools, batch);
     if (active.empty()) return;
-    step(system, gate, active);
+    step(tools, batch, active);
   }
 }
 
 template <Entry E>
-auto Refinement<E>::still_active(const RemoteSystem<E>& system, const Gate<E>& gate,
-                                 std::span<Refinement> batch) -> std::vector<Refinement*> {
-  const auto fell_short = [&](const Refinement& each) { return each.stopped_ && !each.acceptable(gate); };
-  const bool doomed = system.low_precision() && std::ranges::any_of(batch, fell_short);
+auto Refinement<E>::still_active(const Tools<E>& tools, std::span<Refinement> batch)
+    -> std::vector<Refinement*> {
+  const auto fell_short = [&](const Refinement& each) {
+    return each.stopped_ && !each.acceptable(tools.gate);
+  };
+  const bool doomed = tools.system.low_precision() && std::ranges::any_of(batch, fell_short);
   std::vector<Refinement*> active;
   for (Refinement& each : batch) {
     if (doomed && !each.stopped_) each.settle_on_best();
@@ -100,44 +113,155 @@ auto Refinement<E>::still_active(const RemoteSystem<E>& system, const Gate<E>& g
 }
 
 template <Entry E>
-void Refinement<E>::step(const RemoteSystem<E>& system, const Gate<E>& gate,
+void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
                          std::span<Refinement* const> active) {
+  const auto& [system, gate, corrector] = tools;
   const Matrix<E> residuals(system.n(), std::ssize(active));
-  system.compute([&] {
-    for (Index k = 0; k < residuals.cols; ++k) active[k]->write_residual(residuals.column(k));
-  });
-  const Matrix<E> corrections = system.solve(Op::plain, residuals);  // δy = F⁻¹·r
-  require(corrections.rows == residuals.rows && corrections.cols == residuals.cols,
-          "a solve keeps the shape");
-  std::vector<Trial<E>*> trials;
+  const double accuracy = system.fine ? system.fine->accuracy : 1;
+  std::vector<typename Corrector<E>::Request> requests;
   system.compute([&] {
     for (Index k = 0; k < residuals.cols; ++k) {
-      active[k]->correct(corrections.column(k));  // y += δy
+      active[k]->write_residual(residuals.column(k));
+      requests.push_back({active[k] - batch.data(), active[k]->demand(accuracy)});
+    }
+  });
+  const Matrix<E> corrections = corrector.correct(residuals, requests);  // δy = M⁻¹·r
+  const bool fine = corrector.was_fine();
+  std::vector<Trial<E>*> trials;
+  system.compute([&] {
+    const bool narrows = accuracy <= kAccuracyForNarrowing && std::ssize(active) > kFewColumns &&
+                         std::ranges::all_of(active, &Refinement::is_rhs);
+    for (Index k = 0; k < residuals.cols; ++k) {
+      const E* const correction = corrections.column(k);
+      fine ? active[k]->correct_finely(correction, narrows) : active[k]->correct(correction);  // y += δy
       trials.push_back(&active[k]->trial_);
     }
   });
   std::vector<Measurement<E>> measurements = gate.measure(trials);  // r = c − S·y
   system.compute([&] {
-    const Index depth = system.low_precision() ? system.direction_bytes / (2 * residuals.buffer().size()) : 0;
+    const Index depth =
+        system.low_precision() ? corrector.spare_bytes() / (2 * residuals.buffer().size()) : 0;
     const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
     for (Index k = 0; k < residuals.cols; ++k) {
-      active[k]->record(measurements[k], gate);
-      const Index patience = paced && !active[k]->is_homogeneous() ? kMaxSteps : patience_for(system);
-      if (!active[k]->finished(patience) ||
-          (!system.low_precision() && active[k]->go_on_without_zeros(gate))) {
-        active[k]->accelerate(std::move(measurements[k]), depth);
-      } else if (depth == 0 || !active[k]->go_on_without_directions()) {
-        active[k]->settle_on_best();
+      Refinement& one = *active[k];
+      one.record(measurements[k], tools);
+      const Index patience = paced && !one.is_homogeneous() ? kMaxSteps : patience_for(system);
+      if ((fine || one.has_faint_rows_) && one.has_arrived(gate)) {
+        one.settle_on_best();
+      } else if (!one.finished(patience) || (!system.low_precision() && one.go_on_without_zeros(gate))) {
+        if (system.rough) one.note_terms(measurements[k]);
+        // Earlier steps help only where the copy does not, and would bring back the noise that they had.
+        const bool mixes =
+            !fine || !(measurements[k].errors.scaled_normwise <= kLoadGoal.tolerable) || !one.is_rhs();
+        one.accelerate(std::move(measurements[k]), mixes ? depth : 0);
+      } else if (depth == 0 || !one.go_on_without_directions()) {
+        one.settle_on_best();
       }
     }
   });
+}
+
+// If most of x is zero, the rounding of the large rows spills into the small ones. The gate decides then.
+template <Entry E>
+bool Refinement<E>::is_acceptable(const Errors& errors, const Gate<E>& gate) const {
+  return errors.*goal_.measure <= goal_.tolerable ||
+         (is_rhs() && errors.has_vanishing_rows && errors.scaled_normwise <= goal_.target &&
+          gate.backward_stable(errors));
+}
+
+// When the iteration on the fine copy may stop. It works in the residual's unit.
+template <Entry E>
+auto Refinement<E>::demand(double accuracy) const -> decltype(Corrector<E>::Request::is_enough) {
+  using Column = std::span<const E>;
+  const double unit = residual_unit_;
+  if (is_homogeneous()) {
+    // The error is in plain sight. Once it stops falling, it is one that the copy cannot see.
+    return [=, this, before = kInfinity](Column left, Column correction) mutable {
+      double size = 0;
+      for (std::size_t j = 0; j < left.size(); ++j)
+        size = worst(size, modulus(trial_.y[j] + unit * correction[j]));
+      const bool gains = size < std::exchange(before, size) / 2;
+      return size <= goal_.target || (!gains && largest(left) <= accuracy);
+    };
+  }
+  if (!is_rhs()) {
+    const double share = goal_.target / 2 / unit, most = share * largest<E>(trial_.c),
+                 most_norm = share * norm2<E>(trial_.c);
+    return [=](Column left, Column) {
+      const double worst_row = largest(left);
+      return (worst_row <= most && norm2(left) <= most_norm) || worst_row <= kBeyondCopy * accuracy;
+    };
+  }
+  if (row_targets_.empty())
+    return [=](Column left, Column) { return largest(left) <= kShortOfCopy * accuracy; };
+  return [=, this, least = kBeyondCopy * accuracy](Column left, Column) {
+    for (std::size_t i = 0; i < left.size(); ++i) {
+      if (modulus(left[i]) > std::max(least, row_targets_[i] / unit)) return false;
+    }
+    return true;
+  };
+}
+
+template <Entry E>
+void Refinement<E>::note_terms(const Measurement<E>& measurement) {
+  if (!is_rhs()) return;
+  row_targets_.resize(measurement.terms.size());
+  double least = kInfinity;
+  for (std::size_t i = 0; i < row_targets_.size(); ++i) {
+    const double size = measurement.terms[i] + modulus(trial_.c[i]);
+    row_targets_[i] = float(kRowTarget * size);
+    least = std::min(least, size);
+  }
+  has_faint_rows_ = least < kFaintRow * measurement.errors.size;
+}
+
+// A further pass could only trade one rounding noise for another. Faint rows get their digits after the
+// others have all theirs, and may need a step to begin.
+template <Entry E>
+bool Refinement<E>::has_arrived(const Gate<E>& gate) const {
+  const Errors& errors = best().errors;
+  if (!is_rhs() || !acceptable(gate) || !(errors.relative_residual <= kAmpleResidual)) return false;
+  const Index span = errors.unguarded <= gate.bound() ? 1 : kPatienceForZeros;
+  const auto first =
+      std::ranges::find_if(steps_, [&](auto& step) { return is_acceptable(step.errors, gate); });
+  return tolerable() || (steps_.end() - first > span && !gaining(goal_.measure, span));
+}
+
+// Until a pass has seen it, y has hardly more digits than FP32 holds. If it `narrows` to those, the pass
+// moves half the bytes.
+template <Entry E>
+void Refinement<E>::correct_finely(const E* correction, bool narrows) {
+  const bool is_first = steps_.empty() && largest<E>(trial_.y) == 0;
+  correction_.assign(correction, correction + residual_.size());
+  for (E& entry : correction_) entry *= residual_unit_;
+  if (narrows && is_first && largest<E>(correction_) < std::numeric_limits<float>::max()) {
+    for (double& number : as_reals(std::span(correction_))) number = float(number);
+  }
+  if (has_faint_rows_)
+    drop_cancelled_entries(kNoiseInFineCorrection, steps_.back().errors.unguarded < kFaintRow);
+  add_multiple(trial_.y, 1, correction_);
+}
+
+// Where x is zero, one correction leaves noise, which is all that a faint row then sees. The next cancels it,
+// but for its own noise. So an entry that is nearly cancelled becomes zero. If it `keeps_zeros`, only a
+// correction that is well above that noise restores one.
+template <Entry E>
+void Refinement<E>::drop_cancelled_entries(double share, bool keeps_zeros) {
+  // While every row has most of its digits and gains more, the zeros are right, whatever rounding suggests.
+  const bool are_right = steps_.back().errors.unguarded <= kZerosAreRight && gaining(goal_.measure, 1);
+  const double noise =
+      std::max(share * largest<E>(correction_), are_right ? kZerosAreRight * largest<E>(trial_.y) : 0);
+  for (std::size_t j = 0; j < correction_.size(); ++j) {
+    const double left = modulus(trial_.y[j] + correction_[j]), before = modulus(trial_.y[j]);
+    if (left < noise && (before == 0 ? keeps_zeros : left < before / 4)) correction_[j] = -trial_.y[j];
+  }
 }
 
 // Scaled to about 1, since residuals soon fall out of FP32's range.
 template <Entry E>
 void Refinement<E>::write_residual(E* out) {
   const Index n = std::ssize(residual_);
-  residual_unit_ = power_of_two(std::clamp(std::ilogb(largest(residual_)), -1022, 1022));
+  residual_unit_ = power_of_two(std::clamp(std::ilogb(largest<E>(residual_)), -1022, 1022));
   for (Index i = 0; i < n; ++i) out[i] = residual_[i] / residual_unit_;
 }
 
@@ -145,7 +269,11 @@ template <Entry E>
 void Refinement<E>::correct(const E* correction) {
   correction_.assign(correction, correction + residual_.size());
   for (E& entry : correction_) entry *= residual_unit_;
-  if (needs_zeros_ && !gave_up_zeros_ && !noise_.empty()) round_to_zeros();
+  if (needs_zeros_ && !gave_up_zeros_ && !noise_.empty()) {
+    round_to_zeros();
+  } else if (has_faint_rows_) {
+    drop_cancelled_entries(kNoiseInRoughCorrection, true);
+  }
   add_multiple(trial_.y, 1, correction_);
 }
 
@@ -155,7 +283,7 @@ void Refinement<E>::correct(const E* correction) {
 // Once such an equation has shown, this goes on, or the next correction would undo it.
 template <Entry E>
 void Refinement<E>::round_to_zeros() {
-  const double error = largest(correction_) / 100;
+  const double error = largest<E>(correction_) / 100;
   for (std::size_t j = 0; j < correction_.size(); ++j) {
     const double left = modulus(trial_.y[j] + correction_[j]);
     if (left < error && left < 100 * modulus(correction_[j])) correction_[j] = -trial_.y[j];
@@ -188,7 +316,8 @@ bool Refinement<E>::go_on_without_directions() {
 }
 
 template <Entry E>
-void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gate) {
+void Refinement<E>::record(const Measurement<E>& measurement, const Tools<E>& tools) {
+  const Gate<E>& gate = tools.gate;
   // Among iterates that need the gate's guard, the guarded error decides. Among those that do not
   // vanish although c does, the nearest to a null vector is best.
   const auto rank = [&](const Errors& errors) {
@@ -196,8 +325,12 @@ void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gat
     if (is_homogeneous() && errors.size > goal_.tolerable) return std::pair(kInfinity, errors.stiffness);
     return std::pair(errors.*goal_.measure, 0.0);
   };
+  // Low-precision factors are given up unless it is acceptable.
+  const auto order = [&](const Errors& errors) {
+    return std::pair(tools.system.low_precision() && !is_acceptable(errors, gate), rank(errors));
+  };
   steps_.push_back({measurement.errors, norm1(correction_), norm1(trial_.y)});
-  if (steps_.size() == 1 || rank(measurement.errors) < rank(best().errors)) {
+  if (steps_.size() == 1 || order(measurement.errors) < order(best().errors)) {
     best_ = steps_.size() - 1;
     best_y_ = trial_.y;
   }
@@ -250,8 +383,8 @@ bool Refinement<E>::about_to_arrive() const {
 template <Entry E>
 void Refinement<E>::set_noise_aside(const std::vector<float>& row_errors) {
   // Among many rows, the noise of some is over the target at every step. If that stalls, they are left too.
-  const bool stalls =
-      plain_from_ > 0 || (steps_.back().errors.has_vanishing_rows && !gaining(goal_.measure, 1));
+  const bool stalls = plain_from_ > 0 || has_faint_rows_ ||
+                      (steps_.back().errors.has_vanishing_rows && !gaining(goal_.measure, 1));
   const double noise_level = stalls ? goal_.tolerable : goal_.target;
   const auto worst_row = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });
   if (!(row_errors[worst_row - residual_.begin()] <= noise_level)) return;
