@@ -3,45 +3,38 @@
 #include <numeric>
 
 #include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+#include "job/coordinator/low_rank/fine_placement.hpp"
 #include "scheduler/ladder.hpp"
+#include "scheduler/low_rank_cost_model.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
 
 // Of A's entries. With more, the dense method is quicker.
 constexpr double kMostEntries = 0.6;
+// A few strips may be dense in any matrix, as those of constraints are. They do not wait for a verdict.
+constexpr Index kStripsPerDenseOne = 8;
+// With two holders of each of so many patches, some pair is often paused.
+constexpr Index kWorkersForThirdHolder = 48;
 
-// Gives each strip a worker, and says which strips and rows they lack.
-void deal_strips(const WorkerGroup& worker_group, const RecoveredState& recovered, const Tiling& tiling,
-                 wire::Compress& request) {
-  const std::vector<lu::WorkerSlot> worker_slots = worker_group.worker_slots();
-  std::vector<WorkerId> takers;
-  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
-    if (worker_slots[worker].threads > 0) takers.push_back(worker);
-  }
-  std::vector<Index> dealt(worker_group.size());
-  for (const auto& [strip, gatherer] : recovered.gatherers) ++dealt[gatherer.first];
-  for (Index strip = 0; strip < tiling.blocks(); ++strip) {
-    if (const auto held = recovered.compressors.find(strip); held != recovered.compressors.end()) {
-      request.add_compressors(held->second);
-      continue;
-    }
-    request.add_missing_strips(strip);
-    if (const auto begun = recovered.gatherers.find(strip); begun != recovered.gatherers.end()) {
-      const auto& [worker, gathered] = begun->second;
-      validate(all_below(gathered.rows(), tiling.width(strip)), "a gathered row is in its strip");
-      request.mutable_gathered()->resize(tiling.n());
-      for (const Index row : gathered.rows()) (*request.mutable_gathered())[tiling.starts[strip] + row] = 1;
-      request.add_compressors(worker);
-      continue;
-    }
-    const WorkerId taker = std::ranges::min(takers, {}, [&](WorkerId worker) {
-      return std::pair(double(dealt[worker] + 1) / double(worker_slots[worker].threads),
-                       worker == worker_group.self());
-    });
-    request.add_compressors(taker);
-    ++dealt[taker];
-  }
+// A site gets strips as it has parts to read, so rows that lie in one site are compressed there.
+std::vector<double> shares_of(const std::vector<lu::WorkerSlot>& worker_slots, std::span<const PlacedPart> parts) {
+  std::map<lu::SiteId, double> read, threads;
+  for (const PlacedPart& part : parts) ++read[worker_slots[part.readers[0]].site];
+  for (const lu::WorkerSlot& slot : worker_slots) threads[slot.site] += double(slot.threads);
+  std::vector<double> shares;
+  for (const lu::WorkerSlot& slot : worker_slots)
+    shares.push_back(slot.threads > 0 ? (read[slot.site] + 1) * double(slot.threads) / threads[slot.site] : 0);
+  return shares;
+}
+
+Index fine_copies(const Settings& settings, const WorkerGroup& worker_group) {
+  if (settings.twins == 0) return 1;
+  double paused = 0;
+  for (const wire::SurvivingState& surviving : worker_group.surviving())
+    paused += surviving.paused_share() / double(worker_group.size());
+  return paused >= settings.least_paused_share && worker_group.size() >= kWorkersForThirdHolder ? 3 : 2;
 }
 
 }  // namespace
@@ -54,48 +47,199 @@ Compression::Compression(const Services& services, JobJournal& job_journal, Work
       matrix_(matrix),
       recovered_(recovered) {}
 
+void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt) {
+  if (attempt.tolerance() == 0) return;
+  const bool fine = settings.fine_copy > 1 || (settings.fine_copy == 1 && job.low_rank_allocation().fine_copy());
+  if (fine) attempt.set_fine_tolerance(kFineTolerance);
+  if (job.n() >= settings.sketch_from_n) attempt.set_samples(fine ? kFineSamples : kRoughSamples);
+}
+
 std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffer& encoded_analysis,
                                                bool needed) {
   pb::Attempt& attempt = job_journal_.attempt();
-  wire::Compress request;
-  const bool measured = attempt.compressed_bytes() > 0;
-  if (needed) deal_strips(worker_group_, recovered_, tiling, request);
-  for (const WorkerId compressor : request.compressors()) holders_.push_back({compressor});
-  if (measured && request.missing_strips().empty()) request.clear_compressors();
-  if (measured && !request.missing_strips().empty()) probe("low_rank.compressed_strip_again");
-  if (!request.gathered().empty()) probe("low_rank.kept_gathered_rows");
-  if (request.compressors().empty() && std::ssize(recovered_.with_analysis) == worker_group_.size())
-    return std::nullopt;
-
-  if (!request.compressors().empty()) job_journal_.begin_activity("compressing the matrix");
-  const wire::Compressed size = ask_to_compress(request, encoded_analysis);
-  const double share = double(size.entries()) / double(tiling.n() * tiling.n());
-  if (share > kMostEntries && scheduler::may_go_dense(job_journal_.job()))
-    return AttemptFailure{"incompressible",
-                          fmt::format("the compressed matrix has {:.0f}% of its entries", 100 * share)};
-  if (!measured) attempt.set_compressed_bytes(size.bytes());
+  fine_layout_ = surviving_fine_layout(worker_group_.surviving(), recovered_.with_analysis, tiling.blocks());
+  if (needed) {
+    std::set<Index> all;
+    for (Index strip = 0; strip < tiling.blocks(); ++strip) all.insert(strip);
+    holders_ = able_ = deal_strips(tiling, all, attempt.single_holders() || services_.settings.twins == 0 ? 1 : 2);
+    if (std::ssize(recovered_.strip_holders) < tiling.blocks()) {
+      job_journal_.begin_activity("compressing the matrix");
+      if (attempt.compressed_bytes() > 0) probe("low_rank.compressed_strip_again");
+    }
+    judged_ = attempt.compressed_bytes() > 0 || !scheduler::may_go_dense(job_journal_.job());
+    for (const Index strip : all) {
+      for (const WorkerId holder : holders_[strip]) scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, holder); });
+    }
+  }
+  const auto share = [&] { return double(entries_) / double(tiling.n() * tiling.n()); };
+  const auto is_too_large = [&] { return !judged_ && share() > kMostEntries; };
+  const auto await_strips = [&] {
+    share_analysis(encoded_analysis);
+    changed_.wait([&] { return is_too_large() || made_.size() == holders_.size(); });
+    if (is_too_large()) return;
+    judged_ = true, changed_.notify();
+    changed_.wait([this] { return given_up_ == 0; });
+  };
+  race({await_strips, [this] { await_failure(); }}).value();
+  if (is_too_large()) {
+    return AttemptFailure{"incompressible", fmt::format("the compressed matrix has {}{:.0f}% of its entries",
+                                                        made_.size() < holders_.size() ? "over " : "", 100 * share())};
+  }
+  if (attempt.compressed_bytes() == 0) {
+    for (const auto& [strip, made] : made_) attempt.set_compressed_bytes(attempt.compressed_bytes() + made.bytes());
+  }
+  place_fine_copy(tiling);
   return std::nullopt;
 }
 
-wire::Compressed Compression::ask_to_compress(const wire::Compress& common, const Buffer& encoded_analysis) {
+void Compression::share_analysis(const Buffer& encoded_analysis) {
+  if (std::ssize(recovered_.with_analysis) == worker_group_.size()) return;
   std::vector<WorkerId> workers(worker_group_.size());
   std::iota(workers.begin(), workers.end(), 0);
-  const bool all_have_it = std::ssize(recovered_.with_analysis) == worker_group_.size();
-  const BroadcastTree tree = matrix_.share(all_have_it ? Buffer() : encoded_analysis, workers);
-  wire::Compressed all;
+  const BroadcastTree tree = matrix_.share(encoded_analysis, workers);
   worker_group_.each([&](WorkerId worker) {
-    wire::Compress request = common;
+    wire::AdoptAnalysis request;
     const Buffer payload = tree.address(worker, *request.mutable_shared());
-    const wire::Compressed own =
-        worker_group_.peers().call<wire::Compressed>(worker, request, payload)->message;
-    all.set_bytes(all.bytes() + own.bytes());
-    all.set_entries(all.entries() + own.entries());
+    const auto adopted = worker_group_.call<wire::Done>(worker, request, payload);
+    if (!adopted) worker_group_.await_loss(worker, adopted.error());
   });
-  return all;
+}
+
+// Those that have a strip come first, and then one that has begun it.
+Holders Compression::deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const {
+  std::vector<lu::WorkerSlot> worker_slots = worker_group_.worker_slots();
+  for (const WorkerId lost : worker_group_.lost()) worker_slots[lost].threads = 0;
+  const std::vector<double> shares = shares_of(worker_slots, matrix_.parts());
+  std::vector<WorkerId> workers(worker_group_.size());
+  std::iota(workers.begin(), workers.end(), 0);
+  std::vector<Index> dealt(worker_group_.size());
+  for (const auto& [strip, gatherer] : recovered_.gatherers) dealt[gatherer] += !recovered_.strip_holders.contains(strip);
+  Holders chosen;
+  for (const Index strip : strips) {
+    if (const auto held = recovered_.strip_holders.find(strip); held != recovered_.strip_holders.end()) {
+      chosen.push_back(held->second);
+    } else if (const auto begun = recovered_.gatherers.find(strip); begun != recovered_.gatherers.end()) {
+      chosen.push_back({begun->second});
+    } else {
+      chosen.push_back({std::ranges::min(workers, {}, [&](WorkerId worker) {
+        return std::pair(double(dealt[worker] + 1) / shares[worker], worker == worker_group_.self());
+      })});
+      ++dealt[chosen.back()[0]];
+    }
+  }
+  chosen = lu::deal(worker_slots, std::move(chosen), copies, job_journal_.attempt().factors());
+  Holders holders(tiling.blocks());
+  for (Index i = 0; const Index strip : strips) holders[strip] = std::move(chosen[i++]);
+  return holders;
+}
+
+wire::MakeStrip Compression::request_for(const Tiling& tiling, const Holders& holders, Index strip,
+                                         WorkerId holder) const {
+  wire::MakeStrip request;
+  request.set_epoch(job_journal_.epoch());
+  request.set_strip(strip);
+  if (holder != holders[strip][0]) request.set_twin(holders[strip][0]);
+  std::set<Index> parts;
+  for (const Index row : std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip)))
+    parts.insert(row / matrix_.shape().rows_per_part);
+  for (const Index part : parts) {
+    wire::PlacedParts::Part& placed = *request.mutable_parts()->add_parts();
+    *placed.mutable_block() = matrix_.parts()[part].block;
+    assign(placed.mutable_readers(), matrix_.parts()[part].readers);
+  }
+  return request;
+}
+
+void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder) {
+  wire::MakeStrip request = request_for(tiling, holders_, strip, holder);
+  request.set_may_give_up(!judged_);
+  const Status status = capture([&] {
+    for (;; request.set_may_give_up(false)) {
+      const wire::MadeStrip made = worker_group_.call<wire::MadeStrip>(holder, request)->message;
+      validate(made.gave_up() ? request.may_give_up() : made.ranks_size() == tiling.blocks(), "a strip has its tiles");
+      validate(is_below(made.entries(), tiling.n() * kWidestTile + 1) && is_below(made.bytes(), kMaxOrder * kMiB) &&
+                   is_below(made.fine_bytes(), kMaxOrder * kMiB),
+               "a strip is no larger than its rows");
+      note(strip, made);
+      if (!made.gave_up()) return;
+      changed_.wait([&] { return judged_ || given_up_ * kStripsPerDenseOne <= tiling.blocks(); });
+    }
+  });
+  if (status) return;
+  std::erase(able_[strip], holder);
+  const bool may_pass = status.error().code == Code::unavailable || status.error().code == Code::fenced;
+  // The loss of its last holder is for the epoch to judge, which may not need the strip any more.
+  if (!may_pass || (able_[strip].empty() && !worker_group_.is_lost(holder))) failure_ = status.error();
+  changed_.notify();
+}
+
+void Compression::note(Index strip, const wire::MadeStrip& made) {
+  const auto [known, is_new] = made_.try_emplace(strip, made);
+  if (!is_new && !known->second.gave_up()) return;
+  if (!is_new) entries_ -= known->second.entries(), --given_up_;
+  entries_ += made.entries(), given_up_ += made.gave_up();
+  known->second = made;
+  changed_.notify();
+}
+
+void Compression::await_failure() {
+  changed_.wait([this] { return failure_.has_value(); });
+  throw Failure(*failure_);
+}
+
+// Nobody waits for any of this, and whatever fails of it only leaves refinement to the exact passes.
+void Compression::place_fine_copy(const Tiling& tiling) {
+  const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
+  FineSize size{tiling.n(), 0, 0, fine_copies(services_.settings, worker_group_)};
+  for (const auto& [strip, made] : made_) {
+    if (!(made.fine_tolerance() > 0)) return;
+    size.bytes += made.fine_bytes();
+    size.tolerance = std::max(size.tolerance, made.fine_tolerance());
+  }
+  if (!fine_layout_ && made_.empty()) return;
+  if (!fine_layout_) {
+    fine_layout_ = lay_out_fine_copy(worker_slots, holders_, size);
+    job_journal_.attempt().set_fine_bytes(size.bytes);
+    log().info("The fine copy takes {:.1f} MB at a tolerance of {:.0e}, in {} x {} patches", double(size.bytes) / 1e6,
+               size.tolerance, fine_layout_->row_groups(), fine_layout_->column_groups);
+  }
+  std::vector<Index> empty;
+  std::set<Index> strips;
+  for (Index patch = 0; patch < fine_layout_->patches(); ++patch) {
+    if (!fine_layout_->holders[patch].empty()) continue;
+    empty.push_back(patch);
+    std::ranges::copy(fine_layout_->strips_of(patch), std::inserter(strips, strips.end()));
+  }
+  const Holders sources = made_.empty() ? deal_strips(tiling, strips, 1) : holders_;
+  for (const Index strip : made_.empty() ? strips : std::set<Index>()) {
+    probe("low_rank.replaced_lost_patch");
+    for (const WorkerId holder : sources[strip]) {
+      scope_.spawn([this, holder, request = request_for(tiling, sources, strip, holder)] {
+        std::ignore = worker_group_.call<wire::MadeStrip>(holder, request);
+      });
+    }
+  }
+  deal_patches(worker_slots, sources, size.copies, worker_group_.self(), *fine_layout_);
+  for (const Index patch : empty) {
+    wire::FillPatch request;
+    request.set_epoch(job_journal_.epoch());
+    *request.mutable_layout() = fine_layout_->encode();
+    request.mutable_layout()->clear_holders();
+    request.set_patch(patch);
+    for (const Index strip : fine_layout_->strips_of(patch)) assign(request.add_sources()->mutable_workers(), sources[strip]);
+    for (const WorkerId holder : fine_layout_->holders[patch])
+      scope_.spawn([=, this] { std::ignore = worker_group_.call<wire::Done>(holder, request); });
+  }
+}
+
+std::vector<std::vector<Index>> Compression::ranks() const {
+  std::vector<std::vector<Index>> ranks(holders_.size());
+  for (const auto& [strip, made] : made_) ranks[strip].assign(made.ranks().begin(), made.ranks().end());
+  return ranks;
 }
 
 bool Compression::survives() const {
-  return !holders_.empty() && lu::each_has_one_left(holders_, worker_group_.lost());
+  return !holders_.empty() && lu::each_has_one_left(able_, worker_group_.lost());
 }
 
 }  // namespace farsolve::job::low_rank

@@ -3,24 +3,42 @@
 #include "job/coordinator/low_rank/plan.hpp"
 #include "job/passes/distributed_matrix.hpp"
 #include "job/protocol/attempt_failure.hpp"
+#include "job/protocol/fine_layout.hpp"
 
 namespace farsolve::job::low_rank {
 
-// The coordinator's side of compressing A, in one epoch. All arguments must outlive it.
+// The coordinator's side of compressing A, in one epoch. Each strip has a compressor, and a twin at another
+// site that copies its rough tiles. If the compressor is lost, the twin compresses the strip by itself. All
+// arguments must outlive it.
 class Compression {
  public:
   Compression(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group,
               DistributedMatrix& matrix, const RecoveredState& recovered);
 
-  // Gives every worker the analysis. If the strips are `needed`, has those compressed that nobody holds.
+  // Sets the sketches' width and the fine copy's tolerance, for a new attempt.
+  static void plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt);
+
+  // Gives every worker the analysis. If the strips are `needed`, returns once each has a holder. The twins'
+  // copies and the fine copy's patches follow in the background.
   std::optional<AttemptFailure> run(const Tiling& tiling, const Buffer& encoded_analysis, bool needed);
-  // By strip: the workers that serve its tiles. Empty unless they were needed.
+  // Throws once a strip that is needed cannot be had, and never returns.
+  [[noreturn]] void await_failure();
+
+  // By strip: the workers that serve its tiles, or wait until they can. Empty unless they were needed.
   const Holders& holders() const { return holders_; }
+  // By strip: its rough tiles' ranks. Likewise.
+  std::vector<std::vector<Index>> ranks() const;
   // Whether every strip can be had without the workers that are lost.
   bool survives() const;
+  const std::optional<FineLayout>& fine_layout() const { return fine_layout_; }
 
  private:
-  wire::Compressed ask_to_compress(const wire::Compress& common, const Buffer& encoded_analysis);
+  void share_analysis(const Buffer& encoded_analysis);
+  Holders deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const;
+  wire::MakeStrip request_for(const Tiling& tiling, const Holders& holders, Index strip, WorkerId holder) const;
+  void make_strip(const Tiling& tiling, Index strip, WorkerId holder);
+  void note(Index strip, const wire::MadeStrip& made);
+  void place_fine_copy(const Tiling& tiling);
 
   const Services& services_;
   JobJournal& job_journal_;
@@ -28,6 +46,14 @@ class Compression {
   DistributedMatrix& matrix_;
   const RecoveredState& recovered_;
   Holders holders_;
+  Holders able_;                            // those of the holders that have not failed
+  std::map<Index, wire::MadeStrip> made_;  // by strip
+  Index entries_ = 0, given_up_ = 0;        // of those
+  bool judged_ = false;                     // to compress well enough
+  std::optional<Error> failure_;
+  std::optional<FineLayout> fine_layout_;
+  Signal changed_;
+  Scope scope_;
 };
 
 }  // namespace farsolve::job::low_rank

@@ -1,56 +1,54 @@
 #pragma once
 
-#include "job/passes/input_reader.hpp"
+#include "job/protocol/services.hpp"
 #include "job/worker/low_rank/factors.hpp"
+#include "job/worker/low_rank/runs.hpp"
 
 namespace farsolve::job::low_rank {
 
-// A worker's part in analysing and compressing A. It reads its own parts, sends each row to the worker that
-// compresses the row's strip, and keeps the strips that it has compressed for the columns' holders to fetch.
-// If it sent only sketches, it reads its parts once more, for the rows that are in a skeleton.
+// A worker's part in compressing A. It reads runs of its own parts for the others, compresses its own strips,
+// copies its twins', and serves their tiles. Requests may come before those that they depend on, and then wait.
 class Compressor {
  public:
   Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::Rows& rows, Factors& factors);
 
   // Unless the worker has an analysis.
   void adopt(const Buffer& encoded_analysis);
-  wire::Compressed compress(const wire::Compress& request);
-  void receive(const wire::StripRows& message, const Buffer& rows);
-  wire::SkeletonRows skeletons(const wire::GetSkeletons& request);
-  void receive(const wire::SkeletonRows& message, const Buffer& rows);
-  Buffer tiles(const wire::GetStripTiles& request) const;
+  void await_analysis();
+  Buffer read(const wire::ReadRuns& request);
+  wire::MadeStrip make(const wire::MakeStrip& request);
+  With<wire::MadeStrip> copy(const wire::CopyStrip& request);
+  Buffer tiles(const wire::GetStripTiles& request);
+  Buffer fine_tiles(const wire::GetFineTiles& request);
 
  private:
-  // The skeletons of one strip's tiles.
-  struct Skeletons {
-    std::vector<std::vector<Index>> rows;
-    std::vector<std::vector<Buffer>> packed;  // in the same order, and empty until they come
-    Index missing = 0;
+  // What a strip is compressed for. The job can do without its fine tiles.
+  enum class Purpose { rough, rough_if_it_compresses, fine };
+  struct Task {
+    wire::PlacedParts parts;
+    bool failed = false;
+    Semaphore compressing{1};
   };
-  using ColumnsByPosition = std::map<Index, std::vector<Index>>;
 
-  std::vector<Index> begin_gathering(const wire::Compress& request);
+  void copy_from(WorkerId twin, Index strip);
+  // Returns the foreseen entries if it gives up.
   template <numeric::Entry E>
-  void send_rows(const wire::Compress& request);
-  ColumnsByPosition ask_for_skeletons(const wire::Compress& request);
+  std::optional<Index> compress(Index strip, Purpose purpose);
+  std::optional<Index> compress(Index strip, Purpose purpose);
   template <numeric::Entry E>
-  void send_skeleton_rows(const wire::Compress& request);
-  template <class Message, numeric::Entry E>
-  void send_from_parts(const wire::Compress& request, const auto& add, const auto& pack);
-  template <numeric::Entry E>
-  void compress_strip(Index strip);
-  void for_each_tile(const std::function<void(Index column)>& work);
-  Bytes skeleton_row_size(Index column) const;
-  Bytes row_size(Index strip) const { return row_sizes_[strip]; }
+  void run_round(Index strip, Gathering& gathering, StripCompressor<E>& compressor);
+  void keep(Index strip, Strip made);
+  const std::vector<PackedTiles>& await_strip(Index strip);
 
   const Services& services_;
   Peers& peers_;
   const Epoch epoch_;
   const matrix::Rows& rows_;
   Factors& factors_;
-  std::vector<Bytes> row_sizes_;          // by strip, once the gathering has begun
-  std::map<Index, Skeletons> skeletons_;  // by strip
-  Semaphore compressing_{1};              // so that the end of an epoch wastes the work on only one strip
+  RunReader reader_;
+  std::map<Index, Task> tasks_;  // by strip
+  Semaphore memory_;
+  Semaphore working_{1};  // so that one strip's next round begins while another is worked on
   Signal changed_;
 };
 

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "farsolve/compression.pb.h"
+#include "job/protocol/low_rank_wire.hpp"
+
+namespace farsolve::job::low_rank {
+
+// The fine copy lies on a grid of *patches*. So a holder needs only a part of a product's vectors, and the
+// caller can send each its part itself: there is no relay that a pause could stop.
+struct FineLayout {
+  std::vector<Index> row_group;  // by strip
+  // Block columns are dealt round the groups, so that the large tiles near the diagonal are spread evenly.
+  Index column_groups = 1;
+  double tolerance = 0;
+  Holders holders = {};  // by patch, or none if only the grid matters
+
+  Index row_groups() const { return std::ranges::max(row_group) + 1; }
+  Index patches() const { return row_groups() * column_groups; }
+  Index patch_at(Index of_rows, Index of_columns) const { return of_rows * column_groups + of_columns; }
+  std::vector<Index> strips_of(Index patch) const;
+  std::vector<Index> columns_of(Index patch) const;
+  // Of the grid.
+  std::uint64_t digest() const;
+
+  wire::FineLayout encode() const;
+  // Throws Failure.
+  static FineLayout decode(const wire::FineLayout& message, Index blocks, Index workers);
+};
+
+// Vectors travel block by block, with about the copy's digits. X has the rows of all positions if `in_place`,
+// and otherwise only those of the blocks.
+struct BlockVectors {
+  const Tiling& tiling;
+  std::vector<Index> blocks;
+  bool in_place;
+
+  template <numeric::Entry E>
+  Buffer pack(numeric::View<const E> x, double tolerance) const;
+  // Throws Failure unless the bytes have X's columns.
+  template <numeric::Entry E>
+  void add_to(numeric::View<E> x, const Buffer& packed) const;
+};
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "job/protocol/fine_layout.hpp"
+#include "job/protocol/peers.hpp"
+#include "numeric/low_rank/fine/patch.hpp"
+#include "numeric/refinement/remote_system.hpp"
+
+namespace farsolve::job::low_rank {
+
+// The fine copy, which lies in patches on a worker group, as a worker that refines uses it. Once a patch cannot
+// be had, it gives nothing more.
+class DistributedCopy {
+ public:
+  // The analysis must outlive it.
+  DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis);
+
+  // This must outlive it.
+  template <numeric::Entry E>
+  numeric::FineCopy<E> as_remote();
+
+ private:
+  template <numeric::Entry E>
+  std::optional<numeric::Matrix<E>> multiply(numeric::Op op, numeric::View<const E> y);
+  template <numeric::Entry E>
+  void add_tiled_product(numeric::Op op, numeric::View<const E> x, numeric::View<E> z);
+  Buffer ask(wire::MultiplyPatch request, const Buffer& x);
+
+  Peers& peers_;
+  const Epoch epoch_;
+  FineLayout layout_;
+  const Analysis& analysis_;
+  std::optional<TiledProduct> product_;
+  Semaphore preparing_{1};
+  bool failed_ = false;
+};
+
+}  // namespace farsolve::job::low_rank

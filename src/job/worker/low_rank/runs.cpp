@@ -1,0 +1,170 @@
+#include "job/worker/low_rank/runs.hpp"
+
+#include "core/probe.hpp"
+#include "numeric/low_rank/compression/joined_buffers.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+constexpr Bytes kUsualReply = 2 * kMiB;
+// Enough to fill a link between sites, although some of the readers are paused.
+constexpr Index kCallsInFlight = 40;
+// Every worker asks every other at once, so pings must be few.
+constexpr Seconds kQuiet{0.2};
+
+bool may_pass(const Error& failure) { return failure.code == Code::unavailable || failure.code == Code::fenced; }
+
+class Fetching {
+ public:
+  Fetching(Peers& peers, const WantedRuns& wanted, const std::function<void(Index, Buffer)>& take)
+      : peers_(peers), wanted_(wanted), take_(take) {}
+
+  struct Part {
+    const wire::PlacedParts::Part* placed;
+    std::vector<Index> positions;
+  };
+
+  // The parts' other copies lie on many workers, so a reader that is late costs each of those little.
+  void from_usual_reader(std::span<const Part> parts) {
+    const WorkerId reader = parts[0].placed->readers(0);
+    const bool has_copies = std::ranges::all_of(parts, [](const Part& part) { return part.placed->readers_size() > 1; });
+    bool failed = false;
+    Signal changed;
+    const auto ask_reader = [&] {
+      const Status status = capture([&] { from(reader, parts); });
+      if (status || !may_pass(status.error())) return status.value();
+      failed = true, changed.notify();
+      changed.wait([] { return false; });
+    };
+    const auto ask_others = [&] {
+      while (!changed.wait_for(has_copies ? kQuiet : kUntilDone,
+                               [&] { return failed || (has_copies && peers_.silence(reader) >= kQuiet); }))
+        peers_.probe(reader, kQuiet);
+      if (!failed) probe("low_rank.asked_other_copy_for_runs");
+      const Status status = for_each_index(std::ssize(parts), kCallsInFlight, [&](Index i) { from_others(parts[i]); });
+      if (!status) changed.wait([&] { return failed; });
+      status.value();
+    };
+    race({ask_reader, ask_others}).value();
+  }
+
+ private:
+  // Any worker can get a part from the store: from a holder that has restarted since, or from its parity.
+  void from_others(const Part& part) {
+    const auto& readers = part.placed->readers();
+    const std::vector<WorkerId> holders(readers.begin() + 1, readers.end());
+    const auto ask = [&](WorkerId worker) { return from(worker, {&part, 1}), Buffer(); };
+    const auto answer = peers_.ask_any(holders, {kQuiet}, ask);
+    if (answer || !may_pass(answer.error())) return void(answer.value());
+    std::vector<WorkerId> stand_ins;
+    for (Index i = 0; i < peers_.size() && stand_ins.size() < 2; ++i) {
+      const WorkerId worker = (part.placed->block().index() + i) % peers_.size();
+      if (!peers_.is_lost(worker) && std::ranges::count(readers, worker) == 0) stand_ins.push_back(worker);
+    }
+    probe("solve.read_part_without_holder");
+    peers_.ask_any(stand_ins, {kQuiet}, ask).value();
+  }
+
+  void from(WorkerId reader, std::span<const Part> parts) {
+    wire::ReadRuns request;
+    request.set_epoch(wanted_.epoch);
+    request.set_samples(wanted_.order.samples);
+    assign(request.mutable_whole(), wanted_.order.whole);
+    request.set_tolerance(wanted_.order.tolerance);
+    request.set_least_norm(wanted_.order.least_norm);
+    std::vector<Index> positions;
+    for (const Part& part : parts) {
+      wire::ReadRuns::Part& asked = *request.add_parts();
+      *asked.mutable_block() = part.placed->block();
+      for (const Index position : part.positions) {
+        wire::ReadRuns::Row& row = *asked.add_rows();
+        row.set_position(positions.emplace_back(position));
+        assign(row.mutable_own_tiles(), wanted_.own_tiles.at(position));
+      }
+    }
+    const Buffer joined = peers_.call_unless_lost<wire::Done>(reader, request)->payload;
+    const std::vector<Buffer> rows = split_buffers(joined, std::ssize(positions));
+    for (std::size_t i = 0; i < rows.size(); ++i) take_(positions[i], rows[i]);
+  }
+
+  Peers& peers_;
+  const WantedRuns& wanted_;
+  const std::function<void(Index, Buffer)>& take_;
+};
+
+Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
+  validate(is_sketch_width(request.samples()) && request.whole_size() <= tiling.blocks() &&
+               all_below(request.whole(), tiling.blocks()),
+           "an order is for tiles of the matrix");
+  return {request.samples(), {request.whole().begin(), request.whole().end()}, request.tolerance(), request.least_norm()};
+}
+
+}  // namespace
+
+Buffer RunReader::read(const Analysis& analysis, const wire::ReadRuns& request) {
+  const Tiling& tiling = analysis.tiling;
+  const matrix::Shape& shape = rows_.shape();
+  if (const auto turn = preparing_.acquire(); !packer_)
+    offload(Lane::compute, [&] { packer_.emplace(analysis, numbers_per_entry(shape.dtype)); });
+  const auto turn = reading_.acquire();
+  const RowPacker::Prepared order(order_in(request, tiling));
+  std::vector<Buffer> packed;
+  for (const wire::ReadRuns::Part& part : request.parts()) {
+    std::vector<Index> rows;
+    for (const wire::ReadRuns::Row& row : part.rows()) {
+      validate(is_below(row.position(), tiling.n()) && row.own_tiles_size() <= tiling.blocks() &&
+                   all_below(row.own_tiles(), tiling.blocks()),
+               "a run is in the matrix");
+      rows.push_back(tiling.rows[row.position()]);
+    }
+    packed.resize(packed.size() + rows.size());
+    const std::span own = std::span(packed).last(rows.size());
+    rows_.scan_rows(decode(part.block()), rows, [&](Index i, const Buffer& entries) {
+      const wire::ReadRuns::Row& row = part.rows(int(i));
+      const std::vector<Index> tiles(row.own_tiles().begin(), row.own_tiles().end());
+      own[i] = with_entry(shape.dtype, [&]<class E>(E) {
+        return packer_->pack<E>(order, row.position(), tiles, entries.as<const E>());
+      });
+    });
+  }
+  return join_buffers(packed);
+}
+
+void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape, const wire::PlacedParts& parts,
+                const WantedRuns& wanted, const std::function<void(Index, Buffer)>& take) {
+  std::map<Index, Index> positions;  // by row
+  for (const auto& [position, tiles] : wanted.own_tiles) positions[tiling.rows[position]] = position;
+  // Each compressor begins with another reader.
+  std::map<Index, std::vector<Fetching::Part>> by_reader;
+  for (const wire::PlacedParts::Part& placed : parts.parts()) {
+    validate(is_below(placed.block().index(), shape.parts()) && !placed.readers().empty() &&
+                 all_below(placed.readers(), peers.size()),
+             "a part is read by peers");
+    Fetching::Part part{&placed};
+    const auto first = positions.lower_bound(shape.first_row(placed.block().index())),
+               end = positions.lower_bound(shape.first_row(placed.block().index() + 1));
+    for (auto row = first; row != end; ++row) part.positions.push_back(row->second);
+    positions.erase(first, end);
+    if (!part.positions.empty())
+      by_reader[(placed.readers(0) + peers.size() - peers.self()) % peers.size()].push_back(std::move(part));
+  }
+  validate(positions.empty(), "every row has its part");
+
+  std::multimap<Index, std::span<const Fetching::Part>> by_turn;
+  for (const auto& [turn, some] : by_reader) {
+    Bytes size = 0;
+    for (std::size_t first = 0, end = 0, lap = 0; end < some.size();) {
+      size += std::ssize(some[end++].positions) * wanted.row_size;
+      if (size < kUsualReply && end < some.size()) continue;
+      by_turn.emplace(Index(lap++) * peers.size() + turn, std::span(some).subspan(first, end - first));
+      first = end, size = 0;
+    }
+  }
+  std::vector<std::span<const Fetching::Part>> calls;
+  for (const auto& [turn, some] : by_turn) calls.push_back(some);
+  if (wanted.backwards) std::ranges::reverse(calls);
+  Fetching fetching(peers, wanted, take);
+  for_each_index(std::ssize(calls), kCallsInFlight, [&](Index i) { fetching.from_usual_reader(calls[i]); }).value();
+}
+
+}  // namespace farsolve::job::low_rank
