@@ -35,7 +35,8 @@ void print_cases(const Cases& cases, const std::string& family, const System<E>&
       for (const double least_norm : cases.least_norms) {
         fmt::print("{},{},{},{:g},{:g},{},{:.2f},{}\n", family, n, d, tolerance, least_norm, promising,
                    analyse_s,
-                   factor_and_refine(system, analysis, {tolerance, cases.bits, least_norm, cases.samples},
+                   factor_and_refine(system, analysis,
+                                     {tolerance, cases.bits, least_norm, cases.samples, cases.fine_tolerance},
                                      cases.levels));
         std::fflush(stdout);
       }

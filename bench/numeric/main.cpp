@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/numeric/commands.hpp"
+#include "numeric/low_rank/fine/sketch.hpp"
 
 int main(int argc, char** argv) {
   using namespace farsolve::bench;
@@ -26,7 +27,12 @@ int main(int argc, char** argv) {
   low_rank->add_option("--tolerance", cases.tolerances, "Of each tile")->delimiter(',');
   low_rank->add_option("--bits", cases.bits, "Of each packed number: 16 or 32");
   low_rank->add_option("--samples", cases.samples, "In each row of a sketch; 0 gathers whole rows")
-      ->check(CLI::Range(0, 48));
+      ->check([](const std::string& text) {
+        return farsolve::numeric::low_rank::is_sketch_width(std::atol(text.c_str()))
+                   ? ""
+                   : "a sketch has 12 to 1024 samples, in fours";
+      });
+  low_rank->add_option("--fine", cases.fine_tolerance, "The fine copy's tolerance; 0 keeps none");
   low_rank->add_option("--least-norm", cases.least_norms, "That a tile is taken to have")->delimiter(',');
   low_rank->add_option("--threads", cases.threads);
   low_rank->add_flag("--unstored", cases.unstored, "Make the rows afresh for each pass")

@@ -36,6 +36,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("lend_tiles", settings.lend_tiles, 0);
   visit("low_rank_from_n", settings.low_rank_from_n, 0);
   visit("sketch_from_n", settings.sketch_from_n, 0);
+  visit("fine_copy", settings.fine_copy, 0);
   visit("defer_parity_from_n", settings.defer_parity_from_n, 0);
   visit("defer_parity_s", settings.defer_parity_s, 0);
   visit("twins", settings.twins, 0);

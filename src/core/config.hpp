@@ -50,7 +50,8 @@ struct Settings {
   Index authenticate = 1;            // 0 asks for no tokens, and takes everybody for the first admin
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
   Index low_rank_from_n = 4000;      // below this order, --method auto goes dense at once
-  Index sketch_from_n = 60'000;      // below this order, rows are gathered whole to be compressed
+  Index sketch_from_n = 20'000;      // below this order, rows are gathered whole to be compressed
+  Index fine_copy = 1;               // 0 never keeps a fine copy of A to refine on, and 2 always does
   Index defer_parity_from_n = 8000;  // below this order, each part gets its parity as it arrives
   double defer_parity_s = 900;       // that parity yields to its job's low-rank solve; 0 puts it first
   Index skeleton_levels = 2;         // of skeleton rounds before the tournament LU; 0 has none

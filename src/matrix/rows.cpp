@@ -27,6 +27,18 @@ Buffer Rows::read(const Part& part) const {
   return bytes;
 }
 
+void Rows::scan_rows(const Part& part, std::vector<Index> rows,
+                     const std::function<void(Index, const Buffer&)>& visit) const {
+  validate(is_below(part.index, shape_.parts()), "a part is in the matrix");
+  for (Index& row : rows) row -= shape_.first_row(part.index);
+  validate(all_below(rows, shape_.rows_in(part.index)) &&
+               std::ranges::adjacent_find(rows, std::greater_equal()) == rows.end(),
+           "rows are in their part, and ascend");
+  source_->scan_rows(part, rows, [&](Bytes offset, const Buffer& entries) {
+    visit(std::ranges::lower_bound(rows, offset / shape_.row_size()) - rows.begin(), entries);
+  });
+}
+
 // With few columns, the time goes on moving the rows, so they are used while the cache has them.
 template <numeric::Entry E>
 Buffer Rows::multiply(const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) const {

@@ -35,6 +35,9 @@ class Rows {
   // Several at a time, so that one is read or sent while each thread works on another.
   void for_each_part(const std::function<void(const Part&)>& visit) const;
   Buffer read(const Part& part) const;
+  // Calls visit(i, entries) for row rows[i] of the matrix, off the loop and perhaps twice. The rows ascend.
+  void scan_rows(const Part& part, std::vector<Index> rows,
+                 const std::function<void(Index i, const Buffer& entries)>& visit) const;
   template <numeric::Entry E>
   numeric::RowBlock<E> rows_in(const Buffer& bytes) const {
     const auto entries = bytes.as<const E>();

@@ -15,11 +15,21 @@ constexpr double kFittedOrder = 64'000, kFittedTile = 512;
 constexpr double kFactorBytes = 420e6, kFactorGrowth = 1.27;  // at that order, and as a power of it
 constexpr double kUpdateFlops = 10e12, kUpdateGrowth = 1.9;
 constexpr double kChainFlops = 2e9;  // of a step
-constexpr double kOrderingFlopsPerRow = 2.2e6, kCompressingFlopsPerEntry = 3000;
+constexpr double kOrderingFlopsPerRow = 2.2e6;
 constexpr double kScannedBytesPerS = 1.6e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
 constexpr double kEquilibrations = 2, kPackedNumberBytes = 2;
-// Of what whole rows would take.
-constexpr double kSketchedBytes = 0.19, kSketchedFlops = 0.7;
+// Fitted in journal/1280, for rough tiles alone and with fine ones.
+struct Compressing {
+  double fetched_bytes, flops_per_entry;  // at that order
+};
+constexpr Compressing kRough{1.6e9, 350}, kFine{7.3e9, 800};
+constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3;
+constexpr double kFineBytes = 3e9, kFineGrowth = 1.43, kFineHolders = 2;
+// A product with the fine copy: its bytes a second for the first column, and its flops a byte for each.
+constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4;
+constexpr double kIterations = 12, kPassesWithFineCopy = 2.5, kColumnsInBatch = 16, kMostHelpers = 32;
+// Of a worker's memory.
+constexpr double kFineMemoryShare = 0.15;
 // A worker sends as much as it receives, on the same core.
 constexpr double kWays = 2;
 // Rows are read from the page cache while they take less than this part of a worker's memory.
@@ -35,6 +45,11 @@ double factor_bytes(const Problem& problem) {
          std::min(kFactorBytes * std::pow(n / kFittedOrder, kFactorGrowth), kPackedNumberBytes * n * n);
 }
 
+double fine_bytes(const Problem& problem) {
+  return numbers_per_entry(problem.dtype) * kFineBytes *
+         std::pow(double(problem.n) / kFittedOrder, kFineGrowth);
+}
+
 double ring_of(Index workers) { return double(std::clamp<Index>(workers / 2, 1, lu::low_rank::kUsualRing)); }
 
 class Model {
@@ -45,26 +60,35 @@ class Model {
         hardware_(hardware),
         n_(problem.n),
         steps_(std::ceil(n_ / team.panel_width)),
-        sketched_(problem.n >= Settings().sketch_from_n),
-        gathered_(n_ * n_ * kPackedNumberBytes * numbers_per_entry(problem.dtype) *
-                  (sketched_ ? kSketchedBytes : 1)) {}
+        sketched_(problem.n >= Settings().sketch_from_n) {}
+
+  // For so many right-hand sides.
+  bool fine_copy_pays(Index count) const {
+    const double held = (1 + kFineHolders) * fine_bytes(problem_) / double(team_.workers);
+    if (!sketched_ || held > kFineMemoryShare * double(hardware_.memory)) return false;
+    const double columns = double(count);
+    const Seconds making = gathering(kFine) - gathering(kRough) + transfer(held) / kWays / 2;
+    return making + kIterations * fine_product(columns) <
+           (kIterations - kPassesWithFineCopy) * exact_product(columns);
+  }
 
   Cost cost() const {
-    const Seconds reading = kEquilibrations * input_pass(),
-                  gathering = (sketched_ ? 2 : 1) * input_pass() + compressing();
-    const Seconds loading = kRoundTripsToStart * hardware_.round_trip + reading + ordering() +
-                            std::max(gathering, over_links(gathered_));
+    const bool fine = fine_copy_pays(1);
+    const Compressing& how = fine ? kFine : kRough;
+    const double passes = fine ? kPassesWithFineCopy : kUsualPasses;
+    const Seconds reading = kEquilibrations * input_pass();
+    const Seconds loading = kRoundTripsToStart * hardware_.round_trip + reading + ordering() + gathering(how);
     const Seconds sweeps(factor_bytes(problem_) / kSweptBytesPerS);
     const Seconds refining =
-        kUsualPasses * (input_pass() + sweeps + kRoundTripsPerPass * hardware_.round_trip) +
-        kRoundTripsToPublish * hardware_.round_trip;
+        passes * input_pass() + kUsualPasses * (sweeps + kRoundTripsPerPass * hardware_.round_trip) +
+        (fine ? kIterations * fine_product(1) : Seconds(0)) + kRoundTripsToPublish * hardware_.round_trip;
     const double in_rings = std::min(1.0, 2 * ring_of(team_.workers) / team_.workers);
     return {.loading = loading * correction(Hardware::compressing),
             .factoring = overlapped({chain(), holder_work()}) * correction(Hardware::ring),
             .refining = refining * correction(Hardware::passes),
-            .busy = (reading + gathering) * correction(Hardware::compressing) +
+            .busy = (reading + compressing(how)) * correction(Hardware::compressing) +
                     in_rings * holder_work() * correction(Hardware::ring) +
-                    kUsualPasses * input_pass() * correction(Hardware::passes)};
+                    passes * input_pass() * correction(Hardware::passes)};
   }
 
  private:
@@ -81,12 +105,41 @@ class Model {
     return Seconds(share / (cached ? kScannedBytesPerS * team_.threads : kDiskBytesPerS));
   }
 
+  double fetched(const Compressing& how) const {
+    const double whole = n_ * n_ * kPackedNumberBytes;
+    return numbers_per_entry(problem_.dtype) *
+           (sketched_ ? how.fetched_bytes * std::pow(n_ / kFittedOrder, kFetchedGrowth) : whole);
+  }
+
   // Of the worker that has the most strips.
-  Seconds compressing() const {
+  Seconds compressing(const Compressing& how) const {
     const double part = std::ceil(steps_ / team_.workers) / steps_;
-    return transfer(part * gathered_) +
-           arithmetic(kCompressingFlopsPerEntry * (sketched_ ? kSketchedFlops : 1) * part * n_ * n_) /
-               team_.threads;
+    const double flops = how.flops_per_entry * std::pow(n_ / kFittedOrder, kFlopsGrowth) * n_ * n_;
+    return (sketched_ ? 2 : 1) * input_pass() + transfer(part * fetched(how)) +
+           arithmetic(part * flops) / team_.threads;
+  }
+
+  Seconds gathering(const Compressing& how) const {
+    return std::max(compressing(how), over_links(fetched(how)));
+  }
+
+  // Every worker gets all of x.
+  Seconds exact_product(double columns) const {
+    const double flops = 2 * n_ * n_ * columns / double(hardware_.workers) / team_.threads;
+    return input_pass() + arithmetic(flops) * hardware_.speed.fp32 / hardware_.speed.fp64 +
+           transfer(n_ * columns * entry_bytes(problem_.dtype)) + hardware_.round_trip;
+  }
+
+  // On a square grid of patches, which helpers ask side by side.
+  Seconds fine_product(double columns) const {
+    const double patches = std::max(1.0, double(team_.workers) / kFineHolders),
+                 batches = std::ceil(columns / kColumnsInBatch);
+    const double own = fine_bytes(problem_) / patches / std::min(batches, kFineHolders);
+    const double sent =
+        n_ * columns * numbers_per_entry(problem_.dtype) * kVectorNumberBytes * std::sqrt(patches);
+    return Seconds(batches * own / kMultipliedBytesPerS) +
+           arithmetic(kProductFlopsPerByte * own * columns / numbers_per_entry(problem_.dtype)) +
+           transfer(sent / std::min(batches, kMostHelpers)) + hardware_.round_trip;
   }
 
   // Bytes that come from all sites alike, and go to the team's.
@@ -116,13 +169,17 @@ class Model {
   const Hardware& hardware_;
   const double n_, steps_;
   const bool sketched_;
-  const double gathered_;
 };
 
 }  // namespace
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware) {
   return Model(problem, team, hardware).cost();
+}
+
+bool fine_copy_pays(const Problem& problem, Index right_hand_sides, const Team& team,
+                    const Hardware& hardware) {
+  return Model(problem, team, hardware).fine_copy_pays(std::max<Index>(1, right_hand_sides));
 }
 
 // The gathered rows are gone before the team begins.

@@ -9,6 +9,9 @@ namespace farsolve::scheduler::low_rank {
 inline constexpr Index kUsualPasses = 6;
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
+// Whether refining on a fine copy of A would save more time than making it takes, and the workers have room.
+bool fine_copy_pays(const Problem& problem, Index right_hand_sides, const Team& team,
+                    const Hardware& hardware);
 Bytes memory_of(const Problem& problem, Index workers);
 
 }  // namespace farsolve::scheduler::low_rank

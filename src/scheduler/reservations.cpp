@@ -8,6 +8,7 @@
 #include "core/repeated_field.hpp"
 #include "lu/low_rank/team.hpp"
 #include "scheduler/ladder.hpp"
+#include "scheduler/low_rank_cost_model.hpp"
 
 namespace farsolve::scheduler {
 namespace {
@@ -378,6 +379,9 @@ pb::LowRankAllocation Reservations::low_rank_allocation_of(const Reservation& re
   pb::LowRankAllocation allocation;
   assign(allocation.mutable_workers(), names_of(reservation.workers));
   assign(allocation.mutable_team(), names_of(reservation.ring_holders));
+  const pb::Job& job = reservation.place->outline;
+  allocation.set_fine_copy(low_rank::fine_copy_pays({job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK},
+                                                    job.rhs_count(), reservation.team, hardware_));
   allocation.mutable_expected()->set_slowdown(slowdown);
   allocation.mutable_expected()->set_load_s(slowdown * reservation.cost.loading.count());
   allocation.mutable_expected()->set_factor_s(slowdown * reservation.cost.factoring.count());

@@ -168,6 +168,11 @@ Status Store::scan(const BlockId& id, const std::vector<std::string>& holders, B
   return {};
 }
 
+bool Store::scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
+                      std::vector<std::uint64_t>& sums, const Scanner& scanner) {
+  return parts_->local_store.scan_some(id, stride, wanted, sums, scanner);
+}
+
 bool Store::has_piece_of(const std::string& bucket, Index index) const {
   const auto next = parts_->local_store.key_after(bucket, LocalStore::Key{index});
   return next && next->index == index;

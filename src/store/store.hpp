@@ -48,6 +48,9 @@ class Store {
   // checked, and if they were damaged it is shown all of the block once more.
   Status scan(const BlockId& id, const std::vector<std::string>& holders, Bytes stride,
               const Scanner& scanner);
+  // Only from this disk: see LocalStore::scan_some().
+  bool scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
+                 std::vector<std::uint64_t>& sums, const Scanner& scanner);
   // Whether this worker has a piece of some block with this index. Nearly all do once it is put.
   // Never waits.
   bool has_piece_of(const std::string& bucket, Index index) const;

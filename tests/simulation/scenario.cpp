@@ -394,6 +394,7 @@ Scenario Scenario::draw_low_rank(Seed seed, Index workers) {
   Settings& settings = scenario.settings;
   settings.low_rank_from_n = 16;
   if (seed % 2 == 0) settings.sketch_from_n = 0;
+  if (seed % 3 != 0) settings.fine_copy = 2;
   settings.twins = rng.happens(0.8);
   settings.ring_size = rng.below(4);
   settings.least_slabs = rng.from_to(1, 4);

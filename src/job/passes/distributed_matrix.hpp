@@ -17,6 +17,7 @@ class DistributedMatrix {
       : peers_(peers), stream_(stream), shape_(std::move(shape)) {}
 
   const matrix::Shape& shape() const { return shape_; }
+  std::span<const PlacedPart> parts() const { return parts_; }
   // For each worker, the parts that it has been told to read.
   void set_readers(const WorkerGroup& worker_group, const std::vector<std::vector<wire::StoredBlock>>& parts);
   // The same for a helper, in which the `busy` read only what no other worker can.

@@ -56,7 +56,8 @@ FineLayout FineLayout::decode(const wire::FineLayout& message, Index blocks, Ind
                           message.column_groups(),
                           message.tolerance(),
                           decode_holders(message.holders(), workers)};
-  validate(layout.holders.empty() || std::ssize(layout.holders) == layout.patches(), "each patch has holders");
+  validate(layout.holders.empty() || std::ssize(layout.holders) == layout.patches(),
+           "each patch has holders");
   return layout;
 }
 
@@ -82,7 +83,7 @@ void BlockVectors::add_to(numeric::View<E> x, const Buffer& packed) const {
   validate(from == end, "vectors have only their blocks");
 }
 
-#define INSTANTIATE(E)                                                        \
+#define INSTANTIATE(E)                                                         \
   template Buffer BlockVectors::pack<E>(numeric::View<const E>, double) const; \
   template void BlockVectors::add_to<E>(numeric::View<E>, const Buffer&) const;
 using numeric::Complex;

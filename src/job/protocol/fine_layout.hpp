@@ -27,6 +27,9 @@ struct FineLayout {
   static FineLayout decode(const wire::FineLayout& message, Index blocks, Index workers);
 };
 
+// In one message.
+inline constexpr Index kMostFineColumns = 64;
+
 // Vectors travel block by block, with about the copy's digits. X has the rows of all positions if `in_place`,
 // and otherwise only those of the blocks.
 struct BlockVectors {

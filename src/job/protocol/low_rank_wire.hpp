@@ -30,7 +30,10 @@ inline PanelId id_of(const wire::PanelReport& report) {
 }
 
 inline Accuracy accuracy_of(const pb::Attempt& attempt) {
-  return {.tolerance = attempt.tolerance(), .bits = attempt.bits(), .samples = attempt.samples()};
+  return {.tolerance = attempt.tolerance(),
+          .bits = attempt.bits(),
+          .samples = attempt.samples(),
+          .fine_tolerance = attempt.fine_tolerance()};
 }
 
 // The positions that a slab's sweeps need.

@@ -69,6 +69,7 @@ class Worker::State {
     serve_control();
     serve_session();
     serve_low_rank();
+    serve_compression();
     serve_refinement();
     listen();
     registrations_.push_back(
@@ -146,7 +147,7 @@ class Worker::State {
 
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
   static Epoch epoch_of(const wire::ReadParts& request) { return request.shared().epoch(); }
-  static Epoch epoch_of(const wire::Compress& request) { return request.shared().epoch(); }
+  static Epoch epoch_of(const wire::AdoptAnalysis& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
     return std::array{"equilibration and load", "load",         "", "scale columns", "transposed residual",
@@ -156,7 +157,11 @@ class Worker::State {
     if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
     return pass.task() == wire::ReadParts::FIND_NEIGHBOURS ? "find neighbours" : "residual";
   }
-  static std::string span_name(const wire::Compress&) { return "compress"; }
+  static std::string span_name(const wire::MakeStrip& request) {
+    return request.has_twin() ? "" : "compress";
+  }
+  static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
+  static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
   static std::string span_name(const wire::RefineBatch&) { return "refine a batch"; }
   static std::string span_name(const wire::SavePanel&) { return "save a panel"; }
@@ -276,28 +281,6 @@ class Worker::State {
         [](Session& session, const auto&, const Buffer&) {
           return Done{{}, session.analysis()};
         });
-    serve_in_session<wire::Compress, wire::Compressed, Session>(
-        [](Session& session, const auto& request, const Buffer& analysis) {
-          return With{session.compress(request, analysis)};
-        });
-    serve_in_session<wire::StripRows, wire::Done, Session>(
-        [](Session& session, const auto& message, const Buffer& rows) {
-          session.compressor().receive(message, rows);
-          return Done{};
-        });
-    serve_in_session<wire::GetSkeletons, wire::SkeletonRows, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return With{session.compressor().skeletons(request)};
-        });
-    serve_in_session<wire::SkeletonRows, wire::Done, Session>(
-        [](Session& session, const auto& message, const Buffer& rows) {
-          session.compressor().receive(message, rows);
-          return Done{};
-        });
-    serve_in_session<wire::GetStripTiles, wire::Done, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return Done{{}, session.compressor().tiles(request)};
-        });
     serve_in_session<wire::StartTeam, wire::Done, Session>(
         [](Session& session, const auto& plan, const Buffer&) {
           session.start(plan);
@@ -312,6 +295,45 @@ class Worker::State {
     serve_in_session<wire::SweepSlab, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer& y) {
           return Done{{}, session.member().sweep(request, y)};
+        });
+  }
+
+  void serve_compression() {
+    using Done = With<wire::Done>;
+    using low_rank::Session;
+    serve_in_session<wire::AdoptAnalysis, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer& analysis) {
+          session.adopt(request, analysis);
+          return Done{};
+        });
+    serve_in_session<wire::ReadRuns, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return Done{{}, session.compressor().read(request)};
+        });
+    serve_in_session<wire::MakeStrip, wire::MadeStrip, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return With{session.compressor().make(request)};
+        });
+    serve_in_session<wire::CopyStrip, wire::MadeStrip, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return session.compressor().copy(request);
+        });
+    serve_in_session<wire::GetStripTiles, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return Done{{}, session.compressor().tiles(request)};
+        });
+    serve_in_session<wire::GetFineTiles, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return Done{{}, session.compressor().fine_tiles(request)};
+        });
+    serve_in_session<wire::FillPatch, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          session.patches().fill(request);
+          return Done{};
+        });
+    serve_in_session<wire::MultiplyPatch, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer& x) {
+          return Done{{}, session.patches().multiply(request, x)};
         });
   }
 

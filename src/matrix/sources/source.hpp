@@ -42,6 +42,8 @@ class Source {
   // The same in stretches of `stride` bytes, off the loop, for work that can be done again: if they turn out
   // to be wrong, the scanner is shown all of the part once more.
   virtual void scan(const Part& part, Bytes stride, const Scanner& scanner) const = 0;
+  // Likewise for some of its rows, one at a time. They ascend, and are counted from the part's first.
+  virtual void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const = 0;
 };
 
 }  // namespace farsolve::matrix

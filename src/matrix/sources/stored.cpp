@@ -1,10 +1,16 @@
 #include "matrix/sources/stored.hpp"
 
+#include <deque>
+#include <map>
+
 #include "core/api/parts.hpp"
 #include "core/validation.hpp"
 
 namespace farsolve::matrix {
 namespace {
+
+using Fetched = std::pair<Digest, Buffer>;
+constexpr std::size_t kFetchedKept = 2;
 
 class StoredSource final : public Source {
  public:
@@ -15,12 +21,34 @@ class StoredSource final : public Source {
   void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
     store_.scan(id_of(part), part.holders, stride, scanner).value();
   }
+  void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
+    const Bytes size = shape_.row_size();
+    if (store_.scan_some(id_of(part), size, rows, sums_[part.digest], scanner)) return;
+    const Buffer bytes = fetch(part);
+    validate(bytes.size() == shape_.rows_in(part.index) * size, "a stored part has all its rows");
+    offload(Lane::io, [&] {
+      for (const Index row : rows) scanner(row * size, bytes.slice(row * size, size));
+    });
+  }
 
  private:
+  // A part that is not on this disk may have to be decoded from parity, and its other rows are wanted soon.
+  Buffer fetch(const Part& part) const {
+    const auto turn = fetching_.acquire();
+    const auto kept = std::ranges::find(fetched_, part.digest, &Fetched::first);
+    if (kept != fetched_.end()) return kept->second;
+    if (fetched_.size() == kFetchedKept) fetched_.pop_front();
+    const Buffer bytes = read(part);
+    return fetched_.emplace_back(part.digest, bytes).second;
+  }
+
   store::BlockId id_of(const Part& part) const { return {shape_.bucket, part.index, part.digest}; }
 
   store::Store& store_;
   const Shape shape_;
+  mutable std::map<Digest, std::vector<std::uint64_t>> sums_;  // by which single rows are checked
+  mutable std::deque<Fetched> fetched_;
+  mutable Semaphore fetching_{1};
 };
 
 }  // namespace

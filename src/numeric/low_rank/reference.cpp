@@ -1,6 +1,5 @@
 #include "numeric/low_rank/reference.hpp"
 
-
 #include "numeric/low_rank/ordering/ordering.hpp"
 #include "numeric/refinement/doubled_products.hpp"
 
@@ -37,8 +36,8 @@ ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accura
     : a_(std::move(a)),
       analysis_(std::move(analysis)),
       copy_(a_, analysis_, accuracy),
-      factors_(analysis_.tiling, copy_.take_columns(),
-               skeleton::options_for(accuracy, levels), a_.for_each) {}
+      factors_(analysis_.tiling, copy_.take_columns(), skeleton::options_for(accuracy, levels), a_.for_each) {
+}
 
 template <Entry E>
 Matrix<E> ReferenceLu<E>::solve(Op op, View<const E> b) const {
@@ -81,9 +80,9 @@ Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& 
   return {scaling.of_stored, scaling.balancing, tiling_of(a, scaling.balancing, width)};
 }
 
-#define INSTANTIATE(E)                                                                                   \
-  template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&);                     \
-  template class ReferenceLu<E>;                                                                         \
+#define INSTANTIATE(E)                                                               \
+  template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&); \
+  template class ReferenceLu<E>;                                                     \
   template Analysis analyse<E>(const LocalMatrix<E>&, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

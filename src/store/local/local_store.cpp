@@ -241,6 +241,34 @@ bool LocalStore::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
   return false;
 }
 
+bool LocalStore::scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
+                           std::vector<std::uint64_t>& sums, const Scanner& scanner) {
+  const Slot* found = find(id, Shape{});
+  if (!found || found->label.size % stride != 0 || !all_below(wanted, found->label.size / stride))
+    return false;
+  const Slot slot = *found;
+  const auto scan_between = [&](Index first, Index end, std::vector<std::uint64_t>& seen) {
+    return disk_.scan(slot.segment->name.data_path(), slot.offset + first * stride, (end - first) * stride,
+                      stride, [&](Bytes offset, const Buffer& stretch) {
+                        offset += first * stride;
+                        if (std::ranges::binary_search(wanted, offset / stride)) scanner(offset, stretch);
+                        seen.push_back(checksum(stretch.view(), seen.back()));
+                      });
+  };
+  if (sums.empty()) {
+    std::vector<std::uint64_t> seen{0};
+    if (!scan_between(0, slot.label.size / stride, seen) || seen.back() != slot.label.checksum) return false;
+    return sums = std::move(seen), true;
+  }
+  for (std::size_t first = 0, end = 1; first < wanted.size(); first = end++) {
+    while (end < wanted.size() && wanted[end] == wanted[end - 1] + 1) ++end;
+    std::vector seen{sums[wanted[first]]};
+    if (!scan_between(wanted[first], wanted[end - 1] + 1, seen) || seen.back() != sums[wanted[end - 1] + 1])
+      return false;
+  }
+  return true;
+}
+
 void LocalStore::erase(const BlockId& id) {
   const auto found = buckets_.find(id.bucket);
   if (found == buckets_.end()) return;

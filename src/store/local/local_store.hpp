@@ -53,6 +53,10 @@ class LocalStore {
   Result<LoadedPiece> read(const BlockId& id, Shape shape);
   // Returns whether a whole copy is here, and what the scanner was shown of it was intact.
   bool scan(const BlockId& id, Bytes stride, const Scanner& scanner);
+  // The same for some of the stretches, in ascending order. The first time, it reads them all, and notes the
+  // running checksum after each in `sums`. With those, it can check any stretch alone.
+  bool scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
+                 std::vector<std::uint64_t>& sums, const Scanner& scanner);
   void erase(const BlockId& id);
 
   // Fails if the disk does. Forgets the pieces whose files have gone or shrunk, as if they were damaged.

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "control/etcd/keys.hpp"
+#include "farsolve/compression.pb.h"
 #include "farsolve/history.pb.h"
 #include "farsolve/store.pb.h"
 #include "job/protocol/wire.hpp"
@@ -50,11 +51,13 @@ const std::vector<Aim>& aims() {
 
 const std::vector<Aim>& low_rank_aims() {
   static const std::vector<Aim> aims{
-      at<pb::StoreWrite>(60), at<wire::Fence>(1),       at<wire::PrepareLowRank>(1), at<wire::InputPass>(4),
-      at<wire::StripRows>(2), at<wire::StartTeam>(1),   at<wire::GetStripTiles>(2),  at<wire::GetPanel>(3),
-      at<wire::GetPanel>(15), at<wire::SavePanel>(1),   at<wire::SavePanel>(1),      at<wire::Poll>(20),
-      at<wire::SweepSlab>(1), at<wire::SweepSlab>(3),   at<wire::EndEpoch>(1),       at<wire::ReadParts>(8),
-      at<wire::Compress>(2),  at<wire::SkeletonRows>(2)};
+      at<pb::StoreWrite>(60),     at<wire::Fence>(1),        at<wire::PrepareLowRank>(1),
+      at<wire::InputPass>(4),     at<wire::ReadRuns>(2),     at<wire::StartTeam>(1),
+      at<wire::GetStripTiles>(2), at<wire::GetPanel>(3),     at<wire::GetPanel>(15),
+      at<wire::SavePanel>(1),     at<wire::SavePanel>(1),    at<wire::Poll>(20),
+      at<wire::SweepSlab>(1),     at<wire::SweepSlab>(3),    at<wire::EndEpoch>(1),
+      at<wire::ReadParts>(8),     at<wire::MakeStrip>(2),    at<wire::ReadRuns>(40),
+      at<wire::CopyStrip>(2),     at<wire::GetFineTiles>(2), at<wire::MultiplyPatch>(4)};
   return aims;
 }
 

@@ -1,6 +1,7 @@
 // The faults that strike a low-rank job's team.
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
+#include "farsolve/compression.pb.h"
 #include "farsolve/control.pb.h"
 #include "job/protocol/low_rank_wire.hpp"
 #include "tests/simulation/faults/faults.hpp"
@@ -143,7 +144,7 @@ void Faults::wipe_team_after_checkpoint() {
 }
 
 void Faults::crash_coordinator(Node&) {
-  const auto [phase, kind] = rng_.pick(std::array{std::pair("loading", Event::kind_of<wire::StripRows>()),
+  const auto [phase, kind] = rng_.pick(std::array{std::pair("loading", Event::kind_of<wire::ReadRuns>()),
                                                   std::pair("factoring", Event::kind_of<wire::GetPanel>()),
                                                   std::pair("refining", Event::kind_of(Event::kProduct))});
   if (!await(kind, rng_.from_to(1, 20), kTimeout)) return;

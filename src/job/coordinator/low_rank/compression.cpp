@@ -5,8 +5,8 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/low_rank/fine_placement.hpp"
+#include "numeric/low_rank/fine/strip.hpp"
 #include "scheduler/ladder.hpp"
-#include "scheduler/low_rank_cost_model.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -15,17 +15,21 @@ namespace {
 constexpr double kMostEntries = 0.6;
 // A few strips may be dense in any matrix, as those of constraints are. They do not wait for a verdict.
 constexpr Index kStripsPerDenseOne = 8;
-// With two holders of each of so many patches, some pair is often paused.
+// For a worker whose call has failed.
+constexpr Seconds kTimeToGiveUp{0.5};
+// With so many workers there are so many patches that both holders of one are often paused.
 constexpr Index kWorkersForThirdHolder = 48;
 
 // A site gets strips as it has parts to read, so rows that lie in one site are compressed there.
-std::vector<double> shares_of(const std::vector<lu::WorkerSlot>& worker_slots, std::span<const PlacedPart> parts) {
+std::vector<double> shares_of(const std::vector<lu::WorkerSlot>& worker_slots,
+                              std::span<const PlacedPart> parts) {
   std::map<lu::SiteId, double> read, threads;
   for (const PlacedPart& part : parts) ++read[worker_slots[part.readers[0]].site];
   for (const lu::WorkerSlot& slot : worker_slots) threads[slot.site] += double(slot.threads);
   std::vector<double> shares;
   for (const lu::WorkerSlot& slot : worker_slots)
-    shares.push_back(slot.threads > 0 ? (read[slot.site] + 1) * double(slot.threads) / threads[slot.site] : 0);
+    shares.push_back(slot.threads > 0 ? (read[slot.site] + 1) * double(slot.threads) / threads[slot.site]
+                                      : 0);
   return shares;
 }
 
@@ -49,7 +53,8 @@ Compression::Compression(const Services& services, JobJournal& job_journal, Work
 
 void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt) {
   if (attempt.tolerance() == 0) return;
-  const bool fine = settings.fine_copy > 1 || (settings.fine_copy == 1 && job.low_rank_allocation().fine_copy());
+  const bool fine =
+      settings.fine_copy > 1 || (settings.fine_copy == 1 && job.low_rank_allocation().fine_copy());
   if (fine) attempt.set_fine_tolerance(kFineTolerance);
   if (job.n() >= settings.sketch_from_n) attempt.set_samples(fine ? kFineSamples : kRoughSamples);
 }
@@ -61,14 +66,16 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
   if (needed) {
     std::set<Index> all;
     for (Index strip = 0; strip < tiling.blocks(); ++strip) all.insert(strip);
-    holders_ = able_ = deal_strips(tiling, all, attempt.single_holders() || services_.settings.twins == 0 ? 1 : 2);
+    holders_ = able_ =
+        deal_strips(tiling, all, attempt.single_holders() || services_.settings.twins == 0 ? 1 : 2);
     if (std::ssize(recovered_.strip_holders) < tiling.blocks()) {
       job_journal_.begin_activity("compressing the matrix");
       if (attempt.compressed_bytes() > 0) probe("low_rank.compressed_strip_again");
     }
     judged_ = attempt.compressed_bytes() > 0 || !scheduler::may_go_dense(job_journal_.job());
     for (const Index strip : all) {
-      for (const WorkerId holder : holders_[strip]) scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, holder); });
+      for (const WorkerId holder : holders_[strip])
+        scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, holder); });
     }
   }
   const auto share = [&] { return double(entries_) / double(tiling.n() * tiling.n()); };
@@ -82,11 +89,13 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
   };
   race({await_strips, [this] { await_failure(); }}).value();
   if (is_too_large()) {
-    return AttemptFailure{"incompressible", fmt::format("the compressed matrix has {}{:.0f}% of its entries",
-                                                        made_.size() < holders_.size() ? "over " : "", 100 * share())};
+    return AttemptFailure{"incompressible",
+                          fmt::format("the compressed matrix has {}{:.0f}% of its entries",
+                                      made_.size() < holders_.size() ? "over " : "", 100 * share())};
   }
   if (attempt.compressed_bytes() == 0) {
-    for (const auto& [strip, made] : made_) attempt.set_compressed_bytes(attempt.compressed_bytes() + made.bytes());
+    for (const auto& [strip, made] : made_)
+      attempt.set_compressed_bytes(attempt.compressed_bytes() + made.bytes());
   }
   place_fine_copy(tiling);
   return std::nullopt;
@@ -101,19 +110,23 @@ void Compression::share_analysis(const Buffer& encoded_analysis) {
     wire::AdoptAnalysis request;
     const Buffer payload = tree.address(worker, *request.mutable_shared());
     const auto adopted = worker_group_.call<wire::Done>(worker, request, payload);
-    if (!adopted) worker_group_.await_loss(worker, adopted.error());
+    if (adopted) return;
+    race({[&] { worker_group_.peers().await_loss_among(std::array{worker}); },
+          [] { sleep_for(kTimeToGiveUp); }})
+        .value();
+    if (!worker_group_.is_lost(worker)) adopted.value();
   });
 }
 
 // Those that have a strip come first, and then one that has begun it.
 Holders Compression::deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const {
-  std::vector<lu::WorkerSlot> worker_slots = worker_group_.worker_slots();
-  for (const WorkerId lost : worker_group_.lost()) worker_slots[lost].threads = 0;
+  const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
   const std::vector<double> shares = shares_of(worker_slots, matrix_.parts());
   std::vector<WorkerId> workers(worker_group_.size());
   std::iota(workers.begin(), workers.end(), 0);
   std::vector<Index> dealt(worker_group_.size());
-  for (const auto& [strip, gatherer] : recovered_.gatherers) dealt[gatherer] += !recovered_.strip_holders.contains(strip);
+  for (const auto& [strip, gatherer] : recovered_.gatherers)
+    dealt[gatherer] += !recovered_.strip_holders.contains(strip);
   Holders chosen;
   for (const Index strip : strips) {
     if (const auto held = recovered_.strip_holders.find(strip); held != recovered_.strip_holders.end()) {
@@ -156,9 +169,10 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder)
   const Status status = capture([&] {
     for (;; request.set_may_give_up(false)) {
       const wire::MadeStrip made = worker_group_.call<wire::MadeStrip>(holder, request)->message;
-      validate(made.gave_up() ? request.may_give_up() : made.ranks_size() == tiling.blocks(), "a strip has its tiles");
-      validate(is_below(made.entries(), tiling.n() * kWidestTile + 1) && is_below(made.bytes(), kMaxOrder * kMiB) &&
-                   is_below(made.fine_bytes(), kMaxOrder * kMiB),
+      validate(made.gave_up() ? request.may_give_up() : made.ranks_size() == tiling.blocks(),
+               "a strip has its tiles");
+      validate(is_below(made.entries(), tiling.n() * kWidestTile + 1) &&
+                   is_below(made.bytes(), kMaxOrder * kMiB) && is_below(made.fine_bytes(), kMaxOrder * kMiB),
                "a strip is no larger than its rows");
       note(strip, made);
       if (!made.gave_up()) return;
@@ -169,7 +183,8 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder)
   std::erase(able_[strip], holder);
   const bool may_pass = status.error().code == Code::unavailable || status.error().code == Code::fenced;
   // The loss of its last holder is for the epoch to judge, which may not need the strip any more.
-  if (!may_pass || (able_[strip].empty() && !worker_group_.is_lost(holder))) failure_ = status.error();
+  const bool has_holder = lu::each_has_one_left({able_[strip]}, worker_group_.lost());
+  if (!may_pass || (!has_holder && !worker_group_.is_lost(holder))) failure_ = status.error();
   changed_.notify();
 }
 
@@ -200,8 +215,9 @@ void Compression::place_fine_copy(const Tiling& tiling) {
   if (!fine_layout_) {
     fine_layout_ = lay_out_fine_copy(worker_slots, holders_, size);
     job_journal_.attempt().set_fine_bytes(size.bytes);
-    log().info("The fine copy takes {:.1f} MB at a tolerance of {:.0e}, in {} x {} patches", double(size.bytes) / 1e6,
-               size.tolerance, fine_layout_->row_groups(), fine_layout_->column_groups);
+    log().info("The fine copy takes {:.1f} MB at a tolerance of {:.0e}, in {} x {} patches",
+               double(size.bytes) / 1e6, size.tolerance, fine_layout_->row_groups(),
+               fine_layout_->column_groups);
   }
   std::vector<Index> empty;
   std::set<Index> strips;
@@ -214,9 +230,9 @@ void Compression::place_fine_copy(const Tiling& tiling) {
   for (const Index strip : made_.empty() ? strips : std::set<Index>()) {
     probe("low_rank.replaced_lost_patch");
     for (const WorkerId holder : sources[strip]) {
-      scope_.spawn([this, holder, request = request_for(tiling, sources, strip, holder)] {
-        std::ignore = worker_group_.call<wire::MadeStrip>(holder, request);
-      });
+      wire::MakeStrip request = request_for(tiling, sources, strip, holder);
+      request.set_only_fine(true);
+      scope_.spawn([=, this] { std::ignore = worker_group_.call<wire::MadeStrip>(holder, request); });
     }
   }
   deal_patches(worker_slots, sources, size.copies, worker_group_.self(), *fine_layout_);
@@ -226,7 +242,8 @@ void Compression::place_fine_copy(const Tiling& tiling) {
     *request.mutable_layout() = fine_layout_->encode();
     request.mutable_layout()->clear_holders();
     request.set_patch(patch);
-    for (const Index strip : fine_layout_->strips_of(patch)) assign(request.add_sources()->mutable_workers(), sources[strip]);
+    for (const Index strip : fine_layout_->strips_of(patch))
+      assign(request.add_sources()->mutable_workers(), sources[strip]);
     for (const WorkerId holder : fine_layout_->holders[patch])
       scope_.spawn([=, this] { std::ignore = worker_group_.call<wire::Done>(holder, request); });
   }

@@ -35,7 +35,8 @@ class Compression {
  private:
   void share_analysis(const Buffer& encoded_analysis);
   Holders deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const;
-  wire::MakeStrip request_for(const Tiling& tiling, const Holders& holders, Index strip, WorkerId holder) const;
+  wire::MakeStrip request_for(const Tiling& tiling, const Holders& holders, Index strip,
+                              WorkerId holder) const;
   void make_strip(const Tiling& tiling, Index strip, WorkerId holder);
   void note(Index strip, const wire::MadeStrip& made);
   void place_fine_copy(const Tiling& tiling);
@@ -46,10 +47,10 @@ class Compression {
   DistributedMatrix& matrix_;
   const RecoveredState& recovered_;
   Holders holders_;
-  Holders able_;                            // those of the holders that have not failed
+  Holders able_;                           // those of the holders that have not failed
   std::map<Index, wire::MadeStrip> made_;  // by strip
-  Index entries_ = 0, given_up_ = 0;        // of those
-  bool judged_ = false;                     // to compress well enough
+  Index entries_ = 0, given_up_ = 0;       // of those
+  bool judged_ = false;                    // to compress well enough
   std::optional<Error> failure_;
   std::optional<FineLayout> fine_layout_;
   Signal changed_;

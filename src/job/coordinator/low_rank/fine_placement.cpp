@@ -11,8 +11,8 @@ constexpr double kMultipliedPerSent = 40;
 constexpr double kBytesPerNumber = 4;
 constexpr Index kFewestPatches = 4;
 
-// With P patches, the caller sends each vector √P times, and a holder has 1/P of the bytes. This makes the sum
-// of their times least.
+// With P patches, the caller sends each vector √P times, and a holder has 1/P of the bytes. This makes the
+// sum of their times least.
 Index patches_for(FineSize size, Index workers) {
   const double ratio = 2 * double(size.bytes) / (kMultipliedPerSent * kBytesPerNumber * double(size.n));
   const Index best = std::max(kFewestPatches, Index(std::cbrt(ratio * ratio)));
@@ -21,17 +21,22 @@ Index patches_for(FineSize size, Index workers) {
 
 }  // namespace
 
-FineLayout lay_out_fine_copy(std::span<const lu::WorkerSlot> worker_slots, const Holders& strips, FineSize size) {
+FineLayout lay_out_fine_copy(std::span<const lu::WorkerSlot> worker_slots, const Holders& strips,
+                             FineSize size) {
   const Index blocks = std::ssize(strips);
   std::map<lu::SiteId, std::vector<Index>> by_site;
-  for (Index strip = 0; strip < blocks; ++strip) by_site[worker_slots[strips[strip][0]].site].push_back(strip);
-  const auto takes_work = [&](const lu::WorkerSlot& slot) { return slot.threads > 0 && by_site.contains(slot.site); };
+  for (Index strip = 0; strip < blocks; ++strip)
+    by_site[worker_slots[strips[strip][0]].site].push_back(strip);
+  const auto takes_work = [&](const lu::WorkerSlot& slot) {
+    return slot.threads > 0 && by_site.contains(slot.site);
+  };
   const Index patches = patches_for(size, std::ranges::count_if(worker_slots, takes_work));
   FineLayout layout{std::vector<Index>(blocks), 1, size.tolerance};
   Index groups = 0;
   for (const auto& [site, own] : by_site) {
     const Index count = std::ssize(own);
-    const Index more = std::clamp<Index>(std::lround(std::sqrt(patches) * double(count) / double(blocks)), 1, count);
+    const Index more =
+        std::clamp<Index>(std::lround(std::sqrt(patches) * double(count) / double(blocks)), 1, count);
     for (Index i = 0; i < count; ++i) layout.row_group[own[i]] = groups + i % more;
     groups += more;
   }
@@ -79,9 +84,11 @@ std::optional<FineLayout> surviving_fine_layout(std::span<const wire::SurvivingS
     for (const Index patch : held.patches()) layout.holders[patch].push_back(worker);
   }
   if (layouts.empty()) return std::nullopt;
-  return std::ranges::min_element(layouts, {}, [](const auto& entry) {
-           return std::ranges::count(entry.second.holders, std::vector<WorkerId>());
-         })->second;
+  return std::ranges::min_element(layouts, {},
+                                  [](const auto& entry) {
+                                    return std::ranges::count(entry.second.holders, std::vector<WorkerId>());
+                                  })
+      ->second;
 }
 
 }  // namespace farsolve::job::low_rank

@@ -16,7 +16,8 @@ struct FineSize {
 
 // The strips of a row group were compressed in one site, so that its patches can be filled without a link
 // between sites. The patches have no holders yet.
-FineLayout lay_out_fine_copy(std::span<const lu::WorkerSlot> worker_slots, const Holders& strips, FineSize size);
+FineLayout lay_out_fine_copy(std::span<const lu::WorkerSlot> worker_slots, const Holders& strips,
+                             FineSize size);
 
 // Gives the patches that have none their holders, beside their strips if that site has enough workers.
 void deal_patches(std::span<const lu::WorkerSlot> worker_slots, const Holders& strips, Index copies,

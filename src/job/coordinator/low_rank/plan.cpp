@@ -50,11 +50,12 @@ RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Check
     const wire::SurvivingState& surviving = worker_group.surviving()[worker];
     if (!surviving.has_low_rank() || surviving.low_rank().origin() != recovered.history.origin()) continue;
     recovered.with_analysis.push_back(worker);
-    for (const Index strip : surviving.low_rank().strips()) recovered.compressors[strip] = worker;
-    for (const wire::GatheredRows& gathered : surviving.low_rank().gathered()) {
-      auto& best = recovered.gatherers[gathered.strip()];
-      if (gathered.rows_size() >= best.second.rows_size()) best = {worker, gathered};
+    for (const Index strip : surviving.low_rank().strips()) {
+      std::vector<WorkerId>& holders = recovered.strip_holders[strip];
+      const bool is_fine = std::ranges::count(surviving.low_rank().fine_strips(), strip) > 0;
+      holders.insert(is_fine ? holders.begin() : holders.end(), worker);
     }
+    for (const Index strip : surviving.low_rank().begun_strips()) recovered.gatherers[strip] = worker;
     for (const wire::PanelReport& panel : surviving.low_rank().panels()) {
       held.push_back(id_of(panel));
       reports.emplace(panel.digest(), panel);
@@ -74,6 +75,7 @@ std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_grou
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker)
     worker_slots[worker].reserved =
         team.empty() || std::ranges::count(team, worker_group.members()[worker].name) > 0;
+  for (const WorkerId lost : worker_group.lost()) worker_slots[lost].threads = 0;
   return worker_slots;
 }
 

@@ -6,11 +6,11 @@ namespace farsolve::job::low_rank {
 
 // What is left of an attempt when an epoch begins: one history, and what each worker has of it.
 struct RecoveredState {
-  History history{0};                      // its origin is 0 if nobody has an analysis
-  std::vector<wire::PanelReport> reports;  // by step
-  std::vector<Holdings> holdings;          // by worker
-  std::map<Index, WorkerId> compressors;   // by strip
-  std::map<Index, std::pair<WorkerId, wire::GatheredRows>> gatherers;  // by strip: who has most of its rows
+  History history{0};                                    // its origin is 0 if nobody has an analysis
+  std::vector<wire::PanelReport> reports;                // by step
+  std::vector<Holdings> holdings;                        // by worker
+  std::map<Index, std::vector<WorkerId>> strip_holders;  // by strip: first those that have its fine tiles too
+  std::map<Index, WorkerId> gatherers;                   // by strip: who has begun to compress it
   std::vector<WorkerId> with_analysis;
 };
 

@@ -9,6 +9,7 @@
 #include "job/coordinator/record/growth_curve.hpp"
 #include "job/coordinator/record/time_left.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
+#include "job/worker/low_rank/distributed_copy.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::job::low_rank {
@@ -93,8 +94,7 @@ std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::opt
   if (fresh) {
     const Index n = context.job_journal.job().n();
     pb::Attempt attempt = *fresh;
-    if (n >= context.services.settings.sketch_from_n && attempt.tolerance() > 0)
-      attempt.set_samples(kSketchSamples);
+    Compression::plan(context.services.settings, context.job_journal.job(), attempt);
     context.job_journal.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
                                       kOrdering);
   }
@@ -128,7 +128,8 @@ EpochRun::Ending Run::work() {
   matrix_.set_readers(worker_group_, parts);
   if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, old_step);
   std::optional<Ending> ending;
-  const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); }});
+  const Status status = race(
+      {[&] { prepare(parts), idle(); }, [&] { ending = solve(); }, [&] { compression_.await_failure(); }});
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   return std::move(*ending);
@@ -285,9 +286,16 @@ EpochRun::Ending Run::factor_and_refine() {
   wire::RefineBatch common;
   common.set_epoch(job_journal_.epoch());
   assign(common.mutable_history(), history_.digests());
+  std::optional<DistributedCopy> fine;
+  if (const auto& layout = compression_.fine_layout()) {
+    *common.mutable_fine_layout() = layout->encode();
+    fine.emplace(worker_group_.peers(), job_journal_.epoch(), *layout, *carried_.analysis);
+  }
   Helpers helpers(services_, worker_group_, job_journal_.job(), matrix_, common, slab_holders_of(*team_));
   const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
-    return find_answer(factors_->as_remote<E>(), history_.digests().back(), &helpers);
+    numeric::RemoteSystem<E> system = factors_->as_remote<E>();
+    if (fine) system.fine = fine->as_remote<E>();
+    return find_answer(system, history_.digests().back(), &helpers);
   });
   return conclude(answer, growth_);
 }
@@ -364,10 +372,15 @@ void Run::note_shortage(const std::string& worker, bool crowded) {
 
 // A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.
 bool Run::carry_on(const Fault& fault) {
-  if (!team_ || !survives(*team_, worker_group_.lost())) return false;
+  const auto holds_nothing = [this](WorkerId worker) {
+    return recovered_.holdings[worker].panels.empty() && recovered_.holdings[worker].columns.empty();
+  };
+  if (team_ ? !survives(*team_, worker_group_.lost())
+            : !compression_.survives() || !std::ranges::all_of(worker_group_.lost(), holds_nothing))
+    return false;
   // If most are out of reach, the cut is more likely around the coordinator.
   if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
-  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
+  for (WorkerId worker = 0; team_ && worker < worker_group_.size(); ++worker) {
     const bool may_need_tiles =
         !worker_group_.is_lost(worker) && has_columns(*team_, worker) && !poll_replies_[worker].has_tiles();
     if (may_need_tiles && !compression_.survives()) return false;

@@ -10,7 +10,8 @@ namespace {
 constexpr Bytes kMemoryPerGathering = 8;
 // Compressing a strip takes longer than a pause lasts.
 constexpr Seconds kPatienceWithTwin{3};
-// Of a strip's entries. Ranks are foreseen only roughly, and only if the tiles are much wider than their sketches.
+// Of a strip's entries. Ranks are foreseen only roughly, and only if the tiles are much wider than their
+// sketches.
 constexpr double kHopelessShare = 0.85;
 constexpr Index kWidthPerSample = 4;
 
@@ -26,7 +27,22 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
       reader_(rows, services.directory.self().threads),
       memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)) {}
 
-@ADOPT@
+void Compressor::adopt(const Buffer& encoded_analysis) {
+  if (factors_.analysis) return;
+  Analysis analysis;
+  PanelDigest origin = 0;
+  offload(Lane::compute, [&] {
+    analysis = decode_analysis(rows_.shape().n, encoded_analysis);
+    origin = origin_of(analysis.tiling);
+  });
+  factors_.adopt(encoded_analysis, std::move(analysis), origin, services_.directory.self().memory);
+  changed_.notify();
+}
+
+void Compressor::drop_unwanted() {
+  std::erase_if(factors_.gathering, [this](const auto& entry) { return !tasks_.contains(entry.first); });
+}
+
 void Compressor::await_analysis() {
   changed_.wait([this] { return factors_.analysis != nullptr; });
 }
@@ -49,7 +65,9 @@ wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {
   const auto obtain = [&](WorkerId worker) {
     if (worker != peers_.self()) return copy_from(worker, strip), Buffer();
     if (request.has_twin()) probe("low_rank.compressed_strip_of_lost_twin");
-    foreseen = compress(strip, request.may_give_up() ? Purpose::rough_if_it_compresses : Purpose::rough);
+    foreseen = compress(strip, request.only_fine()     ? Purpose::fine
+                               : request.may_give_up() ? Purpose::rough_if_it_compresses
+                                                       : Purpose::rough);
     return Buffer();
   };
   const Status status = capture([&] {
@@ -75,6 +93,7 @@ void Compressor::copy_from(WorkerId twin, Index strip) {
   const std::vector<Buffer> pieces = split_buffers(reply.payload, factors_.tiling().blocks());
   if (!factors_.strips.try_emplace(strip, pieces.begin(), pieces.end()).second) return;
   factors_.made[strip] = reply.message;
+  factors_.gathering.erase(strip);
   changed_.notify();
 }
 
@@ -91,7 +110,9 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
   const Accuracy accuracy = accuracy_of(factors_.attempt);
   std::shared_ptr<Gathering>& kept = factors_.gathering[strip];
   if (kept) probe("low_rank.kept_gathered_rows");
-  if (!kept) kept = std::make_shared<Gathering>(std::in_place_type<StripCompressor<E>>, *factors_.analysis, strip, accuracy);
+  if (!kept)
+    kept = std::make_shared<Gathering>(std::in_place_type<StripCompressor<E>>, *factors_.analysis, strip,
+                                       accuracy);
   const std::shared_ptr<Gathering> gathering = kept;
   auto& compressor = std::get<StripCompressor<E>>(gathering->compressor);
   const auto share = memory_.acquire(compressor.most_memory());
@@ -99,7 +120,8 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
       purpose == Purpose::rough_if_it_compresses && tiling.width(strip) >= kWidthPerSample * accuracy.samples;
   while (!compressor.done()) {
     const auto foreseen = compressor.foreseen_entries();
-    if (may_give_up && double(foreseen.value_or(0)) > kHopelessShare * double(tiling.width(strip) * tiling.n()))
+    if (may_give_up &&
+        double(foreseen.value_or(0)) > kHopelessShare * double(tiling.width(strip) * tiling.n()))
       return probe("low_rank.gave_up_after_sketches"), foreseen;
     const Bytes more = compressor.memory() - gathering->memory, memory = services_.directory.self().memory;
     if (purpose == Purpose::fine && !factors_.has_spare_room(more, memory)) {
@@ -124,10 +146,14 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
   const Index first = tiling.starts[strip], height = tiling.width(strip);
   if (gathering.worked.empty()) {
     gathering.rows.resize(height);
-    WantedRuns wanted{epoch_, compressor.order(), {}, compressor.fetched_bytes() / height,
+    WantedRuns wanted{epoch_,
+                      compressor.order(),
+                      {},
+                      compressor.fetched_bytes() / height,
                       compressor.foreseen_entries().has_value()};
     for (Index row = 0; row < height; ++row) {
-      if (compressor.wants(row) && gathering.rows[row].empty()) wanted.own_tiles[first + row] = compressor.own_tiles(row);
+      if (compressor.wants(row) && gathering.rows[row].empty())
+        wanted.own_tiles[first + row] = compressor.own_tiles(row);
     }
     fetch_runs(peers_, tiling, rows_.shape(), tasks_.at(strip).parts, wanted,
                [&](Index position, Buffer runs) { gathering.rows[position - first] = std::move(runs); });
@@ -140,7 +166,8 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
     });
   }
   for_each_index(tiling.blocks(), services_.directory.self().threads, [&](Index column) {
-    if (!gathering.worked[column]) offload(Lane::compute, [&] { compressor.work(column), gathering.worked[column] = true; });
+    if (!gathering.worked[column])
+      offload(Lane::compute, [&] { compressor.work(column), gathering.worked[column] = true; });
   }).value();
   offload(Lane::compute, [&] { compressor.end_round(), gathering.worked.clear(); });
 }
@@ -163,9 +190,11 @@ void Compressor::keep(Index strip, Strip made) {
 const std::vector<PackedTiles>& Compressor::await_strip(Index strip) {
   await_analysis();
   validate(is_below(strip, factors_.tiling().blocks()), "a strip is in the matrix");
-  changed_.wait([&] { return factors_.strips.contains(strip) || (tasks_.contains(strip) && tasks_.at(strip).failed); });
+  changed_.wait(
+      [&] { return factors_.strips.contains(strip) || (tasks_.contains(strip) && tasks_.at(strip).failed); });
   if (factors_.strips.contains(strip)) return factors_.strips.at(strip);
-  throw Failure(error(Code::unavailable, "{} could not compress strip {}", peers_[peers_.self()].name(), strip));
+  throw Failure(
+      error(Code::unavailable, "{} could not compress strip {}", peers_[peers_.self()].name(), strip));
 }
 
 With<wire::MadeStrip> Compressor::copy(const wire::CopyStrip& request) {
@@ -188,12 +217,14 @@ Buffer Compressor::fine_tiles(const wire::GetFineTiles& request) {
   const Index strip = request.strip();
   changed_.wait([&] { return tasks_.contains(strip); });
   validate(all_below(request.columns(), factors_.tiling().blocks()), "a column is in the matrix");
-  if (factors_.strips.contains(strip) && !factors_.fine.strips.contains(strip)) probe("low_rank.made_fine_tiles_again");
+  if (factors_.strips.contains(strip) && !factors_.fine.strips.contains(strip))
+    probe("low_rank.made_fine_tiles_again");
   compress(strip, Purpose::fine);
   if (!factors_.fine.strips.contains(strip))
     throw Failure(error(Code::not_found, "strip {} has too few digits for fine tiles", strip));
   std::vector<Buffer> pieces;
-  for (const Index column : request.columns()) pieces.push_back(factors_.fine.strips.at(strip)[column].bytes());
+  for (const Index column : request.columns())
+    pieces.push_back(factors_.fine.strips.at(strip)[column].bytes());
   return join_buffers(pieces);
 }
 

@@ -7,7 +7,8 @@
 namespace farsolve::job::low_rank {
 
 // A worker's part in compressing A. It reads runs of its own parts for the others, compresses its own strips,
-// copies its twins', and serves their tiles. Requests may come before those that they depend on, and then wait.
+// copies its twins', and serves their tiles. Requests may come before those that they depend on, and then
+// wait.
 class Compressor {
  public:
   Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::Rows& rows, Factors& factors);
@@ -15,6 +16,8 @@ class Compressor {
   // Unless the worker has an analysis.
   void adopt(const Buffer& encoded_analysis);
   void await_analysis();
+  // The strips that it began in earlier epochs, and has not been asked for in this one.
+  void drop_unwanted();
   Buffer read(const wire::ReadRuns& request);
   wire::MadeStrip make(const wire::MakeStrip& request);
   With<wire::MadeStrip> copy(const wire::CopyStrip& request);

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
+#include "numeric/low_rank/fine/strip.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -35,16 +36,19 @@ numeric::FineCopy<E> DistributedCopy::as_remote() {
 template <numeric::Entry E>
 std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
   if (failed_) return std::nullopt;
-  if (const auto turn = preparing_.acquire(); !product_) offload(Lane::compute, [&] { product_.emplace(analysis_); });
+  if (const auto turn = preparing_.acquire(); !product_)
+    offload(Lane::compute, [&] { product_.emplace(analysis_); });
   Matrix<E> x, z;
   offload(Lane::compute, [&] { x = product_->before<E>(op, y), z = Matrix<E>::zeros(y.rows, y.cols); });
   const Status status = capture([&] {
     for (Index first = 0; first < y.cols; first += kMostFineColumns)
-      add_tiled_product<E>(op, x.clipped(0, first, x.rows, kMostFineColumns), z.clipped(0, first, z.rows, kMostFineColumns));
+      add_tiled_product<E>(op, x.clipped(0, first, x.rows, kMostFineColumns),
+                           z.clipped(0, first, z.rows, kMostFineColumns));
   });
   if (!status) {
     probe("low_rank.went_on_without_fine_copy");
-    if (!std::exchange(failed_, true)) log().warn("Refining without the fine copy: {}", status.error().message);
+    if (!std::exchange(failed_, true))
+      log().warn("Refining without the fine copy: {}", status.error().message);
     return std::nullopt;
   }
   offload(Lane::compute, [&] { z = product_->after<E>(op, z); });
@@ -56,13 +60,17 @@ template <numeric::Entry E>
 void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
   const bool plain = op == Op::plain;
   const Index ins = plain ? layout_.column_groups : layout_.row_groups(), outs = layout_.patches() / ins;
-  const auto patch_of = [&](Index in, Index out) { return plain ? layout_.patch_at(out, in) : layout_.patch_at(in, out); };
+  const auto patch_of = [&](Index in, Index out) {
+    return plain ? layout_.patch_at(out, in) : layout_.patch_at(in, out);
+  };
   const auto vectors_of = [&](Index patch, bool of_columns) {
-    return BlockVectors{analysis_.tiling, of_columns ? layout_.columns_of(patch) : layout_.strips_of(patch), true};
+    return BlockVectors{analysis_.tiling, of_columns ? layout_.columns_of(patch) : layout_.strips_of(patch),
+                        true};
   };
   std::vector<Buffer> packed(ins);
   offload(Lane::compute, [&] {
-    for (Index in = 0; in < ins; ++in) packed[in] = vectors_of(patch_of(in, 0), plain).template pack<E>(x, layout_.tolerance);
+    for (Index in = 0; in < ins; ++in)
+      packed[in] = vectors_of(patch_of(in, 0), plain).template pack<E>(x, layout_.tolerance);
   });
   wire::MultiplyPatch common;
   common.set_epoch(epoch_);

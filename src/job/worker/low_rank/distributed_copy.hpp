@@ -7,8 +7,8 @@
 
 namespace farsolve::job::low_rank {
 
-// The fine copy, which lies in patches on a worker group, as a worker that refines uses it. Once a patch cannot
-// be had, it gives nothing more.
+// The fine copy, which lies in patches on a worker group, as a worker that refines uses it. Once a patch
+// cannot be had, it gives nothing more.
 class DistributedCopy {
  public:
   // The analysis must outlive it.

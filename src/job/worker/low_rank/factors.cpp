@@ -19,9 +19,19 @@ constexpr Bytes kBlameless = 16 * kMiB;
 
 }  // namespace
 
+Bytes FineHoldings::size() const {
+  Bytes size = filling;
+  for (const auto& [strip, tiles] : strips) {
+    for (const FineTile& tile : tiles) size += tile.bytes().size();
+  }
+  for (const auto& [number, patch] : patches) size += patch->size();
+  return size;
+}
+
 void Factors::keep_to(const History& history) {
   if (history.origin() != origin) {
     analysis.reset(), engine.reset(), gathering.clear(), strips.clear(), panels.clear(), origin = 0;
+    made.clear(), fine = {};
     return;
   }
   if (!engine) return;
@@ -53,9 +63,8 @@ const Tiling& Factors::tiling() const {
 Bytes Factors::memory_at_rest() const {
   Bytes size = engine ? engine->size() : 0;
   for (const auto& [step, panel] : panels) size += panel.size();
-  for (const auto& [strip, some] : gathering) {
-    for (const Buffer& row : some.rows) size += row.size();
-  }
+  for (const auto& [strip, some] : gathering) size += some->memory;
+  size += fine.size();
   for (const auto& [strip, tiles] : strips) {
     for (const PackedTiles& tile : tiles) size += tile.bytes().size();
   }
@@ -64,6 +73,19 @@ Bytes Factors::memory_at_rest() const {
 
 bool Factors::has_room(Bytes more, Bytes memory) {
   if (shortage != Shortage::none) return false;
+  if (has_spare_room(more, memory)) return true;
+  if (!fine.strips.empty() || !fine.patches.empty()) probe("low_rank.dropped_fine_copy");
+  fine.strips.clear();
+  if (!has_spare_room(more, memory)) fine.patches.clear();
+  shortage = shortage_with(more - fine.filling, memory);
+  return shortage == Shortage::none;
+}
+
+bool Factors::has_spare_room(Bytes more, Bytes memory) {
+  return shortage == Shortage::none && shortage_with(more, memory) == Shortage::none;
+}
+
+Factors::Shortage Factors::shortage_with(Bytes more, Bytes memory) {
   const Bytes own = memory_at_rest() + more, all = own + others_bytes;
   // Gathered rows do not grow, so they need no margin.
   const Bytes most = gathering.empty() ? Bytes(kMostMemory * double(memory)) : memory;
@@ -76,11 +98,8 @@ bool Factors::has_room(Bytes more, Bytes memory) {
   const auto is_full = [&] { return all > blameless && process_outgrows(memory - reserve - more); };
   bool full = is_full();
   while (full && drop_a_cache()) full = is_full();
-  if (own > most || (full && own > blameless && !has_neighbours()))
-    shortage = Shortage::own;
-  else if (all > most || full)
-    shortage = Shortage::crowded;
-  return shortage == Shortage::none;
+  if (own > most || (full && own > blameless && !has_neighbours())) return Shortage::own;
+  return all > most || full ? Shortage::crowded : Shortage::none;
 }
 
 void Factors::describe(wire::FoundFactors& found) const {
@@ -94,13 +113,10 @@ void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving
   wire::LowRankSurvivingState& held = *surviving.mutable_low_rank();
   held.set_origin(origin);
   for (const auto& [strip, tiles] : strips) held.add_strips(strip);
-  for (const auto& [strip, some] : gathering) {
-    wire::GatheredRows& gathered = *held.add_gathered();
-    gathered.set_strip(strip);
-    for (Index row = 0; row < std::ssize(some.rows); ++row) {
-      if (!some.rows[row].empty()) gathered.add_rows(row);
-    }
-  }
+  for (const auto& [strip, tiles] : fine.strips) held.add_fine_strips(strip);
+  for (const auto& [strip, some] : gathering) held.add_begun_strips(strip);
+  for (const auto& [number, patch] : fine.patches) held.add_patches(number);
+  if (!fine.patches.empty()) *held.mutable_fine_layout() = fine.layout->encode();
   for (const auto& [step, panel] : panels) *held.add_panels() = report_of(tiling(), panel);
   for (const ColumnState& column : engine->columns()) {
     wire::ColumnState& state = *held.add_columns();

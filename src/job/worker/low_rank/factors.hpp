@@ -2,16 +2,35 @@
 
 #include <map>
 #include <memory>
+#include <variant>
 
+#include "job/protocol/fine_layout.hpp"
 #include "job/protocol/iterate_backup.hpp"
 #include "job/protocol/low_rank_wire.hpp"
 #include "job/worker/session/held_factors.hpp"
+#include "numeric/low_rank/fine/patch.hpp"
+#include "numeric/low_rank/fine/strip.hpp"
 
 namespace farsolve::job::low_rank {
 
+// A strip that is being compressed.
 struct Gathering {
-  std::vector<Buffer> rows;  // packed, or empty until they come
-  Index missing;
+  explicit Gathering(auto&&... arguments) : compressor(std::forward<decltype(arguments)>(arguments)...) {}
+
+  std::variant<StripCompressor<double>, StripCompressor<numeric::Complex>> compressor;
+  std::vector<Buffer> rows;  // their runs for this round, or empty until they come
+  std::vector<char> worked;  // by tile, once the round has begun
+  Bytes memory = 0;
+};
+
+// What a worker has of the fine copy. No job needs any of it, so it goes when memory is short.
+struct FineHoldings {
+  Bytes size() const;
+
+  std::map<Index, std::vector<FineTile>> strips;  // that were compressed here, for the patches to fetch
+  std::optional<FineLayout> layout;               // without its holders
+  std::map<Index, std::shared_ptr<const Patch>> patches;
+  Bytes filling = 0;
 };
 
 // What a worker has of one low-rank attempt.
@@ -26,6 +45,8 @@ struct Factors final : HeldFactors {
 
   // Whether `more` fits beside what it has, in a worker's `memory`. If not, the shortage lasts for the epoch.
   bool has_room(Bytes more, Bytes memory);
+  // The same for the fine copy, which causes no shortage.
+  bool has_spare_room(Bytes more, Bytes memory);
 
   bool complete() const override { return solved; }
   Bytes memory_at_rest() const override;
@@ -37,8 +58,10 @@ struct Factors final : HeldFactors {
   Buffer encoded_analysis;
   std::shared_ptr<const Analysis> analysis;
   PanelDigest origin = 0;
-  std::map<Index, Gathering> gathering;              // by strip, until it is compressed
-  std::map<Index, std::vector<PackedTiles>> strips;  // that were compressed here: a tile for each column
+  std::map<Index, std::shared_ptr<Gathering>> gathering;  // by strip, until it is compressed
+  std::map<Index, std::vector<PackedTiles>> strips;       // a rough tile for each column
+  std::map<Index, wire::MadeStrip> made;                  // of those
+  FineHoldings fine;
   std::unique_ptr<Engine> engine;
   std::map<Index, Panel> panels;  // that were finished here, or belong to a slab of this worker's
   KeptIterates iterates;
@@ -47,6 +70,9 @@ struct Factors final : HeldFactors {
   // Of its worker: drops some ended job's factors, if there are any; and whether other jobs are running.
   std::function<bool()> drop_a_cache = [] { return false; }, has_neighbours = [] { return false; };
   enum class Shortage { none, crowded, own } shortage = Shortage::none;
+
+ private:
+  Shortage shortage_with(Bytes more, Bytes memory);
 };
 
 }  // namespace farsolve::job::low_rank

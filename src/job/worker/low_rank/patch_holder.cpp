@@ -60,7 +60,9 @@ void PatchHolder::fill(const wire::FillPatch& request) {
 std::shared_ptr<const Patch> PatchHolder::find(const wire::MultiplyPatch& request) {
   const FineHoldings& fine = factors_.fine;
   const Index number = request.patch();
-  const auto has_it = [&] { return fine.patches.contains(number) && fine.layout->digest() == request.layout(); };
+  const auto has_it = [&] {
+    return fine.patches.contains(number) && fine.layout->digest() == request.layout();
+  };
   if (request.wait() && changed_.wait_for(kTimeToBegin, [&] { return has_it() || begun_.contains(number); }))
     changed_.wait([&] { return has_it() || !begun_.contains(number) || ended_.contains(number); });
   if (has_it()) return fine.patches.at(number);

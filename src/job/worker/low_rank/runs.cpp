@@ -12,7 +12,9 @@ constexpr Index kCallsInFlight = 40;
 // Every worker asks every other at once, so pings must be few.
 constexpr Seconds kQuiet{0.2};
 
-bool may_pass(const Error& failure) { return failure.code == Code::unavailable || failure.code == Code::fenced; }
+bool may_pass(const Error& failure) {
+  return failure.code == Code::unavailable || failure.code == Code::fenced;
+}
 
 class Fetching {
  public:
@@ -27,7 +29,8 @@ class Fetching {
   // The parts' other copies lie on many workers, so a reader that is late costs each of those little.
   void from_usual_reader(std::span<const Part> parts) {
     const WorkerId reader = parts[0].placed->readers(0);
-    const bool has_copies = std::ranges::all_of(parts, [](const Part& part) { return part.placed->readers_size() > 1; });
+    const bool has_copies =
+        std::ranges::all_of(parts, [](const Part& part) { return part.placed->readers_size() > 1; });
     bool failed = false;
     Signal changed;
     const auto ask_reader = [&] {
@@ -41,7 +44,8 @@ class Fetching {
                                [&] { return failed || (has_copies && peers_.silence(reader) >= kQuiet); }))
         peers_.probe(reader, kQuiet);
       if (!failed) probe("low_rank.asked_other_copy_for_runs");
-      const Status status = for_each_index(std::ssize(parts), kCallsInFlight, [&](Index i) { from_others(parts[i]); });
+      const Status status =
+          for_each_index(std::ssize(parts), kCallsInFlight, [&](Index i) { from_others(parts[i]); });
       if (!status) changed.wait([&] { return failed; });
       status.value();
     };
@@ -96,7 +100,10 @@ Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
   validate(is_sketch_width(request.samples()) && request.whole_size() <= tiling.blocks() &&
                all_below(request.whole(), tiling.blocks()),
            "an order is for tiles of the matrix");
-  return {request.samples(), {request.whole().begin(), request.whole().end()}, request.tolerance(), request.least_norm()};
+  return {request.samples(),
+          {request.whole().begin(), request.whole().end()},
+          request.tolerance(),
+          request.least_norm()};
 }
 
 }  // namespace
@@ -130,8 +137,9 @@ Buffer RunReader::read(const Analysis& analysis, const wire::ReadRuns& request) 
   return join_buffers(packed);
 }
 
-void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape, const wire::PlacedParts& parts,
-                const WantedRuns& wanted, const std::function<void(Index, Buffer)>& take) {
+void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
+                const wire::PlacedParts& parts, const WantedRuns& wanted,
+                const std::function<void(Index, Buffer)>& take) {
   std::map<Index, Index> positions;  // by row
   for (const auto& [position, tiles] : wanted.own_tiles) positions[tiling.rows[position]] = position;
   // Each compressor begins with another reader.
@@ -164,7 +172,9 @@ void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape, 
   for (const auto& [turn, some] : by_turn) calls.push_back(some);
   if (wanted.backwards) std::ranges::reverse(calls);
   Fetching fetching(peers, wanted, take);
-  for_each_index(std::ssize(calls), kCallsInFlight, [&](Index i) { fetching.from_usual_reader(calls[i]); }).value();
+  for_each_index(std::ssize(calls), kCallsInFlight, [&](Index i) {
+    fetching.from_usual_reader(calls[i]);
+  }).value();
 }
 
 }  // namespace farsolve::job::low_rank

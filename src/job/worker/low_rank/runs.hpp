@@ -5,8 +5,9 @@
 #include "job/protocol/peers.hpp"
 #include "numeric/low_rank/fine/row_packer.hpp"
 
-// How a strip's compressor comes by runs of its rows. It asks their readers, which keep no state, so any worker
-// can compress any strip at any time, and any copy of a part will do. Calls wait in a fiber, and throw Failure.
+// How a strip's compressor comes by runs of its rows. It asks their readers, which keep no state, so any
+// worker can compress any strip at any time, and any copy of a part will do. Calls wait in a fiber, and throw
+// Failure.
 namespace farsolve::job::low_rank {
 
 class RunReader {
@@ -33,7 +34,8 @@ struct WantedRuns {
 };
 
 // `take` is given each row's position and its runs, perhaps twice.
-void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape, const wire::PlacedParts& parts,
-                const WantedRuns& wanted, const std::function<void(Index position, Buffer runs)>& take);
+void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
+                const wire::PlacedParts& parts, const WantedRuns& wanted,
+                const std::function<void(Index position, Buffer runs)>& take);
 
 }  // namespace farsolve::job::low_rank

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
 #include "matrix/survey.hpp"
 
@@ -17,11 +18,12 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       factors_(std::move(factors)),
       timeline_(timeline),
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
+      patches_(services, peers_, *factors_),
       matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
               input().rows().shape()) {
   validate(is_below(plan.self(), plan.worker_group_size()), "a worker is in its own worker group");
   validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
-  validate(is_below(plan.attempt().samples(), kSketchSamples + 1), "a sketch has few samples");
+  validate(is_sketch_width(plan.attempt().samples()), "a sketch has few samples");
   validate(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
   factors_->keep_to(History(plan.origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->shortage = Factors::Shortage::none;
@@ -32,7 +34,8 @@ Session::~Session() {
   if (!solved_ || !member_) return;
   const Shield shield;
   member_->keep_only_slabs();
-  factors_->strips.clear();
+  factors_->strips.clear(), factors_->made.clear(), factors_->gathering.clear(),
+      factors_->fine.strips.clear();
   factors_->iterates.clear();
   factors_->solved = true;
 }
@@ -41,7 +44,7 @@ void Session::start(const wire::StartTeam& plan) {
   validate(!member_, "a team starts once in an epoch");
   factors_->attempt.set_compressed_bytes(plan.compressed_bytes());
   factors_->expected_bytes = 0;
-  factors_->gathering.clear();
+  compressor_.drop_unwanted();
   member_.emplace(services_, peers_, *factors_, timeline_, plan, job_id_);
   started_.notify();
 }
@@ -81,6 +84,12 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
   matrix_.set_readers(parts);
   const History history(factors_->origin, {request.history().data(), std::size_t(request.history_size())});
   DistributedFactors factors(peers_, epoch(), slabs, *factors_->analysis, history);
+  std::optional<DistributedCopy> fine;
+  if (request.has_fine_layout()) {
+    fine.emplace(peers_, epoch(),
+                 FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size()),
+                 *factors_->analysis);
+  }
   factors.share_holders(rhs_range.first / rhs_range.count);
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
   const Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
@@ -89,6 +98,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
     system.multiply = std::bind_front(&DistributedMatrix::multiply<E>, &matrix_);
+    if (fine) system.fine = fine->as_remote<E>();
     system.certificate = {request.condition(), request.log2_inverse_norm()};
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
@@ -102,9 +112,13 @@ With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer
   return {{}, services_.surveys.equilibrate(input().rows(), marks.as<const matrix::PartMark>())};
 }
 
-wire::Compressed Session::compress(const wire::Compress& request, const Buffer& payload) {
-  if (request.shared().size() > 0) compressor_.adopt(input().broadcast().receive(request.shared(), payload));
-  return compressor_.compress(request);
+void Session::adopt(const wire::AdoptAnalysis& request, const Buffer& payload) {
+  compressor_.adopt(input().broadcast().receive(request.shared(), payload));
+}
+
+PatchHolder& Session::patches() {
+  compressor_.await_analysis();
+  return patches_;
 }
 
 wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {

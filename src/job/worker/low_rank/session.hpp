@@ -2,6 +2,7 @@
 
 #include "job/passes/distributed_matrix.hpp"
 #include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/patch_holder.hpp"
 #include "job/worker/low_rank/team_member.hpp"
 #include "job/worker/session/epoch_session.hpp"
 
@@ -16,7 +17,9 @@ class Session final : public EpochSession {
 
   Compressor& compressor() { return compressor_; }
   const Buffer& analysis() const { return factors_->encoded_analysis; }
-  wire::Compressed compress(const wire::Compress& request, const Buffer& payload);
+  void adopt(const wire::AdoptAnalysis& request, const Buffer& payload);
+  // Waits for the analysis.
+  PatchHolder& patches();
   void start(const wire::StartTeam& plan);
   // Others may be started first, so this waits.
   TeamMember& member();
@@ -37,6 +40,7 @@ class Session final : public EpochSession {
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
   Compressor compressor_;
+  PatchHolder patches_;
   std::optional<TeamMember> member_;
   DistributedMatrix matrix_;
   Semaphore refining_{1};

@@ -51,9 +51,8 @@ TeamMember::~TeamMember() = default;
 // It may have restarted, or made room for another job, since it said what it had. Others would wait for ever.
 void TeamMember::check_holdings() const {
   for (Index i = 0; i < tiling_.blocks(); ++i) {
-    const bool owes_strip = i < std::ssize(strips_) && std::ranges::count(strips_[i], peers_.self()) > 0;
     const bool owes_panel = i < team_.finished && std::ranges::count(team_.holders[i], peers_.self()) > 0;
-    if ((owes_strip && !factors_.strips.contains(i)) || (owes_panel && !factors_.panels.contains(i)))
+    if (owes_panel && !factors_.panels.contains(i))
       throw Failure(error(Code::unavailable, "{} has lost its tiles", peers_[peers_.self()].name()));
   }
 }

@@ -56,7 +56,8 @@ FineTile FineTile::of_terms(View<const E> x, In<E> y, double error) {
     }
     return to;
   };
-  const Bytes of_term = digits::largest_size(x.rows * kRealsIn<E>) + digits::largest_size(y.rows * kRealsIn<E>);
+  const Bytes of_term =
+      digits::largest_size(x.rows * kRealsIn<E>) + digits::largest_size(y.rows * kRealsIn<E>);
   return {written(Terms(x.cols), x.cols * of_term, write_runs), x.rows, y.rows};
 }
 
@@ -96,7 +97,7 @@ void FineTile::subtract_product(View<E> z, bool transposed, In<E> x_transposed) 
   }
 }
 
-#define INSTANTIATE(E)                                                    \
+#define INSTANTIATE(E)                                                   \
   template FineTile FineTile::of_terms<E>(View<const E>, In<E>, double); \
   template FineTile FineTile::of_rows<E>(View<const E>, double);         \
   template void FineTile::subtract_product<E>(View<E>, bool, In<E>) const;

@@ -104,7 +104,8 @@ class RowElimination {
       for (Index k = 0; k < put_off_; ++k) adjoint_(k, j) *= lengths_[k];
     }
     if (put_off_ > 0) {
-      multiply<E>(y_, Accumulation::subtract, left.col_range(std::ssize(pivots) - put_off_, std::ssize(pivots)),
+      multiply<E>(y_, Accumulation::subtract,
+                  left.col_range(std::ssize(pivots) - put_off_, std::ssize(pivots)),
                   adjoint_.row_range(0, put_off_));
     }
     put_off_ = 0;

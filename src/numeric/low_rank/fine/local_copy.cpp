@@ -21,7 +21,8 @@ std::vector<Buffer> packed_rows(const LocalMatrix<E>& a, const RowPacker& packer
       ++count;
     a.with_rows(rows[first], count, [&](RowBlock<E> block) {
       for (Index i = first; i < first + count; ++i)
-        packed[i] = packer.pack<E>(order, tiling.starts[strip] + i, compressor.own_tiles(i), block.row(i - first));
+        packed[i] =
+            packer.pack<E>(order, tiling.starts[strip] + i, compressor.own_tiles(i), block.row(i - first));
     });
   }
   return packed;
@@ -69,9 +70,12 @@ std::optional<FineCopy<E>> LocalCopy<E>::fine() const {
   if (strips_.empty()) return std::nullopt;
   const auto multiply = [this](Op op, View<const E> y) {
     const Matrix<E> x = product_.before<E>(op, y), z = Matrix<E>::zeros(y.rows, y.cols);
-    const auto rows_of = [this](View<E> all, Index i) { return all.row_range(tiling_.starts[i], tiling_.starts[i + 1]); };
+    const auto rows_of = [this](View<E> all, Index i) {
+      return all.row_range(tiling_.starts[i], tiling_.starts[i + 1]);
+    };
     if (op == Op::plain) {
-      a_.for_each(tiling_.blocks(), [&](Index i) { copy<E>(strips_[i].multiply<E>(tiling_, op, x), rows_of(z, i)); });
+      a_.for_each(tiling_.blocks(),
+                  [&](Index i) { copy<E>(strips_[i].multiply<E>(tiling_, op, x), rows_of(z, i)); });
     }
     for (Index i = 0; op == Op::adjoint && i < tiling_.blocks(); ++i) {
       const Matrix<E> share = strips_[i].multiply<E>(tiling_, op, rows_of(x, i));
@@ -79,12 +83,13 @@ std::optional<FineCopy<E>> LocalCopy<E>::fine() const {
     }
     return std::optional(product_.after<E>(op, z));
   };
-  return FineCopy<E>{multiply, fine_tolerance_};
+  return FineCopy<E>{multiply, kErrorPerTolerance * fine_tolerance_};
 }
 
 template <Entry E>
 Bytes LocalCopy<E>::fine_size() const {
-  return std::transform_reduce(strips_.begin(), strips_.end(), Bytes(0), std::plus(), std::mem_fn(&Patch::size));
+  return std::transform_reduce(strips_.begin(), strips_.end(), Bytes(0), std::plus(),
+                               std::mem_fn(&Patch::size));
 }
 
 #define INSTANTIATE(E)            \

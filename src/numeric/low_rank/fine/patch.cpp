@@ -22,7 +22,9 @@ Tie inverse_of(Tie tie) {
 
 }  // namespace
 
-Index width_of(const Tiling& tiling, std::span<const Index> blocks) { return offsets_of(tiling, blocks).back(); }
+Index width_of(const Tiling& tiling, std::span<const Index> blocks) {
+  return offsets_of(tiling, blocks).back();
+}
 
 Bytes Patch::size() const {
   Bytes size = 0;

@@ -26,7 +26,8 @@ FARSOLVE_VECTORIZED void gather(const E* row, double row_factor, const std::int3
 std::optional<double> magnification_of(const Untying& untying, Index position) {
   for (const Tie& tie : untying.ties_between(position, position + 1)) {
     double sum = 0;
-    for (Index i = 0; i < tie.count; ++i) sum += std::norm(tie.weights[i + (position - tie.first) * tie.count]);
+    for (Index i = 0; i < tie.count; ++i)
+      sum += std::norm(tie.weights[i + (position - tie.first) * tie.count]);
     return std::sqrt(sum);
   }
   return std::nullopt;
@@ -41,14 +42,17 @@ RowPacker::Prepared::Prepared(Order given) : order(std::move(given)) {
 RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry) : analysis_(analysis) {
   const Tiling& tiling = analysis.tiling;
   const std::vector<int>& exponents = analysis.balancing.col_exponents;
-  has_extreme_columns_ = std::ranges::any_of(exponents, [](int e) { return std::abs(e) > kMostColumnExponent; });
+  has_extreme_columns_ =
+      std::ranges::any_of(exponents, [](int e) { return std::abs(e) > kMostColumnExponent; });
   for (const Index column : tiling.columns) {
     by_position_.columns.push_back(std::int32_t(column));
     by_position_.factors.push_back(has_extreme_columns_ ? 1 : float(power_of_two(exponents[column])));
   }
   const Index together = Sketcher::kLanes / reals_per_entry;
   for (Index first = 0; first < tiling.blocks(); first += together) {
-    const auto width_of = [&](Index lane) { return first + lane < tiling.blocks() ? tiling.width(first + lane) : 0; };
+    const auto width_of = [&](Index lane) {
+      return first + lane < tiling.blocks() ? tiling.width(first + lane) : 0;
+    };
     Index widest = 0;
     for (Index lane = 0; lane < together; ++lane) widest = std::max(widest, width_of(lane));
     for (Index j = 0; j < widest; ++j) {
@@ -123,25 +127,27 @@ Buffer RowPacker::pack(const Prepared& prepared, Index position, std::span<const
   const Buffer packed = Buffer::allocate(most);
   std::byte* to = packed.data();
   if (prepared.sketcher) {
-    const auto write = [allowance = allowance_for(order.tolerance, order.samples)](auto numbers, std::byte* at) {
-      return digits::write(numbers, allowance, at);
-    };
+    const auto write = [allowance = allowance_for(order.tolerance, order.samples)](
+                           auto numbers, std::byte* at) { return digits::write(numbers, allowance, at); };
     to = pack_sketches<E>(*prepared.sketcher, row, row_factor, write, to);
   }
   const Matrix<E> entries(kWidestTile, 1);
   for (const auto& list : lists) {
     for (const Index tile : list) {
       const Index first = tiling.starts[tile], width = tiling.width(tile);
-      gather<E>(row, row_factor, &by_position_.columns[first], &by_position_.factors[first], width, entries.data);
-      const double tolerance = tile == strip ? std::min(order.tolerance, kMostDiagonalError) : order.tolerance;
+      gather<E>(row, row_factor, &by_position_.columns[first], &by_position_.factors[first], width,
+                entries.data);
+      const double tolerance =
+          tile == strip ? std::min(order.tolerance, kMostDiagonalError) : order.tolerance;
       to = digits::write(as_reals(std::span(entries.data, width)), allowance_for(tolerance, 1), to);
     }
   }
   return Buffer::copy_of(packed.view().substr(0, to - packed.data()));
 }
 
-#define INSTANTIATE(E) \
-  template Buffer RowPacker::pack<E>(const Prepared&, Index, std::span<const Index>, std::span<const E>) const;
+#define INSTANTIATE(E)                                                                                   \
+  template Buffer RowPacker::pack<E>(const Prepared&, Index, std::span<const Index>, std::span<const E>) \
+      const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -5,8 +5,8 @@
 
 namespace farsolve::numeric::low_rank {
 
-// What a strip's compressor wants of each of the strip's rows. A *run* is a row's part of one tile, or of that
-// tile's sketch. Tiles are named by their block columns.
+// What a strip's compressor wants of each of the strip's rows. A *run* is a row's part of one tile, or of
+// that tile's sketch. Tiles are named by their block columns.
 struct Order {
   Index samples = 0;         // unless zero, the runs of all the tiles' sketches come first
   std::vector<Index> whole;  // then those of these tiles, and last those that are wanted of this row alone

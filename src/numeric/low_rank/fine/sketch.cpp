@@ -10,7 +10,8 @@ namespace farsolve::numeric::low_rank {
 namespace {
 
 constexpr Index kLanes = Sketcher::kLanes, kBands = Sketcher::kBands;
-using Lanes [[gnu::vector_size(kLanes * sizeof(double)), gnu::aligned(sizeof(double)), gnu::may_alias]] = double;
+using Lanes [[gnu::vector_size(kLanes * sizeof(double)), gnu::aligned(sizeof(double)), gnu::may_alias]] =
+    double;
 using Slots = std::array<std::uint16_t, kBands>;
 
 struct Draws {
@@ -24,7 +25,8 @@ const Draws& draws() {
     Draws made;
     for (Index p = 0; p < kWidestTile; ++p) {
       for (std::uint16_t& draw : made.slots[p]) draw = std::uint16_t(random());
-      for (double& weight : made.probes[p]) weight = std::sqrt(3.0) * 0x1p-63 * double(std::int64_t(random()));
+      for (double& weight : made.probes[p])
+        weight = std::sqrt(3.0) * 0x1p-63 * double(std::int64_t(random()));
     }
     return made;
   }();
@@ -66,8 +68,7 @@ FARSOLVE_VECTORIZED void take_samples(View<double> sums, double factor, View<dou
 }  // namespace
 
 Sketcher::Sketcher(Index samples) : samples_(samples), slots_(kWidestTile) {
-  require(kNarrowestSketch <= samples && samples <= kWidestSketch && (samples - kProbes) % kBands == 0,
-          "a sketch has whole bands");
+  require(samples > 0 && is_sketch_width(samples), "a sketch has whole bands");
   const Index band = (samples - kProbes) / kBands;
   const Draws& all = draws();
   for (Index p = 0; p < kWidestTile; ++p) {

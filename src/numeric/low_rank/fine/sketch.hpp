@@ -11,10 +11,15 @@ namespace farsolve::numeric::low_rank {
 inline constexpr Index kProbes = 4;
 inline constexpr Index kNarrowestSketch = 8 + kProbes, kWidestSketch = 1024;
 
+// Zero stands for no sketch.
+inline bool is_sketch_width(Index samples) {
+  return samples == 0 || (kNarrowestSketch <= samples && samples <= kWidestSketch && samples % kProbes == 0);
+}
+
 // Y = A·Ω, for a real Ω that is the same on every machine. Each of its columns has the mean square 1, so each
 // of Y's has about A's norm. The probes are dense. The others are four bands, in each of which a row of Ω has
-// one entry, so their number costs nothing: the SparseStack of Kane and Nelson, "Sparser Johnson-Lindenstrauss
-// transforms", J. ACM 61 (2014).
+// one entry, so their number costs nothing: the SparseStack of Kane and Nelson, "Sparser
+// Johnson-Lindenstrauss transforms", J. ACM 61 (2014).
 class Sketcher {
  public:
   static constexpr Index kLanes = 8, kBands = 4;

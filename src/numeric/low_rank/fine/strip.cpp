@@ -12,8 +12,9 @@ constexpr double kInterpolationShare = 0.4;
 constexpr double kRoundingShare = 0.5;
 // Of a dense tile's entries. Terms have half of the bytes, and the same arithmetic.
 constexpr double kMostEntries = 0.8;
-// The fine digits may add this share of a strip's entries to those that are fetched, or so many tiles. If they
-// add more, the entries are noisy or the ranks high, and a digit is given up. The copy is of no use with fewer.
+// The fine digits may add this share of a strip's entries to those that are fetched, or so many tiles. If
+// they add more, the entries are noisy or the ranks high, and a digit is given up. The copy is of no use with
+// fewer.
 constexpr double kMostAddedShare = 0.25, kMostAddedTiles = 12, kRoughestFineTolerance = 3e-6;
 // A sketch of a tile at hand has so many samples for each term that is foreseen, and so many more.
 constexpr double kSamplesPerTerm = 1.2;
@@ -50,7 +51,8 @@ StripCompressor<E>::StripCompressor(const Analysis& analysis, Index strip, Accur
       tiles_(tiling_.blocks()) {
   // How faint a tile may matter depends on the diagonal tile, which has not come yet.
   const Accuracy finest = fine_.tolerance > 0 ? fine_ : accuracy_beside_any(tiling_.blocks(), accuracy);
-  order_ = {accuracy.samples, {}, finest.tolerance > 0 ? finest.tolerance : kSinglePrecision, finest.least_norm};
+  order_ = {
+      accuracy.samples, {}, finest.tolerance > 0 ? finest.tolerance : kSinglePrecision, finest.least_norm};
   for (Index column = 0; column < tiling_.blocks(); ++column) {
     if (column == strip || round_ == Round::rows) order_.whole.push_back(column);
   }
@@ -73,15 +75,20 @@ Index StripCompressor<E>::most_terms(Index column) const {
 }
 
 template <Entry E>
+Bytes StripCompressor<E>::fetched_bytes() const {
+  Index entries = order_.samples * tiling_.blocks() * height_;
+  for (const Index column : order_.whole) entries += height_ * tiling_.width(column);
+  for (Index column = 0; column < tiling_.blocks(); ++column)
+    entries += tiles_[column].interpolation.rank() * tiling_.width(column);
+  return entries * kRealsIn<E> * (order_.tolerance < 1e-6 ? 4 : order_.tolerance < 1e-4 ? 3 : 2);
+}
+
+// A sketch shows about half as many terms as it has samples.
+template <Entry E>
 Bytes StripCompressor<E>::memory() const {
-  Index fetched = order_.samples * tiling_.blocks() * height_, held = fetched / 2;
-  for (const Index column : order_.whole) fetched += height_ * tiling_.width(column);
-  for (Index column = 0; column < tiling_.blocks(); ++column) {
-    fetched += tiles_[column].interpolation.rank() * tiling_.width(column);
-    held += tiles_[column].interpolation.rank() * height_;
-  }
-  const Bytes number_size = order_.tolerance < 1e-5 ? 4 : order_.tolerance < 1e-4 ? 3 : 2;
-  return fetched * kRealsIn<E> * number_size + held * Bytes(sizeof(E));
+  Index terms = order_.samples * tiling_.blocks() / 2;
+  for (const TileState& tile : tiles_) terms += tile.interpolation.rank();
+  return fetched_bytes() + terms * height_ * Bytes(sizeof(E));
 }
 
 template <Entry E>
@@ -92,11 +99,13 @@ void StripCompressor<E>::begin_round(std::vector<Buffer> rows) {
   for (Index row = 0; row < height_; ++row) {
     const std::byte *at = rows_[row].data(), *const end = at + rows_[row].size();
     for (Index column = 0; order_.samples > 0 && column < tiling_.blocks(); ++column)
-      tiles_[column].sketch_runs[row] = std::exchange(at, digits::skip(at, order_.samples * kRealsIn<E>, end));
+      tiles_[column].sketch_runs[row] =
+          std::exchange(at, digits::skip(at, order_.samples * kRealsIn<E>, end));
     for (const auto* list : {&order_.whole, &own_tiles_[row]}) {
       for (const Index column : *list) {
         tiles_[column].runs.resize(height_);
-        tiles_[column].runs[row] = std::exchange(at, digits::skip(at, tiling_.width(column) * kRealsIn<E>, end));
+        tiles_[column].runs[row] =
+            std::exchange(at, digits::skip(at, tiling_.width(column) * kRealsIn<E>, end));
       }
     }
     validate(at == end, "a row has only the runs that were wanted");
@@ -131,7 +140,8 @@ Matrix<E> StripCompressor<E>::read_skeleton(Index column) const {
     digits::read(tile.runs[row], numbers_of<E>(skeleton, k));
     for (const Tie& tie : untying_.ties_between(first_ + row, first_ + row + 1)) {
       const Matrix<E> tied(skeleton.rows, tie.count);
-      for (Index i = 0; i < tie.count; ++i) digits::read(tile.runs[tie.first - first_ + i], numbers_of<E>(tied, i));
+      for (Index i = 0; i < tie.count; ++i)
+        digits::read(tile.runs[tie.first - first_ + i], numbers_of<E>(tied, i));
       untying_.apply_to_stored<E>(tie.first, tied);
       std::copy_n(tied.column(first_ + row - tie.first), skeleton.rows, skeleton.column(k));
     }
@@ -176,7 +186,8 @@ void StripCompressor<E>::keep_whole(Index column, View<const E> rows) {
   const Index most = most_terms(column);
   const auto allowed = [this](double norm) { return allowed_error(norm); };
   for (Index rank = tiles_[column].foreseen_rank; fine_.tolerance > 0 && rank < 2 * most;) {
-    const Index samples = round_up(Index(kSamplesPerTerm * double(std::min(rank, most))) + kSpareSamples, kProbes);
+    const Index samples =
+        round_up(Index(kSamplesPerTerm * double(std::min(rank, most))) + kSpareSamples, kProbes);
     Interpolation<E> interpolation(Sketcher(samples).of<E>(rows), allowed, most);
     const double error = allowed(interpolation.norm());
     if (interpolation.rank_for(error)) {
@@ -190,7 +201,8 @@ void StripCompressor<E>::keep_whole(Index column, View<const E> rows) {
   if (fine_.tolerance > 0) {
     double squares = 0;
     for (Index i = 0; i < rows.cols; ++i) squares += digits::sum_of_squares(numbers_of(rows, i));
-    tiles_[column].fine = FineTile::of_rows<E>(rows, kRoundingShare * fine_.allowed_error(std::sqrt(squares)));
+    tiles_[column].fine =
+        FineTile::of_rows<E>(rows, kRoundingShare * fine_.allowed_error(std::sqrt(squares)));
   }
   keep_rough(column, transposed(compress<T>({{}, in_single_precision<E>(rows)}, rough_)));
 }
@@ -219,12 +231,14 @@ void StripCompressor<E>::choose_digits() {
     Index entries = 0;
     for (Index column = 0; column < tiling_.blocks(); ++column) {
       const Interpolation<E>& interpolation = tiles_[column].interpolation;
-      entries += interpolation.rank_for(error_of(interpolation.norm())).value_or(height_) * tiling_.width(column);
+      entries +=
+          interpolation.rank_for(error_of(interpolation.norm())).value_or(height_) * tiling_.width(column);
     }
     return double(entries);
   };
-  const double most = fetched_for([this](double norm) { return rough_error(norm); }) +
-                      double(height_) * std::max(kMostAddedShare * double(tiling_.n()), kMostAddedTiles * double(height_));
+  const double most =
+      fetched_for([this](double norm) { return rough_error(norm); }) +
+      double(height_) * std::max(kMostAddedShare * double(tiling_.n()), kMostAddedTiles * double(height_));
   while (fetched_for([this](double norm) { return allowed_error(norm); }) > most) {
     fine_.tolerance *= 10;
     if (fine_.tolerance > kRoughestFineTolerance) fine_.tolerance = 0;
@@ -242,8 +256,9 @@ void StripCompressor<E>::want_rows() {
     TileState& tile = tiles_[column];
     const Index width = tiling_.width(column);
     const double norm = tile.interpolation.norm();
-    *foreseen_entries_ += std::min(
-        height_ * width, tile.interpolation.foreseen_rank_for(rough_.allowed_error(norm)) * (height_ + width));
+    *foreseen_entries_ +=
+        std::min(height_ * width,
+                 tile.interpolation.foreseen_rank_for(rough_.allowed_error(norm)) * (height_ + width));
     tile.foreseen_rank = tile.interpolation.foreseen_rank_for(allowed_error(norm));
     const auto rank = tile.interpolation.rank_for(allowed_error(norm));
     tile.from_skeleton = rank.has_value();

@@ -7,6 +7,12 @@
 
 namespace farsolve::numeric::low_rank {
 
+// In a sketch for the rough tiles alone, and for fine ones too. About nine in ten tiles need no more.
+inline constexpr Index kRoughSamples = 40, kFineSamples = 80;
+inline constexpr double kFineTolerance = 1e-9;
+// A row's error in a product with the fine copy, to which all of its tiles add.
+inline constexpr double kErrorPerTolerance = 10;
+
 // A *strip* is one block of rows of the tiled matrix. It has a tile for each block column.
 struct Strip {
   std::vector<PackedTiles> rough;  // for the factors
@@ -14,10 +20,11 @@ struct Strip {
   double fine_tolerance = 0;
 };
 
-// Compresses a strip, in *rounds*. In each it says what it wants of the strip's rows, is given that, and works
-// on every tile. The first round brings the tiles' sketches, which show a skeleton of rows that spans each. The
-// second brings those rows, or all rows of a tile whose rank is too high for its sketch. Without samples, there
-// is only one round, with all of every tile. The result depends on nothing but the entries and the arguments.
+// Compresses a strip, in *rounds*. In each it says what it wants of the strip's rows, is given that, and
+// works on every tile. The first round brings the tiles' sketches, which show a skeleton of rows that spans
+// each. The second brings those rows, or all rows of a tile whose rank is too high for its sketch. Without
+// samples, there is only one round, with all of every tile. The result depends on nothing but the entries and
+// the arguments.
 template <Entry E>
 class StripCompressor {
  public:
@@ -28,9 +35,13 @@ class StripCompressor {
   const Order& order() const { return order_; }
   // The tiles that are wanted of this row alone, which is counted from the strip's first.
   std::span<const Index> own_tiles(Index row) const { return own_tiles_[row]; }
-  bool wants(Index row) const { return order_.samples > 0 || !order_.whole.empty() || !own_tiles_[row].empty(); }
-  // About what the round takes of memory.
+  bool wants(Index row) const {
+    return order_.samples > 0 || !order_.whole.empty() || !own_tiles_[row].empty();
+  }
+  // About what this round fetches, what it takes of memory, and what any round usually takes at most.
+  Bytes fetched_bytes() const;
   Bytes memory() const;
+  Bytes most_memory() const { return round_ == Round::sketches ? 2 * memory() : memory(); }
   // Of the rough tiles, once the sketches have been seen.
   std::optional<Index> foreseen_entries() const { return foreseen_entries_; }
 
@@ -40,6 +51,7 @@ class StripCompressor {
   void work(Index column);
   void end_round();
 
+  bool used_skeletons() const { return std::ranges::any_of(tiles_, &TileState::from_skeleton); }
   Strip result() &&;
 
  private:
