@@ -4,6 +4,7 @@
 
 #include "core/disk/disk_monitor.hpp"
 #include "core/probe.hpp"
+#include "core/validation.hpp"
 
 namespace farsolve::store {
 namespace {

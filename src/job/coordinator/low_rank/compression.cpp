@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/low_rank/fine_placement.hpp"
@@ -215,9 +216,9 @@ void Compression::place_fine_copy(const Tiling& tiling) {
   if (!fine_layout_) {
     fine_layout_ = lay_out_fine_copy(worker_slots, holders_, size);
     job_journal_.attempt().set_fine_bytes(size.bytes);
-    log().info("The fine copy takes {:.1f} MB at a tolerance of {:.0e}, in {} x {} patches",
-               double(size.bytes) / 1e6, size.tolerance, fine_layout_->row_groups(),
-               fine_layout_->column_groups);
+    JobLog{job_journal_.job().id(), job_journal_.epoch()}.info(
+        "The fine copy takes {:.1f} MB at a tolerance of {:.0e}, in {} x {} patches",
+        double(size.bytes) / 1e6, size.tolerance, fine_layout_->row_groups(), fine_layout_->column_groups);
   }
   std::vector<Index> empty;
   std::set<Index> strips;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "job/protocol/fine_layout.hpp"
+#include "job/protocol/peers.hpp"
 
 // Where the patches of a fine copy go.
 namespace farsolve::job::low_rank {

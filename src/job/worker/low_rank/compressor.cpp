@@ -10,10 +10,10 @@ namespace {
 constexpr Bytes kMemoryPerGathering = 8;
 // Compressing a strip takes longer than a pause lasts.
 constexpr Seconds kPatienceWithTwin{3};
-// Of a strip's entries. Ranks are foreseen only roughly, and only if the tiles are much wider than their
-// sketches.
+// Of a strip's entries. Ranks are foreseen only roughly, and only for tiles that are much wider than their
+// sketches, and of which most would lie far apart.
 constexpr double kHopelessShare = 0.85;
-constexpr Index kWidthPerSample = 4;
+constexpr Index kWidthPerSample = 4, kFewestTilesToJudge = 24;
 
 }  // namespace
 
@@ -116,8 +116,9 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
   const std::shared_ptr<Gathering> gathering = kept;
   auto& compressor = std::get<StripCompressor<E>>(gathering->compressor);
   const auto share = memory_.acquire(compressor.most_memory());
-  const bool may_give_up =
-      purpose == Purpose::rough_if_it_compresses && tiling.width(strip) >= kWidthPerSample * accuracy.samples;
+  const bool may_give_up = purpose == Purpose::rough_if_it_compresses &&
+                           tiling.blocks() >= kFewestTilesToJudge &&
+                           tiling.width(strip) >= kWidthPerSample * accuracy.samples;
   while (!compressor.done()) {
     const auto foreseen = compressor.foreseen_entries();
     if (may_give_up &&

@@ -48,7 +48,7 @@ std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
   if (!status) {
     probe("low_rank.went_on_without_fine_copy");
     if (!std::exchange(failed_, true))
-      log().warn("Refining without the fine copy: {}", status.error().message);
+      spdlog::warn("Refining without the fine copy: {}", status.error().message);
     return std::nullopt;
   }
   offload(Lane::compute, [&] { z = product_->after<E>(op, z); });

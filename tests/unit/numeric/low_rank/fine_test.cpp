@@ -1,0 +1,240 @@
+#include <gtest/gtest.h>
+
+#include "numeric/kernels/kernel_choice.hpp"
+#include "numeric/low_rank/fine/digits.hpp"
+#include "numeric/low_rank/reference.hpp"
+#include "tests/unit/numeric/kernels/kernel_matrices.hpp"
+
+namespace farsolve::numeric::low_rank {
+namespace {
+
+constexpr Accuracy kFine{.samples = kFineSamples, .fine_tolerance = kFineTolerance};
+
+struct Written {
+  Written(std::vector<double> numbers, digits::Allowance allowance) : read(numbers.size()) {
+    std::vector<std::byte> bytes(1 + digits::largest_size(std::ssize(numbers)));
+    std::byte* const start = bytes.data() + 1;  // not aligned
+    const std::byte* const end = digits::write(numbers, allowance, start);
+    EXPECT_EQ(digits::read(start, read), end);
+    EXPECT_EQ(digits::skip(start, std::ssize(numbers), end), end);
+    EXPECT_THROW(digits::skip(start, std::ssize(numbers), end - 1), Failure);
+    width = (end - start - digits::kHeaderSize) / std::ssize(numbers);
+    for (std::size_t i = 0; i < numbers.size(); ++i) error = std::hypot(error, numbers[i] - read[i]);
+  }
+
+  std::vector<double> read;
+  Bytes width;
+  double error = 0;
+};
+
+TEST(Digits, ARunHasTheFewestBytesThatMeetItsAllowance) {
+  const Matrix<double> column = gaussian<double>(301, 1, 1);
+  const std::vector<double> numbers(column.data, column.data + column.rows);
+  const double norm = std::sqrt(digits::sum_of_squares(numbers));
+  std::set<Bytes> widths;
+  for (double share = 10; share > 1e-17; share /= 10) {
+    const Written written(numbers, {.absolute = share * norm});
+    EXPECT_LE(written.error, 1.1 * share * norm);
+    if (0 < written.width && written.width < 8) {
+      EXPECT_GT(written.error, share * norm / 300);
+    }
+    widths.insert(written.width);
+    if (share < 1) {
+      EXPECT_EQ(Written(numbers, {.relative = share}).width, written.width);
+    }
+  }
+  EXPECT_EQ(widths, (std::set<Bytes>{0, 1, 2, 3, 4, 5, 6, 8}));
+}
+
+TEST(Digits, ExtremeNumbersComeBackAsTheyAre) {
+  for (const double extreme : {1e300, -1e-300, kInfinity})
+    EXPECT_EQ(Written({extreme, 0}, {.relative = 1e-3}).read, (std::vector{extreme, 0.0}));
+  EXPECT_TRUE(std::isnan(Written({1, std::nan("")}, {1, 1}).read[1]));
+}
+
+// Its singular values fall by `fall` each.
+template <Entry E>
+Matrix<E> graded(Index rows, Index cols, double fall) {
+  const Matrix<E> left = gaussian<E>(rows, 70, 1), right = gaussian<E>(70, cols, 2);
+  for (Index k = 0; k < left.cols; ++k) {
+    for (Index i = 0; i < rows; ++i) left(i, k) *= std::pow(fall, k);
+  }
+  const Matrix<E> a = Sketcher::padded<E>(rows, cols);
+  copy<E>(low_rank::product<E>(left, right), a.row_range(0, rows));
+  return a;
+}
+
+template <Entry E>
+double true_error(View<const E> a, const Interpolation<E>& interpolation) {
+  const Matrix<E> skeleton = transposed<E>(gather_rows<E>(a, interpolation.rows()));
+  interpolation.solve(skeleton);
+  const auto rest = Matrix<E>::copy_of(a);
+  multiply<E>(rest, Accumulation::subtract, interpolation.left(), transposed<E>(skeleton));
+  return std::sqrt(digits::sum_of_squares(rest.buffer().template as<double>()));
+}
+
+template <class E>
+class Fine : public testing::Test {};
+using Entries = testing::Types<double, Complex>;
+TYPED_TEST_SUITE(Fine, Entries);
+
+TYPED_TEST(Fine, TheProbesKnowTheErrorOfEveryNumberOfTerms) {
+  using E = TypeParam;
+  const Matrix<E> padded = graded<E>(203, 190, 0.6);
+  const View<const E> a = padded.row_range(0, 203);
+  Interpolation<E> interpolation(
+      Sketcher(80).of<E>(a), [](double norm) { return 1e-11 * norm; }, 100);
+  for (const double share : {1e-11, 1e-7, 1e-3}) {
+    const double error = share * interpolation.norm();
+    interpolation.cut(interpolation.rank_for(error).value());
+    EXPECT_LT(true_error<E>(a, interpolation), 3 * error);
+    EXPECT_LT(interpolation.rank(), std::log(share) / std::log(0.6) + 8);
+  }
+}
+
+TYPED_TEST(Fine, ASketchThatIsTooNarrowSaysSoAndForeseesTheRank) {
+  using E = TypeParam;
+  const Matrix<E> a = graded<E>(200, 200, 0.7);
+  const Interpolation<E> narrow(
+      Sketcher(32).of<E>(a), [](double norm) { return 1e-9 * norm; }, 100);
+  EXPECT_FALSE(narrow.rank_for(1e-9 * narrow.norm()));
+  EXPECT_NEAR(narrow.foreseen_rank_for(1e-9 * narrow.norm()), 70, 25);
+}
+
+TYPED_TEST(Fine, OneOddEntryIsNotMissed) {
+  using E = TypeParam;
+  for (Index column = 0; column < 200; column += 7) {
+    const Matrix<E> a = graded<E>(200, 200, 0.3);
+    a(column * 13 % 200, column) += 1e-5;
+    const Interpolation<E> interpolation(
+        Sketcher(40).of<E>(a), [](double) { return 1e-7; }, 100);
+    EXPECT_LT(true_error<E>(a, interpolation), 4e-7);
+  }
+}
+
+template <Entry E>
+struct Copied {
+  Copied(const ProblemOf<E>& problem, Analysis given, Accuracy accuracy)
+      : problem(problem),
+        a(LocalMatrix<E>::of(problem.rows())),
+        analysis(std::move(given)),
+        copy(a, analysis, accuracy) {}
+  Copied(const ProblemOf<E>& problem, Index width, Accuracy accuracy)
+      : Copied(problem, analyse(LocalMatrix<E>::of(problem.rows()), width), accuracy) {}
+
+  // F·y − S·y
+  Matrix<E> difference(Op op, Index columns = 3) const {
+    const Matrix<E> s = scaled_matrix<E>(analysis.scaling, problem.rows()),
+                    y = gaussian<E>(problem.n, columns, 3);
+    const Matrix<E> rest = copy.fine().value().multiply(op, y).value();
+    multiply<E>(rest, Accumulation::subtract, op == Op::plain ? s : low_rank::adjoint<E>(s), y);
+    return rest;
+  }
+
+  const ProblemOf<E>& problem;
+  const LocalMatrix<E> a;
+  const Analysis analysis;
+  LocalCopy<E> copy;
+};
+
+template <Entry E>
+ProblemOf<E> boundary_elements(Index n) {
+  return {std::floating_point<E> ? "dam" : "helmholtz", n};
+}
+
+TYPED_TEST(Fine, TheCopyHasNineDigitsWithOrWithoutSketches) {
+  using E = TypeParam;
+  const ProblemOf<E> problem = boundary_elements<E>(1500);
+  for (const Index samples : {Index(0), kFineSamples}) {
+    const Copied<E> copied(problem, 250, {.samples = samples, .fine_tolerance = kFineTolerance});
+    EXPECT_EQ(copied.copy.fine()->accuracy, kErrorPerTolerance * kFineTolerance);
+    EXPECT_LT(copied.copy.fine_size(), 0.6 * double(problem.stored.buffer().size()));
+    for (const Op op : {Op::plain, Op::adjoint})
+      EXPECT_LT(max_abs<E>(copied.difference(op, samples > 0 ? 1 : 60)), 1e-8);
+  }
+}
+
+TYPED_TEST(Fine, EveryInstructionSetGivesTheSameBits) {
+  using E = TypeParam;
+  const ProblemOf<E> problem = boundary_elements<E>(900);
+  std::set<std::string> results;
+  for (const OwnKernels* own : {avx512_kernels(), avx2_kernels()}) {
+    if (!own) continue;
+    const KernelChoice before = kernels_in_use();
+    KernelChoice choice = before;
+    choice.own = own;
+    use_kernels(choice);
+    Copied<E> copied(problem, 150, kFine);
+    std::string bits;
+    for (const auto& column : copied.copy.take_columns()) {
+      for (const PackedTiles& tile : column) bits += tile.bytes().view();
+    }
+    results.insert(bits + std::string(copied.copy.fine()->multiply(Op::plain, problem.b)->buffer().view()));
+    use_kernels(before);
+  }
+  EXPECT_LE(results.size(), 1);
+}
+
+// Each odd row is the one before it, plus a millionth of itself.
+TEST(FineCopy, TiedRowsKeepTheirDigitsOnceTheyAreUntied) {
+  constexpr double kGap = 0x1p-20;
+  const ProblemOf<double> problem = boundary_elements<double>(1500);
+  Analysis analysis = analyse(LocalMatrix<double>::of(problem.rows()), 250);
+  analysis.untying = {};
+  const Tiling& tiling = analysis.tiling;
+  for (Index position = 0; position + 1 < problem.n; position += 2) {
+    if (tiling.block_of(position) != tiling.block_of(position + 1)) continue;
+    const Index first = tiling.rows[position], second = tiling.rows[position + 1];
+    const double ratio =
+        power_of_two(analysis.balancing.row_exponents[first] - analysis.balancing.row_exponents[second]);
+    for (Index j = 0; j < problem.n; ++j)
+      problem.a(second, j) = ratio * problem.a(first, j) + kGap * problem.a(second, j);
+    analysis.untying.ties.push_back({position, 2, {1, -1 / kGap, 0, 1 / kGap}});
+  }
+  const Copied<double> copied(problem, analysis, kFine);
+  EXPECT_LT(max_abs<double>(analysis.into_tiled<double>(Op::plain, copied.difference(Op::plain))), 3e-8);
+}
+
+TEST(FineCopy, NoisyEntriesGetOnlyTheDigitsThatTheyHave) {
+  const auto accuracy_with = [](double noise) {
+    const ProblemOf<double> problem(2400);
+    const Matrix<double> errors = gaussian<double>(problem.n, problem.n, 4);
+    for (Index i = 0; i < problem.n; ++i) {
+      for (Index j = 0; j < problem.n; ++j)
+        problem.a(i, j) = (1 + noise * errors(i, j)) / double(1 + std::abs(i - j));
+    }
+    const Scaling scaling = scaling_of(problem.rows());
+    const Copied<double> copied(problem, {scaling, scaling, Tiling::natural(problem.n, 80)}, kFine);
+    if (!copied.copy.fine()) return 1.0;
+    EXPECT_LT(max_abs<double>(copied.difference(Op::plain)), copied.copy.fine()->accuracy);
+    EXPECT_LT(copied.copy.fine_size(), 0.25 * double(problem.stored.buffer().size()));
+    return copied.copy.fine()->accuracy;
+  };
+  EXPECT_EQ(accuracy_with(0), kErrorPerTolerance * kFineTolerance);
+  EXPECT_GT(accuracy_with(3e-7), 5e-8);
+  EXPECT_LT(accuracy_with(3e-7), 2e-5);
+  EXPECT_EQ(accuracy_with(1e-4), 1);
+}
+
+TEST(FineCopy, TheSketchesShowThatAMatrixDoesNotCompress) {
+  const auto foreseen_share = [](const ProblemOf<double>& problem) {
+    const Analysis analysis = analyse(LocalMatrix<double>::of(problem.rows()), 200);
+    StripCompressor<double> compressor(analysis, 1, {.samples = kRoughSamples});
+    const RowPacker packer(analysis, 1);
+    const RowPacker::Prepared order(compressor.order());
+    std::vector<Buffer> rows;
+    for (Index position = analysis.tiling.starts[1]; position < analysis.tiling.starts[2]; ++position)
+      rows.push_back(
+          packer.pack<double>(order, position, {}, problem.rows().row(analysis.tiling.rows[position])));
+    compressor.begin_round(rows);
+    for (Index column = 0; column < analysis.tiling.blocks(); ++column) compressor.work(column);
+    compressor.end_round();
+    EXPECT_THROW(compressor.begin_round(rows), Failure);
+    return double(compressor.foreseen_entries().value()) / double(problem.n * analysis.tiling.width(1));
+  };
+  EXPECT_GT(foreseen_share({"random", 1600}), 0.95);
+  EXPECT_LT(foreseen_share({"dam", 4800}), 0.7);
+}
+
+}  // namespace
+}  // namespace farsolve::numeric::low_rank
