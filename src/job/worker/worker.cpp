@@ -70,6 +70,7 @@ class Worker::State {
     serve_session();
     serve_low_rank();
     serve_compression();
+    serve_rounds();
     serve_refinement();
     listen();
     registrations_.push_back(
@@ -163,6 +164,8 @@ class Worker::State {
   static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
   static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
+  static std::string span_name(const wire::SweepGroups&) { return "triangular solves"; }
+  static std::string span_name(const wire::SaveGroup&) { return "save a group's factors"; }
   static std::string span_name(const wire::RefineBatch&) { return "refine a batch"; }
   static std::string span_name(const wire::SavePanel&) { return "save a panel"; }
   static std::string span_name(const wire::GatherSlab&) { return "gather a slab"; }
@@ -298,18 +301,23 @@ class Worker::State {
         });
   }
 
+  // For low-rank requests whose reply is only its payload.
+  template <class Request>
+  void serve_bytes(const auto& handler) {
+    serve_in_session<Request, wire::Done, low_rank::Session>(
+        [handler](low_rank::Session& session, const Request& request, const Buffer& payload) {
+          return With<wire::Done>{{}, handler(session, request, payload)};
+        });
+  }
+
   void serve_compression() {
-    using Done = With<wire::Done>;
     using low_rank::Session;
-    serve_in_session<wire::AdoptAnalysis, wire::Done, Session>(
-        [](Session& session, const auto& request, const Buffer& analysis) {
-          session.adopt(request, analysis);
-          return Done{};
-        });
-    serve_in_session<wire::ReadRuns, wire::Done, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return Done{{}, session.compressor().read(request)};
-        });
+    serve_bytes<wire::AdoptAnalysis>([](Session& session, const auto& request, const Buffer& analysis) {
+      return session.adopt(request, analysis), Buffer();
+    });
+    serve_bytes<wire::ReadRuns>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().read(request);
+    });
     serve_in_session<wire::MakeStrip, wire::MadeStrip, Session>(
         [](Session& session, const auto& request, const Buffer&) {
           return With{session.compressor().make(request)};
@@ -318,22 +326,43 @@ class Worker::State {
         [](Session& session, const auto& request, const Buffer&) {
           return session.compressor().copy(request);
         });
-    serve_in_session<wire::GetStripTiles, wire::Done, Session>(
+    serve_bytes<wire::GetStripTiles>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().tiles(request);
+    });
+    serve_bytes<wire::GetFineTiles>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().fine_tiles(request);
+    });
+    serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
+      return session.patches().fill(request), Buffer();
+    });
+    serve_bytes<wire::MultiplyPatch>([](Session& session, const auto& request, const Buffer& x) {
+      return session.patches().multiply(request, x);
+    });
+  }
+
+  void serve_rounds() {
+    using low_rank::Session;
+    serve_bytes<wire::GetLinks>([](Session& session, const auto&, const Buffer&) { return session.links(); });
+    serve_bytes<wire::StartRounds>(
+        [](Session& session, const auto& start, const Buffer&) { return session.start(start), Buffer(); });
+    serve_bytes<wire::MeasureStrip>([](Session& session, const auto& request, const Buffer&) {
+      return session.host().measure(request.strip());
+    });
+    serve_bytes<wire::AddLink>([](Session& session, const auto& request, const Buffer& link) {
+      return session.host().add_link(request.number(), link), Buffer();
+    });
+    serve_bytes<wire::GetLink>([](Session& session, const auto& request, const Buffer&) {
+      return session.host().link(request.number());
+    });
+    serve_bytes<wire::GetResults>(
+        [](Session& session, const auto& request, const Buffer&) { return session.host().serve(request); });
+    serve_bytes<wire::SweepGroups>([](Session& session, const auto& request, const Buffer& rows) {
+      return request.rhs_count() == 0 ? session.shelves().footprints(request)
+                                      : session.shelves().sweep(request, rows);
+    });
+    serve_in_session<wire::SaveGroup, pb::Blob, Session>(
         [](Session& session, const auto& request, const Buffer&) {
-          return Done{{}, session.compressor().tiles(request)};
-        });
-    serve_in_session<wire::GetFineTiles, wire::Done, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return Done{{}, session.compressor().fine_tiles(request)};
-        });
-    serve_in_session<wire::FillPatch, wire::Done, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          session.patches().fill(request);
-          return Done{};
-        });
-    serve_in_session<wire::MultiplyPatch, wire::Done, Session>(
-        [](Session& session, const auto& request, const Buffer& x) {
-          return Done{{}, session.patches().multiply(request, x)};
+          return With{session.save_group(request.group())};
         });
   }
 

@@ -8,6 +8,7 @@
 #include "job/protocol/iterate_backup.hpp"
 #include "job/protocol/low_rank_wire.hpp"
 #include "job/worker/session/held_factors.hpp"
+#include "lu/skeleton/tasks.hpp"
 #include "numeric/low_rank/fine/patch.hpp"
 #include "numeric/low_rank/fine/strip.hpp"
 
@@ -37,11 +38,14 @@ struct FineHoldings {
 struct Factors final : HeldFactors {
   using HeldFactors::HeldFactors;
 
-  // Drops all that is not of this history, and the columns that it has finished.
-  void keep_to(const History& history);
+  // Drops all that is not of this analysis, these links of skeleton rounds and this history of panels, and
+  // the columns that the history has finished.
+  void keep_to(PanelDigest analysis_origin, std::span<const PanelDigest> links, const History& history);
   // Drops everything, unless the analysis is the one that it has.
-  void adopt(Buffer encoded, Analysis decoded, PanelDigest digest, Bytes memory);
+  void adopt(Buffer encoded, Analysis decoded, PanelDigest digest);
   const Tiling& tiling() const;  // throws Failure before there is an analysis
+  // Has the engine and the panels be of this matrix: the compressed one, or the root of the rounds.
+  void begin_ring(std::shared_ptr<const Tiling> of, PanelDigest digest, Accuracy accuracy, Bytes memory);
 
   // Whether `more` fits beside what it has, in a worker's `memory`. If not, the shortage lasts for the epoch.
   bool has_room(Bytes more, Bytes memory);
@@ -62,6 +66,9 @@ struct Factors final : HeldFactors {
   std::map<Index, std::vector<PackedTiles>> strips;       // a rough tile for each column
   std::map<Index, wire::MadeStrip> made;                  // of those
   FineHoldings fine;
+  std::optional<lu::skeleton::HeldRounds> rounds;  // with the analysis
+  std::shared_ptr<const Tiling> ring_tiling;
+  PanelDigest ring_origin = 0;
   std::unique_ptr<Engine> engine;
   std::map<Index, Panel> panels;  // that were finished here, or belong to a slab of this worker's
   KeptIterates iterates;

@@ -3,6 +3,7 @@
 #include "job/passes/distributed_matrix.hpp"
 #include "job/worker/low_rank/compressor.hpp"
 #include "job/worker/low_rank/patch_holder.hpp"
+#include "job/worker/low_rank/shelf_holder.hpp"
 #include "job/worker/low_rank/team_member.hpp"
 #include "job/worker/session/epoch_session.hpp"
 
@@ -20,10 +21,15 @@ class Session final : public EpochSession {
   void adopt(const wire::AdoptAnalysis& request, const Buffer& payload);
   // Waits for the analysis.
   PatchHolder& patches();
+  Buffer links() const;  // joined
+  void start(const wire::StartRounds& start);
   void start(const wire::StartTeam& plan);
-  // Others may be started first, so this waits.
+  // Others may be started first, so these wait.
+  TaskHost& host();
   TeamMember& member();
+  ShelfHolder& shelves();
   wire::SavedPanel save(Index step);
+  pb::Blob save_group(Index number);
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, const Buffer& b);
   void keep_iterates(RhsRange rhs_range, Buffer iterates) {
@@ -35,12 +41,16 @@ class Session final : public EpochSession {
  private:
   With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
   wire::PollReply report(const wire::Poll& request, Seconds interval) override;
+  void check_analysis() const;
+  TeamMember::FetchTiles begin_ring(const wire::StartTeam& plan);
 
   const std::string job_id_;
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
   Compressor compressor_;
   PatchHolder patches_;
+  std::optional<TaskHost> host_;
+  std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
   DistributedMatrix matrix_;
   Semaphore refining_{1};
