@@ -24,10 +24,10 @@ struct Compressing {
 };
 constexpr Compressing kRough{1.6e9, 350}, kFine{7.3e9, 800};
 constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3;
-constexpr double kFineBytes = 3e9, kFineGrowth = 1.43, kFineHolders = 2;
+constexpr double kFineBytes = 3e9, kFineGrowth = 1.43, kFineHolders = 2, kMostPatches = 100;
 // A product with the fine copy: its bytes a second for the first column, and its flops a byte for each.
 constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4;
-constexpr double kIterations = 12, kPassesWithFineCopy = 2.5, kColumnsInBatch = 16, kMostHelpers = 32;
+constexpr double kIterationsAfterRounds = 12, kPassesWithFineCopy = 2.5, kColumnsInBatch = 16, kMostHelpers = 32;
 // Of a worker's memory.
 constexpr double kFineMemoryShare = 0.15;
 // A worker sends as much as it receives, on the same core.
@@ -60,7 +60,8 @@ class Model {
         hardware_(hardware),
         n_(problem.n),
         steps_(std::ceil(n_ / team.panel_width)),
-        sketched_(problem.n >= Settings().sketch_from_n) {}
+        sketched_(problem.n >= Settings().sketch_from_n),
+ iterations_(problem.n >= Settings().skeleton_from_n ? kIterationsAfterRounds : kUsualPasses) {}
 
   // For so many right-hand sides.
   bool fine_copy_pays(Index count) const {
@@ -68,20 +69,20 @@ class Model {
     if (!sketched_ || held > kFineMemoryShare * double(hardware_.memory)) return false;
     const double columns = double(count);
     const Seconds making = gathering(kFine) - gathering(kRough) + transfer(held) / kWays / 2;
-    return making + kIterations * fine_product(columns) <
-           (kIterations - kPassesWithFineCopy) * exact_product(columns);
+    return making + iterations_ * fine_product(columns) <
+           (iterations_ - kPassesWithFineCopy) * exact_product(columns);
   }
 
   Cost cost() const {
     const bool fine = fine_copy_pays(1);
     const Compressing& how = fine ? kFine : kRough;
-    const double passes = fine ? kPassesWithFineCopy : kUsualPasses;
+    const double passes = fine ? kPassesWithFineCopy : iterations_;
     const Seconds reading = kEquilibrations * input_pass();
     const Seconds loading = kRoundTripsToStart * hardware_.round_trip + reading + ordering() + gathering(how);
     const Seconds sweeps(factor_bytes(problem_) / kSweptBytesPerS);
     const Seconds refining =
-        passes * input_pass() + kUsualPasses * (sweeps + kRoundTripsPerPass * hardware_.round_trip) +
-        (fine ? kIterations * fine_product(1) : Seconds(0)) + kRoundTripsToPublish * hardware_.round_trip;
+        passes * input_pass() + iterations_ * (sweeps + kRoundTripsPerPass * hardware_.round_trip) +
+        (fine ? iterations_ * fine_product(1) : Seconds(0)) + kRoundTripsToPublish * hardware_.round_trip;
     const double in_rings = std::min(1.0, 2 * ring_of(team_.workers) / team_.workers);
     return {.loading = loading * correction(Hardware::compressing),
             .factoring = overlapped({chain(), holder_work()}) * correction(Hardware::ring),
@@ -132,7 +133,7 @@ class Model {
 
   // On a square grid of patches, which helpers ask side by side.
   Seconds fine_product(double columns) const {
-    const double patches = std::max(1.0, double(team_.workers) / kFineHolders),
+    const double patches = std::clamp(double(team_.workers) / kFineHolders, 1.0, kMostPatches),
                  batches = std::ceil(columns / kColumnsInBatch);
     const double own = fine_bytes(problem_) / patches / std::min(batches, kFineHolders);
     const double sent =
@@ -169,6 +170,7 @@ class Model {
   const Hardware& hardware_;
   const double n_, steps_;
   const bool sketched_;
+  const double iterations_;
 };
 
 }  // namespace

@@ -150,7 +150,7 @@ Seconds lost_before_team(const pb::Job& job, const pb::Progress& before, const R
   double spent_s = job.timing().load_s();
   for (const pb::Recovery& earlier : job.recoveries()) spent_s -= earlier.lost_work_s();
   const bool has_analysis = knows_analysis || recovered.origin != 0;
-  const double loading_s = std::max(spent_s, 0.0) * (has_analysis ? missing(recovered.compressors) : 1);
+  const double loading_s = std::max(spent_s, 0.0) * (has_analysis ? missing(recovered.strip_holders) : 1);
   const bool in_rounds = job.attempts().rbegin()->skeleton_levels() > 0;
   return Seconds(loading_s + (in_rounds ? job.timing().factor_s() * missing(recovered.outcomes) : 0));
 }
