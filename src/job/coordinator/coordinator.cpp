@@ -11,6 +11,7 @@
 #include "job/coordinator/epoch/result.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
 #include "job/coordinator/low_rank/run.hpp"
+#include "job/coordinator/record/lost_parts.hpp"
 #include "job/coordinator/record/stall_detector.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/hold_points.hpp"
@@ -21,7 +22,7 @@
 namespace farsolve::job {
 namespace {
 
-constexpr Seconds kFindFactorsTimeout{2.5};
+constexpr Seconds kTimeToFindFactors{0.25}, kFindFactorsTimeout{2.5};
 constexpr Seconds kLongestBackoff{5};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
@@ -96,6 +97,9 @@ class Coordinator {
     side_by_side([&] { responders.emplace(form(job_journal)); },
                  [&] { parts = capture([&] { return locate_parts(services_, job, carried_.exclusions); }); });
     WorkerGroup& worker_group = *responders;
+    if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
+        Wait::over)
+      return;
     const Input input(std::move(parts).value(), worker_group);
     std::optional<pb::Attempt> fresh;
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
@@ -258,7 +262,7 @@ class Coordinator {
     request.set_matrix(matrix_key(job_journal.job()));
     std::map<std::uint64_t, wire::FoundFactors> found;
     const auto workers = services_.directory.workers();
-    for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
+    const auto ask = [&](Index i) {
       if (!workers[i].live) return;
       const auto reply =
           services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsTimeout);
@@ -268,7 +272,19 @@ class Coordinator {
           reply->message.attempt().rounding_changes() <=> entry->second.attempt().rounding_changes();
       if (std::is_gt(age)) entry->second = reply->message;
       if (!first && std::is_eq(age)) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
-    }).value();
+    };
+    // Low-rank factors are held twice, so there is no need to wait for a worker that is paused.
+    const auto until_enough = [&] {
+      const auto are_whole = [&](const auto& entry) {
+        return scheduler::may_reuse(job_journal.job(), entry.second.attempt()) &&
+               entry.second.attempt().method() == pb::LOW_RANK &&
+               entry.second.tiles() >= entry.second.steps();
+      };
+      do sleep_for(kTimeToFindFactors);
+      while (std::ranges::none_of(found, are_whole));
+    };
+    race({[&] { for_each_index(std::ssize(workers), std::ssize(workers), ask).value(); }, until_enough})
+        .value();
     add_saved_factors(job_journal.job(), found);
 
     for (auto& [id, factors] : found) {
