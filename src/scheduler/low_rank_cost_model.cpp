@@ -61,7 +61,7 @@ class Model {
         n_(problem.n),
         steps_(std::ceil(n_ / team.panel_width)),
         sketched_(problem.n >= Settings().sketch_from_n),
- iterations_(problem.n >= Settings().skeleton_from_n ? kIterationsAfterRounds : kUsualPasses) {}
+ iterations_(problem.n >= kRoundsPayFrom ? kIterationsAfterRounds : kUsualPasses) {}
 
   // For so many right-hand sides.
   bool fine_copy_pays(Index count) const {
