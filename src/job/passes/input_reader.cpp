@@ -163,9 +163,9 @@ InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows,
     const Buffer bytes = rows.read(part);
     const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
     const Buffer found = results[part.index] =
-        Buffer::allocate(block.rows * kNeighbours * Bytes(sizeof(Neighbour)));
+        Buffer::allocate(block.rows * Neighbours::record_size(numeric::kRealsIn<E>));
     offload(Lane::compute,
-            [&] { search.find(rows.shape().first_row(part.index), block, found.as<Neighbour>()); });
+            [&] { search.find(rows.shape().first_row(part.index), block, found.as<std::byte>()); });
   });
   return results;
 }

@@ -5,15 +5,14 @@
 namespace farsolve::job::low_rank {
 
 Buffer encode_analysis(const Analysis& analysis) {
-  const Buffer order = concatenate(std::array{analysis.tiling.encode(), analysis.untying.encode()});
-  return join_buffers(std::array{encode(analysis.scaling), encode(analysis.balancing), order});
+  return join_buffers(
+      std::array{encode(analysis.scaling), encode(analysis.balancing), analysis.encode_order()});
 }
 
 Analysis decode_analysis(Index n, const Buffer& bytes) {
   const std::vector<Buffer> pieces = split_buffers(bytes, 3);
-  Analysis analysis{decode_scaling(pieces[0].view(), n), decode_scaling(pieces[1].view(), n),
-                    Tiling::decode(n, pieces[2])};
-  analysis.untying = Untying::decode(analysis.tiling, pieces[2]);
+  Analysis analysis{decode_scaling(pieces[0].view(), n), decode_scaling(pieces[1].view(), n)};
+  analysis.decode_order(n, pieces[2]);
   return analysis;
 }
 

@@ -64,13 +64,26 @@ std::vector<std::vector<Buffer>> packed_skeletons(const LocalMatrix<E>& a, const
 }
 
 template <Entry E>
-Tiling tiling_of(const LocalMatrix<E>& a, const Scaling& for_search, Index width) {
-  const NeighbourSearch search(for_search);
-  std::vector<Neighbour> neighbours(a.n * kNeighbours);
-  pass_over(a, [&](Index, Index first, RowBlock<E> block) {
-    search.find(first, block, std::span(neighbours).subspan(first * kNeighbours, block.rows * kNeighbours));
-  });
-  return choose_tiling(neighbours, width);
+Surveyor surveyor_of(const LocalMatrix<E>& a) {
+  const auto find_neighbours = [&a](const Scaling& scaling) {
+    const NeighbourSearch search(scaling);
+    Neighbours neighbours(a.n, kRealsIn<E>);
+    pass_over(a, [&](Index, Index first, RowBlock<E> block) {
+      std::vector<std::byte> records(block.rows * Neighbours::record_size(kRealsIn<E>));
+      search.find(first, block, records);
+      neighbours.set(first, records);
+    });
+    return neighbours;
+  };
+  const auto measure_columns = [&a](const Scaling& of_rows) {
+    std::vector sizes(kMostParts, ColumnSizes(a.n));
+    pass_over(a, [&](Index part, Index first, RowBlock<E> block) {
+      sizes[part].add(block, std::span(of_rows.row_exponents).subspan(first, block.rows));
+    });
+    for (Index part = 1; part < kMostParts; ++part) sizes[0].add(sizes[part]);
+    return sizes[0];
+  };
+  return {find_neighbours, measure_columns};
 }
 
 }  // namespace
@@ -135,7 +148,8 @@ RemoteSystem<E> ReferenceLu<E>::as_system() const {
           .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
           .solve = [this](Op op, View<const E> b) { return solve(op, b); },
           .multiply = multiply,
-          .rough = true};
+          .rough = true,
+          .ties = analysis_.ties<E>()};
 }
 
 template <Entry E>
@@ -147,12 +161,12 @@ Analysis analyse(const LocalMatrix<E>& a, Index width) {
   });
   for (Index part = 1; part < kMostParts; ++part)
     by_largest[0].add(by_largest[part]), by_sum[0].add(by_sum[part]);
-  return {by_largest[0].scaling(), by_sum[0].scaling(), tiling_of(a, scaling_for_search(by_sum[0]), width)};
+  return analyse(surveyor_of(a), by_largest[0].scaling(), by_sum[0], width);
 }
 
 template <Entry E>
 Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& scaling) {
-  return {scaling.of_stored, scaling.balancing, tiling_of(a, scaling.balancing, width)};
+  return analyse(surveyor_of(a), scaling, width);
 }
 
 #define INSTANTIATE(E)                                                                                   \

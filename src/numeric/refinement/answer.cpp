@@ -12,9 +12,13 @@ namespace farsolve::numeric {
 namespace {
 
 // From here on, only FP64 factors can tell the condition, or measure the error of x.
-constexpr double kDoubtfulCondition = 1e11;
+constexpr double kDoubtfulCondition = 1e11, kDoubtfulDespiteTies = 1e14;
 // Of ‖y‖ / ‖c‖. Noise in place of a zero can hold a model, and then x is huge although every digit is right.
 constexpr double kSuspectSize = 1e11;
+// From this order on, a dense solve takes longer than thirty passes.
+constexpr Index kWorthPatience = 10'000;
+// That a correction aims at, if it iterates on the stored matrix.
+constexpr double kAccuracyWithoutCopy = 1e-9;
 constexpr std::string_view kAdviceOnUnits =
     "If the unknowns have very different units, state their typical sizes with --scales.";
 
@@ -24,6 +28,12 @@ constexpr Goal kProbeGoal{&Errors::residual, 1e-7, 1e-7};
 // Low-precision factors that are far off in k directions leave a residual of about √k·‖c‖ or more, and GCR
 // takes a step for each.
 constexpr double kHopelessResidual = 100;
+
+template <Entry E>
+double doubtful_condition(const RemoteSystem<E>& system) {
+  return std::min(kDoubtfulCondition * (system.ties && system.fine ? system.ties->magnification : 1),
+                  kDoubtfulDespiteTies);
+}
 
 std::string followed_by(std::string text, std::string_view sentence) {
   return sentence.empty() ? text : fmt::format("{} {}", text, sentence);
@@ -46,7 +56,7 @@ class Search {
   Answer<E> run() {
     system_.compute([&] { list_loads(); });
     const bool certified = system_.certificate && system_.low_precision() &&
-                           system_.certificate->condition < kDoubtfulCondition &&
+                           system_.certificate->condition < doubtful_condition(system_) &&
                            !is_within_errors(system_.certificate->condition);
     if (certified) {
       answer_.condition_estimate = system_.certificate->condition;
@@ -134,7 +144,7 @@ class Search {
     const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
     if (findings.verdict != Verdict::solved) return refuse(findings.verdict, findings.reason);
     // A correction by rough factors would not measure the error.
-    if (condition >= kDoubtfulCondition) refuse_as_singular(condition_as_evidence(condition));
+    if (condition >= doubtful_condition(system_)) refuse_as_singular(condition_as_evidence(condition));
   }
 
   void refine_and_judge_by_dense_factors(std::vector<Refinement<E>>& batch) {
@@ -354,6 +364,23 @@ bool copy_may_be_to_blame(const Findings& findings) {
          (findings.verdict == Verdict::ill_conditioned && findings.condition_estimate < kDoubtfulCondition);
 }
 
+// The stored matrix in the place of a copy. Each step of that patient iteration then costs a pass.
+template <Entry E>
+FineCopy<E> stored_as_copy(const RemoteSystem<E>& system) {
+  const auto multiply = [&system](Op op, View<const E> y) -> std::optional<Matrix<E>> {
+    if (op == Op::adjoint) return std::nullopt;
+    const Matrix<E> x(y.rows, y.cols);
+    system.compute([&] {
+      for (Index k = 0; k < y.cols; ++k) {
+        for (Index j = 0; j < y.rows; ++j)
+          x(j, k) = E(widened(y(j, k)) * wide_power_of_two(system.scaling.col_exponents[j]));
+      }
+    });
+    return system.multiply(x, Summation::working).signed_sum;
+  };
+  return {multiply, kAccuracyWithoutCopy};
+}
+
 }  // namespace
 
 template <Entry E>
@@ -363,15 +390,18 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
           "a start has the shape of b");
   Index passes = 0;
   RemoteSystem<E> counted = system;
-  std::optional<Search<E>> search(std::in_place, counted, b);
+  std::optional<Search<E>> search;
   counted.multiply = [&](View<const E> x, Summation summation) {
     if (system.before_pass) system.before_pass([&] { return search->iterates(); });
     return ++passes, system.multiply(x, summation);
   };
-  Answer<E> answer = search->run();
-  if (counted.fine && copy_may_be_to_blame(answer)) {
-    probe("numeric.searched_again_without_the_copy");
-    counted.fine.reset();
+  // Only that iteration copes with ties, and finds the soft motions of which rough factors know nothing.
+  if (system.ties && !system.fine) counted.fine = stored_as_copy(counted);
+  Answer<E> answer = search.emplace(counted, b).run();
+  const bool deserves_patience = system.rough && !counted.fine && system.n() >= kWorthPatience;
+  if ((system.fine || deserves_patience) && copy_may_be_to_blame(answer)) {
+    if (system.fine) probe("numeric.searched_again_without_the_copy");
+    counted.fine = system.ties || deserves_patience ? std::optional(stored_as_copy(counted)) : std::nullopt;
     answer = search.emplace(counted, b).run();
   }
   answer.passes = passes;

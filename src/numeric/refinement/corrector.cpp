@@ -29,11 +29,14 @@ void round_to_low_precision(View<E> column) {
 template <Entry E>
 class Corrector<E>::Cycle {
  public:
-  Cycle(Corrector& corrector, View<const E> residuals, std::span<const Request> requests)
-      : n_(residuals.rows),
+  Cycle(Corrector& corrector, Op op, View<const E> residuals, std::span<const Request> requests)
+      : ties_(corrector.system_.ties),
+        op_(op),
+        n_(residuals.rows),
         left_(Matrix<E>::copy_of(residuals)),
         found_(Matrix<E>::zeros(n_, residuals.cols)),
         corrections_(n_, residuals.cols) {
+    if (ties_) ties_->mix(op_, false, left_);
     for (const Request& request : requests) {
       const auto group =
           corrector.groups_.try_emplace(request.place / corrector.group_width_, n_, corrector.capacity_)
@@ -54,6 +57,7 @@ class Corrector<E>::Cycle {
 
   // Overwrites both.
   void take(View<E> directions, View<E> images) {
+    if (ties_) ties_->mix(op_, false, images);
     each_group([&](Directions<E>& known, Index first, Index end) {
       const Index fresh = known.add(directions.col_range(first, end), images.col_range(first, end));
       known.reduce(left_.col_range(first, end), found_.col_range(first, end), fresh);
@@ -92,10 +96,18 @@ class Corrector<E>::Cycle {
     }
   }
 
+  // It lasts until the next call.
+  View<E> unmixed(View<E> residual) {
+    if (!ties_) return residual;
+    ties_->mix(op_, true, unmixed_ = Matrix<E>::copy_of(residual));
+    return unmixed_;
+  }
+
   bool is_finished(Index k) {
     const std::vector<double>& norms = open_[k].norms;
     if (!(norms.back() > kLeastResidual * norms.front())) return true;
-    if (open_[k].request->is_enough(column(left_, k), column(found_, k))) return true;
+    if (open_[k].request->is_enough(column(unmixed(left_.col_range(k, k + 1)), 0), column(found_, k)))
+      return true;
     const Index steps = std::ssize(norms) - 1;
     const bool stalls =
         steps == kMostSteps || (steps >= kStepsPerDigit && norms.back() > norms[steps - kStepsPerDigit] / 10);
@@ -122,7 +134,7 @@ class Corrector<E>::Cycle {
       kept.stands_still = images.cols > 0 && kept.norms.back() > kStandsStill * kept.norms.end()[-2] &&
                           norm2<E>(column(images, k)) > 0;
       const View<const E> load =
-          kept.stands_still ? images.col_range(k, k + 1) : left_.col_range(place, place + 1);
+          unmixed(kept.stands_still ? images.col_range(k, k + 1) : left_.col_range(place, place + 1));
       kept.load_unit = power_of_two(std::clamp(std::ilogb(max_abs<E>(load)), -1022, 1022));
       const double factor = 1 / kept.load_unit;
       for (Index i = 0; i < n_; ++i) loads_(i, place) = load.data[i] * factor;
@@ -131,10 +143,12 @@ class Corrector<E>::Cycle {
     loads_ = Matrix<E>(loads_.buffer(), n_, std::ssize(open_));
   }
 
+  const std::optional<Ties<E>>& ties_;
+  const Op op_;
   const Index n_;
-  const Matrix<E> left_, found_;  // r − F·δ and δ, of the open columns
+  const Matrix<E> left_, found_;  // r − F·δ, mixed, and δ, of the open columns
   const Matrix<E> corrections_;   // of the others, by their numbers
-  Matrix<E> loads_;
+  Matrix<E> loads_, unmixed_;
   std::vector<Column> open_;
   bool has_stalled_ = false;
 };
@@ -165,13 +179,14 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
   if (!(was_fine_ = has_hope_)) return solve(residuals);
   if (std::exchange(op_, op) != op) groups_.clear();
   std::optional<Cycle> cycle;
-  system_.compute([&] { cycle.emplace(*this, residuals, requests); });
+  system_.compute([&] { cycle.emplace(*this, op, residuals, requests); });
   while (!cycle->is_over()) {
     const Matrix<E> solved = solve(cycle->loads());  // u = M⁻¹·r
     Matrix<E> directions;
     system_.compute([&] {
       if (max_abs<E>(solved) == kInfinity) return;
       directions = Matrix<E>::copy_of(solved);
+      if (system_.ties) return;  // they would magnify the rounding
       for (Index k = 0; k < directions.cols; ++k) round_to_low_precision(directions.col_range(k, k + 1));
     });
     const auto images = directions.cols > 0 ? system_.fine->multiply(op, directions) : std::nullopt;  // F·u

@@ -30,6 +30,15 @@ struct FineCopy {
   double accuracy;  // about ‖F·y − S·y‖ / ‖|S||y|‖
 };
 
+// Nearly dependent rows or columns of S, which were mixed before it was compressed. Rough solves leave
+// residuals that are small only once they are mixed in the same way.
+template <Entry E>
+struct Ties {
+  // Mixes residuals of op(S) in place, or undoes that. It is plain arithmetic.
+  std::function<void(Op, bool undo, View<E> residuals)> mix;
+  double magnification;  // by the largest weight: so much of the condition is known exactly
+};
+
 // A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
 // columns than for one, and may throw.
 template <Entry E>
@@ -67,6 +76,7 @@ struct RemoteSystem {
   bool rescaled = false;
   EntryErrors entry_errors = {};
   std::optional<FineCopy<E>> fine = {};
+  std::optional<Ties<E>> ties = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }

@@ -11,6 +11,8 @@ namespace {
 // first pass forms S·y₀, and if e does not vanish, every pass measures S·e to the last bit.
 constexpr Goal kProbeGoal{&Errors::size, 1e-6, 1e-6};
 constexpr Goal kEstimateGoal{&Errors::relative_residual, 1e-4, 1e-4};
+// Ties may take the condition so far that the rounding of y alone leaves a larger residual.
+constexpr Goal kEstimateGoalWithTies{&Errors::relative_residual, 1e-4, 0.05};
 
 // A softness is ‖S·e‖₂ / ‖e‖₂ over the same for y₀, so the condition of S is at least its inverse.
 constexpr double kWorthPolishing = 1e-9;
@@ -89,7 +91,7 @@ RoughFindings estimate_with(const Tools<E>& tools, std::vector<Refinement<E>>& b
   for (Index k = 0; k < magnified.cols; ++k) {
     const E* const c = magnified.column(k);
     batch.emplace_back(Trial<E>{.c = Vector<E>(c, c + system.n()), .y = Vector<E>(system.n())},
-                       kEstimateGoal);
+                       system.ties ? kEstimateGoalWithTies : kEstimateGoal);
   }
   Refinement<E>::refine(tools, batch);
 

@@ -39,6 +39,13 @@ std::optional<Matrix<E>> rescaled(const RemoteSystem<E>& system, const auto& app
   return scaled;
 }
 
+template <Entry E>
+void change_each(View<E> a, const auto& changed) {
+  for (Index k = 0; k < a.cols; ++k) {
+    for (Index i = 0; i < a.rows; ++i) a(i, k) = changed(i, a(i, k));
+  }
+}
+
 Op other(Op op) { return op == Op::plain ? Op::adjoint : Op::plain; }
 
 template <Entry E>
@@ -74,6 +81,15 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
                              : rescaled<E>(system, multiply, equations, unknowns, y);
     };
   }
+  if (system.ties) {
+    adjoint.ties->mix = [mix = system.ties->mix, equations = quotients(cols, scaling.row_exponents),
+                         unknowns = quotients(rows, scaling.col_exponents)](Op op, bool undo, View<E> r) {
+      const std::vector<Wide>& factors = op == Op::plain ? equations : unknowns;
+      change_each(r, [&](Index i, E entry) { return E(widened(entry) * factors[i]); });
+      mix(other(op), undo, r);
+      change_each(r, [&](Index i, E entry) { return E(widened(entry) / factors[i]); });
+    };
+  }
   // R'·Aᴴ·x = T·(C'⁻¹·x)
   adjoint.multiply = [multiply_adjoint, compute = system.compute, exponents = scaling.col_exponents](
                          View<const E> x, Summation summation) {
@@ -102,6 +118,14 @@ RemoteSystem<Complex> conjugate_system(RemoteSystem<Complex> system) {
     system.fine->multiply = [conjugated, multiply = system.fine->multiply](Op op, View<const Complex> y) {
       const auto product = multiply(op, conjugated(y));
       return product ? std::optional(conjugated(*product)) : std::nullopt;
+    };
+  }
+  if (system.ties) {
+    system.ties->mix = [mix = system.ties->mix](Op op, bool undo, View<Complex> r) {
+      const auto conjugate_all = [&] {
+        change_each(r, [](Index, Complex entry) { return conjugate(entry); });
+      };
+      conjugate_all(), mix(op, undo, r), conjugate_all();
     };
   }
   system.multiply = [conjugated, multiply = system.multiply](View<const Complex> x, Summation summation) {

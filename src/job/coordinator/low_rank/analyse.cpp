@@ -7,19 +7,19 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-std::vector<Neighbour> find_neighbours(DistributedMatrix& matrix, const numeric::Scaling& scaling) {
-  const matrix::Shape& shape = matrix.shape();
-  std::vector<Neighbour> neighbours(shape.n * kNeighbours);
-  const auto is_entry = [&](const Neighbour& one) {
-    return is_below(one.column, shape.n) && one.magnitude >= 0;
+Surveyor surveyor_of(DistributedMatrix& matrix) {
+  const auto find_neighbours = [&matrix](const numeric::Scaling& scaling) {
+    const matrix::Shape& shape = matrix.shape();
+    Neighbours neighbours(shape.n, numbers_per_entry(shape.dtype));
+    matrix.read_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(scaling),
+                      Neighbours::record_size(neighbours.reals_per_entry()),
+                      [&](Index part, const Buffer& records) {
+                        neighbours.set(shape.first_row(part), records.as<const std::byte>());
+                      });
+    return neighbours;
   };
-  matrix.read_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(scaling), kNeighbours * Bytes(sizeof(Neighbour)),
-                    [&](Index part, const Buffer& result) {
-                      const auto found = result.as<const Neighbour>();
-                      validate(std::ranges::all_of(found, is_entry), "a neighbour is an entry of the matrix");
-                      std::ranges::copy(found, &neighbours[shape.first_row(part) * kNeighbours]);
-                    });
-  return neighbours;
+  return {find_neighbours, matrix.scaling_passes().measure_columns,
+          [](const std::function<void()>& work) { offload(Lane::compute, work); }};
 }
 
 }  // namespace
@@ -42,18 +42,10 @@ bool looks_compressible(const Services& services, const Input& input, const matr
 
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width) {
   const auto equilibrations = matrix.equilibrate();
-  Analysis analysis;
-  numeric::Scaling for_search;
-  offload(Lane::compute, [&] {
-    analysis.scaling = equilibrations.by_largest.scaling();
-    const numeric::Equilibration& by_sums = equilibrations.by_sum;
-    analysis.balancing = by_sums.scaling();
-    for_search = scaling_for_search(by_sums);
-  });
-  if (auto attempt_failure = flaw_in(analysis.scaling)) return *attempt_failure;
-  const std::vector<Neighbour> neighbours = find_neighbours(matrix, for_search);
-  offload(Lane::compute, [&] { analysis.tiling = choose_tiling(neighbours, width); });
-  return analysis;
+  numeric::Scaling scaling;
+  offload(Lane::compute, [&] { scaling = equilibrations.by_largest.scaling(); });
+  if (auto attempt_failure = flaw_in(scaling)) return *attempt_failure;
+  return analyse(surveyor_of(matrix), std::move(scaling), equilibrations.by_sum, width);
 }
 
 std::optional<AttemptFailure> find_flaw(DistributedMatrix& matrix) {
@@ -61,10 +53,7 @@ std::optional<AttemptFailure> find_flaw(DistributedMatrix& matrix) {
 }
 
 Analysis analyse(DistributedMatrix& matrix, Index width, const numeric::TransposedScaling& scaling) {
-  Analysis analysis{scaling.of_stored, scaling.balancing};
-  const std::vector<Neighbour> neighbours = find_neighbours(matrix, scaling.balancing);
-  offload(Lane::compute, [&] { analysis.tiling = choose_tiling(neighbours, width); });
-  return analysis;
+  return analyse(surveyor_of(matrix), scaling, width);
 }
 
 }  // namespace farsolve::job::low_rank

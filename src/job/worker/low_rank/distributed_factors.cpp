@@ -77,7 +77,8 @@ numeric::RemoteSystem<E> DistributedFactors::as_remote() {
   return {.scaling = analysis_.scaling,
           .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
           .solve = [this](Op op, View<const E> b) { return solve<E>(op, b); },
-          .rough = true};
+          .rough = true,
+          .ties = analysis_.ties<E>()};
 }
 
 template <numeric::Entry E>

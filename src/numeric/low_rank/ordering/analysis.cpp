@@ -1,9 +1,11 @@
 #include "numeric/low_rank/ordering/analysis.hpp"
 
+#include "farsolve/numeric.pb.h"
+
 namespace farsolve::numeric::low_rank {
 namespace {
 
-// The rows, or the columns. But for the permutations, S⁻¹ = (C'/C)·T⁻¹·W·(R'/R).
+// The rows, or the columns. But for the permutations, S⁻¹ = (C'/C)·Qᴴ·T⁻¹·W·(R'/R).
 struct Side {
   Side(const Analysis& analysis, bool rows) : order(rows ? analysis.tiling.rows : analysis.tiling.columns) {
     const auto exponents = rows ? &Scaling::row_exponents : &Scaling::col_exponents;
@@ -26,6 +28,54 @@ Matrix<To> converted(View<const From> from) {
 
 }  // namespace
 
+Buffer Analysis::encode_order() const {
+  pb::Untyings message;
+  message.set_of_rows(std::string(untying.encode().view()));
+  message.set_of_columns(std::string(column_untying.encode().view()));
+  return concatenate(std::array{tiling.encode(), Buffer::copy_of(message.SerializeAsString())});
+}
+
+void Analysis::decode_order(Index n, const Buffer& bytes) {
+  tiling = Tiling::decode(n, bytes);
+  pb::Untyings message;
+  validate(message.ParseFromArray(bytes.data(), int(bytes.size())), "the untyings arrive whole");
+  untying = Untying::decode(tiling, Buffer::copy_of(message.of_rows()));
+  column_untying = Untying::decode(tiling, Buffer::copy_of(message.of_columns()));
+}
+
+template <Entry E>
+std::optional<Ties<E>> Analysis::ties() const {
+  if (!has_ties()) return std::nullopt;
+  struct Mixer {
+    Side side;
+    Untying forth, back = forth.inverse();
+  };
+  const std::shared_ptr<const Mixer[]> mixers(
+      new Mixer[]{{{*this, true}, untying}, {{*this, false}, column_untying}});
+  double magnification = 1;
+  for (const Untying* each : {&untying, &column_untying}) {
+    for (const Tie& tie : each->ties) {
+      for (const Complex weight : tie.weights) magnification = std::max(magnification, modulus(weight));
+    }
+  }
+  const auto mix = [mixers](Op op, bool undo, View<E> residuals) {
+    const auto& [side, forth, back] = mixers[op != Op::plain];
+    const Matrix<E> tied(kMostTiedRows, residuals.cols);
+    for (const Tie& tie : forth.ties) {
+      for (Index j = 0; j < tied.cols; ++j) {
+        for (Index at = tie.first; at < tie.end(); ++at)
+          tied(at - tie.first, j) = residuals(side.order[at], j) * side.factors[at];
+      }
+      (undo ? back : forth).template apply<E>(Op::plain, tie.first, tied.row_range(0, tie.count));
+      for (Index j = 0; j < tied.cols; ++j) {
+        for (Index at = tie.first; at < tie.end(); ++at)
+          residuals(side.order[at], j) = tied(at - tie.first, j) / side.factors[at];
+      }
+    }
+  };
+  return Ties<E>{mix, magnification};
+}
+
 template <Entry E>
 Matrix<E> Analysis::into_tiled(Op op, View<const E> b) const {
   const Side side(*this, op == Op::plain);
@@ -33,13 +83,13 @@ Matrix<E> Analysis::into_tiled(Op op, View<const E> b) const {
   for (Index j = 0; j < b.cols; ++j) {
     for (Index i = 0; i < b.rows; ++i) y(i, j) = b(side.order[i], j) * side.factors[i];
   }
-  if (op == Op::plain) untying.apply<E>(op, 0, y);
+  (op == Op::plain ? untying : column_untying).apply<E>(Op::plain, 0, y);
   return y;
 }
 
 template <Entry E>
 Matrix<E> Analysis::out_of_tiled(Op op, Matrix<E> y) const {
-  if (op == Op::adjoint) untying.apply<E>(op, 0, y);
+  (op == Op::plain ? column_untying : untying).apply<E>(Op::adjoint, 0, y);
   const Side side(*this, op != Op::plain);
   const Matrix<E> x(y.rows, y.cols);
   for (Index j = 0; j < y.cols; ++j) {
@@ -59,6 +109,7 @@ Matrix<E> Analysis::from_positions(Op op, View<const LowPrecision<E>> y) const {
 }
 
 #define INSTANTIATE(E)                                                                 \
+  template std::optional<Ties<E>> Analysis::ties<E>() const;                           \
   template Matrix<E> Analysis::into_tiled<E>(Op, View<const E>) const;                 \
   template Matrix<E> Analysis::out_of_tiled<E>(Op, Matrix<E>) const;                   \
   template Matrix<LowPrecision<E>> Analysis::to_positions<E>(Op, View<const E>) const; \

@@ -3,17 +3,27 @@
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/ordering/tiling.hpp"
 #include "numeric/low_rank/ordering/untying.hpp"
-#include "numeric/scaling.hpp"
+#include "numeric/refinement/remote_system.hpp"
 
 namespace farsolve::numeric::low_rank {
 
 // All that is decided about a matrix before it is compressed. What is tiled and factored is
-// T = W·(R'·A·C')[tiling.rows, tiling.columns], where R' and C' are the balancing and W is the untying.
+// T = W·(R'·A·C')[tiling.rows, tiling.columns]·Qᴴ, where R' and C' are the balancing.
 struct Analysis {
-  Scaling scaling;    // gives the S that refinement and the gate work with, as for dense factors
+  Scaling scaling;    // gives the S that refinement and the gate work with
   Scaling balancing;  // by the rows' sums
   Tiling tiling;
-  Untying untying = {};
+  Untying untying = {};         // W
+  Untying column_untying = {};  // Q
+
+  // The tiling and both untyings. Decoding throws Failure.
+  Buffer encode_order() const;
+  void decode_order(Index n, const Buffer& bytes);
+
+  bool has_ties() const { return !untying.ties.empty() || !column_untying.ties.empty(); }
+  // For a RemoteSystem. This must outlive them.
+  template <Entry E>
+  std::optional<Ties<E>> ties() const;
 
   // For any copy of the tiled matrix T: op(S)⁻¹ = out_of ∘ op(T)⁻¹ ∘ into.
   template <Entry E>

@@ -1,85 +1,158 @@
 #include "numeric/low_rank/ordering/neighbours.hpp"
 
-#include "numeric/low_rank/ordering/tiling.hpp"
+#include <cstring>
+
 #include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
 
-constexpr Index kRun = 64;
+// A *cell* is every kLanes-th entry of a run. Its maximum needs no shuffles, and adjacent entries, which are
+// often large together, fall into different cells.
+constexpr Index kLanes = 16, kRun = 128 * kLanes;
 // A column is dense if its entries' mean is so near its largest, and it is so much heavier than the median
 // one.
 constexpr double kDenseMean = 1.0 / 16, kDenseOverMedian = 8;
-constexpr int kVanishingExponent = -40;
 
-[[gnu::always_inline]] inline float size_of(float x) { return std::abs(x); }
-[[gnu::always_inline]] inline float size_of(std::complex<float> z) {
+// The product of two such powers of two is a normal number.
+bool is_moderate(int exponent) { return std::abs(exponent) <= 500; }
+
+[[gnu::always_inline]] inline double size_of(double x) { return std::abs(x); }
+[[gnu::always_inline]] inline double size_of(const Complex& z) {
   return std::abs(z.real()) + std::abs(z.imag());
 }
 
-template <Scalar T>
-FARSOLVE_VECTORIZED void largest_of_runs(std::span<const T> row, std::span<float> largest) {
-  for (Index run = 0; run < std::ssize(largest); ++run) {
-    std::int32_t bits = 0;
-    for (Index j = 0; j < kRun; ++j) bits = std::max(bits, magnitude_bits(size_of(row[run * kRun + j])));
-    largest[run] = std::bit_cast<float>(bits);
+template <Entry E>
+FARSOLVE_VECTORIZED void largest_of_cells(const E* row, const double* factors, Index n,
+                                          double* __restrict largest) {
+  for (Index run = 0; run * kRun < n; ++run) {
+    const Index end = std::min(n, (run + 1) * kRun);
+    std::int64_t bits[kLanes] = {};
+    Index j = run * kRun;
+    for (; j + kLanes <= end; j += kLanes) {
+#pragma GCC unroll 1
+      for (Index k = 0; k < kLanes; ++k)
+        bits[k] = std::max(bits[k], std::bit_cast<std::int64_t>(size_of(row[j + k]) * factors[j + k]));
+    }
+    for (Index k = 0; j + k < end; ++k)
+      bits[k] = std::max(bits[k], std::bit_cast<std::int64_t>(size_of(row[j + k]) * factors[j + k]));
+    std::memcpy(largest + run * kLanes, bits, sizeof bits);
   }
 }
 
-// At least kNeighbours entries reach the largest of the kNeighbours-th run, so few need a closer look.
-template <Scalar T>
-void select_largest(std::span<const T> row, std::span<Neighbour> found) {
-  std::vector<float> largest(row.size() / kRun);
-  largest_of_runs(row, largest);
-  float threshold = std::numeric_limits<float>::min();
-  if (std::vector<float> sorted = largest; std::ssize(sorted) >= kNeighbours) {
-    std::ranges::nth_element(sorted, sorted.begin() + kNeighbours - 1, std::greater{});
-    threshold = std::max(threshold, sorted[kNeighbours - 1]);
+using Candidate = std::pair<double, std::int32_t>;  // minus the size, and the column
+
+// At least kNeighbours entries reach the largest of the kNeighbours-th cell, so few need a closer look.
+template <Entry E>
+std::vector<Candidate> largest_entries(std::span<const E> row, const double* factors) {
+  const Index n = std::ssize(row);
+  std::vector<double> largest(ceil_div(n, kRun) * kLanes);
+  largest_of_cells(row.data(), factors, n, largest.data());
+  double threshold = std::numeric_limits<double>::denorm_min();
+  if (std::array<double, kNeighbours> top; std::ssize(largest) >= kNeighbours) {
+    std::ranges::partial_sort_copy(largest, top, std::greater{});
+    threshold = std::max(threshold, top.back());
   }
-  std::vector<Neighbour> candidates;
-  for (Index run = 0; run < std::ssize(largest); ++run) {
-    for (Index j = run * kRun; largest[run] >= threshold && j < (run + 1) * kRun; ++j) {
-      if (size_of(row[j]) >= threshold) candidates.push_back({std::int32_t(j), size_of(row[j])});
+  std::vector<Candidate> heap;  // the least on top
+  for (Index cell = 0; cell < std::ssize(largest); ++cell) {
+    const Index first = cell / kLanes * kRun, end = std::min(n, first + kRun);
+    for (Index j = first + cell % kLanes; largest[cell] >= threshold && j < end; j += kLanes) {
+      const double size = size_of(row[j]) * factors[j];
+      if (!(size >= threshold)) continue;
+      heap.emplace_back(-size, std::int32_t(j));
+      std::ranges::push_heap(heap);
+      if (std::ssize(heap) <= kNeighbours) continue;
+      std::ranges::pop_heap(heap);
+      heap.pop_back();
+      threshold = -heap.front().first;
     }
   }
-  if (candidates.size() < found.size()) candidates.resize(found.size(), {0, 0});
-  const auto larger = [](const Neighbour& a, const Neighbour& b) {
-    return a.magnitude != b.magnitude ? a.magnitude > b.magnitude : a.column < b.column;
-  };
-  std::ranges::nth_element(candidates, candidates.begin() + kNeighbours - 1, larger);
-  std::copy_n(candidates.begin(), kNeighbours, found.begin());
-  std::ranges::sort(found, larger);
+  std::ranges::sort(heap);
+  return heap;
 }
 
 }  // namespace
 
-Scaling scaling_for_search(const Equilibration& equilibration) {
-  Scaling scaling = equilibration.scaling();
+Neighbours::Neighbours(Index n, Index reals_per_entry)
+    : reals_(reals_per_entry), counts_(n), columns_(n * kNeighbours), numbers_(n * kNeighbours * reals_) {}
+
+void Neighbours::set(Index first_row, std::span<const std::byte> records) {
+  const Bytes size = record_size(reals_), of_numbers = kNeighbours * reals_ * Bytes(sizeof(double));
+  validate(std::ssize(records) % size == 0 && first_row + std::ssize(records) / size <= n(),
+           "a row has one record");
+  for (Index row = first_row; !records.empty(); ++row, records = records.subspan(size)) {
+    std::memcpy(&numbers_[row * kNeighbours * reals_], records.data(), of_numbers);
+    std::memcpy(&columns_[row * kNeighbours], records.data() + of_numbers, size - of_numbers);
+    std::uint8_t& count = counts_[row] = 0;
+    for (; count < kNeighbours && value(row, count) != 0.0; ++count) {
+      validate(is_below(columns_[row * kNeighbours + count], n()) && std::isfinite(this->size(row, count)),
+               "a neighbour is an entry of the matrix");
+    }
+  }
+}
+
+void Neighbours::put(Index row, Index k, Index column, Complex value) {
+  columns_[row * kNeighbours + k] = std::int32_t(column);
+  std::memcpy(&numbers_[(row * kNeighbours + k) * reals_], &value, reals_ * sizeof(double));
+}
+
+void Neighbours::offer(Index row, Index column, Complex entry) {
+  Index k = counts_[row];
+  for (; k > 0 && size(row, k - 1) < size_of(entry); --k) {
+    if (k < kNeighbours) put(row, k, columns(row)[k - 1], value(row, k - 1));
+  }
+  if (k < kNeighbours) put(row, k, column, entry);
+  if (counts_[row] < kNeighbours) ++counts_[row];
+}
+
+std::vector<Index> dense_columns(const Equilibration& equilibration) {
   const std::vector<double> norms = equilibration.column_norms();
   std::vector<double> sorted = norms;
   std::ranges::nth_element(sorted, sorted.begin() + std::ssize(norms) / 2);
-  const double dense =
+  const double least =
       std::max(kDenseMean * double(norms.size()), kDenseOverMedian * sorted[norms.size() / 2]);
-  for (std::size_t j = 0; j < norms.size(); ++j) {
-    if (norms[j] > dense) scaling.col_exponents[j] += kVanishingExponent;
+  std::vector<Index> dense;
+  for (Index j = 0; j < std::ssize(norms); ++j) {
+    if (norms[j] > least) dense.push_back(j);
   }
-  return scaling;
+  return dense;
 }
 
 NeighbourSearch::NeighbourSearch(const Scaling& scaling)
-    : columns_(Tiling::natural(std::ssize(scaling.col_exponents), kAll).columns), rows_(scaling, columns_) {}
+    : scaling_(scaling), has_extreme_columns_(!std::ranges::all_of(scaling.col_exponents, is_moderate)) {
+  for (const int exponent : scaling.col_exponents)
+    factors_.push_back(has_extreme_columns_ ? 1 : power_of_two(exponent));
+}
 
 template <Entry E>
-void NeighbourSearch::find(Index first_row, RowBlock<E> block, std::span<Neighbour> found) const {
-  require(std::ssize(found) == block.rows * kNeighbours, "there is room for every row's neighbours");
-  std::vector<LowPrecision<E>> row(round_up(block.n, kRun));
+void NeighbourSearch::find(Index first_row, RowBlock<E> block, std::span<std::byte> records) const {
+  struct Record {
+    std::array<E, kNeighbours> values;
+    std::array<std::int32_t, kNeighbours> columns;
+  };
+  require(records.size() == block.rows * sizeof(Record) && block.n == std::ssize(factors_),
+          "there is a record for every row");
+  std::vector<E> scaled;
   for (Index i = 0; i < block.rows; ++i) {
-    rows_.fill<E>(first_row + i, block.row(i), std::span(row).first(block.n));
-    select_largest<LowPrecision<E>>(row, found.subspan(i * kNeighbours, kNeighbours));
+    std::span<const E> row = block.row(i);
+    int exponent = scaling_.row_exponents[first_row + i];
+    if (has_extreme_columns_ || !is_moderate(exponent)) {
+      scaled.assign(row.begin(), row.end());
+      for (Index k = 0; double& number : as_reals(std::span(scaled)))
+        number =
+            std::ldexp(number, exponent + has_extreme_columns_ * scaling_.col_exponents[k++ / kRealsIn<E>]);
+      row = scaled, exponent = 0;
+    }
+    Record record{};
+    for (Index k = 0; const auto& [size, j] : largest_entries(row, factors_.data())) {
+      record.values[k] = row[j] * (power_of_two(exponent) * factors_[j]);
+      record.columns[k++] = j;
+    }
+    std::memcpy(&records[i * sizeof record], &record, sizeof record);
   }
 }
 
-#define INSTANTIATE(E) template void NeighbourSearch::find<E>(Index, RowBlock<E>, std::span<Neighbour>) const;
+#define INSTANTIATE(E) template void NeighbourSearch::find<E>(Index, RowBlock<E>, std::span<std::byte>) const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -2,36 +2,67 @@
 
 #include <cstdint>
 
-#include "numeric/low_rank/ordering/scaled_rows.hpp"
+#include "numeric/scaling.hpp"
 
 namespace farsolve::numeric::low_rank {
 
 // In a boundary-element matrix, the large entries of a row belong to the unknowns that lie near its own.
-// They are all that the ordering looks at.
+// They are all that the analysis looks at.
 inline constexpr Index kNeighbours = 20;
 
-struct Neighbour {
-  std::int32_t column;
-  float magnitude;  // in S. Zero stands for no entry
-};
-
-// The equilibration's scaling, except that dense columns all but vanish. Such a column, of a constraint's
-// multiplier, would be every row's neighbour although it has no place.
-Scaling scaling_for_search(const Equilibration& equilibration);
-
-// Finds the largest entries of rows.
-class NeighbourSearch {
+// The largest entries of every row of a scaled matrix, the largest first, with all their digits.
+class Neighbours {
  public:
-  explicit NeighbourSearch(const Scaling& scaling);
-  NeighbourSearch(const NeighbourSearch&) = delete;
+  // A row's record: its entries, with zeros for those that it lacks, and then their columns.
+  static Bytes record_size(Index reals_per_entry) { return kNeighbours * (reals_per_entry * 8 + 4); }
 
-  // kNeighbours for each row of the block, the largest first.
-  template <Entry E>
-  void find(Index first_row, RowBlock<E> block, std::span<Neighbour> found) const;
+  // All rows are empty at first.
+  Neighbours(Index n, Index reals_per_entry);
+  // Throws Failure unless these are records of rows of the matrix.
+  void set(Index first_row, std::span<const std::byte> records);
+  // Keeps the row's largest.
+  void offer(Index row, Index column, Complex value);
+
+  Index n() const { return std::ssize(counts_); }
+  Index reals_per_entry() const { return reals_; }
+  std::span<const std::int32_t> columns(Index row) const {
+    return {&columns_[row * kNeighbours], counts_[row]};
+  }
+  Complex value(Index row, Index k) const {
+    const double* const number = &numbers_[(row * kNeighbours + k) * reals_];
+    return {number[0], reals_ == 2 ? number[1] : 0};
+  }
+  // Within a factor √2 of the modulus.
+  double size(Index row, Index k) const {
+    return std::abs(value(row, k).real()) + std::abs(value(row, k).imag());
+  }
 
  private:
-  const std::vector<Index> columns_;
-  const ScaledRows rows_;
+  void put(Index row, Index k, Index column, Complex value);
+
+  Index reals_;
+  std::vector<std::uint8_t> counts_;
+  std::vector<std::int32_t> columns_;
+  std::vector<double> numbers_;
+};
+
+// Those of constraints' multipliers, say. They would be every row's neighbours, although they have no place.
+std::vector<Index> dense_columns(const Equilibration& equilibration);
+
+// Finds the largest entries of rows. The result does not depend on the CPU.
+class NeighbourSearch {
+ public:
+  // It must outlive this.
+  explicit NeighbourSearch(const Scaling& scaling);
+
+  // Writes a record for each row of the block.
+  template <Entry E>
+  void find(Index first_row, RowBlock<E> block, std::span<std::byte> records) const;
+
+ private:
+  const Scaling& scaling_;
+  std::vector<double> factors_;  // of the columns; all 1 if any is extreme
+  bool has_extreme_columns_;
 };
 
 }  // namespace farsolve::numeric::low_rank

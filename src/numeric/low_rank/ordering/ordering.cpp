@@ -1,181 +1,193 @@
 #include "numeric/low_rank/ordering/ordering.hpp"
 
-#include <map>
-#include <queue>
-
 #include "numeric/low_rank/compression/compression.hpp"
-#include "numeric/low_rank/ordering/partition.hpp"
+#include "numeric/low_rank/ordering/clusters.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
 
 // Narrower tiles do not compress in any order.
 constexpr Index kNarrowestCluster = 8;
+// Off until the compression applies the untyings.
+constexpr bool kUnties = false;
 constexpr double kNearlyAsCompact = 1.1;
+// Powers of two that take a column out of every row's neighbours, or put it in.
+constexpr int kHiding = -40, kShowing = 80;
+// Refinement makes up for so many columns of the wrong scale.
+constexpr Index kFewColumns = 8;
+constexpr int kMostRescalings = 3;
+// Where less would do, no scale was wrong: the entries are all alike, as those of log r are.
+constexpr int kLeastRaise = 4;
 
-std::span<const Neighbour> neighbours_of(std::span<const Neighbour> all, Index row) {
-  const auto of_row = all.subspan(row * kNeighbours, kNeighbours);
-  return {of_row.begin(), std::ranges::find(of_row, 0.0f, &Neighbour::magnitude)};
+Scaling shifted(Scaling scaling, std::span<const Index> columns, int by) {
+  for (const Index column : columns) scaling.col_exponents[column] += by;
+  return scaling;
 }
 
-// Pairs each row with a column in which it has a large entry, and which so lies at the same place.
-class Matching {
- public:
-  Matching(std::span<const Neighbour> neighbours, Index n)
-      : neighbours_(neighbours),
-        row_of_(n, -1),
-        column_of_(n, -1),
-        reached_from_(n, -1),
-        effort_left_(kMostEffort * n) {
-    match_greedily();
-    for (Index row = 0; row < n && effort_left_ > 0; ++row) {
-      if (column_of_[row] < 0) augment(row);
-    }
-    for (Index column = 0; column < n; ++column) {
-      if (row_of_[column] < 0) unmatched_.push_back(column);
-    }
-    for (Index row = 0, column = 0; row < n; ++row) {
-      while (column_of_[row] < 0 && row_of_[column] >= 0) ++column;
-      if (column_of_[row] < 0) pair(row, column);
-    }
+// What one pass shows of a balancing.
+struct Survey {
+  Survey(const Surveyor& surveyor, Scaling scaling, std::span<const Index> dense)
+      : balancing(std::move(scaling)),
+        neighbours(surveyor.find_neighbours(shifted(balancing, dense, kHiding))) {
+    surveyor.compute([&] {
+      matching = Matching::of(neighbours);
+      std::erase_if(matching.crowded,
+                    [&](Index column) { return std::ranges::binary_search(dense, column); });
+    });
+    misscaled = matching.without_strong_entry - std::ssize(dense);
   }
 
-  const std::vector<Index>& row_of_column() const { return row_of_; }
-  // Columns that were paired with any row that was left.
-  const std::vector<Index>& unmatched() const { return unmatched_; }
-
- private:
-  // Rows that the searches for augmenting paths may visit, for each of the matrix's.
-  static constexpr Index kMostEffort = 16;
-
-  void pair(Index row, Index column) { row_of_[column] = row, column_of_[row] = column; }
-
-  // The largest entries first.
-  void match_greedily() {
-    std::priority_queue<std::tuple<float, Index, Index>> offers;  // magnitude, −row, and place in its list
-    const auto offer = [&](Index row, Index place) {
-      const auto list = neighbours_of(neighbours_, row);
-      if (place < std::ssize(list)) offers.emplace(list[place].magnitude, -row, place);
-    };
-    for (Index row = 0; row < std::ssize(row_of_); ++row) offer(row, 0);
-    while (!offers.empty()) {
-      const Index row = -std::get<1>(offers.top()), place = std::get<2>(offers.top());
-      offers.pop();
-      const Index column = neighbours_[row * kNeighbours + place].column;
-      row_of_[column] < 0 ? pair(row, column) : offer(row, place + 1);
-    }
-  }
-
-  // Finds the nearest free column, breadth first, and moves each row on the way on by one.
-  void augment(Index start) {
-    std::vector<Index> rows{start}, reached;
-    Index free = -1;
-    for (std::size_t next = 0; next < rows.size() && free < 0; ++next, --effort_left_) {
-      for (const Neighbour& other : neighbours_of(neighbours_, rows[next])) {
-        if (reached_from_[other.column] >= 0 || free >= 0) continue;
-        reached_from_[other.column] = rows[next];
-        reached.push_back(other.column);
-        row_of_[other.column] < 0 ? void(free = other.column) : rows.push_back(row_of_[other.column]);
-      }
-    }
-    while (free >= 0) {
-      const Index row = reached_from_[free];
-      pair(row, std::exchange(free, column_of_[row]));
-    }
-    for (const Index column : reached) reached_from_[column] = -1;
-  }
-
-  const std::span<const Neighbour> neighbours_;
-  std::vector<Index> row_of_, column_of_, reached_from_, unmatched_;
-  Index effort_left_;
+  Scaling balancing;
+  Neighbours neighbours;
+  Matching matching;
+  Index misscaled;  // columns
 };
 
-Graph graph_of(std::span<const Neighbour> neighbours, const std::vector<Index>& row_of) {
-  const Index n = std::ssize(row_of);
-  std::vector<std::vector<int>> lists(n);
-  for (int column = 0; column < n; ++column) {
-    for (const Neighbour& other : neighbours.subspan(row_of[column] * kNeighbours, kNeighbours)) {
-      if (other.magnitude == 0 || other.column == column) continue;
-      lists[column].push_back(other.column);
-      lists[other.column].push_back(column);
+Scaling rescaled(Scaling scaling, const Rescaling& by) {
+  for (std::size_t i = 0; i < by.rows.size(); ++i)
+    scaling.row_exponents[i] += by.rows[i], scaling.col_exponents[i] += by.columns[i];
+  return scaling;
+}
+
+// The survey of a balancing that leaves far fewer columns of the wrong scale, if one is found.
+std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::span<const Index> dense) {
+  const Index n = first.neighbours.n();
+  std::optional<Rescaler> rescaler;
+  surveyor.compute([&] { rescaler.emplace(first.neighbours, first.matching); });
+  Rescaling rescaling{std::vector<int>(n), std::vector<int>(n)};
+  std::optional<Survey> latest;
+  for (int round = 0; round < kMostRescalings; ++round) {
+    if (const Survey& last = latest ? *latest : first; last.misscaled > kFewColumns) {
+      for (const Index column : last.matching.crowded) rescaling.columns[column] += kShowing;
+      const Neighbours shown =
+          surveyor.find_neighbours(shifted(rescaled(first.balancing, rescaling), dense, kHiding));
+      surveyor.compute([&] { rescaler->learn(shown, rescaling); });
     }
+    surveyor.compute([&] { rescaling = rescaler->propose(kFewColumns); });
+    if (2 * std::ranges::count_if(rescaling.columns, [](int by) { return by >= kLeastRaise; }) <
+        first.misscaled)
+      return std::nullopt;
+    latest.emplace(surveyor, rescaled(first.balancing, rescaling), dense);
+    Index outgrown = 0;
+    surveyor.compute([&] { outgrown = rescaler->learn(latest->neighbours, rescaling); });
+    if (std::max(outgrown, latest->misscaled) <= kFewColumns + first.misscaled / 32) break;
   }
-  Graph graph{{0}};
-  for (std::vector<int>& list : lists) {
-    std::ranges::sort(list);
-    std::ranges::unique_copy(list, std::back_inserter(graph.targets));
-    graph.starts.push_back(int(graph.targets.size()));
-  }
-  return graph;
+  return 2 * latest->misscaled <= first.misscaled ? std::move(latest) : std::nullopt;
 }
 
 // The entries that lie outside the diagonal tiles, among each row's largest.
-Index cut_of(const Tiling& tiling, std::span<const Neighbour> neighbours) {
-  std::vector<Index> block_of_column(tiling.n());
-  for (Index position = 0; position < tiling.n(); ++position)
-    block_of_column[tiling.columns[position]] = tiling.block_of(position);
+Index cut_of(const Tiling& tiling, const Neighbours& neighbours) {
+  std::vector<int> block_of(tiling.n());
+  for (Index block = 0; block < tiling.blocks(); ++block) {
+    for (Index position = tiling.starts[block]; position < tiling.starts[block + 1]; ++position)
+      block_of[tiling.columns[position]] = int(block);
+  }
   Index cut = 0;
   for (Index position = 0; position < tiling.n(); ++position) {
-    const Index block = block_of_column[tiling.columns[position]];
-    for (const Neighbour& other : neighbours.subspan(tiling.rows[position] * kNeighbours, kNeighbours))
-      cut += other.magnitude > 0 && block_of_column[other.column] != block;
+    for (const Index other : neighbours.columns(tiling.rows[position]))
+      cut += block_of[other] != block_of[tiling.columns[position]];
   }
   return cut;
 }
 
-// METIS numbers its clusters as it halves them.
-void halve(std::vector<Index>& depths, Index first, Index end, Index depth) {
-  if (end - first < 2) return;
-  const Index middle = first + (end - first) / 2;
-  depths[middle - 1] = depth;
-  halve(depths, first, middle, depth + 1), halve(depths, middle, end, depth + 1);
+// How the unknowns are to be laid out, before they have positions.
+struct Layout {
+  std::vector<Index> row_of;  // by column
+  std::vector<LooseTie> ties;
+  std::vector<std::vector<Index>> clusters = {};  // of columns
+};
+
+// Constraints have no place, and would raise the ranks of any strip that they joined. They come last, with
+// the rows that are left.
+void add_unmatched(Layout& layout, const Matching& matching) {
+  std::vector<Index>& last = layout.clusters.emplace_back();
+  for (Index column = 0, row = 0; column < std::ssize(layout.row_of); ++column) {
+    if (layout.row_of[column] != kUnmatched) continue;
+    while (matching.column_of[row] != kUnmatched) ++row;
+    layout.row_of[column] = row++;
+    last.push_back(column);
+  }
 }
 
-Tiling with_groups(Tiling tiling, std::span<const Neighbour> neighbours) {
-  Groups& groups = tiling.groups = {tiling.starts, std::vector<Index>(tiling.blocks() - 1)};
-  halve(groups.depths, 0, groups.size(), 0);
-  const std::vector<Index> position_of = inverse_of(tiling.columns);
-  std::map<std::pair<Index, Index>, Index> weights;
-  for (Index position = 0; position < tiling.n(); ++position) {
-    const Index own = tiling.block_of(position);
-    for (const Neighbour& other : neighbours_of(neighbours, tiling.rows[position])) {
-      const Index theirs = tiling.block_of(position_of[other.column]);
-      if (theirs != own) ++weights[std::minmax(own, theirs)];
-    }
+// A cluster that is too wide is cut, but never through a tie.
+Analysis lay_out(const Layout& layout, Index widest) {
+  std::vector<const LooseTie*> tie_of(layout.row_of.size());
+  for (const LooseTie& tie : layout.ties) {
+    for (const Index column : tie.members)
+      tie_of[column] = std::ssize(tie.members) <= widest ? &tie : nullptr;
   }
-  for (const auto& [pair, weight] : weights) groups.contacts.push_back({pair.first, pair.second, weight});
-  return tiling;
+  Analysis analysis;
+  Tiling& tiling = analysis.tiling = {.starts = {0}};
+  const auto append = [&](std::span<const Index> columns) {
+    if (tiling.n() + std::ssize(columns) - tiling.starts.back() > widest) tiling.starts.push_back(tiling.n());
+    for (const Index column : columns)
+      tiling.columns.push_back(column), tiling.rows.push_back(layout.row_of[column]);
+  };
+  for (const std::vector<Index>& cluster : layout.clusters) {
+    for (const Index column : cluster) {
+      const LooseTie* const tie = tie_of[column];
+      if (!tie) append({&column, 1});
+      if (!tie || tie->members[0] != column) continue;
+      (tie->of_columns ? analysis.column_untying : analysis.untying)
+          .ties.push_back({tiling.n(), std::ssize(tie->members), tie->weights});
+      append(tie->members);
+    }
+    if (tiling.starts.back() < tiling.n()) tiling.starts.push_back(tiling.n());
+  }
+  return analysis;
+}
+
+// Without the scalings. Any order gives the right x.
+Analysis order(const Neighbours& neighbours, const Matching& matching, Index width) {
+  const Index n = neighbours.n(), matched = n - std::ranges::count(matching.row_of, kUnmatched);
+  const Analysis natural{.tiling = Tiling::natural(n, width)};
+  // The large entries then crowd into a few columns, and say nothing of places: log r is largest far away.
+  if (2 * matched < n) return natural;
+  Layout layout{matching.row_of, kUnties ? find_ties(neighbours, matching) : std::vector<LooseTie>{}};
+  layout.clusters = find_clusters(neighbours, matching, layout.ties, int(ceil_div(matched, width)));
+  if (layout.clusters.empty()) return natural;
+  add_unmatched(layout, matching);
+  const Analysis clustered = lay_out(layout, std::min(kWidestTile, width + width / 4));
+  const bool keep =
+      layout.ties.empty() && double(cut_of(natural.tiling, neighbours)) <=
+                                 kNearlyAsCompact * double(cut_of(clustered.tiling, neighbours));
+  return keep ? natural : clustered;
+}
+
+bool is_worth_ordering(Index n, Index width) { return n > width && width >= kNarrowestCluster; }
+
+Analysis analysis_of(const Surveyor& surveyor, Scaling scaling, Survey survey, Index width) {
+  Analysis analysis;
+  surveyor.compute([&] { analysis = order(survey.neighbours, survey.matching, width); });
+  analysis.scaling = std::move(scaling), analysis.balancing = std::move(survey.balancing);
+  return analysis;
 }
 
 }  // namespace
 
-Tiling choose_tiling(std::span<const Neighbour> neighbours, Index width) {
-  const Index n = std::ssize(neighbours) / kNeighbours;
-  const Tiling natural = Tiling::natural(n, width);
-  if (natural.blocks() == 1 || width < kNarrowestCluster) return natural;
-  const Matching matching(neighbours, n);
-  // The large entries then crowd into a few columns, and say nothing of places: log r is largest far away.
-  if (2 * std::ssize(matching.unmatched()) > n) return natural;
-  const std::vector<Index>& row_of = matching.row_of_column();
-  Graph graph = graph_of(neighbours, row_of);
-  std::vector<int> cluster_of = partition(graph, int(natural.blocks()));
-  if (cluster_of.empty()) return natural;  // any order gives the right x
-  // Constraints have no place, and would raise the ranks of any strip that they joined.
-  for (const Index column : matching.unmatched()) cluster_of[column] = int(natural.blocks());
-
-  Tiling clustered{{}, natural.columns, {0}};
-  std::ranges::stable_sort(clustered.columns, {}, [&](Index column) { return cluster_of[column]; });
-  for (const Index column : clustered.columns) clustered.rows.push_back(row_of[column]);
-  const Index widest = std::min(kWidestTile, width + width / 4);
-  for (Index position = 1; position < n; ++position) {
-    const bool another =
-        cluster_of[clustered.columns[position]] != cluster_of[clustered.columns[position - 1]];
-    if (another || position - clustered.starts.back() == widest) clustered.starts.push_back(position);
+Analysis analyse(const Surveyor& surveyor, Scaling by_largest, const Equilibration& by_sums, Index width) {
+  const Index n = std::ssize(by_largest.row_exponents);
+  Scaling scaling = std::move(by_largest), balancing;
+  std::vector<Index> dense;
+  surveyor.compute([&] { balancing = by_sums.scaling(), dense = dense_columns(by_sums); });
+  if (!is_worth_ordering(n, width))
+    return {std::move(scaling), std::move(balancing), Tiling::natural(n, width)};
+  Survey survey(surveyor, std::move(balancing), dense);
+  if (auto mended = survey.misscaled > kFewColumns ? mend(surveyor, survey, dense) : std::nullopt) {
+    survey = std::move(*mended);
+    const ColumnSizes columns = surveyor.measure_columns(survey.balancing);
+    scaling.row_exponents = survey.balancing.row_exponents;
+    scaling.col_exponents = columns.scaling().col_exponents;
+    scaling.norm1 = columns.scaled_norm1();
+    for (const Index column : dense) survey.balancing.col_exponents[column] = scaling.col_exponents[column];
   }
-  clustered.starts.push_back(n);
-  const bool keep =
-      double(cut_of(natural, neighbours)) <= kNearlyAsCompact * double(cut_of(clustered, neighbours));
-  return with_groups(keep ? natural : clustered, neighbours);
+  return analysis_of(surveyor, std::move(scaling), std::move(survey), width);
+}
+
+Analysis analyse(const Surveyor& surveyor, const TransposedScaling& scaling, Index width) {
+  const Index n = std::ssize(scaling.balancing.row_exponents);
+  if (!is_worth_ordering(n, width)) return {scaling.of_stored, scaling.balancing, Tiling::natural(n, width)};
+  return analysis_of(surveyor, scaling.of_stored, Survey(surveyor, scaling.balancing, {}), width);
 }
 
 }  // namespace farsolve::numeric::low_rank

@@ -16,31 +16,7 @@ bool is_permutation(const std::vector<Index>& values, Index n) {
   return std::ranges::count(seen, true) == n;
 }
 
-Groups decode_groups(const pb::Tiling& message) {
-  Groups groups{{message.group_starts().begin(), message.group_starts().end()},
-                {message.group_depths().begin(), message.group_depths().end()}};
-  for (int k = 0; k + 2 < message.contacts_size(); k += 3) {
-    const Groups::Contact contact{message.contacts(k), message.contacts(k + 1), message.contacts(k + 2)};
-    validate(0 <= contact.first && contact.first < contact.second && contact.second < groups.size() &&
-                 contact.weight > 0,
-             "a contact is between two groups");
-    groups.contacts.push_back(contact);
-  }
-  if (groups.starts.empty()) return {};
-  validate(std::ranges::adjacent_find(groups.starts, std::greater_equal{}) == groups.starts.end() &&
-               groups.starts.front() == 0 && groups.starts.back() == message.rows_size() &&
-               std::ranges::includes(groups.starts, message.starts()) &&
-               std::ssize(groups.depths) == groups.size() - 1,
-           "the groups divide the blocks, and have a tree");
-  return groups;
-}
-
 }  // namespace
-
-Index Groups::middle(Index first, Index end) const {
-  require(0 <= first && first + 1 < end && end <= size(), "a node has two groups or more");
-  return std::min_element(depths.begin() + first, depths.begin() + end - 1) - depths.begin() + 1;
-}
 
 Tiling Tiling::natural(Index n, Index width) {
   Tiling tiling{std::vector<Index>(n)};
@@ -60,28 +36,21 @@ Buffer Tiling::encode() const {
   message.mutable_rows()->Assign(rows.begin(), rows.end());
   message.mutable_columns()->Assign(columns.begin(), columns.end());
   message.mutable_starts()->Assign(starts.begin(), starts.end());
-  message.mutable_group_starts()->Assign(groups.starts.begin(), groups.starts.end());
-  message.mutable_group_depths()->Assign(groups.depths.begin(), groups.depths.end());
-  for (const Groups::Contact& contact : groups.contacts) {
-    for (const Index number : {contact.first, contact.second, contact.weight})
-      message.add_contacts(std::int32_t(number));
-  }
   return Buffer::copy_of(message.SerializeAsString());
 }
 
 Tiling Tiling::decode(Index n, const Buffer& bytes) {
   pb::Tiling message;
   validate(message.ParseFromArray(bytes.data(), int(bytes.size())), "a tiling arrives whole");
-  Tiling tiling{{message.rows().begin(), message.rows().end()},
-                {message.columns().begin(), message.columns().end()},
-                {message.starts().begin(), message.starts().end()}};
+  const Tiling tiling{{message.rows().begin(), message.rows().end()},
+                      {message.columns().begin(), message.columns().end()},
+                      {message.starts().begin(), message.starts().end()}};
   validate(is_permutation(tiling.rows, n) && is_permutation(tiling.columns, n),
            "a tiling has every row and column once");
   validate(tiling.blocks() > 0 && tiling.starts.front() == 0 && tiling.starts.back() == n,
            "the blocks cover the matrix");
   for (Index block = 0; block < tiling.blocks(); ++block)
     validate(0 < tiling.width(block) && tiling.width(block) <= kWidestTile, "a block has a tile's width");
-  tiling.groups = decode_groups(message);
   return tiling;
 }
 

@@ -55,6 +55,18 @@ void Untying::apply_to_stored(Index first, View<E> rows) const {
   }
 }
 
+Untying Untying::inverse() const {
+  Untying inverse = *this;
+  for (Tie& tie : inverse.ties) {
+    const View<Complex> weights{tie.weights.data(), tie.count, tie.count, tie.count};
+    const SquareLu<Complex> lu(weights);
+    std::ranges::fill(tie.weights, 0);
+    for (Index i = 0; i < tie.count; ++i) weights(i, i) = 1;
+    lu.solve(Op::plain, weights);
+  }
+  return inverse;
+}
+
 Buffer Untying::encode() const {
   pb::Untying message;
   const auto is_complex = [](const Tie& tie) {

@@ -33,7 +33,8 @@ struct Untying {
   template <Entry E>
   void apply_to_stored(Index first, View<E> rows) const;
 
-  // Its bytes may follow a tiling's, and both are then decoded from the whole.
+  Untying inverse() const;
+
   Buffer encode() const;
   // Throws Failure unless each tie lies in one block.
   static Untying decode(const Tiling& tiling, const Buffer& bytes);

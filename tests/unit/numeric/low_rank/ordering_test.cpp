@@ -29,23 +29,93 @@ std::vector<Point> circle_points(Index count, double radius) {
   return points;
 }
 
-TEST(Neighbours, AreEachRowsLargestEntriesInOrder) {
-  for (const Index n : {5, 64, 1409}) {
-    const Problem problem("random", n);
-    const Scaling unscaled{std::vector<int>(n), std::vector<int>(n)};
-    std::vector<Neighbour> found(n * kNeighbours);
-    NeighbourSearch(unscaled).find(0, problem.rows(), found);
-    for (Index i = 0; i < n; ++i) {
-      std::vector<float> sizes(kNeighbours);
-      for (Index j = 0; j < n; ++j) sizes.push_back(float(std::abs(problem.a(i, j))));
+Neighbours neighbours_of(const Problem& problem, const Scaling& scaling) {
+  std::vector<std::byte> records(problem.n * Neighbours::record_size(1));
+  NeighbourSearch(scaling).find(0, problem.rows(), records);
+  Neighbours neighbours(problem.n, 1);
+  neighbours.set(0, records);
+  return neighbours;
+}
+
+TEST(Neighbours, AreEachRowsLargestScaledEntriesInOrder) {
+  for (const auto& [family, n] : {std::pair{"random", 5},
+                                  {"tridiagonal", 64},
+                                  {"wide-entries", 100},
+                                  {"signs", 100},
+                                  {"scaled-both", 2301}}) {
+    const Problem problem(family, n);
+    const Scaling scaling = scaling_of(problem.rows());
+    const Neighbours found = neighbours_of(problem, scaling);
+    for (Index i = 0; i < n; i += 1 + n / 100) {
+      const auto entry = [&](Index j) {
+        return std::ldexp(problem.a(i, j), scaling.row_exponents[i] + scaling.col_exponents[j]);
+      };
+      std::vector<double> sizes(kNeighbours);
+      for (Index j = 0; j < n; ++j) sizes.push_back(std::abs(entry(j)));
       std::ranges::sort(sizes, std::greater{});
       for (Index k = 0; k < kNeighbours; ++k) {
-        const auto [column, magnitude] = found[i * kNeighbours + k];
-        ASSERT_EQ(magnitude, sizes[k]);
-        ASSERT_TRUE(magnitude == 0 || magnitude == float(std::abs(problem.a(i, column))));
+        ASSERT_EQ(found.size(i, k), sizes[k]) << family;
+        ASSERT_EQ(k<std::ssize(found.columns(i)), sizes[k]> 0);
+        ASSERT_TRUE(sizes[k] == 0 || found.value(i, k) == entry(found.columns(i)[k]));
       }
     }
   }
+}
+
+TEST(Neighbours, ARecordOfAnotherMatrixIsRefused) {
+  const Problem problem("random", 30);
+  std::vector<std::byte> records(Neighbours::record_size(1));
+  NeighbourSearch(scaling_of(problem.rows())).find(0, RowBlock<double>{problem.stored.data, 1, 30}, records);
+  EXPECT_THROW(Neighbours(19, 1).set(0, records), Failure);
+  EXPECT_THROW(Neighbours(30, 1).set(30, records), Failure);
+}
+
+// An equation t₁ + t₂ = 0, or a footing's equilibrium, hides the tractions' other entries from an
+// equilibration.
+TEST(Ordering, MendsScalesThatLeaveColumnsWithoutARowAndNoOthers) {
+  for (const auto& [family, mends] :
+       {std::pair{"layers", true}, {"footings", true}, {"dam", false}, {"raft", false}}) {
+    const Problem problem(family, 1200);
+    const Analysis analysis = analyse(LocalMatrix<double>::of(problem.rows()), 150);
+    const Scaling usual = scaling_of(problem.rows());
+    EXPECT_EQ(analysis.scaling.col_exponents != usual.col_exponents, mends) << family;
+    EXPECT_EQ(analysis.scaling.norm_inf, usual.norm_inf);
+    const Matrix<double> s = scaled_matrix<double>(analysis.scaling, problem.rows());
+    EXPECT_NEAR(
+        LAPACKE_dlange(LAPACK_COL_MAJOR, '1', s.rows, s.cols, s.data, s.stride) / analysis.scaling.norm1, 1,
+        1e-5);
+    const ReferenceLu<double> lu(LocalMatrix<double>::of(problem.rows()), analysis, {});
+    const Answer<double> answer = find_answer(lu.as_system(), problem.b);
+    ASSERT_EQ(answer.verdict, Verdict::solved) << family << answer.reason;
+    EXPECT_LT(problem.errors_of(answer.x).componentwise, 1e-14) << family;
+  }
+}
+
+// A square grid, whose points are numbered at random, and are many enough to be aggregated.
+TEST(Ordering, CutsALargeGraphIntoCompactBlocks) {
+  constexpr Index kSide = 256, kN = kSide * kSide;
+  const std::vector<Index> number = examples::Noise(1).permutation(kN);
+  Neighbours grid(kN, 1);
+  for (Index at = 0; at < kN; ++at) {
+    for (Index x = -2; x <= 2; ++x) {
+      for (Index y = -2; y <= 2; ++y) {
+        if (is_below(at % kSide + x, kSide) && is_below(at / kSide + y, kSide))
+          grid.offer(number[at], number[at + x + y * kSide], 1 / (1 + 9 * double(x * x + y * y)));
+      }
+    }
+  }
+  const Scaling unscaled{std::vector<int>(kN), std::vector<int>(kN)};
+  const Tiling tiling =
+      analyse(Surveyor{[&](const Scaling&) { return grid; }}, {unscaled, unscaled, unscaled}, 1024).tiling;
+  ASSERT_EQ(tiling.blocks(), 64);
+  EXPECT_EQ(tiling.rows, tiling.columns);
+  const std::vector<Index> position_of = inverse_of(tiling.columns);
+  Index cut = 0;
+  for (Index row = 0; row < kN; ++row) {
+    for (const Index column : grid.columns(row))
+      cut += tiling.block_of(position_of[row]) != tiling.block_of(position_of[column]);
+  }
+  EXPECT_LT(cut, 1.3 * 2 * 7 * kSide * 2 * 10.5);  // squares would have seven cuts each way
 }
 
 TEST(Ordering, FindsTheDiagonalAndTheBodiesOfAShuffledMatrix) {

@@ -1,0 +1,193 @@
+#include "numeric/low_rank/ordering/ties.hpp"
+
+#include <map>
+#include <numeric>
+
+namespace farsolve::numeric::low_rank {
+namespace {
+
+// Two rows are suspects if they share a heavy entry and are about parallel, or if they share a spike.
+constexpr double kHeavy = 0.4;  // of the row's largest
+constexpr double kLeastCosine = 0.95;
+constexpr double kSpike = 300;  // times the row's least known entry
+// Rows are tied if so little of one is left by the others. Much less than that is rounding: A is singular.
+constexpr double kMostLeft = 0.02, kLeastLeft = 1e-13;
+// Rows that have so many known columns in common are compared in those alone.
+constexpr Index kAmpleOverlap = 8;
+
+using Vector = std::vector<Complex>;
+
+// aᴴ·b
+Complex dot(const Vector& a, const Vector& b) {
+  Complex sum = 0;
+  for (std::size_t j = 0; j < a.size(); ++j) sum += std::conj(a[j]) * b[j];
+  return sum;
+}
+
+double norm_of(const Vector& a) { return std::sqrt(dot(a, a).real()); }
+
+void add_multiple(Vector& y, Complex factor, const Vector& x) {
+  for (std::size_t j = 0; j < x.size(); ++j) y[j] += factor * x[j];
+}
+
+// Gram and Schmidt's process, with the least dependent row first. Each row keeps its norm. Returns no weights
+// if the rows are not tied.
+std::vector<Complex> weights_for(std::vector<Vector> rows) {
+  const Index count = std::ssize(rows);
+  std::vector<Vector> mixes(count, Vector(count));
+  std::vector<double> norms;
+  for (Index i = 0; i < count; ++i) mixes[i][i] = 1, norms.push_back(norm_of(rows[i]));
+  std::vector<Index> open(count);
+  std::iota(open.begin(), open.end(), 0);
+  std::vector<Complex> weights(count * count);
+  double left = 1;
+  while (!open.empty()) {
+    const auto share_left = [&](Index i) { return norm_of(rows[i]) / norms[i]; };
+    const Index pivot = std::ranges::max(open, {}, share_left);
+    std::erase(open, pivot);
+    if (left = share_left(pivot); !(left > kLeastLeft)) return {};
+    for (Index k = 0; k < count; ++k) weights[pivot + k * count] = mixes[pivot][k] / left;
+    for (const Index i : open) {
+      const Complex overlap = dot(rows[pivot], rows[i]) / dot(rows[pivot], rows[pivot]).real();
+      add_multiple(rows[i], -overlap, rows[pivot]), add_multiple(mixes[i], -overlap, mixes[pivot]);
+    }
+  }
+  return left < kMostLeft ? weights : std::vector<Complex>{};
+}
+
+bool is_heavy(const Neighbours& lists, Index row, Index k) {
+  return lists.size(row, k) >= kHeavy * lists.size(row, 0);
+}
+
+bool is_spike(const Neighbours& lists, Index row, Index k) {
+  return lists.size(row, k) >= kSpike * lists.size(row, std::ssize(lists.columns(row)) - 1);
+}
+
+// Of the rows of A, or of those of its adjoint.
+class Finder {
+ public:
+  // Unless `complete`, a row may have entries that are larger than those in its list.
+  Finder(const Neighbours& lists, const std::vector<Index>& row_of, bool complete)
+      : lists_(lists), row_of_(row_of), complete_(complete), leader_(lists.n()), scattered_(lists.n()) {
+    std::iota(leader_.begin(), leader_.end(), 0);
+  }
+
+  // The members are rows.
+  std::vector<LooseTie> find(const std::vector<Index>& column_of) {
+    std::vector<Index> suspects;
+    for (Index row = 0; row < lists_.n(); ++row) {
+      const auto columns = lists_.columns(row);
+      for (Index k = 0; k < std::ssize(columns) && (is_heavy(row, k) || is_spike(row, k)); ++k) {
+        const Index other = row_of_[columns[k]];
+        if (column_of[row] == kUnmatched || other == kUnmatched || leader(other) == leader(row) ||
+            !are_suspects(row, k, other))
+          continue;
+        leader_[leader(other)] = leader(row);
+        suspects.push_back(row), suspects.push_back(other);
+      }
+    }
+    std::ranges::sort(suspects, {}, [&](Index row) { return std::pair(leader(row), row); });
+    suspects.erase(std::unique(suspects.begin(), suspects.end()), suspects.end());
+    std::vector<LooseTie> ties;
+    for (auto first = suspects.begin(), end = first; first != suspects.end(); first = end) {
+      end = std::find_if(first, suspects.end(), [&](Index row) { return leader(row) != leader(*first); });
+      if (end - first > kMostTiedRows) continue;
+      LooseTie tie{{first, end}, weights_for(known_entries({first, end}))};
+      if (!tie.weights.empty()) ties.push_back(std::move(tie));
+    }
+    return ties;
+  }
+
+ private:
+  Index leader(Index row) {
+    while (leader_[row] != row) row = leader_[row] = leader_[leader_[row]];
+    return row;
+  }
+
+  bool is_heavy(Index row, Index k) const { return low_rank::is_heavy(lists_, row, k); }
+  bool is_spike(Index row, Index k) const { return complete_ && low_rank::is_spike(lists_, row, k); }
+
+  bool are_suspects(Index row, Index k, Index other) {
+    const auto ours = lists_.columns(row), theirs = lists_.columns(other);
+    const Index place = std::ranges::find(theirs, ours[k]) - theirs.begin();
+    if (place == std::ssize(theirs)) return false;
+    if (is_spike(row, k) && is_spike(other, place)) return true;
+    Complex product = 0;
+    double our_square = 0, their_square = 0;
+    for (Index j = 0; const Index column : ours)
+      our_square += std::norm(scattered_[column] = lists_.value(row, j++));
+    for (Index j = 0; const Index column : theirs) {
+      product += std::conj(scattered_[column]) * lists_.value(other, j);
+      their_square += std::norm(lists_.value(other, j++));
+    }
+    for (const Index column : ours) scattered_[column] = 0;
+    return std::norm(product) > kLeastCosine * kLeastCosine * our_square * their_square;
+  }
+
+  // The lists of nearly equal rows end differently, and an entry that only one has must not pass for a
+  // difference. Rows that share only their spikes do differ in all the rest.
+  std::vector<Vector> known_entries(std::span<const Index> rows) const {
+    std::vector<std::tuple<Index, Index, Index>> all;  // column, member, and place in its list
+    for (Index i = 0; i < std::ssize(rows); ++i) {
+      for (Index k = 0; const Index column : lists_.columns(rows[i])) all.emplace_back(column, i, k++);
+    }
+    std::ranges::sort(all);
+    std::vector<Vector> common(rows.size()), any(rows.size());
+    for (auto first = all.begin(), end = first; first != all.end(); first = end) {
+      for (Vector& row : any) row.emplace_back();
+      for (; end != all.end() && std::get<0>(*end) == std::get<0>(*first); ++end)
+        any[std::get<1>(*end)].back() = lists_.value(rows[std::get<1>(*end)], std::get<2>(*end));
+      for (Index i = 0; end - first == std::ssize(rows) && i < end - first; ++i)
+        common[i].push_back(any[i].back());
+    }
+    const Index overlap = std::ssize(common[0]), count = std::ssize(rows);
+    if (!complete_) return overlap > count ? common : std::vector<Vector>{};
+    return overlap >= std::max(kAmpleOverlap, 2 * count) ? common : any;
+  }
+
+  const Neighbours& lists_;
+  const std::vector<Index>& row_of_;
+  const bool complete_;
+  std::vector<Index> leader_;
+  Vector scattered_;  // zeros, between uses
+};
+
+// The known entries of the adjoint, for columns that share a row's heavy entries with another. Spikes are for
+// the rows' ties to remove.
+Neighbours suspect_columns(const Neighbours& neighbours) {
+  std::vector<bool> suspect(neighbours.n());
+  for (Index row = 0; row < neighbours.n(); ++row) {
+    const auto columns = neighbours.columns(row);
+    for (Index k = 1;
+         k < std::ssize(columns) && is_heavy(neighbours, row, k) && !is_spike(neighbours, row, k); ++k)
+      suspect[columns[0]] = suspect[columns[k]] = true;
+  }
+  Neighbours adjoint(neighbours.n(), neighbours.reals_per_entry());
+  for (Index row = 0; row < neighbours.n(); ++row) {
+    for (Index k = 0; const Index column : neighbours.columns(row)) {
+      if (suspect[column]) adjoint.offer(column, row, std::conj(neighbours.value(row, k)));
+      ++k;
+    }
+  }
+  return adjoint;
+}
+
+}  // namespace
+
+std::vector<LooseTie> find_ties(const Neighbours& neighbours, const Matching& matching) {
+  std::vector<LooseTie> ties =
+      Finder(suspect_columns(neighbours), matching.column_of, false).find(matching.row_of);
+  Matching rest = matching;
+  for (LooseTie& tie : ties) {
+    tie.of_columns = true;
+    for (const Index column : tie.members)
+      rest.column_of[std::exchange(rest.row_of[column], kUnmatched)] = kUnmatched;
+  }
+  for (LooseTie& tie : Finder(neighbours, rest.row_of, true).find(rest.column_of)) {
+    for (Index& member : tie.members) member = matching.column_of[member];
+    ties.push_back(std::move(tie));
+  }
+  return ties;
+}
+
+}  // namespace farsolve::numeric::low_rank
