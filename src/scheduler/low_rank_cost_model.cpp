@@ -27,7 +27,8 @@ constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3;
 constexpr double kFineBytes = 3e9, kFineGrowth = 1.43, kFineHolders = 2, kMostPatches = 100;
 // A product with the fine copy: its bytes a second for the first column, and its flops a byte for each.
 constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4;
-constexpr double kIterationsAfterRounds = 12, kPassesWithFineCopy = 2.5, kColumnsInBatch = 16, kMostHelpers = 32;
+constexpr double kIterationsAfterRounds = 12, kPassesWithFineCopy = 2.5, kColumnsInBatch = 16,
+                 kMostHelpers = 32;
 // Of a worker's memory.
 constexpr double kFineMemoryShare = 0.15;
 // A worker sends as much as it receives, on the same core.
@@ -61,7 +62,7 @@ class Model {
         n_(problem.n),
         steps_(std::ceil(n_ / team.panel_width)),
         sketched_(problem.n >= Settings().sketch_from_n),
- iterations_(problem.n >= kRoundsPayFrom ? kIterationsAfterRounds : kUsualPasses) {}
+        iterations_(problem.n >= kRoundsPayFrom ? kIterationsAfterRounds : kUsualPasses) {}
 
   // For so many right-hand sides.
   bool fine_copy_pays(Index count) const {

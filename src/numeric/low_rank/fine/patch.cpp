@@ -11,15 +11,6 @@ std::vector<Index> offsets_of(const Tiling& tiling, std::span<const Index> block
   return offsets;
 }
 
-Tie inverse_of(Tie tie) {
-  const View<Complex> weights{tie.weights.data(), tie.count, tie.count, tie.count};
-  const SquareLu<Complex> lu(weights);
-  std::ranges::fill(tie.weights, 0);
-  for (Index i = 0; i < tie.count; ++i) weights(i, i) = 1;
-  lu.solve(Op::plain, weights);
-  return tie;
-}
-
 }  // namespace
 
 Index width_of(const Tiling& tiling, std::span<const Index> blocks) {
@@ -58,7 +49,7 @@ TiledProduct::TiledProduct(const Analysis& analysis) : tiling_(analysis.tiling) 
     row_factors_.push_back(std::ldexp(1.0, of_s.row_exponents[i] - of_t.row_exponents[i]));
   for (const Index j : tiling_.columns)
     column_factors_.push_back(std::ldexp(1.0, of_s.col_exponents[j] - of_t.col_exponents[j]));
-  for (const Tie& tie : analysis.untying.ties) tying_.ties.push_back(inverse_of(tie));
+  tying_ = analysis.untying.inverse();
 }
 
 template <Entry E>
