@@ -1,9 +1,6 @@
 #include "numeric/low_rank/reference.hpp"
 
-#include <map>
-
 #include "numeric/low_rank/ordering/ordering.hpp"
-#include "numeric/low_rank/strip.hpp"
 #include "numeric/refinement/doubled_products.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -23,97 +20,37 @@ void pass_over(const LocalMatrix<E>& a, const auto& use) {
 }
 
 template <Entry E>
-std::vector<Buffer> packed_strip(const LocalMatrix<E>& a, const RowPacker& packer, const Tiling& tiling,
-                                 Index strip, Accuracy accuracy) {
-  const auto rows = std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip));
-  const Bytes size = packed_row_size(tiling, strip, kRealsIn<E>, accuracy);
-  std::vector<Buffer> packed;
-  for (std::size_t first = 0; first < rows.size(); first = packed.size()) {
-    Index count = 1;  // neighbouring rows are quicker to make together
-    while (first + count < rows.size() && count < kRowsAtOnce && rows[first + count] == rows[first] + count)
-      ++count;
-    a.with_rows(rows[first], count, [&](RowBlock<E> block) {
-      for (Index i = 0; i < count; ++i)
-        packer.pack<E>(rows[first + i], strip, block.row(i),
-                       packed.emplace_back(Buffer::allocate(size)).data());
+Surveyor surveyor_of(const LocalMatrix<E>& a) {
+  const auto find_neighbours = [&a](const Scaling& scaling) {
+    const NeighbourSearch search(scaling);
+    Neighbours neighbours(a.n, kRealsIn<E>);
+    pass_over(a, [&](Index, Index first, RowBlock<E> block) {
+      std::vector<std::byte> records(block.rows * Neighbours::record_size(kRealsIn<E>));
+      search.find(first, block, records);
+      neighbours.set(first, records);
     });
-  }
-  return packed;
-}
-
-template <Entry E>
-std::vector<std::vector<Buffer>> packed_skeletons(const LocalMatrix<E>& a, const RowPacker& packer,
-                                                  const Tiling& tiling, Index strip,
-                                                  const std::vector<Skeleton<LowPrecision<E>>>& skeletons,
-                                                  Index bits) {
-  std::map<Index, std::vector<Index>> columns_by_row;
-  for (Index j = 0; j < tiling.blocks(); ++j) {
-    for (const Index i : skeletons[j].rows) columns_by_row[i].push_back(j);
-  }
-  std::vector<std::vector<Buffer>> packed(tiling.blocks());
-  for (const auto& wanted : columns_by_row) {
-    const Index row = tiling.rows[tiling.starts[strip] + wanted.first];
-    a.with_rows(row, 1, [&](RowBlock<E> block) {
-      for (const Index j : wanted.second) {
-        packed[j].push_back(Buffer::allocate(packed_size(tiling.width(j) * kRealsIn<E>, bits)));
-        packer.pack_skeleton_row<E>(row, j, block.row(0), packed[j].back().data());
-      }
+    return neighbours;
+  };
+  const auto measure_columns = [&a](const Scaling& of_rows) {
+    std::vector sizes(kMostParts, ColumnSizes(a.n));
+    pass_over(a, [&](Index part, Index first, RowBlock<E> block) {
+      sizes[part].add(block, std::span(of_rows.row_exponents).subspan(first, block.rows));
     });
-  }
-  return packed;
-}
-
-template <Entry E>
-Tiling tiling_of(const LocalMatrix<E>& a, const Scaling& for_search, Index width) {
-  const NeighbourSearch search(for_search);
-  std::vector<Neighbour> neighbours(a.n * kNeighbours);
-  pass_over(a, [&](Index, Index first, RowBlock<E> block) {
-    search.find(first, block, std::span(neighbours).subspan(first * kNeighbours, block.rows * kNeighbours));
-  });
-  return choose_tiling(neighbours, width);
+    for (Index part = 1; part < kMostParts; ++part) sizes[0].add(sizes[part]);
+    return sizes[0];
+  };
+  return {find_neighbours, measure_columns};
 }
 
 }  // namespace
 
 template <Entry E>
-std::vector<std::vector<PackedTiles>> compress_all(const LocalMatrix<E>& a, const Analysis& analysis,
-                                                   Accuracy accuracy) {
-  using T = LowPrecision<E>;
-  const Tiling& tiling = analysis.tiling;
-  const RowPacker packer(analysis.balancing, tiling, accuracy);
-  std::vector<std::vector<PackedTiles>> strips(tiling.blocks()), columns(tiling.blocks());
-  a.for_each(tiling.blocks(), [&](Index i) {
-    const std::vector<Buffer> rows = packed_strip(a, packer, tiling, i, accuracy);
-    const StripCompressor<T> strip(tiling, i, rows, accuracy);
-    std::vector<Skeleton<T>> skeletons;
-    for (Index j = 0; j < tiling.blocks(); ++j) skeletons.push_back(strip.skeleton(j));
-    const auto skeleton_rows = packed_skeletons(a, packer, tiling, i, skeletons, accuracy.bits);
-    for (Index j = 0; j < tiling.blocks(); ++j)
-      strips[i].push_back(strip.tile(j, skeletons[j], skeleton_rows[j]));
-  });
-  for (std::vector<PackedTiles>& strip : strips) {
-    for (Index j = 0; j < tiling.blocks(); ++j) columns[j].push_back(std::move(strip[j]));
-  }
-  return columns;
-}
-
-template <Entry E>
-LocalMatrix<E> LocalMatrix<E>::of(RowBlock<E> a) {
-  return {a.n,
-          [a](Index first, Index rows, const Use& use) {
-            use({a.row(first).data(), rows, a.n});
-          },
-          [](Index count, const Work& work) {
-            for (Index i = 0; i < count; ++i) work(i);
-          }};
-}
-
-template <Entry E>
 ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels)
     : a_(std::move(a)),
       analysis_(std::move(analysis)),
-      factors_(analysis_.tiling, compress_all(a_, analysis_, accuracy),
-               skeleton::options_for(accuracy, levels), a_.for_each) {}
+      copy_(a_, analysis_, accuracy),
+      factors_(analysis_.tiling, copy_.take_columns(), skeleton::options_for(accuracy, levels), a_.for_each) {
+}
 
 template <Entry E>
 Matrix<E> ReferenceLu<E>::solve(Op op, View<const E> b) const {
@@ -135,7 +72,9 @@ RemoteSystem<E> ReferenceLu<E>::as_system() const {
           .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
           .solve = [this](Op op, View<const E> b) { return solve(op, b); },
           .multiply = multiply,
-          .rough = true};
+          .rough = true,
+          .fine = copy_.fine(),
+          .ties = analysis_.ties<E>()};
 }
 
 template <Entry E>
@@ -147,20 +86,17 @@ Analysis analyse(const LocalMatrix<E>& a, Index width) {
   });
   for (Index part = 1; part < kMostParts; ++part)
     by_largest[0].add(by_largest[part]), by_sum[0].add(by_sum[part]);
-  return {by_largest[0].scaling(), by_sum[0].scaling(), tiling_of(a, scaling_for_search(by_sum[0]), width)};
+  return analyse(surveyor_of(a), by_largest[0].scaling(), by_sum[0], width);
 }
 
 template <Entry E>
 Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& scaling) {
-  return {scaling.of_stored, scaling.balancing, tiling_of(a, scaling.balancing, width)};
+  return analyse(surveyor_of(a), scaling, width);
 }
 
-#define INSTANTIATE(E)                                                                                   \
-  template struct LocalMatrix<E>;                                                                        \
-  template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&);                     \
-  template class ReferenceLu<E>;                                                                         \
-  template std::vector<std::vector<PackedTiles>> compress_all<E>(const LocalMatrix<E>&, const Analysis&, \
-                                                                 Accuracy);                              \
+#define INSTANTIATE(E)                                                               \
+  template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&); \
+  template class ReferenceLu<E>;                                                     \
   template Analysis analyse<E>(const LocalMatrix<E>&, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -83,11 +83,12 @@ RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Check
     const wire::SurvivingState& surviving = worker_group.surviving()[worker];
     if (!surviving.has_low_rank() || surviving.low_rank().origin() != recovered.origin) continue;
     recovered.with_analysis.push_back(worker);
-    for (const Index strip : surviving.low_rank().strips()) recovered.compressors[strip] = worker;
-    for (const wire::GatheredRows& gathered : surviving.low_rank().gathered()) {
-      auto& best = recovered.gatherers[gathered.strip()];
-      if (gathered.rows_size() >= best.second.rows_size()) best = {worker, gathered};
+    for (const Index strip : surviving.low_rank().strips()) {
+      std::vector<WorkerId>& holders = recovered.strip_holders[strip];
+      const bool is_fine = std::ranges::count(surviving.low_rank().fine_strips(), strip) > 0;
+      holders.insert(is_fine ? holders.begin() : holders.end(), worker);
     }
+    for (const Index strip : surviving.low_rank().begun_strips()) recovered.gatherers[strip] = worker;
     note_rounds(worker, surviving.low_rank(), recovered);
     if (surviving.low_rank().ring_origin() != recovered.history.origin()) continue;
     in_ring.push_back(worker);
@@ -149,7 +150,7 @@ Seconds lost_before_team(const pb::Job& job, const pb::Progress& before, const R
   double spent_s = job.timing().load_s();
   for (const pb::Recovery& earlier : job.recoveries()) spent_s -= earlier.lost_work_s();
   const bool has_analysis = knows_analysis || recovered.origin != 0;
-  const double loading_s = std::max(spent_s, 0.0) * (has_analysis ? missing(recovered.compressors) : 1);
+  const double loading_s = std::max(spent_s, 0.0) * (has_analysis ? missing(recovered.strip_holders) : 1);
   const bool in_rounds = job.attempts().rbegin()->skeleton_levels() > 0;
   return Seconds(loading_s + (in_rounds ? job.timing().factor_s() * missing(recovered.outcomes) : 0));
 }

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
 #include "matrix/survey.hpp"
@@ -18,11 +19,12 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       factors_(std::move(factors)),
       timeline_(timeline),
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
+      patches_(services, peers_, *factors_),
       matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
               input().rows().shape()) {
   validate(is_below(plan.self(), plan.worker_group_size()), "a worker is in its own worker group");
   validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
-  validate(is_below(plan.attempt().samples(), kSketchSamples + 1), "a sketch has few samples");
+  validate(is_sketch_width(plan.attempt().samples()), "a sketch has few samples");
   validate(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
   factors_->keep_to(plan.origin(), {plan.links().data(), std::size_t(plan.links_size())},
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
@@ -37,17 +39,14 @@ Session::~Session() {
   member_->keep_only_slabs();
   shelves_.reset(), host_.reset();
   factors_->rounds->keep_only_factors();
-  factors_->strips.clear();
+  factors_->strips.clear(), factors_->made.clear(), factors_->gathering.clear();
+  factors_->fine.strips.clear();
   factors_->iterates.clear();
   factors_->solved = true;
 }
 
 // It may have restarted, or made room for another job, since it said what it had. Others would wait for ever.
-void Session::check_strips(const Holders& strips) const {
-  for (Index strip = 0; strip < std::ssize(strips); ++strip) {
-    if (std::ranges::count(strips[strip], peers_.self()) > 0 && !factors_->strips.contains(strip))
-      throw Failure(error(Code::unavailable, "{} has lost its tiles", peers_[peers_.self()].name()));
-  }
+void Session::check_analysis() const {
   if (!factors_->analysis)
     throw Failure(error(Code::unavailable, "{} has lost its analysis", peers_[peers_.self()].name()));
 }
@@ -60,7 +59,7 @@ Buffer Session::links() const {
 void Session::start(const wire::StartRounds& start) {
   if (member_) return;  // they did not pay
   validate(!host_, "rounds start once in an epoch");
-  check_strips(decode_holders(start.strips(), peers_.size()));
+  check_analysis();
   factors_->expected_bytes = 0;
   host_.emplace(services_, peers_, *factors_, timeline_, start);
   started_.notify();
@@ -77,7 +76,7 @@ TeamMember::FetchTiles Session::begin_ring(const wire::StartTeam& plan) {
     };
   }
   const Holders strips = decode_holders(plan.strips(), peers_.size());
-  check_strips(strips);
+  check_analysis();
   if (host_) host_->abandon();
   factors_->attempt.set_skeleton_levels(0);
   factors_->begin_ring({factors_->analysis, &factors_->tiling()}, factors_->origin,
@@ -93,7 +92,7 @@ void Session::start(const wire::StartTeam& plan) {
   validate(!member_, "a team starts once in an epoch");
   factors_->attempt.set_compressed_bytes(plan.compressed_bytes());
   factors_->expected_bytes = 0;
-  factors_->gathering.clear();
+  compressor_.drop_unwanted();
   member_.emplace(services_, peers_, *factors_, timeline_, plan, job_id_, std::move(fetch_tiles));
   if (!plan.shelves().empty())
     shelves_.emplace(services_, peers_, *factors_, *host_, member_->team().shelves);
@@ -157,6 +156,12 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
                         {request.history().data(), std::size_t(request.history_size())});
   DistributedFactors factors(peers_, epoch(), member().team(), shelves_ ? &host_->plan() : nullptr,
                              *factors_->analysis, history);
+  std::optional<DistributedCopy> fine;
+  if (request.has_fine_layout()) {
+    fine.emplace(peers_, epoch(),
+                 FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size()),
+                 *factors_->analysis);
+  }
   factors.share_holders(rhs_range.first / rhs_range.count);
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
   const Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
@@ -165,6 +170,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
     system.multiply = std::bind_front(&DistributedMatrix::multiply<E>, &matrix_);
+    if (fine) system.fine = fine->as_remote<E>();
     system.certificate = {request.condition(), request.log2_inverse_norm()};
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
@@ -178,9 +184,13 @@ With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer
   return {{}, services_.surveys.equilibrate(input().rows(), marks.as<const matrix::PartMark>())};
 }
 
-wire::Compressed Session::compress(const wire::Compress& request, const Buffer& payload) {
-  if (request.shared().size() > 0) compressor_.adopt(input().broadcast().receive(request.shared(), payload));
-  return compressor_.compress(request);
+void Session::adopt(const wire::AdoptAnalysis& request, const Buffer& payload) {
+  compressor_.adopt(input().broadcast().receive(request.shared(), payload));
+}
+
+PatchHolder& Session::patches() {
+  compressor_.await_analysis();
+  return patches_;
 }
 
 wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {

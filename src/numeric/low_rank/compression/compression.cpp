@@ -118,8 +118,17 @@ Accuracy accuracy_beside(View<const T> diagonal, Index blocks, Accuracy accuracy
   require(diagonal.rows <= kWidestTile, "a tile is no wider than the test matrix");
   const double share = kHarmlessInverse / size_of_inverse(diagonal);
   accuracy.least_norm *= share >= kLowestShare ? std::min(share, 1.0) : kLowestShare;
+  return accuracy_among(blocks, accuracy);
+}
+
+Accuracy accuracy_among(Index blocks, Accuracy accuracy) {
   accuracy.least_norm *= std::min(kFewBlocks / double(blocks), 1.0);
   return accuracy;
+}
+
+Accuracy accuracy_beside_any(Index blocks, Accuracy accuracy) {
+  accuracy.least_norm *= kLowestShare;
+  return accuracy_among(blocks, accuracy);
 }
 
 template <Scalar T>
