@@ -14,7 +14,7 @@ from common import ROOT, TAKEN, Example, NewCluster
 import farsolve
 from farsolve_lab import Cluster, System, wait_until
 from farsolve_lab.command import Json, Running
-from farsolve_lab.holds import hold, release, release_all
+from farsolve_lab.holds import await_coordinator, hold, release, release_all
 
 N = 1280
 SLOWLY = {"method": "low-rank", "panel_width": 16}  # each step waits for the links
@@ -24,8 +24,8 @@ MINORITY = ["worker1", "worker4", "worker6"]
 pytestmark = pytest.mark.wan
 
 
-def holders_of_first_row(cluster: Cluster, system: System) -> list[str]:
-    row = np.load(system.a, mmap_mode="r")[0, :64].tobytes()
+def holders_of_first_row(cluster: Cluster, system: System, first: int = 0) -> list[str]:
+    row = np.load(system.a, mmap_mode="r")[first, :64].tobytes()
 
     def has_it(file: Path) -> bool:
         try:
@@ -101,6 +101,40 @@ def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
         submitted.result()
     cluster.wipe(*MINORITY)
     cluster.finish("job", system)
+
+
+def test_solve_outlives_the_crash_of_a_holder_and_reports_both_times(new_cluster: NewCluster,
+                                                                     example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    hold("job", HELD_AT)
+    with ThreadPoolExecutor() as thread:
+        solved = thread.submit(cluster.solve, system, id="job", **SLOWLY)
+        await_window(cluster, "job")
+        cluster.kill(*holders_of_first_row(cluster, system))
+        release_all()
+        assert len(solved.result()["attempts"]) == 1
+    seconds = cluster.watch("job", lambda job: job["acknowledged"])["seconds"]
+    assert seconds["answered"] > seconds["upload"] and seconds["acknowledged"] > seconds["upload"]
+
+
+def test_an_answer_outlives_its_sender_and_a_part_and_is_no_acknowledgement(new_cluster: NewCluster,
+                                                                            example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    hold("job", "publishing")
+    sender = cluster.start("submit", system.a, system.b, id="job", **SLOWLY)
+    coordinator = await_coordinator("job")
+    sender.kill()
+    of_each_part = (holders_of_first_row(cluster, system, row) for row in range(0, N, 40))
+    holders = next(names for names in of_each_part if coordinator not in names)
+    cluster.wipe(*holders)
+    release_all()
+    cluster.restart(*holders)
+    assert not cluster.finish("job", system)["acknowledged"]
+    cluster.wipe(*cluster.voters())
+    cluster.restart(*cluster.voters())
+    job = cluster.finish("job", system)
+    assert not job["acknowledged"] and job["seconds"]["acknowledged"] is None
+    assert cluster.submit(system, id="job", **SLOWLY)["acknowledged"]
 
 
 def test_a_handle_that_was_opened_on_a_provisional_job_sends_what_is_lost(

@@ -210,6 +210,8 @@ Result<pb::Job> Clients::await_acknowledgement(const ClientTask& client_task, pb
     job = view->job;
     known_[client_task.id].last_heard = "provisional: " + job.reason();
     if (view->is_acknowledged()) break;
+    if (client_task.needs_only_answer && (job.state() == pb::SOLVED || job.state() == pb::FAILED))
+      return probe("client.left_with_answer"), job;
     if (job.state() == pb::CANCELLED || node::takes_parts(job))
       return probe("client.submitted_again"), repeat;
   }
@@ -242,12 +244,16 @@ void Clients::leave_to_itself(const ClientTask& client_task) {
 void Clients::send_parts(const ClientTask& client_task) {
   const System& system = *client_task.system;
   const Index matrix_parts = client_task.matrix_of.empty() ? std::ssize(system.part_digests) : 0;
+  std::vector<std::string> near;
+  for (const Machine& machine : scenario_.machines) {
+    if (machine.site == client_task.site) near.push_back(machine.name);
+  }
   const Status sent = for_each_index(matrix_parts + 1, kPartsAtOnce, [&](Index index) {
     const bool is_rhs = index == matrix_parts;
     const Buffer bytes = is_rhs ? system.b : system.part(index);
-    const node::Part part{
-        client_task.id, shape_of(client_task),      is_rhs ? 0 : index, sha256(bytes.view()),
-        bytes,          private_run_of(client_task)};
+    node::Part part{client_task.id, shape_of(client_task),      is_rhs ? 0 : index, sha256(bytes.view()),
+                    bytes,          private_run_of(client_task)};
+    if (!near.empty()) part.home = near[index % near.size()];
     insist(client_task.id, [=](node::Worker& worker) {
       return is_rhs ? worker.uploads().put_rhs_part(part) : worker.uploads().put_matrix_part(part);
     }).value();
@@ -263,6 +269,7 @@ void Clients::note_acknowledgement(const ClientTask& client_task, const pb::Job&
   if (!known.acknowledged) known.acknowledged = &client_task;
   expect(same_data(*known.acknowledged->system, *client_task.system), "{} was acknowledged for two systems",
          client_task.id);
+  known.is_saved |= !job.has_provisional();
   expect(job.stored_at_sites_size() >= 2, "{} was acknowledged at one site", client_task.id);
 }
 
@@ -342,6 +349,8 @@ void Clients::follow(const std::string& id) {
       continue;
     }
     expect(!before.deleted, "the deleted {} is back", id);
+    expect(!before.is_saved || view->is_acknowledged(), "the acknowledged {} is unacknowledged again", id);
+    known.is_saved |= view->is_acknowledged();
     if (scenario_.directed_fault == DirectedFault::lost_input && job.has_pause())
       std::ignore = submit(*known.acknowledged);
     expect(before.ending.value_or(job.state()) == job.state(), "{} had ended, and is now otherwise", id);

@@ -27,7 +27,8 @@ class Clients {
  private:
   // What all clients together know of an id.
   struct Known {
-    const ClientTask* acknowledged = nullptr;
+    const ClientTask* acknowledged = nullptr;  // or answered, which binds the id just as well
+    bool is_saved = false;                     // it has been shown as acknowledged
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     bool deleted = false;

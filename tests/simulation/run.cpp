@@ -4,6 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "core/busy_cores.hpp"
 #include "core/runtime/log.hpp"
 #include "tests/simulation/auditors/acknowledgement_auditor.hpp"
 #include "tests/simulation/auditors/auditor.hpp"
@@ -97,6 +98,7 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Faul
 
 std::uint64_t run(const Scenario& scenario, bool with_log) {
   Cluster cluster(scenario);
+  cores_are_busy = [busy = scenario.has_busy_cores] { return busy; };  // each seed has a process
   with_log ? log_in_virtual_time(cluster.world()) : spdlog::set_level(spdlog::level::off);
   spdlog::info("{}", scenario.describe());
 
@@ -104,7 +106,7 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
   FaultBudget fault_budget(cluster);
   Faults faults(cluster, scenario, fault_budget);
   cluster.on_event([&](const Event& event) { faults.on_event(event), auditor.on_event(event); });
-  AcknowledgementAuditor acknowledgements(cluster, fault_budget);
+  AcknowledgementAuditor acknowledgements(cluster, scenario, fault_budget);
   LossAuditor losses(cluster, scenario, fault_budget);
   cluster.etcd().on_write([&](const Address& writer, const control::Entry& entry) {
     auditor.on_write(writer, entry);

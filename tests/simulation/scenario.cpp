@@ -455,6 +455,22 @@ Scenario Scenario::draw_deferred_parity(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_one_copy(Seed seed, Index workers) {
+  Random rng(13 * seed);
+  Scenario scenario = draw_deferred_parity(seed + 1'000'000, workers);
+  scenario.fault_level = FaultLevel::storm;
+  scenario.strikes_only_copy = true;
+  scenario.has_busy_cores = rng.happens(0.8);
+  scenario.settings.defer_parity_s = 300;
+  for (ClientTask& client_task : scenario.client_tasks) {
+    if (rng.happens(0.4)) client_task.site = rng.pick(scenario.machines).site;
+    if (!client_task.stays || client_task.successor) continue;
+    rng.happens(0.25) ? client_task.options.set_keep_s(86400)
+                      : void(client_task.needs_only_answer = rng.happens(0.5));
+  }
+  return scenario;
+}
+
 Scenario Scenario::draw_shares(Seed seed, Index workers) {
   Random rng(11 * seed);
   Scenario scenario = rng.happens(0.3) ? draw_deferred_parity(seed, workers) : draw(seed, workers);

@@ -32,8 +32,10 @@ struct ClientTask {
   std::string user;
   Seconds starts_after{0};
   Withdrawal withdrawal = Withdrawal::none;
-  Seconds withdraws_after{0};  // from its start
-  bool stays = false;          // and can send its rows again until the acknowledgement
+  Seconds withdraws_after{0};      // from its start
+  bool stays = false;              // and can send its rows again until the acknowledgement
+  bool needs_only_answer = false;  // so it leaves once the job has ended
+  std::string site = {};           // at which it keeps all parts, as if its links were slow
   // Its client dies once the job is provisional. If the id comes free, this other system takes it.
   std::shared_ptr<const System> successor = {};
   // It first commits as the senders of shares do, without digests.
@@ -73,8 +75,10 @@ struct Scenario {
   static Scenario draw_low_rank(Seed seed, Index workers = 0);
   // The same, with matrices that skeleton rounds make much smaller.
   static Scenario draw_rounds(Seed seed, Index workers = 0);
-  // The same, with clients that stay, so that jobs start with two copies of their matrix.
+  // The same, with clients that stay, so that jobs start before their matrix has parity.
   static Scenario draw_deferred_parity(Seed seed, Index workers = 0);
+  // The same, but second copies mostly wait until they are needed, and the faults aim at the only ones.
+  static Scenario draw_one_copy(Seed seed, Index workers = 0);
   // Low-rank jobs with so many right-hand sides that helpers refine them.
   static Scenario draw_many_rhs(Seed seed, Index workers = 0);
   // One job, in a cluster that drains many workers or grows, and then loses a minority.
@@ -113,6 +117,8 @@ struct Scenario {
   bool low_rank = false;              // the faults aim at that method
   bool rounds = false;                // and at its skeleton rounds
   bool defers_parity = false;         // see Faults::strike_provisional_job
+  bool strikes_only_copy = false;     // see Faults::strike_only_copy
+  bool has_busy_cores = false;        // so that no second copy is sent before it is needed
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint
   bool has_tiny_worker = false;       // which has no room for its share of any low-rank factors
   bool strikes_helpers = false;       // see Faults::strike_helpers

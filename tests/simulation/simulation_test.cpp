@@ -15,6 +15,7 @@ constexpr Seed kPausesExpectedSeeds = 200;
 constexpr Seed kComplexSeeds = 150;
 constexpr Seed kTransposedSeeds = 60;
 constexpr Seed kDeferredParitySeeds = 200;
+constexpr Seed kOneCopySeeds = 100;
 constexpr Seed kDamagedVoterSeeds = 60;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
@@ -275,6 +276,21 @@ TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {
        {"audit.acknowledged_input", "audit.acknowledged_outcome", "audit.unbound_input_was_out_of_reach",
         "client.submitted_again", "client.took_over_free_id", "fault.coordinator_lost_before_acknowledging",
         "node.acknowledged_by_parity", "node.id_unbound", "store.parity_sent_in_batch"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
+}
+
+TEST(Simulation, KeepsEveryPromiseForJobsThatStartOnOneCopy) {
+  Campaign campaign = chosen_campaign(kOneCopySeeds);
+  campaign.draw = Scenario::draw_one_copy;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kOneCopySeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"audit.acknowledged_outcome", "audit.acknowledged_pin_after_end", "client.left_with_answer",
+        "fault.only_copy_struck_after_answer", "fault.only_copy_struck_before_answer",
+        "solve.waited_for_senders", "store.second_copy_sent"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
 }

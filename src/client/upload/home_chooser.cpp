@@ -9,13 +9,14 @@ namespace {
 // With hundreds of senders, a slow link takes many seconds over these.
 constexpr Bytes kFirstWindow = 32 * kMiB;
 constexpr Index kMostWindow = 1024;
-// A part is late after this much of the quickest site's time, and this much more for its round trips.
+// A part is late after this much of the time of one that has overtaken it, and this much more for its round
+// trips.
 constexpr double kLateFactor = 1.5;
 constexpr Seconds kLateMargin{0.5};
 // Workers that pause make one part in fifteen late, and a full link every other.
 constexpr double kWeightOfLatest = 0.2, kLateShareOfSlowSite = 0.35;
 // With a third of its share or less, a site adds too little. Pauses at the start must not look like that.
-constexpr Index kDealtPerKept = 3, kLeastDealt = 16;
+constexpr Index kDealtPerStored = 3, kLeastDealt = 16;
 constexpr Seconds kLookInterval{0.05};
 // Of 2^32. Its multiples fall evenly, whichever parts a sender has.
 constexpr std::uint32_t kGoldenRatio = 0x9e3779b9;
@@ -23,7 +24,11 @@ constexpr std::uint32_t kGoldenRatio = 0x9e3779b9;
 }  // namespace
 
 bool HomeChooser::Site::is_too_slow() const {
-  return dealt >= kLeastDealt && kDealtPerKept * kept < dealt && late_share > kLateShareOfSlowSite;
+  return dealt >= kLeastDealt && kDealtPerStored * (stored + 1) < dealt && late_share > kLateShareOfSlowSite;
+}
+
+bool HomeChooser::Site::is_being_rated(Instant now) const {
+  return slow_since && now - *slow_since > kLateMargin;
 }
 
 HomeChooser::HomeChooser(const Json& plan, Index parts, Bytes part_size) : homes_(plan.at("homes")) {
@@ -57,7 +62,7 @@ std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) 
   Site* const dealt = &sites_[site_of_[home]];
   Site* site = dealt;
   if (may_divert_ && (dealt->is_full() || dealt->is_too_slow())) {
-    if (!dealt->is_slow) return std::nullopt;
+    if (!dealt->slow_since) return std::nullopt;
     const auto is_no_choice = [this](const Site& other) {
       return other.homes.empty() || other.is_too_slow() ||
              double(other.taken) >= other.most_share * double(taken_);
@@ -68,7 +73,7 @@ std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) 
     if (is_no_choice(*site)) site = dealt;
     if (site->is_full()) return std::nullopt;
   }
-  if (dealt->is_slow) ++dealt->dealt, dealt->kept += site == dealt;
+  dealt->dealt += dealt->is_being_rated(now);
   if (site != dealt) {
     ++site->diverted_here;
     home = site->homes[std::uint32_t(std::uint32_t(part) * kGoldenRatio) * site->homes.size() >> 32];
@@ -79,18 +84,21 @@ std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) 
 }
 
 void HomeChooser::find_late_parts(Instant now) {
-  std::optional<Seconds> quickest;
-  for (const Site& site : sites_) {
-    if (site.usual) quickest = std::min(*site.usual, quickest.value_or(*site.usual));
-  }
-  if (!quickest) return;
   for (Site& site : sites_) {
     for (Flight& flight : site.flights) {
-      if (now - flight.since <= kLateFactor * *quickest + kLateMargin) break;
-      if (std::exchange(flight.late, true)) continue;
+      if (now - flight.since <= flight.late_after || std::exchange(flight.late, true)) continue;
       site.window = std::max<Index>(1, site.window - 1);
       site.late_share += kWeightOfLatest * (1 - site.late_share);
-      site.is_slow |= site.late_share > kLateShareOfSlowSite;
+      if (site.late_share > kLateShareOfSlowSite && !site.slow_since) site.slow_since = now;
+    }
+  }
+}
+
+// Behind a slow link of the sender's own, parts take long and none overtakes another.
+void HomeChooser::note_overtaking(Index number, Seconds late_after) {
+  for (Site& site : sites_) {
+    for (Flight& flight : site.flights) {
+      if (flight.number < number) flight.late_after = std::min(flight.late_after, late_after);
     }
   }
 }
@@ -101,7 +109,11 @@ void HomeChooser::give_back(const Ticket& ticket, bool stored, Instant now) {
   Site& site = sites_[site_of_[ticket.home]];
   const auto flight = std::ranges::find(site.flights, ticket.number, &Flight::number);
   const Seconds took = now - flight->since, usual = site.usual.value_or(took);
-  if (stored) site.usual = usual + kWeightOfLatest * (took - usual);
+  if (stored) {
+    site.usual = usual + kWeightOfLatest * (took - usual);
+    site.stored += site.is_being_rated(now);
+    note_overtaking(ticket.number, kLateFactor * std::max(took, *site.usual) + kLateMargin);
+  }
   if (stored && !flight->late) {
     if (2 * std::ssize(site.flights) >= site.window) site.window = std::min(kMostWindow, site.window + 1);
     site.late_share *= 1 - kWeightOfLatest;

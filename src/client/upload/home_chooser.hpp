@@ -17,7 +17,7 @@ namespace farsolve::client {
 // One that carries very little gets nothing: the solve would wait longer for those rows than they have saved.
 //
 // Nothing is measured beforehand. Each site has a window of parts in flight, which grows while they are
-// stored about as soon as at the quickest site. A part whose site has a full window waits, until that site
+// stored about as soon as later parts are. A part whose site has a full window waits, until that site
 // has shown itself to be slow. From then on it goes to another that has room. Any number of threads may use
 // it.
 class HomeChooser {
@@ -39,25 +39,28 @@ class HomeChooser {
   struct Flight {
     Index number;
     Instant since;
+    Seconds late_after = Seconds::max();  // known once a later part has overtaken it
     bool late = false;
   };
   struct Site {
     bool is_full() const { return std::ssize(flights) >= window; }
     bool is_too_slow() const;
+    bool is_being_rated(Instant now) const;
 
     std::vector<Index> homes;  // its share of the plan's
     double most_share = 0;     // of the parts, for its disks' sake
     Index window = 0;
     Index taken = 0, diverted_here = 0;
-    Index dealt = 0, kept = 0;  // of those, since it was found slow
+    Index dealt = 0, stored = 0;  // once the parts that had waited for it have gone elsewhere
     std::list<Flight> flights;
-    std::optional<Seconds> usual;  // for a part to be stored
-    double late_share = 0;         // of late
-    bool is_slow = false;          // for good: if that is wrong, its window grows, and is never full
+    std::optional<Seconds> usual;       // for a part to be stored
+    double late_share = 0;              // of late
+    std::optional<Instant> slow_since;  // for good: if that is wrong, its window grows, and is never full
   };
 
   std::optional<Ticket> choose(Index part, Instant now);
   void find_late_parts(Instant now);
+  void note_overtaking(Index number, Seconds late_after);
 
   std::vector<Index> homes_, site_of_;
   std::vector<Site> sites_;

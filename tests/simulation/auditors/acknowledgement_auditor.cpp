@@ -19,6 +19,8 @@ void AcknowledgementAuditor::on_write(const Address& writer, const control::Entr
       at_s > 0 && acknowledged_.emplace(job.id(), at_s).second && before.timing().acknowledged_at_s() == 0;
   if (control::has_ended(job.state()) && before.has_provisional()) note_copies(job);
   if (is_new && !before.id().empty()) check(job);
+  expect(!control::is_acknowledged(job) || job.state() == pb::DELETED || at_s > 0,
+         "{} counts as acknowledged, and nobody has looked at its input", job.id());
   if (!job.has_provisional()) return;
   if (!before.has_provisional()) cluster_.announce({Event::kind_of(Event::kBinding), writer, writer});
   if (job.state() == pb::SOLVED && before.state() != pb::SOLVED)
@@ -34,11 +36,14 @@ void AcknowledgementAuditor::watch_copies() {
 }
 
 void AcknowledgementAuditor::note_copies(const pb::Job& job) {
-  for (Index part = 0; job.n() > 0 && part < MatrixParts{job.n(), job.matrix().dtype()}.count(); ++part) {
+  if (job.n() == 0) return;
+  const std::vector<Digest>& digests = scenario_.system_with_matrix_of(job).part_digests;
+  for (Index part = 0; part < std::ssize(digests); ++part) {
     std::set<std::string>& sites = sites_[job.id()][part];
     for (const world::Node* machine : cluster_.workers()) {
       node::Worker* worker = sites.size() < 2 ? cluster_.process(*machine) : nullptr;
-      if (worker && worker->store().has_piece_of(job.matrix().bucket(), part)) sites.insert(machine->site());
+      if (worker && worker->store().has_whole_copy({job.matrix().bucket(), part, digests[part]}))
+        sites.insert(machine->site());
     }
   }
 }
@@ -58,8 +63,9 @@ void AcknowledgementAuditor::check(const pb::Job& job) const {
   const auto has_parity = [&](Index part) {
     return std::ssize(possible_holders(job.matrix().bucket(), part)) > minority;
   };
-  const bool by_outcome =
-      control::has_ended(job.state()) && !std::ranges::all_of(std::views::iota(Index(0), parts), has_parity);
+  if (control::has_ended(job.state()) && control::pins_matrix(job)) probe("audit.acknowledged_pin_after_end");
+  const bool by_outcome = !control::pins_matrix(job) && control::has_ended(job.state()) &&
+                          !std::ranges::all_of(std::views::iota(Index(0), parts), has_parity);
   probe(by_outcome ? "audit.acknowledged_outcome" : "audit.acknowledged_input");
   if (!by_outcome) return expect_parity(job.matrix().bucket(), parts);
 

@@ -10,8 +10,8 @@ namespace farsolve::simulation {
 // workers' disks. It also announces the moments of a provisional job.
 class AcknowledgementAuditor {
  public:
-  AcknowledgementAuditor(Cluster& cluster, const FaultBudget& fault_budget)
-      : cluster_(cluster), fault_budget_(fault_budget) {}
+  AcknowledgementAuditor(Cluster& cluster, const Scenario& scenario, const FaultBudget& fault_budget)
+      : cluster_(cluster), scenario_(scenario), fault_budget_(fault_budget) {}
 
   void on_write(const Address& writer, const control::Entry& entry);
   [[noreturn]] void watch_copies();
@@ -23,10 +23,12 @@ class AcknowledgementAuditor {
   FaultBudget::Nodes possible_holders(const std::string& bucket, Index block) const;
 
   Cluster& cluster_;
+  const Scenario& scenario_;
   const FaultBudget& fault_budget_;
   std::map<std::string, pb::Job> jobs_;
   std::set<std::pair<std::string, double>> acknowledged_;  // ids and times
-  // By job and part: where a running worker has had it since the job ended, and before it was acknowledged.
+  // By job and part: where a running worker has had a whole copy since the job ended, and before it was
+  // acknowledged.
   std::map<std::string, std::map<Index, std::set<std::string>>> sites_;
 };
 

@@ -118,7 +118,9 @@ void Faults::run() {
   if (scenario_.fails_disks) kinds.resize(2 * kinds.size(), &Faults::fail_disks);
   if (scenario_.fault_level == FaultLevel::brief_pauses) kinds = {&Faults::pause_briefly};
 
-  if (scenario_.defers_parity && scenario_.fault_level == FaultLevel::storm && rng_.happens(0.6))
+  if (scenario_.strikes_only_copy)
+    strike_only_copy();
+  else if (scenario_.defers_parity && scenario_.fault_level == FaultLevel::storm && rng_.happens(0.6))
     strike_provisional_job();
   if (scenario_.isolates_coordinator) isolate_coordinator();
   if (scenario_.wipes_team) wipe_team_after_checkpoint();
@@ -260,6 +262,10 @@ void Faults::damage_voters() {
 void Faults::lose_voters() {
   sleep_for(Seconds(rng_.between(0, 10)));
   await_trigger();
+  restart_voters_empty();
+}
+
+void Faults::restart_voters_empty() {
   note("voters_lost", "");
   const Nodes& voters = cluster_.etcd().voters();
   for (Node* voter : voters) voter->wipe(), ++down_[voter->name()];

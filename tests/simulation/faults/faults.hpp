@@ -60,6 +60,7 @@ class Faults {
   void crash_voter(Node& victim);
   void damage_voters();
   void lose_voters();
+  void restart_voters_empty();
   void rewind_voters();
   void restart_voters();
   void cut_all_power(Node& victim);
@@ -105,6 +106,8 @@ class Faults {
 
   // Provisional jobs.
   void strike_provisional_job();
+  void strike_only_copy();
+  void wipe_only(Node& holder);
   void wipe_both_copies(Node&);
   void crash_after_early_result(Node&);
   void wipe_after_early_result(Node& committer);

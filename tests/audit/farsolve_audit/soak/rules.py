@@ -21,24 +21,28 @@ def two_sites(job: Job, run: Run) -> Alarms:
         if "doc" in c and acknowledges(c) and state(c) not in ("cancelled", "paused"):
             if len(set(c["doc"]["stored_at_sites"])) < 2:
                 yield "S1", "acknowledged at fewer than two sites", [c]
+    for fault in run.faults:
+        if (sites := fault.get("sites_at_ack", {}).get(job.name)) is not None and len(sites) < 2:
+            yield "S1", "the disks of fewer than two sites have an acknowledged row", [fault]
 
 
 def not_lost(job: Job, run: Run) -> Alarms:
-    if not job.ack:
+    """An answer binds the id as an acknowledgement does."""
+    if not (kept := first(c for c in (job.ack, job.solved) if c)):
         return
-    for c in job.after(job.ack):
+    for c in job.after(kept):
         if c["code"] == 5 and c["op"] in (*READS, "cancel"):
-            yield "S2", "an acknowledged job is unknown", [job.ack, c]
+            yield "S2", "an acknowledged job is unknown", [kept, c]
         elif "doc" not in c or blind(c):
             pass
-        elif not acknowledges(c):
+        elif job.ack and c["t0"] > job.ack["t1"] and not acknowledges(c):
             yield "S2", "an acknowledged job is unacknowledged again", [job.ack, c]
-        elif "doc" in job.ack and c["doc"]["input_sha256"] != job.ack["doc"]["input_sha256"]:
-            yield "S2", "an acknowledged job has other data", [job.ack, c]
+        elif "doc" in kept and c["doc"]["input_sha256"] != kept["doc"]["input_sha256"]:
+            yield "S2", "an acknowledged job has other data", [kept, c]
     for c in run.lists[job.owner]:
         with_quorum = c.get("last") or set(c["listed"].values()) & set(ENDED)
-        if with_quorum and job.ack["t1"] < c["t0"] and c["t1"] < job.deleting and job.name not in c["listed"]:
-            yield "S2", "an acknowledged job is not listed", [job.ack, _brief(c)]
+        if with_quorum and kept["t1"] < c["t0"] and c["t1"] < job.deleting and job.name not in c["listed"]:
+            yield "S2", "an acknowledged job is not listed", [kept, _brief(c)]
 
 
 def result_kept(job: Job, run: Run) -> Alarms:

@@ -15,7 +15,9 @@ import numpy as np
 from farsolve_lab.processes import process_group
 
 from . import disks, generation_faults
+from .evidence import acknowledges
 from .means import Skipped
+from .record import ENDED, Call
 from .systems import CORRECTION, System, matrix_file
 
 GROUPS = {
@@ -24,6 +26,7 @@ GROUPS = {
     "voters": ("flip_key", "flip_state", "flip_in_blackout", "lose_last_writes", "empty_workers_first"),
     "members": ("drain_sites", "drain_half", "grow", "retire"),
     "uploads": ("lose_piece", "free_id"),
+    "one_copy": ("lose_only_copy", "lose_sender", "lose_senders_site"),
     "links": ("lose_link", "lose_two_links"),
     "room": ("tight_disks",),
     "power": ("power_cut",),
@@ -310,10 +313,10 @@ class SpecialFaults(generation_faults.GenerationFaults):
 
     # Uploads
 
-    def _holders(self, numbers: bytes) -> list[str]:
+    def _holders(self, numbers: bytes, within_s: float = 60) -> list[str]:
         def holds(file: Path) -> bool:
             with suppress(OSError):
-                return file.stat().st_mtime > time.time() - 60 and numbers in file.read_bytes()
+                return file.stat().st_mtime > time.time() - within_s and numbers in file.read_bytes()
             return False
 
         return [name for name in self.workers if any(map(holds, Path(self.nodes[name].data_dir).rglob("*")))]
@@ -370,6 +373,50 @@ class SpecialFaults(generation_faults.GenerationFaults):
         if commit.wait()["code"] == 0:
             self.admin.follow(job)
         sender.wait(5)
+
+    # Between a job's commit and its acknowledgement
+
+    def _strike_window(self, strike: Callable[[Call, list[str]], None]) -> None:
+        """Once before a job's answer, and once after. `strike` is given its sender and a part's holders.
+
+        If the job is acknowledged afterwards, the record says at which sites the disks have its first row.
+        """
+        n = self.world.profile.settings.get("defer_parity_from_n", 8000) + 60
+        for moment in (("running", *ENDED), ENDED):
+            job, system = self.admin.fresh(), self._system(f"dam:{n}:{self.random.randrange(10**6)}", columns=0)
+            row = np.load(matrix_file(self.record.folder, system[0]), mmap_mode="r")[0, :64].tobytes()
+            self.victims()  # waits until earlier losses are repaired
+            self.lab.shape(rtt_ms=100)  # only so that the moment is easier to hit
+            sender = self.admin.start("submit", job, system, "--method", "low-rank", pinned=0, timeout=120)
+            self.admin.watch(job, lambda doc, _: doc.get("state") in moment or not sender.running, 60)
+            strike(sender, self._holders(row)[:2])
+            self.lab.shape(rtt_ms="25-40")
+            self.rest(2, 6)
+            self.heal()
+            was_acknowledged = acknowledges(self.admin.ask("status", job, pinned=0))
+            self.admin.note(sender.wait(120))
+            if self.admin.ask("submit", job, system, pinned=0, timeout=120)["code"] == 0 and not was_acknowledged:
+                sites = {self.nodes[name].site for name in self._holders(row, within_s=600)}
+                self.note.setdefault("sites_at_ack", {})[job] = sorted(sites)
+            self.admin.follow(job)
+
+    def lose_only_copy(self) -> None:
+        self._strike_window(lambda _, holders: self.destroy(holders) if holders else None)
+
+    def lose_sender(self) -> None:
+        def strike(sender: Call, holders: list[str]) -> None:
+            sender.signal(signal.SIGKILL)
+            if holders:
+                self.destroy(holders)
+
+        self._strike_window(strike)
+
+    def lose_senders_site(self) -> None:
+        def strike(sender: Call, holders: list[str]) -> None:
+            sender.signal(signal.SIGKILL)
+            self.destroy(self.lab.workers(self.nodes[(holders or self.workers)[0]].site))
+
+        self._strike_window(strike)
 
     # Links, room and power
 

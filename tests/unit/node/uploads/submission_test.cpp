@@ -142,6 +142,17 @@ TEST(Homes, OfLiveWorkersStayWhenAnotherIsDownAndItsPartsAreShared) {
     EXPECT_NEAR(std::ranges::count(after, taker), after.size() / 7.0, 1);
 }
 
+TEST(Homes, FollowTheThreadsAsFarAsThePageCacheHoldsTheShare) {
+  std::vector<Member> workers;
+  for (const char site : std::string("aabbccdd"))
+    workers.push_back({.site = {site}, .memory = 32 * kGiB, .disk_total = 1024 * kGiB});
+  workers[2].threads = 8;
+  const auto weight_at = [&](Index n) { return std::ranges::count(deal_homes(workers, {n}), 2); };
+  EXPECT_EQ(weight_at(10'000), 8);
+  EXPECT_EQ(weight_at(80'000), 3);  // 51 GB, of which three tenths fit half of its memory
+  EXPECT_EQ(weight_at(250'000), 1);
+}
+
 TEST(LoadCases, GetTheMatrixThatTheyNameWhateverRivalsNameMeanwhile) {
   Cluster cluster(1, 1);
   cluster.run([&] {
