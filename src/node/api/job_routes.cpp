@@ -217,8 +217,9 @@ HttpReply Api::pieces(const HttpRequest& request) {
                                            memory_for_numbers(request, only_asks ? kMiB : kMaxPiecesBytes));
   const Buffer body = numbers_in(request, part_memory_.receive(permit, request.read_body));
   if (only_asks) return reply_with({{"missing", worker_.uploads().missing_pieces(upload, body).value()}});
-  worker_.uploads().put_pieces(upload, body).value();
-  worker_.solver().expect(upload.parts.n * upload.parts.row_size());
+  bool parity_deferred = false;
+  worker_.uploads().put_pieces(upload, body, &parity_deferred).value();
+  if (!parity_deferred) worker_.solver().expect(upload.parts.n * upload.parts.row_size());
   return reply_with();
 }
 

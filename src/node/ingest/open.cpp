@@ -81,7 +81,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       assembler_(runtime, rpc, disk, members, table, store, digests_,
                  [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
                    const Shape shape{upload.parts.n, 1, upload.parts.dtype};
-                   store_assembled_part(upload, {upload.job_id, shape, part, digest, bytes});
+                   store_assembled_part(upload, {upload.job_id, shape, part, digest, bytes, {}, now()});
                  }) {}
 
 Error Uploads::taken(const std::string& id) {

@@ -172,11 +172,11 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
 
 // Its pieces belong to one upload. If that has been aborted, the run's next must not get the part.
 void Uploads::store_assembled_part(const UploadKey& upload, const Part& part) {
-  auto job = table_.peek(upload.job_id);
+  auto job = hints_.peek(upload.job_id, part.asked_at);
   if (!job || !has_upload(job.value(), upload.number)) job = table_.get(upload.job_id);
   const auto listed = std::ranges::find(job->uploads(), upload.number, &pb::Upload::number);
   const std::string run = listed == job->uploads().end() ? "" : listed->run();
-  const Admitted to = admit(upload.job_id, run, upload.parts.n, upload.parts.dtype);
+  const Admitted to = admit(upload.job_id, run, upload.parts.n, upload.parts.dtype, part.asked_at);
   if (to.upload.number != upload.number)
     throw Failure(error(Code::unavailable, "the upload of job {} was begun again", upload.job_id));
   store_matrix_part(to, part, {});
@@ -228,7 +228,7 @@ Uploads::Admitted Uploads::admit_pieces(const RunOfJob& to) {
   return admitted;
 }
 
-Status Uploads::put_pieces(const RunOfJob& to, const Buffer& body) {
+Status Uploads::put_pieces(const RunOfJob& to, const Buffer& body, bool* parity_deferred) {
   return capture([&] {
     const auto admission = capture([&] { return admit_pieces(to); });
     if (!admission && admission.error().code == Code::conflict) {
@@ -252,7 +252,9 @@ Status Uploads::put_pieces(const RunOfJob& to, const Buffer& body) {
       }
     });
     hold_to_quota(admitted, body.size());  // first, since a request that fails can leave most of its pieces
-    const Status held = capture([&] { assembler_.distribute(admitted.upload, records); });
+    const store::Redundancy redundancy = redundancy_for(admitted.job, "matrix", admitted.upload.number);
+    if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
+    const Status held = capture([&] { assembler_.distribute(admitted.upload, records, redundancy); });
     if (!held && held.error().code == Code::no_space)
       throw Failure(stall(admitted.job, admitted.upload.number));
     held.value();

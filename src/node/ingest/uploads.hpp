@@ -94,8 +94,8 @@ class Uploads {
   Status put_matrix_part(Part part, const std::string& home_site = {}, bool* parity_deferred = nullptr);
   // b is cut every store::kBlobBlockSize bytes.
   Status put_rhs_part(Part part);
-  // `body` is piece records, end to end. Returns once two workers have each on disk.
-  Status put_pieces(const RunOfJob& to, const Buffer& body);
+  // `body` is piece records, end to end. See Assembler::distribute().
+  Status put_pieces(const RunOfJob& to, const Buffer& body, bool* parity_deferred = nullptr);
   // Which of the pieces with these headers this worker has not seen.
   Result<std::vector<Index>> missing_pieces(const RunOfJob& of, const Buffer& headers);
   // Without a run, those of the upload that was opened last. Finding out takes a call to every worker. So

@@ -19,6 +19,7 @@ constexpr Bytes kAssemblyMemory = 64 * kMiB, kLeastPartCost = 256 * kKiB;
 constexpr Seconds kHoldTimeout{30}, kLongestPoll{2};
 // A piece's home, its backup, and those who stand in for them.
 constexpr Index kCandidates = 5;
+constexpr Index kTurnsOfBackups = 6;  // in an upload
 constexpr Index kHomesAtOnce = 16;
 constexpr Index kFilesAtOnce = 8;
 // As a multiple of what the parts take. Pieces are kept twice, and parts at least as often.
@@ -87,27 +88,32 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
   });
 }
 
-void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records) {
+void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records,
+                           store::Redundancy of_parts) {
+  const bool has_backups = of_parts != store::Redundancy::one_copy;
   const std::vector<Member> workers = takers(directory_);
   const std::vector<Index> homes = deal_homes(directory_.workers(), upload.parts);
   std::map<Index, std::vector<PieceRecord>> by_home;
   for (const PieceRecord& record : records)
     by_home[homes[record.piece().part(upload.parts) % homes.size()]].push_back(record);
+  // A request has a home's next few parts, and should not be cut up between their backups.
   const Index round = std::ssize(directory_.workers());
+  const Index turn = round * std::max<Index>(1, upload.parts.count() / round / kTurnsOfBackups);
   std::vector<std::pair<std::vector<PieceRecord>, std::vector<Member>>> groups;
   for (const auto& [home, of_home] : by_home) {
     const std::vector<Member> line = line_from(home, workers, homes);
-    const std::vector<Index> places = backup_places(line);
+    const std::vector<Index> places = has_backups ? backup_places(line) : std::vector<Index>{0};
     std::map<Index, std::vector<PieceRecord>> by_backup;
     for (const PieceRecord& record : of_home)
-      by_backup[places[record.piece().part(upload.parts) / round % places.size()]].push_back(record);
+      by_backup[places[(record.piece().part(upload.parts) / turn + home) % places.size()]].push_back(record);
     for (auto& [backup, some] : by_backup) {
       std::vector<Member>& own = groups.emplace_back(std::move(some), line).second;
       if (backup > 1) std::swap(own[1], own[backup]);
     }
   }
   for_each_index(std::ssize(groups), kHomesAtOnce, [&](Index i) {
-    place(upload, groups[i].first, groups[i].second);
+    has_backups ? place(upload, groups[i].first, groups[i].second)
+                : place_once(upload, groups[i].first, groups[i].second);
   }).value();
 }
 
@@ -127,6 +133,17 @@ void Assembler::place(const UploadKey& upload, const std::vector<PieceRecord>& r
     if (held || held.error().code == Code::invalid || line.size() == 2) return held.value();
     probe("node.pieces_went_elsewhere");
     line.erase(line.begin() + (backed_up ? 0 : 1));
+  }
+}
+
+void Assembler::place_once(const UploadKey& upload, const std::vector<PieceRecord>& records,
+                           const std::vector<Member>& line) {
+  pb::HoldPieces as_home;
+  as_home.set_upload(upload.name());
+  as_home.set_assembles(true);
+  for (auto worker = line.begin();; probe("node.pieces_went_elsewhere")) {
+    const Status held = hold_at(worker->name, as_home, records);
+    if (held || held.error().code == Code::invalid || ++worker == line.end()) return held.value();
   }
 }
 

@@ -33,7 +33,8 @@ Result<With<Reply>> call_while_live(Rpc& rpc, const Directory& directory, const 
 }
 
 // One worker's share in making parts of pieces. A piece waits on the disk of its part's home, and on that of
-// a backup. The home stores the part as soon as it has all of it. Calls wait in a fiber, and throw Failure.
+// a backup unless its sender stays. The home stores the part as soon as it has all of it. Calls wait in a
+// fiber, and throw Failure.
 class Assembler {
  public:
   // Puts a part into the store, as if a client had sent it.
@@ -42,8 +43,10 @@ class Assembler {
   Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, control::JobTable& table,
             store::Store& store, DigestQueue& digests, StorePart store_part);
 
-  // Returns once two workers have each record on disk. The records are intact.
-  void distribute(const UploadKey& upload, const std::vector<PieceRecord>& records);
+  // Returns once two workers have each record on disk, or one if the parts will have one copy. The records
+  // are intact.
+  void distribute(const UploadKey& upload, const std::vector<PieceRecord>& records,
+                  store::Redundancy of_parts);
   bool knows(const UploadKey& upload, const PieceRecord& header) { return staged_.knows(upload, header); }
 
  private:
@@ -55,6 +58,8 @@ class Assembler {
   using Parts = std::map<Index, Progress>;
 
   void place(const UploadKey& upload, const std::vector<PieceRecord>& records, std::vector<Member> line);
+  void place_once(const UploadKey& upload, const std::vector<PieceRecord>& records,
+                  const std::vector<Member>& line);
   Status hold_at(const std::string& worker, const pb::HoldPieces& request,
                  const std::vector<PieceRecord>& records);
   void stage(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse);

@@ -33,7 +33,9 @@ class Pieces : public testing::TestWithParam<int> {
   Status put(const std::string& name, const Buffer& records, const std::string& run = "run") {
     return cluster.at(name, [&](Worker& worker) {
       return capture([&] {
-        worker.uploads().create("job", {kOrder}, {}, {}, {}, {.run = run}).value();
+        worker.uploads()
+            .create("job", {kOrder}, {}, {}, {}, {.rereadable = senders_stay, .run = run})
+            .value();
         worker.uploads().put_pieces({"job", key.parts, run}, records).value();
       });
     });
@@ -102,6 +104,7 @@ class Pieces : public testing::TestWithParam<int> {
     ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
   }
 
+  bool senders_stay = false;
   Cluster cluster{std::uint64_t(GetParam())};
   const System system = System("job", kOrder, 1).in_run("run");
   const UploadKey key{"job", {kOrder}};
@@ -189,6 +192,21 @@ TEST_P(Pieces, WhatIsLostWithBothItsHoldersIsNamedAndTakenAgain) {
     EXPECT_THAT(early.error().message, HasSubstr("rows 0-1, 48-49, columns 0-29 "));
     put("a1", columns(0, 30)).value();
     expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, ThoseOfSendersThatStayHaveNoBackupAndAreNamedIfTheirHomeIsLost) {
+  senders_stay = true;
+  cluster.settings.defer_parity_from_n = 0;
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    EXPECT_EQ(staged_files(), 8);
+    wipe_and_restart({"b1"});
+    cluster.world.node("c1").crash();
+    put("a1", columns(30, 70)).value();
+    EXPECT_THAT(refusal_at("d1"), HasSubstr("columns 0-29 "));
+    put("a1", columns(0, 30)).value();
+    expect_the_whole_matrix("d1");
   });
 }
 
