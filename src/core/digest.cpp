@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "core/fork_guard.hpp"
+#include "core/vector_state.hpp"
 
 namespace farsolve {
 namespace {
@@ -52,7 +53,10 @@ Digest RunningDigest::finish() {
 
 std::uint64_t checksum(std::string_view bytes, std::uint64_t seed) {
   if (bytes.empty()) return seed;
-  return crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+  const std::uint64_t sum =
+      crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+  clear_vector_state();
+  return sum;
 }
 
 std::string to_hex(std::string_view bytes) {

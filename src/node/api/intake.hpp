@@ -6,10 +6,9 @@
 
 namespace farsolve::node {
 
-// For the parts that a worker is taking in: four of the largest for each core, as far as its memory allows.
+// For the parts that a worker is taking in: eight of the largest for each core, as far as its memory allows.
 inline Bytes intake_memory(const Member& worker) {
-  constexpr Index kMostCores = 16;
-  return 64 * kMiB * std::clamp<Index>(std::min(worker.threads, worker.memory / kGiB), 1, kMostCores);
+  return std::clamp(std::min(worker.threads * 128 * kMiB, worker.memory / 16), 64 * kMiB, kGiB);
 }
 
 }  // namespace farsolve::node

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "core/error.hpp"
+#include "core/vector_state.hpp"
 #include "store/coding/wide_element.hpp"
 
 namespace farsolve::store {
@@ -44,6 +45,7 @@ void multiply(Elements matrix, const std::vector<Buffer>& inputs, const std::vec
   for (Bytes offset = 0; offset < size; offset += strip) {
     ec_encode_data(int(std::min(strip, size - offset)), columns, rows, tables.data(),
                    pointers(inputs, offset).data(), pointers(outputs, offset).data());
+    clear_vector_state();
   }
 }
 
