@@ -1,4 +1,5 @@
 #include "core/probe.hpp"
+#include "job/worker/low_rank/factors.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -40,6 +41,17 @@ class LostWorkers : public testing::TestWithParam<int> {
     return others[GetParam() % others.size()];
   }
 
+  Names with_panels() {
+    Names names;
+    for (const std::string& name : all) {
+      const auto look = [&](const job::HeldFactors& held, Epoch) {
+        if (!dynamic_cast<const job::low_rank::Factors&>(held).panels.empty()) names.push_back(name);
+      };
+      cluster.at(name, [&](Worker& w) { return w.solver().inspect(look), Status(); }).value();
+    }
+    return names;
+  }
+
   bool ran(const std::string& path) { return probe_counts()[path] > before[path]; }
 
   const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
@@ -63,12 +75,14 @@ TEST_P(LostWorkers, PartsWhoseHoldersHaveBothRestartedEndNoEpoch) {
   cluster.settings.ring_size = 1;
   cluster.run([&] {
     const Epoch epoch = start_and_await("factoring").epoch();
-    // The coordinator's neighbour holds a slab, and the columns lie at the first two sites.
-    const auto is_needed = [&](const std::string& name) { return name[0] == witness[0]; };
+    // Twins hold the same panels, and without both the epoch must end.
+    const Names team = with_panels();
+    const auto is_in_team = [&](const std::string& name) { return std::ranges::count(team, name) > 0; };
     const std::string bucket = job().matrix().bucket();
     const auto parts = cluster.at(witness, [&](Worker& w) { return w.store().inventory(bucket); }).value();
     const auto part = std::ranges::find_if(parts, [&](const store::Holding& one) {
-      return std::ranges::none_of(one.holders, is_needed) && std::ranges::max(one.holders) > "c";
+      return std::ranges::count(one.holders, witness) == 0 &&
+             std::ranges::count_if(one.holders, is_in_team) < 2;
     });
     ASSERT_NE(part, parts.end());
     for (const std::string& name : part->holders) cluster.world.node(name).restart();
