@@ -1031,6 +1031,7 @@ components:
               shuffled_columns: {type: boolean}
               reused_factors: {type: boolean}
               passes: {type: integer, description: Products with the stored A.}
+              skeleton_rounds: {type: integer, description: Before the tournament LU of a low-rank attempt.}
               growth: {$ref: "#/components/schemas/Measure"}
               ranks:
                 type: array

@@ -70,6 +70,7 @@ function factors(job) {
     fact("Tolerance", measure(attempt.tolerance)), fact("Tiles", `up to ${count(attempt.panel_width)} wide`),
     size > 0 && [fact(job.step < job.steps ? "Size so far" : "Size", bytes(size), `${measure((100 * size) / matrixSize)}% of A`),
       fact("Held", attempt.twins ? "twice" : "once")],
+    attempt.skeleton_rounds > 0 && fact("Skeleton rounds", count(attempt.skeleton_rounds)),
     attempt.passes > 0 && fact("Passes over A", count(attempt.passes)))));
 }
 

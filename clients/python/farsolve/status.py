@@ -27,6 +27,7 @@ class Attempt:
     shuffled_columns: bool = False
     reused_factors: bool = False
     passes: int = 0  # products with the stored A
+    skeleton_rounds: int = 0
     method: str = "dense"
     factor_bytes: int = 0
     tolerance: float | None = None  # of low-rank factors

@@ -345,9 +345,6 @@ class Worker::State {
     serve_bytes<wire::GetLinks>([](Session& session, const auto&, const Buffer&) { return session.links(); });
     serve_bytes<wire::StartRounds>(
         [](Session& session, const auto& start, const Buffer&) { return session.start(start), Buffer(); });
-    serve_bytes<wire::MeasureStrip>([](Session& session, const auto& request, const Buffer&) {
-      return session.host().measure(request.strip());
-    });
     serve_bytes<wire::AddLink>([](Session& session, const auto& request, const Buffer& link) {
       return session.host().add_link(request.number(), link), Buffer();
     });

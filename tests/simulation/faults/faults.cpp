@@ -63,8 +63,8 @@ const std::vector<Aim>& low_rank_aims() {
 
 const std::vector<Aim>& rounds_aims() {
   static const std::vector<Aim> aims{
-      at<wire::StartRounds>(1), at<wire::MeasureStrip>(2), at<wire::GetLink>(2),     at<wire::GetResults>(5),
-      at<wire::GetResults>(40), at<wire::SaveGroup>(2),    at<wire::SweepGroups>(10)};
+      at<wire::StartRounds>(1), at<wire::GetResults>(1), at<wire::GetLink>(2),     at<wire::GetResults>(5),
+      at<wire::GetResults>(40), at<wire::SaveGroup>(2),  at<wire::SweepGroups>(10)};
   return aims;
 }
 

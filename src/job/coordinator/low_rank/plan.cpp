@@ -129,6 +129,14 @@ TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, co
           .lot = attempt.factors()};
 }
 
+std::set<WorkerId> holders_of(const Team& team) {
+  std::set<WorkerId> holders;
+  for (const Slab& slab : team.slabs) holders.insert(slab.holders.begin(), slab.holders.end());
+  for (const std::vector<WorkerId>& shelf : team.shelves)
+    holders.insert(shelf.begin(), shelf.begin() + std::min(std::ssize(shelf), lu::skeleton::kEagerHolders));
+  return holders;
+}
+
 bool needs_strips(const Team& team, const RecoveredState& recovered) {
   for (Index column = team.finished; column < std::ssize(team.holders); ++column) {
     for (const WorkerId holder : team.holders[column]) {

@@ -80,10 +80,11 @@ wire::StartRounds Rounds::start(const Holders& strips) {
   return start;
 }
 
-bool Rounds::run() {
+bool Rounds::run(const std::vector<std::vector<Index>>& ranks) {
   for (Index number = 0; number < std::ssize(plan_.links()); ++number) publish(number);
   if (plan_.root()) return true;
-  Contacts contacts = measure_contacts();
+  Contacts contacts(plan_.blocks(0));
+  for (Index strip = 0; strip < contacts.groups(); ++strip) contacts.add_strip(strip, ranks.at(strip));
   if (plan_.levels() == 0) {
     const numerics::Options options = skeleton_options(job_journal_.attempt());
     Buffer link;
@@ -109,29 +110,20 @@ bool Rounds::run() {
   return true;
 }
 
-// A call that fails is made again, until all the hosts are lost.
-Buffer Rounds::ask_hosts(GroupId id, Patience between, const std::function<Buffer(WorkerId)>& ask) {
-  const std::vector<Candidate> candidates = hosts_->candidates(id, between);
+// Twins are asked at once. A call that fails is made again, until all the hosts are lost.
+Report Rounds::report_of(GroupId id) {
+  const Need need{{Kind::elimination, id.level, id.group}, {lu::skeleton::kDigest, lu::skeleton::kReport}};
+  const auto ask = [&](WorkerId host) {
+    return worker_group_.peers().call<wire::Done>(host, request_for(job_journal_.epoch(), need))->payload;
+  };
   for (;; sleep_for(kRetryInterval)) {
-    const Result<Buffer> reply = worker_group_.peers().ask_any(candidates, ask);
-    const bool is_transient =
+    const Result<Buffer> reply = worker_group_.peers().ask_any(hosts_->candidates(id, kAtOnce), ask);
+    const bool may_pass =
         !reply && (reply.error().code == Code::unavailable || reply.error().code == Code::fenced);
-    if (!is_transient || !survive()) return reply.value();
+    if (!may_pass || !survive())
+      return Report::decode(plan_.level(id.level), id.group,
+                            split_buffers(reply.value(), std::ssize(need.items)));
   }
-}
-
-Rounds::Contacts Rounds::measure_contacts() {
-  Contacts contacts(plan_.blocks(0));
-  for_each_index(contacts.groups(), contacts.groups(), [&](Index strip) {
-    wire::MeasureStrip request;
-    request.set_epoch(job_journal_.epoch());
-    request.set_strip(strip);
-    const Buffer ranks = ask_hosts({0, strip}, kAtOnce, [&](WorkerId host) {
-      return worker_group_.peers().call<wire::Done>(host, request)->payload;
-    });
-    contacts.add_strip(strip, lu::skeleton::values_in<Index>(ranks, contacts.groups()));
-  }).value();
-  return contacts;
 }
 
 void Rounds::add_link(const Buffer& link) {
@@ -152,11 +144,7 @@ bool Rounds::eliminate(Index number, Reports& reports) {
   const std::vector<std::vector<Index>> rounds = plan_.rounds_of(number);
   Signal reported;
   const auto ask_for = [&](Index group) {
-    const Need need{{Kind::elimination, number, group}, {lu::skeleton::kDigest, lu::skeleton::kReport}};
-    const Buffer joined = ask_hosts({number, group}, kAtOnce, [&](WorkerId host) {
-      return worker_group_.peers().call<wire::Done>(host, request_for(job_journal_.epoch(), need))->payload;
-    });
-    reports[group] = Report::decode(level, group, split_buffers(joined, std::ssize(need.items)));
+    reports[group] = report_of({number, group});
     reported.notify();
   };
   const auto ask_for_all = [&] {

@@ -19,9 +19,9 @@ class Rounds {
   bool need_strips() const;
   // What the workers must be told before run(). `strips` may be empty unless they are needed.
   wire::StartRounds start(const Holders& strips);
-  // Until the root is known. Returns false as soon as it is clear that the first level eliminates too little.
-  // Throws conflict if a task has given two different results.
-  bool run();
+  // Until the root is known, from the `ranks` of each strip's tiles. Returns false as soon as it is clear
+  // that the first level eliminates too little. Throws conflict if a task has given two different results.
+  bool run(const std::vector<std::vector<Index>>& ranks);
   // Whether every task can still be run, given the strips.
   bool survive() { return !hosts_ || hosts_->survive(); }
 
@@ -35,8 +35,7 @@ class Rounds {
   using Contacts = numeric::low_rank::skeleton::Contacts;
   using Reports = std::vector<std::optional<lu::skeleton::Report>>;
 
-  Buffer ask_hosts(GroupId id, Patience between, const std::function<Buffer(WorkerId)>& ask);
-  Contacts measure_contacts();
+  lu::skeleton::Report report_of(GroupId id);
   void add_link(const Buffer& link);
   void publish(Index number);
   bool eliminate(Index level, Reports& reports);

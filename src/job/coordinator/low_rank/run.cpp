@@ -1,102 +1,20 @@
 #include "job/coordinator/low_rank/run.hpp"
 
-#include <ranges>
-#include <set>
-
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
-#include "job/coordinator/low_rank/prospects.hpp"
-#include "job/coordinator/record/growth_curve.hpp"
-#include "job/coordinator/record/time_left.hpp"
-#include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
 
-// Of the budget for lost work, the most by which the checkpoint may lag.
-constexpr double kMostLag = 0.4;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
   Signal().wait([] { return false; });
-}
-
-AttemptFailure lost_checkpoint() {
-  return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
-}
-
-AttemptFailure other_skeletons() {
-  probe("rounds.twins_disagreed");
-  return {"inaccurate", "a skeleton task gave other numbers when it was run again"};
-}
-
-// Of slabs and of shelves, from the start.
-std::set<WorkerId> holders_of(const Team& team) {
-  std::set<WorkerId> holders;
-  for (const Slab& slab : team.slabs) holders.insert(slab.holders.begin(), slab.holders.end());
-  for (const std::vector<WorkerId>& shelf : team.shelves)
-    holders.insert(shelf.begin(), shelf.begin() + std::min(std::ssize(shelf), lu::skeleton::kEagerHolders));
-  return holders;
-}
-
-// A step counts as one wide-area round if its multipliers cross between sites.
-void describe_team(const Team& team, const WorkerGroup& worker_group, Index steps, const pb::Traffic& before,
-                   pb::Job& job) {
-  std::set<WorkerId> members = holders_of(team);
-  for (Index column = team.finished; column < std::ssize(team.holders); ++column)
-    members.insert(team.holders[column].begin(), team.holders[column].end());
-  members.erase(kNobody);
-  job.mutable_progress()->set_workers(std::ssize(members));
-  const auto elsewhere = [&](WorkerId worker) {
-    return worker_group.members()[worker].site != worker_group.members()[*members.begin()].site;
-  };
-  if (std::ranges::any_of(members, elsewhere))
-    job.mutable_traffic()->set_wan_rounds(before.wan_rounds() + steps);
-}
-
-bool has_twins(const Team& team) {
-  const auto held_twice = [](const std::vector<WorkerId>& holders) {
-    return std::ssize(holders) - std::ranges::count(holders, kNobody) > 1;
-  };
-  return std::ranges::all_of(std::span(team.holders).subspan(team.finished), held_twice) &&
-         std::ranges::all_of(team.slabs, held_twice, &Slab::holders);
-}
-
-Resources resources_of(const Settings& settings, const WorkerGroup& worker_group,
-                       const pb::Attempt& attempt) {
-  std::set<std::string> sites;
-  double threads = 0;
-  for (const Member& member : worker_group.members())
-    sites.insert(member.site), threads += double(member.threads);
-  const TeamSize size = team_size(settings, worker_group, attempt, attempt.compressed_bytes());
-  return {.ring = std::min(size.ring, ceil_div(worker_group.size(), size.replicas)),
-          .workers = worker_group.size(),
-          .threads = threads / double(worker_group.size()),
-          .sites = std::ssize(sites)};
-}
-
-void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index blocks, Bytes size,
-                      pb::Attempt& attempt) {
-  const Index cells = cells_for(blocks);
-  std::vector<Index> sums(cells * cells), counts(cells);
-  for (const auto& [step, report] : reports) {
-    const Index column = step * cells / blocks;
-    for (Index row = 0; row < std::min<Index>(cells, report.ranks_size()); ++row)
-      sums[row * cells + column] += report.ranks(row);
-    ++counts[column];
-    size += std::clamp<Bytes>(report.size(), 0, kGiB);
-  }
-  attempt.set_factor_bytes(size);
-  pb::RankMap& map = *attempt.mutable_ranks();
-  map.set_size(cells);
-  map.clear_cells();
-  for (Index i = 0; i < cells * cells; ++i)
-    map.add_cells(counts[i % cells] == 0 ? 0 : 1 + sums[i] / counts[i % cells]);
 }
 
 }  // namespace
@@ -134,6 +52,8 @@ void Run::pass_on_tiles(JobJournal& job_journal) {
   heir.set_scales(attempt.scales());
   heir.set_rounding(attempt.rounding());
   heir.set_samples(attempt.samples());
+  heir.set_fine_tolerance(attempt.fine_tolerance());
+  heir.set_fine_bytes(attempt.fine_bytes());
   heir.set_compressed_bytes(attempt.compressed_bytes());
   probe("rounds.passed_on_tiles");
   job_journal.start_attempt(heir, ceil_div(job_journal.job().n(), heir.panel_width()), wire::LowRankEntry());
@@ -173,8 +93,7 @@ EpochRun::Ending Run::work() {
 
 EpochRun::Ending Run::solve() {
   pass_hold_point("loading");
-  if (auto attempt_failure = obtain_analysis())
-    return *attempt_failure;  // P·A·Q, so that tiles have low rank
+  if (auto attempt_failure = obtain_analysis()) return *attempt_failure;  // P·A·Q
   if (job_journal_.attempt().skeleton_levels() > 0) {
     const Status taken_up = capture(
         [&] { rounds_.emplace(services_, job_journal_, worker_group_, checkpoint_, recovered_, tiling()); });
@@ -192,7 +111,7 @@ EpochRun::Ending Run::solve() {
 EpochRun::Ending Run::factor_with_rounds() {
   const wire::StartRounds start = rounds_->start(compression_.holders());
   const auto factor = [&]() -> Ending {
-    const Result<bool> paid = capture([&] { return rounds_->run(); });
+    const Result<bool> paid = capture([&] { return rounds_->run(compression_.ranks()); });
     if (!paid && paid.error().code == Code::conflict) return other_skeletons();
     pb::Attempt& attempt = job_journal_.attempt();
     job_journal_.job().mutable_progress()->clear_activity();
@@ -286,23 +205,6 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
     tell(worker, request);
     worker_group_.set_prepared(worker);
   });
-}
-
-void Run::record_recovery(const Fault& fault, const pb::Progress& before) {
-  pb::Job& job = job_journal_.job();
-  const Index old_step = std::max(before.step(), first_step());
-  const Seconds before_team = lost_before_team(job, before, recovered_, carried_.analysis.has_value());
-  pb::Recovery& recovery = carried_.recoveries.add(job, fault, old_step, first_step());
-  Index columns = std::max(job.progress().steps(), old_step);
-  for (const Holdings& holdings : recovered_.holdings) {
-    for (const ColumnState& column : holdings.columns) columns = std::max(columns, column.number + 1);
-  }
-  validate(columns <= job.n(), "a column is in the matrix");
-  const Loss loss = loss_of(recovered_, old_step, columns);
-  recovery.set_lost_work_s(recovery.lost_work_s() + before_team.count() +
-                           loss.share * job.timing().factor_s());
-  if (old_step > 0) recovery.set_replayed_tiles(loss.columns * columns);
-  if (old_step > 0 && loss.columns > 0) probe("low_rank.replayed_column");
 }
 
 // From this coordinator's memory, from a worker, from the checkpoint, or else afresh.
@@ -406,142 +308,6 @@ EpochRun::Ending Run::refine() {
   });
   log_time(fmt::format("Refining, with {} triangular solves,", factors_->solves()));
   return conclude(answer, growth_);
-}
-
-AttemptFailure Run::await_attempt_failure() {
-  changed_.wait(
-      [this] { return disagreement_at_ || attempt_failure_ || doomed(job_journal_.attempt(), growth_); });
-  if (disagreement_at_)
-    throw Failure(error(Code::conflict, "twins chose other pivots by step {}", *disagreement_at_));
-  return attempt_failure_ ? *attempt_failure_ : *doomed(job_journal_.attempt(), growth_);
-}
-
-// The next epoch keeps one history, and its fence ends the other. Whatever made them differ may do so again.
-void Run::settle_disagreement(const std::string& what) {
-  probe("low_rank.twins_disagreed");
-  job_journal_.attempt().set_single_holders(true);
-  job_journal_.save();
-  throw Failure({Code::unavailable, what});
-}
-
-wire::Poll Run::next_poll(WorkerId worker) const {
-  wire::Poll poll;
-  poll.set_epoch(job_journal_.epoch());
-  poll.set_is_local(worker == worker_group_.self());
-  assign(poll.mutable_lost(), worker_group_.lost());
-  poll.set_known_panels(known_panels_[worker]);
-  if (checkpoint_.lag() > Seconds(kMostLag * services_.settings.max_lost_work_s))
-    poll.set_factor_below(history_.steps());
-  return poll;
-}
-
-void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
-  const std::string& name = worker_group_.members()[worker].name;
-  known_panels_[worker] += poll_reply.panels_size();
-  for (const wire::PanelReport& report : poll_reply.panels()) {
-    validate(team_ && is_below(report.step(), ring_tiling().blocks()), "a panel is in the matrix");
-    history_.record(id_of(report)) ? record(report) : void(disagreement_at_ = report.step());
-  }
-  const pb::Attempt& attempt = job_journal_.attempt();
-  if (scheduler::may_go_dense(job_journal_.job()) && !attempt.reused_factors() && !rounds_ &&
-      !poll_reply.panels().empty() && !attempt_failure_)
-    attempt_failure_ =
-        poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, worker_group_, attempt));
-  if (poll_reply.has_disagreement_at()) disagreement_at_ = poll_reply.disagreement_at();
-  if (poll_reply.out_of_memory()) note_shortage(name, poll_reply.crowded());
-  if (poll_reply.rounds_differ() && rounds_) attempt_failure_ = other_skeletons();
-  if (poll_reply.checkpoint_lost()) attempt_failure_ = lost_checkpoint();
-  services_.utilisations.on_poll_reply(job_journal_.attempt().factors(), job_journal_.epoch(),
-                                       worker_group_.size(), worker_group_.members()[worker], poll_reply);
-  poll_replies_[worker] = poll_reply;
-  changed_.notify();
-}
-
-// Those that are down or drain may come back, and so may those that did not answer.
-bool Run::lacks_workers() const {
-  const auto& allocation = job_journal_.job().allocation();
-  return std::ranges::any_of(services_.directory.workers(), [&](const Member& worker) {
-    return !worker.live || worker.draining ||
-           (std::ranges::count(allocation, worker.name) > 0 &&
-            std::ranges::count(worker_group_.responders(), worker.name) == 0);
-  });
-}
-
-// A job that has no other method waits for a shortage to pass.
-void Run::note_shortage(const std::string& worker, bool crowded) {
-  const std::string outgrew = fmt::format("the factors outgrew the memory of {}", worker);
-  if (scheduler::may_go_dense(job_journal_.job()) || (!crowded && !began_short_of_workers_)) {
-    attempt_failure_ = {"out_of_memory", outgrew};
-  } else if (!attempt_failure_) {
-    attempt_failure_ = {.detail = crowded ? fmt::format("other jobs have taken the memory of {}", worker)
-                                          : outgrew + " while other workers were down or draining",
-                        .passes = true};
-  }
-}
-
-// Until the columns have their tiles, and each shelf is with a holder from which the others can fetch it.
-bool Run::may_need_tiles() const {
-  if (!team_) return true;
-  const std::set<WorkerId> takers = rounds_ ? holders_of(*team_) : std::set<WorkerId>();
-  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
-    const bool takes_tiles = takers.contains(worker) || has_columns(*team_, worker);
-    if (takes_tiles && !worker_group_.is_lost(worker) && !poll_replies_[worker].has_tiles()) return true;
-  }
-  return std::ranges::any_of(team_->shelves, [this](const std::vector<WorkerId>& holders) {
-    return std::ranges::all_of(holders | std::views::take(lu::skeleton::kEagerHolders),
-                               [this](WorkerId holder) { return worker_group_.is_lost(holder); });
-  });
-}
-
-// A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.
-bool Run::carry_on(const Fault& fault) {
-  // Until A is compressed, nothing has been planned that could depend on the lost, unless they brought it
-  // along.
-  const auto holds_nothing = [this](WorkerId worker) {
-    return recovered_.holdings[worker].panels.empty() && recovered_.holdings[worker].columns.empty();
-  };
-  if (!compressed_ && !(recovered_.links.empty() && std::ranges::all_of(worker_group_.lost(), holds_nothing)))
-    return false;
-  if (team_ && !survives(*team_, worker_group_.lost())) return false;
-  // If most are out of reach, the cut is more likely around the coordinator.
-  if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
-  if (may_need_tiles() && !(compression_.survives() && (!rounds_ || rounds_->survive()))) return false;
-  probe("low_rank.carried_on");
-  JobLog{job_journal_.job().id(), job_journal_.epoch()}.warn("Going on, although {}", fault.cause);
-  carried_.recoveries.add(job_journal_.job(), fault, history_.steps(), history_.steps());
-  return true;
-}
-
-void Run::record(const wire::PanelReport& report) {
-  reports_.emplace(report.step(), report);
-  growth_.include(decode(report.growth()));
-}
-
-void Run::update_progress() {
-  pb::Job& job = job_journal_.job();
-  pb::Progress& progress = *job.mutable_progress();
-  progress.set_step(history_.steps());
-  progress.set_triangular_solves(factors_ ? factors_->solves() : 0);
-  carried_.recoveries.update(job, history_.steps(), finished());
-  Bytes wan_bytes = worker_group_.peers().wan_bytes();
-  for (const wire::PollReply& poll_reply : poll_replies_) wan_bytes += poll_reply.wan_bytes();
-  job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
-  if (team_) {
-    describe_team(*team_, worker_group_, history_.steps() - first_step(), traffic_before_, job);
-    job_journal_.attempt().set_twins(has_twins(*team_));
-    describe_factors(reports_, ring_tiling().blocks(), rounds_ ? plan()->factor_bytes() : 0,
-                     job_journal_.attempt());
-  }
-  job_journal_.attempt().set_growth(growth_.max_u);
-  note_growth(*job_journal_.attempt().mutable_growth_curve(), history_.steps(), progress.steps(), growth_);
-  estimate_time_left();
-}
-
-void Run::estimate_time_left() {
-  pb::Progress& progress = *job_journal_.job().mutable_progress();
-  estimate_low_rank(job_journal_.job(), first_step(), now() - began_);
-  if (carried_.rhs) carried_.rhs->add_to(progress);
-  show_low_rank_time(job_journal_.job());
 }
 
 }  // namespace farsolve::job::low_rank

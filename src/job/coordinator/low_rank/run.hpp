@@ -42,7 +42,10 @@ class Run final : public EpochRun {
   void start_team();
   Ending refine();
   void log_time(std::string_view of, bool did_work = true);
+  double factored(Index steps, Index rounds) const;
   void estimate_time_left();
+  static AttemptFailure lost_checkpoint();
+  static AttemptFailure other_skeletons();
   AttemptFailure await_attempt_failure();
   void record(const wire::PanelReport& report);
   [[noreturn]] void settle_disagreement(const std::string& what);
@@ -70,6 +73,7 @@ class Run final : public EpochRun {
   std::optional<DistributedFactors> factors_;
 
   const pb::Traffic traffic_before_;
+  const Index recovered_rounds_ = job_journal_.attempt().skeleton_rounds();
   const Instant began_ = now();
   Instant last_logged_ = began_;
   const bool began_short_of_workers_ = lacks_workers();

@@ -28,18 +28,17 @@ Seconds refinement_left(const pb::Job& job, Seconds spent) {
   return std::max({std::max(scheduler::kUsualRefinement, kLeastLeft + work) - spent, spent / 4, kLeastLeft});
 }
 
-void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent) {
+void estimate_low_rank(pb::Job& job, double factored_before, double factored, Seconds spent) {
   pb::Progress& progress = *job.mutable_progress();
   const pb::ExpectedTime& expected = job.low_rank_allocation().expected();
   const double load = std::max(expected.load_s(), kShortestPhase), factor = expected.factor_s();
   const double refine = std::max(expected.refine_s(), kShortestPhase), whole = load + factor + refine;
-  const auto at_step = [&](Index step) { return load + factor * double(step) / double(progress.steps()); };
   const double refined =
       std::min(kMostOfPhase, double(progress.triangular_solves()) / scheduler::low_rank::kUsualPasses);
-  const bool has_loaded = first_step > 0 || progress.phase() != "loading";
+  const bool has_loaded = factored_before > 0 || progress.phase() != "loading";
   const double done =
-      has_loaded ? at_step(progress.step()) + refine * refined : std::min(spent.count(), kMostOfPhase * load);
-  const double gained = done - (first_step > 0 ? at_step(first_step) : 0);
+      has_loaded ? load + factor * factored + refine * refined : std::min(spent.count(), kMostOfPhase * load);
+  const double gained = done - (factored_before > 0 ? load + factor * factored_before : 0);
   const double pace =
       (spent.count() + kWeightOfReservation * whole) / (gained + kWeightOfReservation * whole);
   progress.set_fraction(done / whole);

@@ -11,7 +11,7 @@ Seconds refinement_left(const pb::Job& job, Seconds spent);
 
 // Sets a low-rank attempt's fraction and estimated_remaining_s, which the queue does use: the job's
 // reservation, at the pace of an epoch that began at `first_step` and has lasted for `spent`.
-void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent);
+void estimate_low_rank(pb::Job& job, double factored_before, double factored, Seconds spent);
 
 // Then sets its time_left_s and time_fraction, for people.
 void show_low_rank_time(pb::Job& job);

@@ -123,17 +123,6 @@ void TaskHost::fetch_own_columns() {
   });
 }
 
-Buffer TaskHost::measure(Index strip) {
-  validate(is_below(strip, plan().blocks(0)), "a strip is in the matrix");
-  std::vector<Index> ranks;
-  for (const Buffer& tile : await_all({Kind::row, 0, strip})) {
-    const PackedTiles packed(tile);
-    validate(packed.size() == 1, "a strip has one tile for each column");
-    ranks.push_back(packed.shape(0).rank);
-  }
-  return lu::skeleton::bytes_of<Index>(ranks);
-}
-
 Buffer TaskHost::serve(const wire::GetResults& request) {
   const Need need = need_in(request);
   if (request.only_if_held() && !held_.has(need))

@@ -20,8 +20,6 @@ class TaskHost {
   // Waits until the last level is closed.
   const std::shared_ptr<const Tiling>& root();
 
-  // The ranks of its tiles.
-  Buffer measure(Index strip);
   Buffer serve(const wire::GetResults& request);
   // From the nearest host that answers.
   Results fetch(const Need& need);

@@ -1,0 +1,166 @@
+// What a low-rank run hears from its workers, and what it does about their faults.
+#include <ranges>
+
+#include "core/probe.hpp"
+#include "job/coordinator/low_rank/prospects.hpp"
+#include "job/coordinator/low_rank/run.hpp"
+#include "job/coordinator/record/utilisation_meter.hpp"
+#include "scheduler/ladder.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+// Of the budget for lost work, the most by which the checkpoint may lag.
+constexpr double kMostLag = 0.4;
+
+Resources resources_of(const Settings& settings, const WorkerGroup& worker_group,
+                       const pb::Attempt& attempt) {
+  std::set<std::string> sites;
+  double threads = 0;
+  for (const Member& member : worker_group.members())
+    sites.insert(member.site), threads += double(member.threads);
+  const TeamSize size = team_size(settings, worker_group, attempt, attempt.compressed_bytes());
+  return {.ring = std::min(size.ring, ceil_div(worker_group.size(), size.replicas)),
+          .workers = worker_group.size(),
+          .threads = threads / double(worker_group.size()),
+          .sites = std::ssize(sites)};
+}
+
+}  // namespace
+
+AttemptFailure Run::lost_checkpoint() {
+  return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
+}
+
+AttemptFailure Run::other_skeletons() {
+  probe("rounds.twins_disagreed");
+  return {"inaccurate", "a skeleton task gave other numbers when it was run again"};
+}
+
+void Run::record_recovery(const Fault& fault, const pb::Progress& before) {
+  pb::Job& job = job_journal_.job();
+  const Index old_step = std::max(before.step(), first_step());
+  const Seconds before_team = lost_before_team(job, before, recovered_, carried_.analysis.has_value());
+  pb::Recovery& recovery = carried_.recoveries.add(job, fault, old_step, first_step());
+  Index columns = std::max(job.progress().steps(), old_step);
+  for (const Holdings& holdings : recovered_.holdings) {
+    for (const ColumnState& column : holdings.columns) columns = std::max(columns, column.number + 1);
+  }
+  validate(columns <= job.n(), "a column is in the matrix");
+  const Loss loss = loss_of(recovered_, old_step, columns);
+  recovery.set_lost_work_s(recovery.lost_work_s() + before_team.count() +
+                           loss.share * job.timing().factor_s());
+  if (old_step > 0) recovery.set_replayed_tiles(loss.columns * columns);
+  if (old_step > 0 && loss.columns > 0) probe("low_rank.replayed_column");
+}
+
+AttemptFailure Run::await_attempt_failure() {
+  changed_.wait(
+      [this] { return disagreement_at_ || attempt_failure_ || doomed(job_journal_.attempt(), growth_); });
+  if (disagreement_at_)
+    throw Failure(error(Code::conflict, "twins chose other pivots by step {}", *disagreement_at_));
+  return attempt_failure_ ? *attempt_failure_ : *doomed(job_journal_.attempt(), growth_);
+}
+
+// The next epoch keeps one history, and its fence ends the other. Whatever made them differ may do so again.
+void Run::settle_disagreement(const std::string& what) {
+  probe("low_rank.twins_disagreed");
+  job_journal_.attempt().set_single_holders(true);
+  job_journal_.save();
+  throw Failure({Code::unavailable, what});
+}
+
+wire::Poll Run::next_poll(WorkerId worker) const {
+  wire::Poll poll;
+  poll.set_epoch(job_journal_.epoch());
+  poll.set_is_local(worker == worker_group_.self());
+  assign(poll.mutable_lost(), worker_group_.lost());
+  poll.set_known_panels(known_panels_[worker]);
+  if (checkpoint_.lag() > Seconds(kMostLag * services_.settings.max_lost_work_s))
+    poll.set_factor_below(history_.steps());
+  return poll;
+}
+
+void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
+  const std::string& name = worker_group_.members()[worker].name;
+  known_panels_[worker] += poll_reply.panels_size();
+  for (const wire::PanelReport& report : poll_reply.panels()) {
+    validate(team_ && is_below(report.step(), ring_tiling().blocks()), "a panel is in the matrix");
+    history_.record(id_of(report)) ? record(report) : void(disagreement_at_ = report.step());
+  }
+  const pb::Attempt& attempt = job_journal_.attempt();
+  if (scheduler::may_go_dense(job_journal_.job()) && !attempt.reused_factors() && !rounds_ &&
+      !poll_reply.panels().empty() && !attempt_failure_)
+    attempt_failure_ =
+        poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, worker_group_, attempt));
+  if (poll_reply.has_disagreement_at()) disagreement_at_ = poll_reply.disagreement_at();
+  if (poll_reply.out_of_memory()) note_shortage(name, poll_reply.crowded());
+  if (poll_reply.rounds_differ() && rounds_) attempt_failure_ = other_skeletons();
+  if (poll_reply.checkpoint_lost()) attempt_failure_ = lost_checkpoint();
+  services_.utilisations.on_poll_reply(job_journal_.attempt().factors(), job_journal_.epoch(),
+                                       worker_group_.size(), worker_group_.members()[worker], poll_reply);
+  poll_replies_[worker] = poll_reply;
+  changed_.notify();
+}
+
+// Those that are down or drain may come back, and so may those that did not answer.
+bool Run::lacks_workers() const {
+  const auto& allocation = job_journal_.job().allocation();
+  return std::ranges::any_of(services_.directory.workers(), [&](const Member& worker) {
+    return !worker.live || worker.draining ||
+           (std::ranges::count(allocation, worker.name) > 0 &&
+            std::ranges::count(worker_group_.responders(), worker.name) == 0);
+  });
+}
+
+// A job that has no other method waits for a shortage to pass.
+void Run::note_shortage(const std::string& worker, bool crowded) {
+  const std::string outgrew = fmt::format("the factors outgrew the memory of {}", worker);
+  if (scheduler::may_go_dense(job_journal_.job()) || (!crowded && !began_short_of_workers_)) {
+    attempt_failure_ = {"out_of_memory", outgrew};
+  } else if (!attempt_failure_) {
+    attempt_failure_ = {.detail = crowded ? fmt::format("other jobs have taken the memory of {}", worker)
+                                          : outgrew + " while other workers were down or draining",
+                        .passes = true};
+  }
+}
+
+// Until the columns have their tiles, and each shelf is with a holder from which the others can fetch it.
+bool Run::may_need_tiles() const {
+  if (!team_) return true;
+  const std::set<WorkerId> takers = rounds_ ? holders_of(*team_) : std::set<WorkerId>();
+  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
+    const bool takes_tiles = takers.contains(worker) || has_columns(*team_, worker);
+    if (takes_tiles && !worker_group_.is_lost(worker) && !poll_replies_[worker].has_tiles()) return true;
+  }
+  return std::ranges::any_of(team_->shelves, [this](const std::vector<WorkerId>& holders) {
+    return std::ranges::all_of(holders | std::views::take(lu::skeleton::kEagerHolders),
+                               [this](WorkerId holder) { return worker_group_.is_lost(holder); });
+  });
+}
+
+// A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.
+bool Run::carry_on(const Fault& fault) {
+  // Until A is compressed, nothing has been planned that could depend on the lost, unless they brought it
+  // along.
+  const auto holds_nothing = [this](WorkerId worker) {
+    return recovered_.holdings[worker].panels.empty() && recovered_.holdings[worker].columns.empty();
+  };
+  if (!compressed_ && !(recovered_.links.empty() && std::ranges::all_of(worker_group_.lost(), holds_nothing)))
+    return false;
+  if (team_ && !survives(*team_, worker_group_.lost())) return false;
+  // If most are out of reach, the cut is more likely around the coordinator.
+  if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
+  if (may_need_tiles() && !(compression_.survives() && (!rounds_ || rounds_->survive()))) return false;
+  probe("low_rank.carried_on");
+  JobLog{job_journal_.job().id(), job_journal_.epoch()}.warn("Going on, although {}", fault.cause);
+  carried_.recoveries.add(job_journal_.job(), fault, history_.steps(), history_.steps());
+  return true;
+}
+
+void Run::record(const wire::PanelReport& report) {
+  reports_.emplace(report.step(), report);
+  growth_.include(decode(report.growth()));
+}
+
+}  // namespace farsolve::job::low_rank
