@@ -27,11 +27,11 @@ class Attempt:
     shuffled_columns: bool = False
     reused_factors: bool = False
     passes: int = 0  # products with the stored A
-    skeleton_rounds: int = 0
     method: str = "dense"
     factor_bytes: int = 0
     tolerance: float | None = None  # of low-rank factors
     twins: bool = False  # they are held twice
+    skeleton_rounds: int = 0
 
     def __str__(self) -> str:
         form = self.precision if self.tolerance is None else f"tolerance {self.tolerance:g}"

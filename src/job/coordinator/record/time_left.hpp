@@ -10,7 +10,8 @@ namespace farsolve::job {
 Seconds refinement_left(const pb::Job& job, Seconds spent);
 
 // Sets a low-rank attempt's fraction and estimated_remaining_s, which the queue does use: the job's
-// reservation, at the pace of an epoch that began at `first_step` and has lasted for `spent`.
+// reservation, at the pace of an epoch that has lasted for `spent`, and taken the share that is factored from
+// the one figure to the other.
 void estimate_low_rank(pb::Job& job, double factored_before, double factored, Seconds spent);
 
 // Then sets its time_left_s and time_fraction, for people.
