@@ -41,26 +41,30 @@ void AdjointProducts<E>::add_rows(Strip strip, Index first_row, RowBlock<E> bloc
 }
 
 template <Entry E>
-void AdjointProducts<E>::add_sums(Strip strip, const Products<E>& others) {
-  for (Index k = 0; k < y_.cols; ++k) {
-    for (Index j = strip.first; j < strip.end; ++j) {
-      E term = others.signed_sum(j, k);
-      const auto sum = as_reals(std::span(&sums_.signed_sum(j, k), 1));
-      for (std::size_t p = 0; double& part : as_reals(std::span(&term, 1)))
-        part = add_and_return_error(sum[p++], part);
-      carry_(j, k) += is_doubled() ? term + others.remainder(j, k) : term;
-      sums_.absolute_sum(j, k) += others.absolute_sum(j, k);
-    }
-  }
-  settle(strip.first, strip.end);
-}
-
-template <Entry E>
 void AdjointProducts<E>::settle(Index first, Index end) {
   move_into(as_reals(sums_.signed_sum.row_range(first, end)), as_reals(carry_.row_range(first, end)));
 }
 
-#define INSTANTIATE(E) template class AdjointProducts<E>;
+template <Entry E>
+Products<E> sum_of(std::span<const Products<E>> shares) {
+  const Index rows = shares[0].signed_sum.rows, cols = shares[0].signed_sum.cols;
+  const bool doubled = shares[0].remainder.cols > 0;
+  Products<E> total = Products<E>::zeros(rows, cols, Summation::doubled);
+  const View<double> sums = as_reals(total.signed_sum), carries = as_reals(total.remainder);
+  for (const Products<E>& share : shares) {
+    const View<double> terms = as_reals(share.signed_sum), remainders = as_reals(share.remainder);
+    for (Index i = 0; i < sums.rows * cols; ++i)
+      carries.data[i] += add_and_return_error(sums.data[i], terms.data[i]) + (doubled ? remainders.data[i] : 0);
+    for (Index i = 0; i < rows * cols; ++i) total.absolute_sum.data[i] += share.absolute_sum.data[i];
+  }
+  move_into(sums, carries);
+  if (!doubled) total.remainder = Matrix<E>(rows, 0);
+  return total;
+}
+
+#define INSTANTIATE(E)               \
+  template class AdjointProducts<E>; \
+  template Products<E> sum_of<E>(std::span<const Products<E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

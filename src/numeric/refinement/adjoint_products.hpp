@@ -19,8 +19,6 @@ class AdjointProducts {
   AdjointProducts(const Scaling& scaling, View<const E> y, Summation summation = Summation::working);
 
   void add_rows(Strip strip, Index first_row, RowBlock<E> block);
-  // The sums over other rows of A.
-  void add_sums(Strip strip, const Products<E>& others);
   const Products<E>& sums() const { return sums_; }
 
  private:
@@ -34,5 +32,9 @@ class AdjointProducts {
   // remainder.
   Matrix<E> carry_;
 };
+
+// Of the sums over separate rows of A, which have one shape.
+template <Entry E>
+Products<E> sum_of(std::span<const Products<E>> shares);
 
 }  // namespace farsolve::numeric

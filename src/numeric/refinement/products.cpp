@@ -3,9 +3,8 @@
 #include <cstring>
 #include <numeric>
 
-#include "numeric/kernels/blas.hpp"
 #include "numeric/kernels/own_kernels.hpp"
-#include "numeric/refinement/summation.hpp"
+#include "numeric/refinement/wide_products.hpp"
 #include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
@@ -20,13 +19,13 @@ struct Sums {
   RealOf<T> absolute = 0;
 };
 
-template <Entry E>
-using WideSums = Sums<decltype(widened(E{}))>;
+// The wide kernel packs so many rows at a time, which then stay in the cache.
+constexpr Index kWideRows = 96;
 
-FARSOLVE_VECTORIZED int largest(std::span<const int> exponents) {
-  int result = 0;
-  for (const int exponent : exponents) result = std::max(result, exponent);
-  return result;
+FARSOLVE_VECTORIZED std::pair<int, int> range_of(std::span<const int> exponents) {
+  int least = 0, most = 0;
+  for (const int exponent : exponents) least = std::min(least, exponent), most = std::max(most, exponent);
+  return {least, most};
 }
 
 struct ScaledRow {
@@ -78,7 +77,7 @@ struct TileSums {
 
 template <int Width, int Rows, int Cols>
 FARSOLVE_VECTORIZED void add_run(const ScaledRow* rows, const double* const* columns, Index first, Index end,
-                                 View<WideSums<double>> totals) {
+                                 View<RowSums<double>> totals) {
   const Index whole = end - end % kLanes;
   for (Index lane = 0; lane < kLanes; lane += Width) {
     TileSums<Width, Rows, Cols> run;
@@ -109,7 +108,7 @@ FARSOLVE_VECTORIZED void add_run(const ScaledRow* rows, const double* const* col
 // once. A tile's sums nearly fill the registers.
 template <int Width, int Rows = Width / 2>
 void multiply_in_tiles(std::span<const ScaledRow> rows, std::span<const double* const> columns, Index n,
-                       View<WideSums<double>> totals) {
+                       View<RowSums<double>> totals) {
   constexpr std::array kTall = {add_run<Width, Rows, 1>, add_run<Width, Rows, 2>, add_run<Width, Rows, 3>};
   constexpr std::array kFlat = {add_run<Width, 1, 1>, add_run<Width, 1, 2>, add_run<Width, 1, 3>};
   for (Index first = 0; first < n; first += kRun) {
@@ -143,103 +142,117 @@ FARSOLVE_VECTORIZED Sums<Complex> dot(const Complex* a, double scale, const Comp
 
 // Each run of a row is read from memory once for all columns.
 template <Entry E>
-void multiply_by_few(std::span<const int> exponents, RowBlock<E> block, In<E> x, View<E> signed_sum,
-                     View<double> absolute_sum) {
-  for (Index i = 0; i < block.rows; ++i) {
-    WideSums<E> total[kFewColumns];
-    for (Index first = 0; first < block.n; first += kRun) {
-      const Index count = std::min(kRun, block.n - first);
-      for (Index k = 0; k < x.cols; ++k) {
-        const Sums<E> run = dot(&block.row(i)[first], power_of_two(exponents[i]), &x(first, k), count);
-        total[k].with_signs += run.with_signs;
-        total[k].absolute += run.absolute;
+void multiply_by_few(Index n, std::span<const StoredRow<E>> rows, std::span<const E* const> columns,
+                     View<RowSums<E>> sums) {
+  if constexpr (std::same_as<E, double>) {
+    std::vector<ScaledRow> scaled;
+    for (const StoredRow<E>& row : rows) scaled.push_back({row.entries, power_of_two(row.exponent)});
+    (avx512_kernels() ? multiply_in_tiles<8> : multiply_in_tiles<4>)(scaled, columns, n, sums);
+  } else {
+    for (Index i = 0; i < sums.rows; ++i) {
+      for (Index first = 0; first < n; first += kRun) {
+        for (Index k = 0; k < sums.cols; ++k) {
+          const Sums<E> run = dot(rows[i].entries + first, power_of_two(rows[i].exponent), columns[k] + first,
+                                  std::min(kRun, n - first));
+          sums(i, k).with_signs += run.with_signs;
+          sums(i, k).absolute += run.absolute;
+        }
       }
     }
-    for (Index k = 0; k < x.cols; ++k) {
-      signed_sum(i, k) = E(total[k].with_signs);
-      absolute_sum(i, k) = double(total[k].absolute);
-    }
   }
 }
 
 template <Entry E>
-FARSOLVE_VECTORIZED void scale_and_conjugate(const E* from, Index count, double factor, E* __restrict to) {
-  for (Index j = 0; j < count; ++j) to[j] = conjugate(from[j]) * factor;
-}
-
-template <Entry E>
-void multiply_by_many(std::span<const int> exponents, RowBlock<E> block, In<E> x, View<E> signed_sum,
-                      View<double> absolute_sum) {
-  constexpr Index kGroup = 64;
-  const Matrix<E> a_scratch(kLap, block.rows);
-  const Matrix<double> abs_a_scratch(kLap, block.rows), x_scratch(kLap, kGroup);
-  const auto sum = Matrix<E>::zeros(block.rows, x.cols), carry = Matrix<E>::zeros(block.rows, x.cols);
-  const auto absolute = Matrix<double>::zeros(block.rows, x.cols);
-  for (Index first = 0; first < block.n; first += kLap) {
-    const Index count = std::min(kLap, block.n - first);
-    const View<E> a = a_scratch.row_range(0, count);  // the adjoint of these rows of R·A
-    const View<double> abs_a = abs_a_scratch.row_range(0, count);
-    for (Index i = 0; i < block.rows; ++i)
-      scale_and_conjugate(&block.row(i)[first], count, power_of_two(exponents[i]), a.column(i));
-    magnitudes<E>(a, abs_a);
-    for (Index k = 0; k < x.cols; k += kGroup) {
-      const Index end = std::min(k + kGroup, x.cols);
-      const View<const E> run = x.block(first, k, count, end - k);
-      const View<double> abs_run = x_scratch.block(0, 0, count, end - k);
-      magnitudes<E>(run, abs_run);
-      blas::gemm<E>(1, Op::adjoint, a, run, 1, carry.col_range(k, end));
-      blas::gemm<double>(1, Op::adjoint, abs_a, abs_run, 1, absolute.col_range(k, end));
-      move_into(as_reals(sum.col_range(k, end)), as_reals(carry.col_range(k, end)));
-    }
-  }
-  copy<E>(sum, signed_sum);
-  copy<double>(absolute, absolute_sum);
-}
-
-template <Entry E>
-void multiply_extremes(std::span<const int> exponents, RowBlock<E> block, In<E> x, View<E> signed_sum,
-                       View<double> absolute_sum) {
-  for (Index i = 0; i < block.rows; ++i) {
-    for (Index k = 0; k < x.cols; ++k) {
-      WideSums<E> total;
-      for (Index j = 0; j < block.n; ++j) {
-        const auto term = widened(block.row(i)[j]) * widened(x(j, k));
+void multiply_extremes(Index n, std::span<const StoredRow<E>> rows, std::span<const E* const> columns,
+                       View<RowSums<E>> sums) {
+  for (Index i = 0; i < sums.rows; ++i) {
+    for (Index k = 0; k < sums.cols; ++k) {
+      RowSums<E> total;
+      for (Index j = 0; j < n; ++j) {
+        const auto term = widened(rows[i].entries[j]) * widened(columns[k][j]);
         total.with_signs += term;
         total.absolute += modulus(term);
       }
-      signed_sum(i, k) = E(total.with_signs * wide_power_of_two(exponents[i]));
-      absolute_sum(i, k) = double(std::ldexp(total.absolute, exponents[i]));
+      sums(i, k) = {total.with_signs * wide_power_of_two(rows[i].exponent),
+                    std::ldexp(total.absolute, rows[i].exponent)};
     }
   }
 }
 
-// Real rows of ordinary sizes, by all the columns of all the X.
-void multiply_real(const Scaling& scaling, std::span<const PlacedRows<double>> blocks,
-                   std::span<const View<const double>> xs, std::span<const ProductViews<double>> products) {
-  std::vector<ScaledRow> rows;
-  for (const auto& [first_row, block] : blocks) {
-    for (Index i = 0; i < block.rows; ++i)
-      rows.push_back({block.row(i).data(), power_of_two(scaling.row_exponents[first_row + i])});
-  }
-  std::vector<const double*> columns;
-  for (const View<const double>& x : xs) {
-    for (Index k = 0; k < x.cols; ++k) columns.push_back(x.column(k));
-  }
-  std::vector<WideSums<double>> sums(rows.size() * columns.size());
-  const View<WideSums<double>> totals{sums.data(), std::ssize(rows), std::ssize(columns), std::ssize(rows)};
-  (avx512_kernels() ? multiply_in_tiles<8> : multiply_in_tiles<4>)(rows, columns, xs[0].rows, totals);
+// All the blocks' rows by all the X's columns. Which kernel gives an entry depends only on its row, its
+// column and the width of its X.
+template <Entry E>
+class Product {
+ public:
+  Product(const Scaling& scaling, std::span<const PlacedRows<E>> blocks, std::span<const View<const E>> xs,
+          std::span<const ProductViews<E>> products)
+      : scaling_(scaling), blocks_(blocks), xs_(xs), products_(products) {}
 
-  Index top = 0, left = 0;
-  for (const auto& [signed_sum, absolute_sum] : products) {
-    for (Index k = 0; k < signed_sum.cols; ++k) {
-      for (Index i = 0; i < signed_sum.rows; ++i) {
-        signed_sum(i, k) = double(totals(top + i, left + k).with_signs);
-        absolute_sum(i, k) = double(totals(top + i, left + k).absolute);
+  void run() {
+    const auto [least, most] = range_of(scaling_.col_exponents);
+    Places ordinary, extreme, few, many, all;
+    for (Index b = 0; b < std::ssize(blocks_); ++b) {
+      for (Place row{b, 0}; row.second < blocks_[b].block.rows; ++row.second)
+        (most <= kMaxOrdinaryColExponent && is_ordinary(row_at(row).exponent) ? ordinary : extreme).push_back(row);
+    }
+    for (Index x = 0; x < std::ssize(xs_); ++x) {
+      const bool is_wide = xs_[x].cols > kFewColumns && -least <= kMaxOrdinaryColExponent;
+      for (Index k = 0; k < xs_[x].cols; ++k) (is_wide ? many : few).push_back(all.emplace_back(x, k));
+    }
+    fill(extreme, all, std::bind_front(multiply_extremes<E>, n_));
+    fill(ordinary, few, std::bind_front(multiply_by_few<E>, n_));
+    for (Index first = 0; first < std::ssize(ordinary); first += kWideRows)
+      fill_wide(std::span(ordinary).subspan(first, std::min(kWideRows, std::ssize(ordinary) - first)), many);
+  }
+
+ private:
+  using Place = std::pair<Index, Index>;  // a block and its row, or an X and its column
+  using Places = std::vector<Place>;
+
+  StoredRow<E> row_at(Place row) const {
+    const auto& [first_row, block] = blocks_[row.first];
+    return {block.row(row.second).data(), scaling_.row_exponents[first_row + row.second]};
+  }
+
+  void fill(std::span<const Place> rows, std::span<const Place> columns, const auto& kernel) const {
+    if (rows.empty() || columns.empty()) return;
+    std::vector<StoredRow<E>> stored;
+    std::vector<const E*> starts;
+    for (const Place& row : rows) stored.push_back(row_at(row));
+    for (const auto& [x, k] : columns) starts.push_back(xs_[x].column(k));
+    std::vector<RowSums<E>> sums(rows.size() * columns.size());
+    kernel(stored, starts, View<RowSums<E>>{sums.data(), std::ssize(rows), std::ssize(columns), std::ssize(rows)});
+    auto sum = sums.begin();
+    for (const auto& [x, k] : columns) {
+      for (const auto& [b, i] : rows) {
+        const ProductViews<E>& product = products_[b * xs_.size() + x];
+        product.signed_sum(i, k) = E(sum->with_signs);
+        product.absolute_sum(i, k) = double(sum++->absolute);
       }
     }
-    if ((left += signed_sum.cols) == totals.cols) left = 0, top += signed_sum.rows;
   }
-}
+
+  void fill_wide(std::span<const Place> rows, std::span<const Place> columns) const {
+    Places lost_rows, lost_columns;
+    fill(rows, columns, [&](const auto& stored, const auto& starts, View<RowSums<E>> sums) {
+      const OutOfRange lost = multiply_wide<E>(scaling_.col_exponents, stored, starts, sums);
+      for (std::size_t i = 0; i < rows.size(); ++i) {
+        if (lost.rows[i]) lost_rows.push_back(rows[i]);
+      }
+      for (std::size_t k = 0; k < columns.size(); ++k) {
+        if (lost.columns[k]) lost_columns.push_back(columns[k]);
+      }
+    });
+    fill(lost_rows, columns, std::bind_front(multiply_by_few<E>, n_));
+    fill(rows, lost_columns, std::bind_front(multiply_by_few<E>, n_));
+  }
+
+  const Scaling& scaling_;
+  const Index n_ = std::ssize(scaling_.col_exponents);
+  const std::span<const PlacedRows<E>> blocks_;
+  const std::span<const View<const E>> xs_;
+  const std::span<const ProductViews<E>> products_;
+};
 
 }  // namespace
 
@@ -247,36 +260,19 @@ template <Entry E>
 void multiply_together(const Scaling& scaling, std::span<const PlacedRows<E>> blocks,
                        std::span<const View<const E>> xs, std::span<const ProductViews<E>> products) {
   require(!products.empty() && products.size() == blocks.size() * xs.size(), "each block meets each X");
-  const auto exponents_of = [&](const PlacedRows<E>& rows) {
-    return std::span(scaling.row_exponents).subspan(rows.first_row, rows.block.rows);
-  };
-  bool ordinary = largest(scaling.col_exponents) <= kMaxOrdinaryColExponent;
   for (std::size_t i = 0; i < products.size(); ++i) {
     const auto& [first_row, block] = blocks[i / xs.size()];
     const View<const E> x = xs[i % xs.size()];
-    require(x.rows == block.n && first_row + block.rows <= std::ssize(scaling.row_exponents),
+    require(x.rows == block.n && x.rows == std::ssize(scaling.col_exponents) &&
+                first_row + block.rows <= std::ssize(scaling.row_exponents),
             "the rows and x belong to one system");
     const auto fits = [&, rows = block.rows](const auto& sum) {
       return sum.rows == rows && sum.cols == x.cols;
     };
     require(fits(products[i].signed_sum) && fits(products[i].absolute_sum),
             "the products have a row for each of the block's");
-    ordinary &= std::ranges::all_of(exponents_of(blocks[i / xs.size()]), is_ordinary);
   }
-  if (products.size() > 1 && !(ordinary && std::same_as<E, double>)) {
-    for (std::size_t i = 0; i < products.size(); ++i)
-      multiply_together(scaling, blocks.subspan(i / xs.size(), 1), xs.subspan(i % xs.size(), 1),
-                        products.subspan(i, 1));
-  } else if (!ordinary) {
-    multiply_extremes(exponents_of(blocks[0]), blocks[0].block, xs[0], products[0].signed_sum,
-                      products[0].absolute_sum);
-  } else if constexpr (std::same_as<E, double>) {
-    multiply_real(scaling, blocks, xs, products);
-  } else {
-    const auto multiply = xs[0].cols <= kFewColumns ? multiply_by_few<E> : multiply_by_many<E>;
-    multiply(exponents_of(blocks[0]), blocks[0].block, xs[0], products[0].signed_sum,
-             products[0].absolute_sum);
-  }
+  Product<E>(scaling, blocks, xs, products).run();
 }
 
 #define INSTANTIATE(E)                                                               \

@@ -33,7 +33,8 @@ struct PlacedRows {
   RowBlock<E> block;
 };
 
-// Up to this many columns of X, a product is as fast on a few rows as on many.
+// Up to this many columns of X, a product is as fast on a few rows as on many. With more, the absolute sums
+// are only lower bounds, to four digits: so a backward error may seem larger than it is, but never smaller.
 inline constexpr Index kFewColumns = 4;
 
 // Fills the products of the first block with each X, then those of the second, and so on. Each has the bits
