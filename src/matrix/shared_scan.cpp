@@ -6,7 +6,7 @@ namespace farsolve::matrix {
 namespace {
 
 // With fewer, the time goes on bringing X from memory.
-constexpr Index kRowsPerGroup = 32;
+constexpr Index kRowsPerGroup = 48;
 constexpr Index kMemoryPerScan = 20;
 
 Index parts_per_group(const Shape& shape, Bytes room) {

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "core/api/compact.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "job/passes/hedged_request.hpp"
@@ -19,6 +20,8 @@ constexpr Index kChunksInFlight = 8;
 constexpr Seconds kLateParent{0.25}, kLateParentOfHelper{0.8};
 // Before that, nobody else is even asked.
 constexpr Seconds kSlowParent{0.1};
+// One that has not answered a ping for so long is passed by at once.
+constexpr Seconds kSilentParent{0.04};
 // A relay that has not heard of a pass by then has lost its request, which is not sent again.
 constexpr Seconds kLostRequest{10};
 
@@ -37,38 +40,66 @@ void add_subtrees(std::span<const WorkerId> workers, const std::vector<WorkerId>
   }
 }
 
+// The root sends to one worker only.
+Tree tree_of(WorkerId root, std::span<const WorkerId> workers) {
+  Tree tree{{workers[0], {root}}};
+  add_subtrees(workers, {root}, tree);
+  return tree;
+}
+
+// Within each site, those with the fewest children take the places of those with the most.
+std::vector<WorkerId> with_roles_exchanged(const Peers& peers, std::span<const WorkerId> workers,
+                                           const Tree& tree) {
+  std::map<WorkerId, Index> children;
+  for (const auto& [worker, sources] : tree) ++children[sources[0]];
+  std::map<Index, std::vector<Index>> places;  // by site
+  for (Index place = 0; place < std::ssize(workers); ++place)
+    places[peers[workers[place]].site()].push_back(place);
+  std::vector<WorkerId> exchanged(workers.size());
+  for (auto& [site, own] : places) {
+    std::ranges::stable_sort(own, {}, [&](Index place) { return children[workers[place]]; });
+    for (std::size_t k = 0; k < own.size(); ++k) exchanged[own[k]] = workers[own[own.size() - 1 - k]];
+  }
+  return exchanged;
+}
+
 Failure superseded(Index pass) { return Failure(error(Code::unavailable, "pass {} is over", pass)); }
 
 }  // namespace
 
 BroadcastTree::BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes,
-                             std::vector<WorkerId> workers)
+                             std::vector<WorkerId> workers, Bytes expanded_size)
     : bytes_(std::move(bytes)) {
   common_.set_epoch(stream.epoch);
   common_.set_stream(stream.number);
   common_.set_pass(pass);
   common_.set_size(bytes_.size());
   common_.set_chunk_size(stream.chunk_size);
+  common_.set_expanded_size(expanded_size);
   if (bytes_.size() * std::ssize(workers) <= kMostDirectChunks * stream.chunk_size) return;
   // Sorted by site, most subtrees lie within one. Each stream has other relays.
   const WorkerId root = peers.self();
   std::erase(workers, root);
+  if (workers.empty()) return;
   std::ranges::stable_sort(workers, {}, [&](WorkerId worker) {
     return std::tuple(peers[worker].site() != peers[root].site(), peers[worker].site(),
                       std::uint32_t(worker * stream.number) * kGoldenRatio);
   });
-  workers.insert(workers.begin(), root);
-  add_subtrees(workers, {}, sources_);
+  sources_[0] = tree_of(root, workers);
+  sources_[1] = tree_of(root, with_roles_exchanged(peers, workers, sources_[0]));
   // The others are leaves, which fetch the bytes if they are given work.
   for (WorkerId other = 0; other < peers.size(); ++other) {
-    if (other != root) sources_.try_emplace(other, std::vector{workers[other % workers.size()], root});
+    for (Tree& tree : sources_) {
+      if (other != root) tree.try_emplace(other, std::vector{workers[other % workers.size()], root});
+    }
   }
 }
 
 Buffer BroadcastTree::address(WorkerId worker, wire::Shared& shared) const {
   shared = common_;
-  if (!sources_.contains(worker)) return bytes_;
-  assign(shared.mutable_sources(), sources_.at(worker));
+  if (!sources_[0].contains(worker)) return bytes_;
+  assign(shared.mutable_sources(), sources_[0].at(worker));
+  assign(shared.mutable_odd_sources(), sources_[1].at(worker));
   return {};
 }
 
@@ -82,6 +113,7 @@ Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
   if (request.pass() < latest->pass) throw superseded(request.pass());
   validate(request.pass() > 0 && request.chunk_size() >= kSmallestChunk &&
                request.chunk_size() < kLargestSize && is_below(request.size(), kLargestSize) &&
+               is_below(request.expanded_size(), kLargestSize) &&
                (payload.empty() || payload.size() == request.size()),
            "shared bytes come whole or not at all");
   if (request.pass() > latest->pass) {
@@ -94,12 +126,17 @@ Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
   const std::shared_ptr<Vector> x = latest;
   validate(x->bytes.size() == request.size(), "a pass shares one thing");
   fetch(request, *x);
-  return x->bytes;
+  Buffer bytes = x->bytes;
+  if (request.expanded_size() > 0)
+    offload(Lane::io, [&] { bytes = expand(x->bytes.view(), request.expanded_size()).value(); });
+  return bytes;
 }
 
 void Broadcast::fetch(const wire::Shared& request, Vector& x) {
-  validate(all_below(request.sources(), peers_.size()), "chunks come from peers");
-  std::vector<WorkerId> sources(request.sources().begin(), request.sources().end());
+  validate(all_below(request.sources(), peers_.size()) && all_below(request.odd_sources(), peers_.size()),
+           "chunks come from peers");
+  std::vector<WorkerId> sources[] = {{request.sources().begin(), request.sources().end()},
+                                     {request.odd_sources().begin(), request.odd_sources().end()}};
   ++x.fetches;
   const std::shared_ptr<void> ended(nullptr, [&](void*) { --x.fetches, changed_.notify(); });
   for_each_index(std::ssize(x.has_chunk), kChunksInFlight, [&](Index number) {
@@ -109,7 +146,7 @@ void Broadcast::fetch(const wire::Shared& request, Vector& x) {
     wanted.set_stream(request.stream());
     wanted.set_pass(request.pass());
     wanted.set_number(number);
-    const Buffer bytes = fetch_chunk(wanted, sources);
+    const Buffer bytes = fetch_chunk(wanted, sources[number % 2]);
     const Buffer place = x.chunk(number);
     validate(bytes.size() == place.size(), "a chunk comes whole");
     if (!x.has_chunk[number]) std::memcpy(place.data(), bytes.data(), bytes.size());
@@ -130,7 +167,7 @@ Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sour
                             const auto has_it = peers_.call<wire::Done>(order[i], question);
                             failures += !has_it;
                             has_it.value();
-                            sleep_for(timeout * ahead);
+                            await_turn(std::span(order).first(i), timeout * ahead);
                           }
                           const auto reply = peers_.call<wire::Done>(order[i], wanted);
                           failures += !reply;
@@ -141,6 +178,14 @@ Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sour
                           return reply->payload;
                         })
       .value();
+}
+
+void Broadcast::await_turn(std::span<const WorkerId> ahead, Seconds longest) {
+  for (const Instant end = now() + longest; now() < end; sleep_for(kSilentParent / 2)) {
+    for (const WorkerId worker : ahead) peers_.probe(worker, kSlowParent);
+    if (std::ranges::all_of(ahead, [this](WorkerId one) { return peers_.silence(one) >= kSilentParent; }))
+      return;
+  }
 }
 
 Buffer Broadcast::chunk(const wire::GetChunk& request) {

@@ -4,7 +4,8 @@
 
 #include "job/protocol/peers.hpp"
 
-// How what a pass shares, such as the x of a product, reaches the workers: in chunks, down a binary tree.
+// How what a pass shares, such as the x of a product, reaches the workers: in chunks, which go down two
+// binary trees in turn. The relays of one are the leaves of the other, so nobody sends more than it receives.
 // Each worker pulls the chunks from its parent, and passes by a parent that is late.
 namespace farsolve::job {
 
@@ -20,15 +21,19 @@ inline constexpr Index kCoordinatorsStream = 0;
 // The root's side.
 class BroadcastTree {
  public:
-  BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes, std::vector<WorkerId> workers);
+  // With an `expanded_size`, the bytes are compact numbers.
+  BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes, std::vector<WorkerId> workers,
+                Bytes expanded_size = 0);
 
+  Index pass() const { return common_.pass(); }
   // Tells `worker` where the bytes come from, and returns its request's payload.
   Buffer address(WorkerId worker, wire::Shared& shared) const;
 
  private:
   wire::Shared common_;
   Buffer bytes_;
-  std::map<WorkerId, std::vector<WorkerId>> sources_;  // the others get the bytes with the request
+  // In each tree. The others get the bytes with the request.
+  std::array<std::map<WorkerId, std::vector<WorkerId>>, 2> sources_;
 };
 
 // A worker's side. It keeps the bytes of each stream's latest pass. Calls wait in a fiber, and throw Failure.
@@ -57,6 +62,7 @@ class Broadcast {
   std::shared_ptr<Vector>& latest_of(Index stream);
   void fetch(const wire::Shared& request, Vector& x);
   Buffer fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sources);
+  void await_turn(std::span<const WorkerId> ahead, Seconds longest);
 
   Peers& peers_;
   std::map<Index, std::shared_ptr<Vector>> latest_;  // by stream

@@ -1,7 +1,9 @@
 #include "job/passes/distributed_matrix.hpp"
 
+#include <ranges>
 #include <set>
 
+#include "core/api/compact.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "job/passes/input_reader.hpp"
@@ -68,8 +70,8 @@ With<wire::InputRead> DistributedMatrix::pass(const wire::InputPass& request, Bu
   return peers_.call<wire::InputRead>(peers_.self(), request, std::move(payload)).value();
 }
 
-BroadcastTree DistributedMatrix::share(Buffer bytes, std::vector<WorkerId> workers) {
-  return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers)};
+BroadcastTree DistributedMatrix::share(Buffer bytes, std::vector<WorkerId> workers, Bytes expanded_size) {
+  return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers), expanded_size};
 }
 
 // A worker with few parts has been spared for other work, so it does not relay either.
@@ -89,9 +91,11 @@ std::vector<WorkerId> DistributedMatrix::main_readers() const {
 
 void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
                                    const std::function<void(Index, const Buffer&)>& take) {
-  require(std::ssize(parts_) == shape_.parts(), "the parts have readers");
+  validate(std::ssize(parts_) == shape_.parts(), "the parts have readers");
   const auto turn = reading_.acquire();
-  const BroadcastTree tree = share(std::move(shared), main_readers());
+  std::optional<Buffer> narrow;
+  if (task == wire::ReadParts::MULTIPLY) offload(Lane::io, [&] { narrow = compact(shared.view()); });
+  const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
   run_hedged_pass(peers_, parts_, task, tree, [&](std::span<const Index> parts, Buffer results) {
     for (const Index part : parts) {
       const Bytes size = shape_.rows_in(part) * result_row_size;
@@ -110,49 +114,57 @@ void DistributedMatrix::check_all_read(const wire::InputRead& read) const {
            "every part is read once");
 }
 
-wire::InputPass DistributedMatrix::request_for_survivors(wire::InputPass::Task task) const {
-  const auto is_left = [this](WorkerId worker) { return !peers_.is_lost(worker); };
-  wire::InputPass request = request_for(task);
-  auto& workers = *request.mutable_workers();
-  workers.erase(std::stable_partition(workers.begin(), workers.end(), is_left), workers.end());
-  for (const PlacedPart& part : parts_) {
-    const auto reader = std::ranges::find_if(part.readers, is_left);
-    if (reader == part.readers.end())
-      throw Failure(error(Code::unavailable, "no holder of part {} answers", part.block.index()));
-    if (reader == part.readers.begin()) continue;
-    wire::PlacedParts::Part& orphan = *request.mutable_orphans()->add_parts();
-    *orphan.mutable_block() = part.block;
-    orphan.add_readers(*reader);
-  }
-  return request;
-}
-
 // The sums are added up on their way, so a pass that loses a worker begins again without it.
-void DistributedMatrix::sum_over_rows(wire::InputPass::Task task,
-                                      const std::function<void(wire::InputPass)>& run) {
-  for (bool done = false;; probe("solve.repeated_adjoint_pass")) {
-    const wire::InputPass request = request_for_survivors(task);
+void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& run) {
+  for (bool done = false; !done;) {
+    const auto is_left = [this](WorkerId worker) { return !peers_.is_lost(worker); };
+    Deal deal;
+    for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+      if (is_left(worker)) deal[worker];
+    }
+    for (const PlacedPart& part : parts_) {
+      const auto reader = std::ranges::find_if(part.readers, is_left);
+      if (reader == part.readers.end())
+        throw Failure(error(Code::unavailable, "no holder of part {} answers", part.block.index()));
+      deal[*reader].push_back(&part);
+    }
     const auto add_up = [&] {
-      const Status status = capture([&] { run(request); });
+      const Status status = capture([&] { run(deal); });
       if (!status) sleep_for(kTimeToGiveUp);
       status.value();
       done = true;
     };
-    race({add_up, [&] { peers_.await_loss_among(request.workers()); }}).value();
-    if (done) return;
+    race({add_up, [&] { peers_.await_loss_among(std::views::keys(deal)); }}).value();
+    if (!done) probe("solve.repeated_adjoint_pass");
   }
 }
 
 template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling& scaling, View<const E> y,
                                                          Summation summation) {
+  const auto turn = reading_.acquire();
+  Buffer shared;
+  offload(Lane::io, [&] {
+    shared = concatenate(std::array{Matrix<E>::copy_of(y).buffer(), encode(scaling)});
+  });
   numeric::Products<E> sums;
-  sum_over_rows(wire::InputPass::MULTIPLY_ADJOINT, [&](wire::InputPass request) {
-    request.set_scaling(std::string(encode(scaling).view()));
-    request.set_doubled(summation == Summation::doubled);
-    const auto done = pass(request, Matrix<E>::copy_of(y).buffer()).message;
-    check_all_read(done);
-    sums = fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y, summation);
+  sum_over_rows([&](const Deal& deal) {
+    std::vector<WorkerId> readers;
+    for (const auto& [worker, parts] : deal) {
+      if (!parts.empty() || worker == peers_.self()) readers.push_back(worker);
+    }
+    const BroadcastTree tree = share(shared, readers);
+    const auto read = [&](Index i) {
+      wire::ReadParts request;
+      request.set_task(summation == Summation::doubled ? wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED
+                                                       : wire::ReadParts::MULTIPLY_ADJOINT);
+      request.set_columns(y.cols);
+      for (const PlacedPart* part : deal.at(readers[i])) *request.add_parts() = part->block;
+      const Buffer payload = tree.address(readers[i], *request.mutable_shared());
+      peers_.call<wire::Done>(readers[i], request, payload).value();
+    };
+    side_by_side([&] { for_each_index(std::ssize(readers), std::ssize(readers), read).value(); },
+                 [&] { sums = gather_sums<E>(peers_, stream_.epoch, tree.pass(), readers, y, summation); });
   });
   return sums;
 }
@@ -180,7 +192,18 @@ numeric::ScalingPasses DistributedMatrix::scaling_passes() {
 
 numeric::ColumnSizes DistributedMatrix::measure_columns(const numeric::Scaling& of_rows) {
   numeric::ColumnSizes columns(shape_.n);
-  sum_over_rows(wire::InputPass::MEASURE_COLUMNS, [&](const wire::InputPass& request) {
+  sum_over_rows([&](const Deal& deal) {
+    wire::InputPass request = request_for(wire::InputPass::MEASURE_COLUMNS);
+    request.clear_workers();
+    for (const auto& [worker, parts] : deal) {
+      request.add_workers(worker);
+      for (const PlacedPart* part : parts) {
+        if (part->readers[0] == worker) continue;
+        wire::PlacedParts::Part& orphan = *request.mutable_orphans()->add_parts();
+        *orphan.mutable_block() = part->block;
+        orphan.add_readers(worker);
+      }
+    }
     const With<wire::InputRead> done = pass(request, encode(of_rows));
     check_all_read(done.message);
     columns = numeric::ColumnSizes::decode(shape_.n, done.payload);
@@ -202,11 +225,7 @@ numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summ
   const bool doubled = summation == Summation::doubled;
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}, {x.rows, doubled ? x.cols : 0}};
   const auto take = [&](Index part, const Buffer& result) {
-    const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
-    const numeric::Products<E> sums = unpack<E>(result, end - first, x.cols, summation);
-    numeric::copy<E>(sums.signed_sum, products.signed_sum.row_range(first, end));
-    numeric::copy<double>(sums.absolute_sum, products.absolute_sum.row_range(first, end));
-    if (doubled) numeric::copy<E>(sums.remainder, products.remainder.row_range(first, end));
+    place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.first_row(part));
   };
   read_parts(doubled ? wire::ReadParts::MULTIPLY_DOUBLED : wire::ReadParts::MULTIPLY,
              Matrix<E>::copy_of(x).buffer(), x.cols * bytes_per_sum<E>(summation), take);

@@ -29,7 +29,7 @@ class DistributedMatrix {
   void read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
                   const std::function<void(Index part, const Buffer& result)>& take);
   // Ends the sharing of whatever was shared before.
-  BroadcastTree share(Buffer bytes, std::vector<WorkerId> workers);
+  BroadcastTree share(Buffer bytes, std::vector<WorkerId> workers, Bytes expanded_size = 0);
 
   // See numeric::RemoteSystem, and numeric::transposed_system(). Both have seen every row.
   template <numeric::Entry E>
@@ -45,11 +45,12 @@ class DistributedMatrix {
   numeric::ScalingPasses scaling_passes();
 
  private:
+  using Deal = std::map<WorkerId, std::vector<const PlacedPart*>>;  // to all workers that are not lost
+
   numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
   std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
   std::vector<WorkerId> main_readers() const;
-  wire::InputPass request_for_survivors(wire::InputPass::Task task) const;
-  void sum_over_rows(wire::InputPass::Task task, const std::function<void(wire::InputPass)>& run);
+  void sum_over_rows(const std::function<void(const Deal&)>& run);
   void check_all_read(const wire::InputRead& read) const;
 
   Peers& peers_;

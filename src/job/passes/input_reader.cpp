@@ -18,7 +18,6 @@ namespace {
 using numeric::Equilibration;
 using numeric::Matrix;
 
-constexpr Bytes kSumBytesInFlight = 64 * kMiB;
 constexpr Index kLongestDirectList = 8;
 
 // Any worker on the way may be paused, so the tree has only two levels: √W branches, each within a site.
@@ -60,10 +59,6 @@ InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, ma
 With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
   validate(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
   validate(all_below(request.workers(), peers_.size()), "a pass goes to peers");
-  if (request.task() == wire::InputPass::MULTIPLY_ADJOINT) {
-    return {
-        with_entry(rows_.shape().dtype, [&]<class E>(E) { return multiply_adjoint<E>(request, payload); })};
-  }
   const auto branches = branches_of(request, peers_);
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
@@ -106,10 +101,13 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
 Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
   validate(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
   const matrix::Rows rows = rows_.others(decode(request.parts()));
+  const bool is_adjoint = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ||
+                          request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED;
   Results results;
   const auto read = [&] {
     const Buffer shared = broadcast_.receive(request.shared(), payload);
     results = with_entry(rows_.shape().dtype, [&]<class E>(E) {
+      if (is_adjoint) return multiply_adjoint<E>(rows, request, shared), Results();
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
       if (request.task() == wire::ReadParts::MULTIPLY_DOUBLED) return multiply_doubled<E>(rows, shared);
       return request.task() == wire::ReadParts::MULTIPLY
@@ -118,6 +116,7 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
     });
   };
   race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
+  if (is_adjoint) return {};
   std::vector<Buffer> in_order;
   for (const wire::StoredBlock& part : request.parts()) in_order.push_back(results.at(part.index()));
   return concatenate(in_order);
@@ -211,55 +210,29 @@ matrix::Rows InputReader::rows_with(const wire::PlacedParts& orphans) const {
   return rows_.others(std::move(parts));
 }
 
-// Every branch has sums of the full length. They are fetched a few at a time and added at once, so that a
-// worker's memory does not grow with the number of its branches.
 template <numeric::Entry E>
-wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, const Buffer& y_bytes) {
-  const numeric::Scaling scaling = decode_scaling(request.scaling(), rows_.shape().n);
-  const Matrix<E> y(y_bytes, rows_.shape().n, y_bytes.size() / rows_.shape().row_size());
-  using Sums = numeric::AdjointProducts<E>;
-  const auto summation = request.doubled() ? numeric::Summation::doubled : numeric::Summation::working;
-  std::optional<Sums> sums;
+void InputReader::multiply_adjoint(const matrix::Rows& rows, const wire::ReadParts& request,
+                                   const Buffer& shared) {
+  const Matrix<E> y(shared, rows.shape().n, request.columns());
+  const numeric::Scaling scaling =
+      decode_scaling(shared.view().substr(y.cols * rows.shape().row_size()), y.rows);
+  const auto summation = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ? numeric::Summation::working
+                                                                             : numeric::Summation::doubled;
+  std::optional<numeric::AdjointProducts<E>> sums;
   offload(Lane::compute, [&] { sums.emplace(scaling, y, summation); });
-  std::deque<Semaphore> strips;  // one for each thread
+  std::deque<Semaphore> strips;  // of the sums' rows, one for each thread
   while (std::ssize(strips) < services_.directory.self().threads) strips.emplace_back(1);
-  const auto in_each_strip =
-      [&, count = std::ssize(strips)](const std::function<void(typename Sums::Strip)>& add) {
-        for_each_index(count, count, [&](Index i) {
-          const auto permit = strips[i].acquire();
-          offload(Lane::compute, [&] { add({y.rows * i / count, y.rows * (i + 1) / count}); });
-        }).value();
-      };
-
-  wire::InputRead result;
-  const auto add_part = [&](const matrix::Part& part) {
-    const Buffer bytes = rows_.read(part);
-    const Index first_row = rows_.shape().first_row(part.index);
-    in_each_strip([&](auto strip) { sums->add_rows(strip, first_row, rows_.rows_in<E>(bytes)); });
-    result.add_parts(part.index);
-  };
-  const auto branches = branches_of(request, peers_);
-  Semaphore in_flight(kSumBytesInFlight);
-  for_each_index(std::ssize(branches) + 1, std::ssize(branches) + 1, [&](Index i) {
-    if (i == std::ssize(branches)) return rows_with(request.orphans()).for_each_part(add_part);
-    const wire::InputRead done = pass_on(request, branches[i], y_bytes).message;
-    const auto permit = in_flight.acquire(y.rows * y.cols * bytes_per_sum<E>(summation));
-    const auto others = fetch_sums<E>(peers_, branches[i][0], epoch_, done, y, summation);
-    in_each_strip([&](auto strip) { sums->add_sums(strip, others); });
-    result.mutable_parts()->MergeFrom(done.parts());
-  }).value();
-
-  Buffer packed;
-  offload(Lane::compute, [&] { packed = pack(sums->sums()); });
-  result.set_sums_number(++sums_made_);
-  unfetched_sums_[result.sums_number()] = packed;
-  return result;
-}
-
-Buffer InputReader::release_sums(const wire::FetchSums& request) {
-  const auto entry = unfetched_sums_.extract(request.number());
-  validate(!entry.empty(), "sums are fetched once");
-  return entry.mapped();
+  rows.for_each_part([&, count = std::ssize(strips)](const matrix::Part& part) {
+    const Buffer bytes = rows.read(part);
+    for_each_index(count, count, [&](Index i) {
+      const auto permit = strips[i].acquire();
+      offload(Lane::compute, [&] {
+        sums->add_rows({y.rows * i / count, y.rows * (i + 1) / count}, rows.shape().first_row(part.index),
+                       rows.rows_in<E>(bytes));
+      });
+    }).value();
+  });
+  adjoint_sums_.keep(request.shared().pass(), sums->sums());
 }
 
 }  // namespace farsolve::job

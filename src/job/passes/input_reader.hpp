@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "job/passes/adjoint_sums.hpp"
 #include "job/passes/broadcast.hpp"
 #include "job/protocol/packed_products.hpp"
 #include "job/protocol/services.hpp"
@@ -11,16 +12,6 @@
 #include "numeric/refinement/answer.hpp"
 
 namespace farsolve::job {
-
-// What a worker holds for its caller after a pass that multiplied the adjoint with `y`.
-template <numeric::Entry E>
-numeric::Products<E> fetch_sums(Peers& peers, WorkerId worker, Epoch epoch, const wire::InputRead& done,
-                                numeric::In<E> y, numeric::Summation summation) {
-  wire::FetchSums request;
-  request.set_epoch(epoch);
-  request.set_number(done.sums_number());
-  return unpack<E>(peers.call<wire::Done>(worker, request).value().payload, y.rows, y.cols, summation);
-}
 
 // A worker goes on reading while this much of its rows waits for others that are slow or paused.
 inline constexpr Bytes kRowBytesInFlight = 48 * kMiB;
@@ -38,7 +29,7 @@ class InputReader {
 
   const matrix::Rows& rows() const { return rows_; }
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
-  Buffer release_sums(const wire::FetchSums& request);
+  AdjointSums& adjoint_sums() { return adjoint_sums_; }
   Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
   Broadcast& broadcast() { return broadcast_; }
 
@@ -54,7 +45,7 @@ class InputReader {
   Results measure_rows(const matrix::Rows& rows, const Buffer& encoded_scaling) const;
   With<wire::InputRead> measure_columns(const wire::InputPass& request, const Buffer& encoded_scaling) const;
   template <numeric::Entry E>
-  wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
+  void multiply_adjoint(const matrix::Rows& rows, const wire::ReadParts& request, const Buffer& shared);
   matrix::Rows rows_with(const wire::PlacedParts& orphans) const;
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
                                 const Buffer& payload);
@@ -69,8 +60,7 @@ class InputReader {
   const Load load_;
   Broadcast broadcast_{peers_};
   matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};
-  std::map<Index, Buffer> unfetched_sums_;
-  Index sums_made_ = 0;
+  AdjointSums adjoint_sums_{peers_, rows_.shape()};
 };
 
 }  // namespace farsolve::job

@@ -47,6 +47,7 @@ With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
   describe(batch.findings, *message.mutable_accuracy());
   message.set_passes(batch.findings.passes);
   message.set_checksum_change(batch.checksum_change);
+  message.set_is_kept(batch.is_kept);
   return {message, batch.x};
 }
 
@@ -64,7 +65,8 @@ RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
            .refinement_steps = accuracy.refinement_steps(),
            .passes = batch.message.passes()},
           batch.payload,
-          batch.message.checksum_change()};
+          batch.message.checksum_change(),
+          batch.message.is_kept()};
 }
 
 std::uint64_t additive_checksum(std::span<const double> numbers, Index place) {

@@ -23,6 +23,7 @@ struct RefinedBatch {
   Buffer x;  // column after column, if it is solved
   // Of the job's b, when the b that the gate saw is replaced by the x that passed it.
   std::uint64_t checksum_change = 0;
+  bool is_kept = false;  // by its helper: see BatchExchange
 };
 
 With<wire::RefinedBatch> encode(const RefinedBatch& batch);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "numeric/kernels/kernels.hpp"
 #include "numeric/refinement/products.hpp"
 
 // Products as they are sent: the signed sums, the absolute sums, and the remainders if there are any.
@@ -25,6 +26,15 @@ numeric::Products<E> unpack(const Buffer& bytes, Index rows, Index cols, numeric
           {bytes.slice(first, second), rows, cols},
           {bytes.slice(first + second, bytes.size() - first - second), rows,
            summation == numeric::Summation::doubled ? cols : 0}};
+}
+
+// Into `all`, from row `first` on.
+template <numeric::Entry E>
+void place_rows(const numeric::Products<E>& some, const numeric::Products<E>& all, Index first) {
+  const Index end = first + some.signed_sum.rows;
+  numeric::copy<E>(some.signed_sum, all.signed_sum.row_range(first, end));
+  numeric::copy<double>(some.absolute_sum, all.absolute_sum.row_range(first, end));
+  if (all.remainder.cols > 0) numeric::copy<E>(some.remainder, all.remainder.row_range(first, end));
 }
 
 }  // namespace farsolve::job

@@ -149,7 +149,7 @@ class Worker::State {
   static Epoch epoch_of(const wire::Compress& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"equilibration and load", "load",         "", "scale columns", "transposed residual",
+    return std::array{"equilibration and load", "load",         "", "scale columns", "",
                       "equilibration",          "equilibration"}[pass.task()];
   }
   static std::string span_name(const wire::ReadParts& pass) {
@@ -230,9 +230,9 @@ class Worker::State {
         [](EpochSession& session, const auto& request, const Buffer&) {
           return Done{{}, session.input().broadcast().chunk(request)};
         });
-    serve_in_session<wire::FetchSums, wire::Done, EpochSession>(
+    serve_in_session<wire::FetchSums, wire::SumsShape, EpochSession>(
         [](EpochSession& session, const auto& request, const Buffer&) {
-          return Done{{}, session.input().release_sums(request)};
+          return session.input().adjoint_sums().serve(request);
         });
     serve_in_session<wire::PartRows, wire::Done>(
         [](DenseSession& session, const auto& rows, const Buffer& payload) {
@@ -320,6 +320,24 @@ class Worker::State {
     serve_in_session<wire::RefineBatch, wire::RefinedBatch, Session>(
         [](Session& session, const auto& request, const Buffer& b) {
           return encode(session.refine(request, b));
+        });
+    using Done = With<wire::Done>;
+    serve_in_session<wire::GetRhsColumns, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return Done{{}, session.batches().serve(request)};
+        });
+    serve_in_session<wire::GetSolvedRows, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return Done{{}, session.batches().serve(request)};
+        });
+    serve_in_session<wire::StoreResultBlock, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer& rows) {
+          return Done{{}, Buffer::copy_of(session.batches().store(request, rows))};
+        });
+    serve_in_session<wire::Certify, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          session.batches().certify({request.condition(), request.log2_inverse_norm()});
+          return Done{};
         });
     serve_in_session<wire::GetIterates, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {

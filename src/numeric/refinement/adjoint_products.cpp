@@ -54,7 +54,8 @@ Products<E> sum_of(std::span<const Products<E>> shares) {
   for (const Products<E>& share : shares) {
     const View<double> terms = as_reals(share.signed_sum), remainders = as_reals(share.remainder);
     for (Index i = 0; i < sums.rows * cols; ++i)
-      carries.data[i] += add_and_return_error(sums.data[i], terms.data[i]) + (doubled ? remainders.data[i] : 0);
+      carries.data[i] +=
+          add_and_return_error(sums.data[i], terms.data[i]) + (doubled ? remainders.data[i] : 0);
     for (Index i = 0; i < rows * cols; ++i) total.absolute_sum.data[i] += share.absolute_sum.data[i];
   }
   move_into(sums, carries);

@@ -45,12 +45,20 @@ class Search {
 
   Answer<E> run() {
     system_.compute([&] { list_loads(); });
-    const bool certified = system_.certificate && system_.low_precision() &&
-                           system_.certificate->condition < kDoubtfulCondition &&
-                           !is_within_errors(system_.certificate->condition);
+    if (solved()) begin_batch();
+    std::optional<Certificate> certificate = system_.certificate;
+    if (solved() && system_.await_certificate) {
+      Refinement<E>::refine(tools_, batch_);
+      certificate = system_.await_certificate();
+    }
+    const bool certified = certificate && system_.low_precision() &&
+                           certificate->condition < kDoubtfulCondition &&
+                           !is_within_errors(certificate->condition);
     if (certified) {
-      answer_.condition_estimate = system_.certificate->condition;
-      inverse_.weighted = std::exp2(Wide(system_.certificate->log2_inverse_norm));
+      answer_.condition_estimate = certificate->condition;
+      inverse_.weighted = std::exp2(Wide(certificate->log2_inverse_norm));
+    } else if (solved() && system_.await_certificate) {
+      begin_batch();
     }
     if (solved() && !(certified && rhs_.empty())) solve_batch(rhs_, !certified);
     answer_.log2_inverse_norm = double(std::log2(inverse_.weighted));
@@ -94,16 +102,20 @@ class Search {
     }
   }
 
-  void solve_batch(std::span<const Index> columns, bool first) {
-    std::vector<Refinement<E>>& batch = batch_;
+  void begin_batch() {
     system_.compute([&] {
-      for (const Index k : columns) {
-        batch.emplace_back(gate_.scale(std::span(b_.column(k), b_.rows)), kLoadGoal);
+      batch_.clear();
+      for (const Index k : rhs_) {
+        batch_.emplace_back(gate_.scale(std::span(b_.column(k), b_.rows)), kLoadGoal);
         const View<const E> start = system_.start;
         if (start.cols > 0 && max_abs<E>(start.col_range(k, k + 1)) < kInfinity)
-          batch.back().start_from(std::span(start.column(k), start.rows));
+          batch_.back().start_from(std::span(start.column(k), start.rows));
       }
     });
+  }
+
+  void solve_batch(std::span<const Index> columns, bool first) {
+    std::vector<Refinement<E>>& batch = batch_;
     if (!first) {
       Refinement<E>::refine(tools_, batch);
     } else if (system_.rough) {
@@ -338,7 +350,8 @@ class Search {
   const RemoteSystem<E>& system_;
   const Gate<E> gate_;
   View<const E> b_;
-  Corrector<E> corrector_{system_, b_.cols + (system_.certificate ? 0 : kColumnsBesideLoads)};
+  Corrector<E> corrector_{
+      system_, b_.cols + (system_.certificate || system_.await_certificate ? 0 : kColumnsBesideLoads)};
   const Tools<E> tools_{system_, gate_, corrector_};
   std::vector<Index> rhs_;
   std::vector<Refinement<E>> batch_;  // theirs first

@@ -193,7 +193,8 @@ class Product {
     Places ordinary, extreme, few, many, all;
     for (Index b = 0; b < std::ssize(blocks_); ++b) {
       for (Place row{b, 0}; row.second < blocks_[b].block.rows; ++row.second)
-        (most <= kMaxOrdinaryColExponent && is_ordinary(row_at(row).exponent) ? ordinary : extreme).push_back(row);
+        (most <= kMaxOrdinaryColExponent && is_ordinary(row_at(row).exponent) ? ordinary : extreme)
+            .push_back(row);
     }
     for (Index x = 0; x < std::ssize(xs_); ++x) {
       const bool is_wide = xs_[x].cols > kFewColumns && -least <= kMaxOrdinaryColExponent;
@@ -221,7 +222,8 @@ class Product {
     for (const Place& row : rows) stored.push_back(row_at(row));
     for (const auto& [x, k] : columns) starts.push_back(xs_[x].column(k));
     std::vector<RowSums<E>> sums(rows.size() * columns.size());
-    kernel(stored, starts, View<RowSums<E>>{sums.data(), std::ssize(rows), std::ssize(columns), std::ssize(rows)});
+    kernel(stored, starts,
+           View<RowSums<E>>{sums.data(), std::ssize(rows), std::ssize(columns), std::ssize(rows)});
     auto sum = sums.begin();
     for (const auto& [x, k] : columns) {
       for (const auto& [b, i] : rows) {

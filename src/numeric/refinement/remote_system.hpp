@@ -47,6 +47,8 @@ struct RemoteSystem {
   std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
   // From an earlier answer with these low-precision factors. It spares the probe and the condition estimate.
   std::optional<Certificate> certificate = {};
+  // In its place, while another search is making it: this waits for it, once x has been refined.
+  std::function<Certificate()> await_certificate = {};
   // Two, if each right-hand side is complex and given to a real matrix as its real and its imaginary part.
   Index columns_per_rhs = 1;
   // The factors are low-rank ones, good to a few digits. See find_answer().

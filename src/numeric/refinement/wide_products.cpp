@@ -36,7 +36,8 @@ FARSOLVE_VECTORIZED void multiply_tile(const T* panel, const T* const* columns, 
     V sums[Cols][Vectors] = {};
     for (Index j = first, end = std::min(count, first + kTerms); j < end; ++j) {
       V a[Vectors];
-      UNROLLED for (int v = 0; v < Vectors; ++v) std::memcpy(&a[v], panel + j * kPanelRows + v * kWidth, Bytes);
+      UNROLLED for (int v = 0; v < Vectors; ++v)
+          std::memcpy(&a[v], panel + j * kPanelRows + v * kWidth, Bytes);
       UNROLLED for (int k = 0; k < Cols; ++k) {
         UNROLLED for (int v = 0; v < Vectors; ++v) sums[k][v] += a[v] * x[k][j];
       }
@@ -60,7 +61,8 @@ void multiply_panel(const T* panel, const T* const* columns, Index cols, Index c
   (std::make_integer_sequence<int, kMost / 2>());
   for (Index k = 0; k < cols; k += kMost) {
     for (Index i = 0; i < kPanelRows; i += kVectors * Bytes / sizeof(T))
-      kTiles[std::min<Index>(kMost, cols - k) / 2 - 1](panel + i, columns + k, count, out + k * kPanelRows + i);
+      kTiles[std::min<Index>(kMost, cols - k) / 2 - 1](panel + i, columns + k, count,
+                                                       out + k * kPanelRows + i);
   }
 }
 
@@ -83,7 +85,8 @@ FARSOLVE_VECTORIZED void add_multiples(const float* terms, const double* units, 
 // `is_lost` turns negative if FP32 cannot hold it.
 template <Index Reals>
 [[gnu::always_inline]] inline float size_of(double re, double im, double factor, std::int64_t& is_lost) {
-  constexpr auto kLeast = std::bit_cast<std::int64_t>(2 * kLeastFloat), kMost = std::bit_cast<std::int64_t>(kMostFloat);
+  constexpr auto kLeast = std::bit_cast<std::int64_t>(2 * kLeastFloat),
+                 kMost = std::bit_cast<std::int64_t>(kMostFloat);
   const double size = Reals == 1 ? std::abs(re) : std::abs(re) + std::abs(im);
   const std::int64_t bits = magnitude_bits(size * factor);
   is_lost |= ((bits - kLeast) | (kMost - bits)) & -magnitude_bits(size);
@@ -103,11 +106,15 @@ FARSOLVE_VECTORIZED void turn_rows(const double* const* rows, const double* scal
         r[k] *= scales[i + k];
         __builtin_prefetch(rows[i + k] + first + j + kRun, 0, 2);
       }
-      const V a = __builtin_shufflevector(r[0], r[1], 0, 4, 2, 6), b = __builtin_shufflevector(r[0], r[1], 1, 5, 3, 7),
-              c = __builtin_shufflevector(r[2], r[3], 0, 4, 2, 6), d = __builtin_shufflevector(r[2], r[3], 1, 5, 3, 7);
-      const V turned[] = {__builtin_shufflevector(a, c, 0, 1, 4, 5), __builtin_shufflevector(b, d, 0, 1, 4, 5),
-                          __builtin_shufflevector(a, c, 2, 3, 6, 7), __builtin_shufflevector(b, d, 2, 3, 6, 7)};
-      UNROLLED for (int k = 0; k < 4; ++k) std::memcpy(panel + (j + k) * kPanelRows + i, &turned[k], sizeof(V));
+      const V a = __builtin_shufflevector(r[0], r[1], 0, 4, 2, 6),
+              b = __builtin_shufflevector(r[0], r[1], 1, 5, 3, 7),
+              c = __builtin_shufflevector(r[2], r[3], 0, 4, 2, 6),
+              d = __builtin_shufflevector(r[2], r[3], 1, 5, 3, 7);
+      const V turned[] = {
+          __builtin_shufflevector(a, c, 0, 1, 4, 5), __builtin_shufflevector(b, d, 0, 1, 4, 5),
+          __builtin_shufflevector(a, c, 2, 3, 6, 7), __builtin_shufflevector(b, d, 2, 3, 6, 7)};
+      UNROLLED for (int k = 0; k < 4; ++k)
+          std::memcpy(panel + (j + k) * kPanelRows + i, &turned[k], sizeof(V));
     }
   }
   for (Index j = whole; j < count; ++j) {
@@ -121,7 +128,8 @@ FARSOLVE_VECTORIZED void measure_panel(const double* panel, const double* factor
   for (Index j = 0; j < entries; ++j) {
     const double* const re = panel + j * Reals * kPanelRows;
     for (Index i = 0; i < kPanelRows; ++i)
-      sizes[j * kPanelRows + i] = size_of<Reals>(re[i], re[i + (Reals - 1) * kPanelRows], factors[j], are_lost[i]);
+      sizes[j * kPanelRows + i] =
+          size_of<Reals>(re[i], re[i + (Reals - 1) * kPanelRows], factors[j], are_lost[i]);
   }
 }
 
@@ -145,7 +153,8 @@ FARSOLVE_VECTORIZED double measure_column(const double* x, const double* factors
 // For a complex row, read as a real one: the columns that give the real and the imaginary part.
 FARSOLVE_VECTORIZED void split_column(const double* x, Index entries, double* __restrict re,
                                       double* __restrict im) {
-  for (Index j = 0; j < 2 * entries; j += 2) re[j] = x[j], re[j + 1] = -x[j + 1], im[j] = x[j + 1], im[j + 1] = x[j];
+  for (Index j = 0; j < 2 * entries; j += 2)
+    re[j] = x[j], re[j + 1] = -x[j + 1], im[j] = x[j + 1], im[j + 1] = x[j];
 }
 
 template <Entry E, int Bytes>
@@ -177,7 +186,8 @@ class WideProduct {
         };
         if constexpr (kReals == 1) out(i, k).with_signs = part(0);
         if constexpr (kReals == 2) out(i, k).with_signs = {part(0), part(1)};
-        out(i, k).absolute = absolute_(k * kPanelRows + i % kPanelRows, i / kPanelRows) * (1 - kAbsoluteSumSlack / 2);
+        out(i, k).absolute =
+            absolute_(k * kPanelRows + i % kPanelRows, i / kPanelRows) * (1 - kAbsoluteSumSlack / 2);
       }
     }
     OutOfRange lost;
@@ -208,8 +218,10 @@ class WideProduct {
     const float* sizes[kTileColumns];
     double units[kTileColumns];
     for (Index k = 0; k < cols; ++k) {
-      const auto* x = reinterpret_cast<const double*>(columns_[std::min(left + k, std::ssize(columns_) - 1)] + first);
-      units[k] = measure_column<kReals>(x, column_factors_, entries, x_sizes_.column(k), lost_columns_[left + k]);
+      const auto* x =
+          reinterpret_cast<const double*>(columns_[std::min(left + k, std::ssize(columns_) - 1)] + first);
+      units[k] =
+          measure_column<kReals>(x, column_factors_, entries, x_sizes_.column(k), lost_columns_[left + k]);
       for (Index j = 0; j < kRun; j += 8) __builtin_prefetch(x + kRun + j, 0, 2);
       sizes[k] = x_sizes_.column(k);
       if (kReals == 2) split_column(x, entries, x_parts_.column(2 * k), x_parts_.column(2 * k + 1));
@@ -219,7 +231,8 @@ class WideProduct {
     alignas(64) float size_products[kTileColumns * kPanelRows];
     for (Index p = 0, place = left * kPanelRows; p < panels_; ++p) {
       multiply_panel<double, Bytes>(packed_.column(p), parts, cols * kReals, entries * kReals, products);
-      add_exactly(products, cols * kReals * kPanelRows, &sums_(place * kReals, p), &remainders_(place * kReals, p));
+      add_exactly(products, cols * kReals * kPanelRows, &sums_(place * kReals, p),
+                  &remainders_(place * kReals, p));
     }
     for (Index p = 0, place = left * kPanelRows; p < panels_; ++p) {
       multiply_panel<float, Bytes>(sizes_.column(p), sizes, cols, entries, size_products);
@@ -239,7 +252,7 @@ class WideProduct {
   const Matrix<double> sums_ = Matrix<double>::zeros(width_ * kReals * kPanelRows, panels_),
                        remainders_ = Matrix<double>::zeros(width_ * kReals * kPanelRows, panels_),
                        absolute_ = Matrix<double>::zeros(width_ * kPanelRows, panels_);
-  const Matrix<double> x_parts_{kRun + 8, kTileColumns * kReals};
+  const Matrix<double> x_parts_{kRun + 8, kTileColumns* kReals};
   const Matrix<float> x_sizes_{kRun + 16, kTileColumns};
   std::vector<std::int64_t> lost_rows_ = std::vector<std::int64_t>(panels_ * kPanelRows),
                             lost_columns_ = std::vector<std::int64_t>(width_);

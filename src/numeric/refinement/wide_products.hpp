@@ -27,8 +27,8 @@ struct OutOfRange {
   std::vector<bool> rows, columns;
 };
 
-// For many columns, at the speed of a matrix product. The absolute sums are formed in FP32, which halves their
-// cost. Those of the rows and columns that it returns are void, since FP32 cannot hold their entries.
+// For many columns, at the speed of a matrix product. The absolute sums are formed in FP32, which halves
+// their cost. Those of the rows and columns that it returns are void, since FP32 cannot hold their entries.
 // All exponents must be ordinary.
 template <Entry E>
 OutOfRange multiply_wide(std::span<const int> col_exponents, std::span<const StoredRow<E>> rows,

@@ -1,5 +1,6 @@
 #include "tests/simulation/auditors/pass_auditor.hpp"
 
+#include "core/api/compact.hpp"
 #include "core/api/parts.hpp"
 #include "job/passes/broadcast.hpp"
 #include "job/protocol/packed_products.hpp"
@@ -43,23 +44,25 @@ void PassAuditor::on_record(const pb::Job& job) {
 }
 
 void PassAuditor::on_event(const Event& event) {
-  if (const auto asked = message_in<wire::ReadParts>(event); asked && !event.packet->payload.empty())
-    shared_.try_emplace(name_of(asked->shared()), event.packet->payload);
-  if (const auto asked = readings_.answered_by(event);
-      asked && (asked->message.task() == wire::ReadParts::MULTIPLY ||
-                asked->message.task() == wire::ReadParts::MULTIPLY_DOUBLED)) {
-    const wire::Shared& shared = asked->message.shared();
-    Product product{shared_.at(name_of(shared)), {}, event.packet->payload};
-    product.is_doubled = asked->message.task() == wire::ReadParts::MULTIPLY_DOUBLED;
-    for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
-    keep(shared.epoch(), event.to, shared.stream() != job::kCoordinatorsStream, std::move(product));
+  if (const auto asked = message_in<wire::ReadParts>(event); asked && !event.packet->payload.empty()) {
+    const Buffer& bytes = event.packet->payload;
+    const Bytes expanded = asked->shared().expanded_size();
+    shared_.try_emplace(name_of(asked->shared()),
+                        expanded > 0 ? expand(bytes.view(), expanded).value() : bytes);
   }
-  if (const auto asked = passes_.answered_by(event);
-      asked && asked->message.task() == wire::InputPass::MULTIPLY_ADJOINT) {
-    const auto parts = body_of<wire::InputRead>(event).parts();
-    keep(asked->message.epoch(), event.to, false,
-         {asked->payload, {parts.begin(), parts.end()}, std::nullopt});
-  }
+  const auto asked = readings_.answered_by(event);
+  if (!asked) return;
+  const wire::ReadParts::Task task = asked->message.task();
+  const bool is_adjoint =
+      task == wire::ReadParts::MULTIPLY_ADJOINT || task == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED;
+  if (!is_adjoint && task != wire::ReadParts::MULTIPLY && task != wire::ReadParts::MULTIPLY_DOUBLED) return;
+  const wire::Shared& shared = asked->message.shared();
+  Product product{shared_.at(name_of(shared)), {}, std::nullopt};
+  if (!is_adjoint) product.sums = event.packet->payload;
+  product.is_doubled = task == wire::ReadParts::MULTIPLY_DOUBLED;
+  product.columns = asked->message.columns();
+  for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
+  keep(shared.epoch(), event.to, shared.stream() != job::kCoordinatorsStream, std::move(product));
 }
 
 void PassAuditor::keep(Epoch epoch, const Address& receiver, bool is_helper, Product product) {
@@ -97,7 +100,9 @@ void PassAuditor::check_result(const std::string& job_id, const System& system, 
   const double zero = 0;
   parts_seen.erase(fingerprint(&zero, system.n, 0));  // its product is known
   for (const Product& product : jobs_.at(job_id).products) {
-    auto columns = fingerprints_of_columns(system, product.x);
+    const Bytes column_size = system.n * entry_bytes(system.matrix_dtype);
+    auto columns = fingerprints_of_columns(
+        system, product.sums ? product.x : product.x.slice(0, product.columns * column_size));
     std::erase_if(columns, [&](std::uint64_t column) { return !parts_seen.contains(column); });
     if (columns.empty()) continue;
     const auto parts = job::with_entry(system.matrix_dtype,

@@ -20,6 +20,7 @@ class PassAuditor {
     std::vector<Index> parts;
     std::optional<Buffer> sums;  // not for the adjoint
     bool is_doubled = false;
+    Index columns = 0;  // of a product with the adjoint, whose scaling follows them
   };
   struct Job {
     bool has_ended = false;
@@ -33,7 +34,6 @@ class PassAuditor {
   std::map<std::string, Job> jobs_;
   std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator
   std::map<std::array<Index, 3>, Buffer> shared_;  // by epoch, stream and pass, as its root gave it out
-  Calls<job::wire::InputPass> passes_;
   Calls<job::wire::ReadParts> readings_;
 };
 

@@ -42,10 +42,9 @@ void Faults::follow_team(const Event& event) {
   if (const auto plan = message_in<wire::PrepareLowRank>(event))
     worker_groups_[plan->epoch()] = plan->worker_group();
   if (const auto team = message_in<wire::StartTeam>(event)) team_ = *team;
-  const auto pass = message_in<wire::InputPass>(event);
   const auto reading = message_in<wire::ReadParts>(event);
-  if ((reading && reading->task() == wire::ReadParts::MULTIPLY) ||
-      (pass && pass->task() == wire::InputPass::MULTIPLY_ADJOINT))
+  if (reading &&
+      (reading->task() == wire::ReadParts::MULTIPLY || reading->task() == wire::ReadParts::MULTIPLY_ADJOINT))
     cluster_.announce({Event::kind_of(Event::kProduct), event.to, event.to});
 }
 

@@ -126,9 +126,21 @@ const numeric::TransposedScaling& EpochRun::special_scales() {
                                                  job_journal_.job().options().transpose()));
 }
 
+// Helpers that have a certificate need not wait for a large b: they read their columns themselves.
 void EpochRun::fetch_right_hand_sides() {
-  if (job_journal_.attempt().reused_factors()) certificate_ = certificate_from(services_, job_journal_.job());
-  if (carried_.rhs) return;
+  const pb::Attempt& attempt = job_journal_.attempt();
+  const bool can_wait = attempt.reused_factors() && attempt.method() == pb::LOW_RANK &&
+                        job_journal_.job().rhs().size() > services_.settings.batch_bytes;
+  const auto fetch = [&] {
+    if (!carried_.rhs) restore_right_hand_sides();
+    if (!can_wait) carried_.rhs->load();
+  };
+  side_by_side(fetch, [&] {
+    if (attempt.reused_factors()) certificate_ = certificate_from(services_, job_journal_.job());
+  });
+}
+
+void EpochRun::restore_right_hand_sides() {
   pb::Job& job = job_journal_.job();
   const Seconds lost = carried_.rhs.emplace(services_, job).lost_work();
   if (job.recoveries().empty()) return;

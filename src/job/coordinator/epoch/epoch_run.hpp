@@ -99,6 +99,7 @@ class EpochRun {
   DistributedMatrix matrix_;
 
  private:
+  void restore_right_hand_sides();
   void keep_record();
   void update_record();
   void count_pass();  // for those who watch: the answer brings the final count

@@ -12,6 +12,11 @@ constexpr Index kMemoryPerSharedX = 12, kMemoryPerAllSharedX = 3;
 constexpr Bytes kLeastSharedX = kMiB;
 // Helpers and slabs' holders are spared reading, unless they are more than this part of the worker group.
 constexpr Index kWorkersPerSpared = 4;
+// A b of fewer full batches passes through the coordinator quickly enough.
+constexpr Index kBatchesWorthSpreading = 2;
+constexpr Index kBlocksPerStorer = 2;  // at once
+// A block takes a second, or a few pauses. After this, the coordinator stores x itself.
+constexpr Seconds kTimeToStoreBlock{10};
 
 }  // namespace
 
@@ -102,25 +107,41 @@ void Helpers::spare(const std::vector<Pair>& pairs) {
   busy.insert(worker_group_.self());
   for (const Pair& pair : pairs) busy.insert(*pair.helper);
   if (std::ssize(busy) * kWorkersPerSpared > worker_group_.size()) busy.clear();
-  common_.set_parts(matrix_.readers_sparing(busy).SerializeAsString());
+  parts_ = matrix_.readers_sparing(busy).SerializeAsString();
 }
 
-void Helpers::refine(std::deque<RhsRange> batches, const numeric::Certificate& certificate, const GetRhs& get,
-                     const TakeBatch& take) {
+// Whether they read b and store x themselves.
+bool Helpers::spread_bytes() const {
+  const Bytes memory = std::ranges::min(worker_group_.members(), {}, &Member::memory).memory;
+  const Index readers = std::ssize(candidates());
+  return readers > 0 && job_.rhs().size() > kBatchesWorthSpreading * services_.settings.batch_bytes &&
+         std::min(job_.rhs().size(), ceil_div(job_.rhs().digests_size(), readers) * store::kBlobBlockSize) <=
+             memory / kMemoryPerExchange;
+}
+
+void Helpers::certify(const numeric::Certificate& certificate) {
+  certificate_ = certificate;
+  certified_.notify();
+}
+
+void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const TakeBatch& take) {
   std::vector<Pair> pairs = form_pairs(batches);
-  if (pairs.size() < 2) return;
+  if (pairs.empty()) return;
   JobLog{job_.id(), common_.epoch()}.info("{} workers refine {} batches of right-hand sides", pairs.size(),
                                           batches.size());
   spare(pairs);
-  common_.set_condition(certificate.condition);
-  common_.set_log2_inverse_norm(certificate.log2_inverse_norm);
+  if (spread_bytes()) {
+    *common_.mutable_job()->mutable_rhs() = job_.rhs();
+    const std::vector<WorkerId> readers = candidates();
+    common_.mutable_readers()->Assign(readers.rbegin(), readers.rend());  // the helpers last
+  }
   Signal stopped;
   bool goes_on = true;
   const auto work = [&](Index i) {
     for (Pair& pair = pairs[i]; goes_on && pair.helper && !batches.empty();) {
       const RhsRange rhs_range = batches.front();
       batches.pop_front();
-      if (const auto refined = ask(pair, rhs_range, get(rhs_range))) {
+      if (const auto refined = ask(pair, rhs_range, get)) {
         goes_on &= take(rhs_range, *refined);
         stopped.notify();
       } else {
@@ -134,13 +155,25 @@ void Helpers::refine(std::deque<RhsRange> batches, const numeric::Certificate& c
       .value();
 }
 
-std::optional<RefinedBatch> Helpers::ask(const Pair& pair, RhsRange rhs_range, const Buffer& b) {
+std::optional<RefinedBatch> Helpers::ask(Pair& pair, RhsRange rhs_range, const GetRhs& get) {
+  const Buffer b = common_.readers().empty() ? get(rhs_range) : Buffer();
   wire::RefineBatch request = common_;
+  if (!std::exchange(pair.knows_parts, true)) request.set_parts(parts_);
+  if (certificate_) {
+    request.set_condition(certificate_->condition);
+    request.set_log2_inverse_norm(certificate_->log2_inverse_norm);
+  }
   *request.mutable_rhs_range() = encode(rhs_range);
   std::vector<WorkerId>& earlier = backups_[rhs_range];
   assign(request.mutable_earlier_backups(), earlier);
   if (pair.backup) request.set_backup(*pair.backup), earlier.insert(earlier.begin(), *pair.backup);
-  const auto reply = worker_group_.call<wire::RefinedBatch>(*pair.helper, request, b);
+  Result<With<wire::RefinedBatch>> reply = error(Code::unavailable, "it could not be sent the certificate");
+  const auto certify_or_fail = [&] {
+    if (request.has_condition() || send_certificate(*pair.helper)) Signal().wait([] { return false; });
+  };
+  race({[&] { reply = worker_group_.call<wire::RefinedBatch>(*pair.helper, request, b); }, certify_or_fail})
+      .value();
+  if (reply && reply->message.is_kept()) keepers_[rhs_range] = *pair.helper;
   if (reply) return probe("solve.helper_refined_batch"), decode(reply.value());
   const Code code = reply.error().code;
   if (code != Code::unavailable && code != Code::fenced) reply.value();
@@ -148,6 +181,67 @@ std::optional<RefinedBatch> Helpers::ask(const Pair& pair, RhsRange rhs_range, c
   JobLog{job_.id(), common_.epoch()}.warn("{} did not finish its right-hand sides: {}",
                                           worker_group_.members()[*pair.helper].name, reply.error().message);
   return std::nullopt;
+}
+
+Status Helpers::send_certificate(WorkerId helper) {
+  certified_.wait([this] { return certificate_.has_value(); });
+  probe("solve.certified_a_batch_under_way");
+  wire::Certify message;
+  message.set_epoch(common_.epoch());
+  message.set_condition(certificate_->condition);
+  message.set_log2_inverse_norm(certificate_->log2_inverse_norm);
+  return capture([&] { worker_group_.call<wire::Done>(helper, message).value(); });
+}
+
+// The first source is the coordinator.
+wire::StoreResultBlock Helpers::request_to_store() const {
+  wire::StoreResultBlock request;
+  request.set_epoch(common_.epoch());
+  *request.mutable_job() = common_.job();
+  request.mutable_job()->clear_rhs();
+  std::map<std::optional<WorkerId>, wire::StoreResultBlock::Source> sources{{std::nullopt, {}}};
+  const auto add = [&](std::optional<WorkerId> worker, RhsRange rhs_range) {
+    if (worker) sources[worker].set_worker(*worker);
+    if (rhs_range.count == 0) return;
+    sources[worker].add_batches(rhs_range.first);
+    sources[worker].add_counts(rhs_range.count);
+  };
+  Index next = 0;
+  for (const auto& [rhs_range, keeper] : keepers_) {
+    if (worker_group_.is_lost(keeper)) continue;
+    add(std::nullopt, {next, rhs_range.first - next});
+    add(keeper, rhs_range);
+    next = rhs_range.end();
+  }
+  add(std::nullopt, {next, job_.rhs_count() - next});
+  for (const auto& [worker, source] : sources) *request.add_sources() = source;
+  return request;
+}
+
+std::optional<pb::Blob> Helpers::store(const GetRows& get) {
+  std::vector<WorkerId> storers = candidates();
+  if (storers.empty() || !services_.store.check_enough_live(store::kBlobBlockSize)) return std::nullopt;
+  std::ranges::reverse(storers);
+  const wire::StoreResultBlock common = request_to_store();
+  pb::Blob blob;
+  blob.set_bucket(bucket_name("result", job_.id()));
+  blob.set_size(job_.n() * job_.rhs_count() * entry_bytes(job_.dtype()));
+  while (blob.digests_size() < ceil_div(blob.size(), store::kBlobBlockSize)) blob.add_digests();
+  const Status stored =
+      for_each_index(blob.digests_size(), kBlocksPerStorer * std::ssize(storers), [&](Index block) {
+        wire::StoreResultBlock request = common;
+        request.set_block(block);
+        std::vector<Buffer> own;
+        for (int k = 0; k < common.sources(0).batches_size(); ++k) {
+          const RhsRange rhs_range{common.sources(0).batches(k), common.sources(0).counts(k)};
+          own.push_back(get(rhs_range, rows_of_result_block(job_, block)));
+        }
+        const Address& storer = worker_group_.members()[storers[block % storers.size()]].address;
+        const auto reply =
+            services_.rpc.call<wire::Done>(storer, request, kTimeToStoreBlock, concatenate(own));
+        blob.set_digests(int(block), std::string(reply->payload.view()));
+      });
+  return stored ? std::optional(blob) : std::nullopt;
 }
 
 }  // namespace farsolve::job

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/passes/distributed_matrix.hpp"
+#include "job/protocol/batch_exchange.hpp"
 #include "job/protocol/iterate_backup.hpp"
 
 namespace farsolve::job {
@@ -9,6 +10,7 @@ namespace farsolve::job {
 class Helpers {
  public:
   using GetRhs = std::function<Buffer(RhsRange)>;
+  using GetRows = std::function<Buffer(RhsRange, RowSpan)>;  // of x, column after column
   // Returns whether to go on.
   using TakeBatch = std::function<bool(RhsRange, const RefinedBatch&)>;
 
@@ -21,22 +23,34 @@ class Helpers {
   template <numeric::Entry E>
   void use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range, const Buffer& start);
 
-  // Leaves out the batches that no helper is left for, and all if few would work at once. Throws Failure.
-  void refine(std::deque<RhsRange> batches, const numeric::Certificate& certificate, const GetRhs& get,
-              const TakeBatch& take);
+  // So many could work at once, but for their memory.
+  Index count() const { return ceil_div(std::ssize(candidates()), 2); }
+  // Whether several would work at once.
+  bool are_worth_asking(const std::deque<RhsRange>& batches) const { return form_pairs(batches).size() > 1; }
+  // Leaves out the batches that no helper is left for. None ends before certify() is called. Throws Failure.
+  void refine(std::deque<RhsRange> batches, const GetRhs& get, const TakeBatch& take);
+  void certify(const numeric::Certificate& certificate);
+  bool keep_batches() const { return !keepers_.empty(); }
+  // Has the workers put x into the store, with the batches that the helpers kept, and the others from `get`.
+  // Gives nothing if they cannot. The caller must check the digests.
+  std::optional<pb::Blob> store(const GetRows& get);
 
  private:
   // The backup takes over if the helper fails.
   struct Pair {
     std::optional<WorkerId> helper, backup;
+    bool knows_parts = false;
   };
 
   std::vector<WorkerId> candidates() const;
   std::optional<WorkerId> take_backup(std::vector<WorkerId>& free, WorkerId of) const;
   Bytes room_for_x() const;
+  bool spread_bytes() const;
   std::vector<Pair> form_pairs(const std::deque<RhsRange>& batches) const;
   void spare(const std::vector<Pair>& pairs);
-  std::optional<RefinedBatch> ask(const Pair& pair, RhsRange rhs_range, const Buffer& b);
+  std::optional<RefinedBatch> ask(Pair& pair, RhsRange rhs_range, const GetRhs& get);
+  Status send_certificate(WorkerId helper);
+  wire::StoreResultBlock request_to_store() const;
 
   const Services& services_;
   WorkerGroup& worker_group_;
@@ -44,6 +58,10 @@ class Helpers {
   const DistributedMatrix& matrix_;
   wire::RefineBatch common_;
   const std::set<WorkerId> slab_holders_;
+  std::string parts_;  // encoded
+  std::optional<numeric::Certificate> certificate_;
+  Signal certified_;
+  std::map<RhsRange, WorkerId> keepers_;               // of solved batches
   std::map<RhsRange, std::vector<WorkerId>> backups_;  // that may have iterates, the latest first
 };
 

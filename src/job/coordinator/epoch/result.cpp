@@ -36,7 +36,8 @@ Result<pb::Blob> put_when_enough_are_live(store::Store& store, JobJournal& job_j
 void store_result(const Services& services, JobJournal& job_journal, RightHandSides& solved) {
   pb::Job& job = job_journal.job();
   const Buffer& x = solved.x();
-  auto blob = put_when_enough_are_live(services.store, job_journal, x);
+  Result<pb::Blob> blob =
+      solved.stored() ? *solved.stored() : put_when_enough_are_live(services.store, job_journal, x);
   control::RoomShortage shortage;
   for (Seconds wait = kShortestWait; !blob && blob.error().code == Code::no_space;) {
     probe("solve.result_waits_for_disk");

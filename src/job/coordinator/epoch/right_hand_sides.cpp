@@ -25,7 +25,8 @@ RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
     : services_(services),
       factors_(job.attempts().rbegin()->factors()),
       count_(job.rhs_count()),
-      saved_(services, job) {
+      saved_(services, job),
+      b_(job.rhs()) {
   const Bytes column_size = job.n() * entry_bytes(job.dtype());
   const Bytes stored = job.rhs().size(), size = stored - (job.has_scales() ? column_size : 0);
   validate(count_ > 0 && columns_per_rhs(job) > 0 && size % count_ == 0 && size / count_ == column_size &&
@@ -35,20 +36,31 @@ RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
   const bool spills = rhs_spill(size, services.directory.self().memory) > 0;
   if (spills) probe("solve.spilled_right_hand_sides");
   rows_ = spills ? spill(size, services) : Buffer::allocate(size);
-  for_each_index(ceil_div(size, store::kBlobBlockSize), kBlocksAtOnce, [&](Index i) {
+  is_loaded_.resize(ceil_div(size, store::kBlobBlockSize));
+  if (!job.progress().saved_batches().empty()) load();
+  for (const SavedBatches::Solved& batch : saved_.restore(job.progress(), rows_))
+    count_as_solved(batch.rhs_range, batch.findings, batch.checksum_change);
+}
+
+void RightHandSides::load() {
+  for_each_index(std::ssize(is_loaded_), kBlocksAtOnce, [&](Index i) {
+    if (is_loaded_[i]) return;
     const Buffer whole =
-        Buffer::allocate(std::min(store::kBlobBlockSize, stored - i * store::kBlobBlockSize));
-    services.store.read_blob(job.rhs(), i, whole).value();
+        Buffer::allocate(std::min(store::kBlobBlockSize, b_.size() - i * store::kBlobBlockSize));
+    services_.store.read_blob(b_, i, whole).value();
     const Buffer read = whole.slice(0, block(i).size());
     std::uint64_t sum = 0;
     offload(Lane::io, [&] {
       sum = additive_checksum(read.as<const double>(), i * kNumbersPerBlock);
       std::memcpy(block(i).data(), read.data(), read.size());
     });
-    checksum_ += sum;
+    checksum_ += sum, is_loaded_[i] = true;
+    loaded_.notify();
   }).value();
-  for (const SavedBatches::Solved& batch : saved_.restore(job.progress(), rows_))
-    count_as_solved(batch.rhs_range, batch.findings, batch.checksum_change);
+}
+
+void RightHandSides::await_load() {
+  loaded_.wait([this] { return std::ranges::count(is_loaded_, false) == 0; });
 }
 
 void RightHandSides::add_to(pb::Progress& progress) const {
@@ -58,13 +70,10 @@ void RightHandSides::add_to(pb::Progress& progress) const {
   progress.set_estimated_remaining_s(progress.estimated_remaining_s() + rest.count());
 }
 
-// Later batches rest on what the first has shown of the matrix, so that one goes ahead. If helpers
-// wait for it, it is as narrow as can be.
 template <numeric::Entry E>
 Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
                                Helpers* helpers) {
-  // Every worker adds to a product with the transpose, and could not do so for many helpers at once.
-  const Index width = helpers && !job.options().transpose() ? helpers_width(job) : count_;
+  stored_.reset();
   saved_.resume();
   system.multiply = [this, multiply = system.multiply](numeric::View<const E> x,
                                                        numeric::Summation summation) {
@@ -72,26 +81,38 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
     saved_.note_work();
     return products;
   };
-  for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
-    if (solved_ > 0) {
-      probe("solve.later_batch");
-      system.certificate = {findings_.condition_estimate, findings_.log2_inverse_norm};
-    }
-    if (system.certificate && count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
-      refine_on<E>(*helpers, width, *system.certificate, job);
-    } else {
-      refine_next(system, job, !system.certificate && count_ > 2 * width ? 1 : count_, helpers);
-      reply_cache.forget_replies();
-    }
-  }
-  if (findings_.verdict != Verdict::solved)
+  side_by_side([&] { load(); }, [&] { refine_all(system, job, reply_cache, helpers); });
+  if (findings_.verdict != Verdict::solved) {
     check_each_block([](Index, const Buffer&) { return true; });  // or damage could fail the job
+  } else if (helpers && helpers->keep_batches()) {
+    store_through<E>(*helpers, job);
+  }
   return findings_;
 }
 
-Index RightHandSides::helpers_width(const pb::Job& job) const {
-  return std::clamp<Index>(services_.settings.batch_bytes / (rows_.size() / count_), 1,
-                           services_.refinement_memory.most_rhs(job, *job.attempts().rbegin()));
+// Later batches rest on what the first has shown of the matrix.
+template <numeric::Entry E>
+void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
+                                Helpers* helpers) {
+  // Every worker adds to a product with the transpose, and could not do so for many helpers at once.
+  const Index width = helpers && !job.options().transpose() ? helpers_width(job, *helpers) : count_;
+  for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
+    if (solved_ > 0) probe("solve.later_batch"), system.certificate = certificate();
+    if (count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
+      refine_on(*helpers, width, system, job);
+    } else {
+      refine_next(system, job, count_, helpers);
+    }
+    reply_cache.forget_replies();
+  }
+}
+
+// Narrower batches put more workers to use, but each product reads the whole fine copy.
+Index RightHandSides::helpers_width(const pb::Job& job, const Helpers& helpers) const {
+  const Index full = std::max<Index>(1, services_.settings.batch_bytes / (rows_.size() / count_));
+  const Index even = ceil_div(count_, std::max<Index>(1, helpers.count()));
+  return std::min(std::clamp(even, ceil_div(full, 2), full),
+                  services_.refinement_memory.most_rhs(job, *job.attempts().rbegin()));
 }
 
 // Cut at the multiples of `width`, so that every coordinator has the same batches.
@@ -116,17 +137,54 @@ void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job&
   saved_.resume();
   if (helpers && start_.first != rhs_range) start_ = {rhs_range, helpers->earlier_iterates(rhs_range)};
   if (helpers) helpers->use_backup(system, rhs_range, start_.second);
-  take<E>(rhs_range, refine_batch(system, job, rhs_range, columns_of<E>(rhs_range, job)), job);
+  take<E>(rhs_range, refine_batch(system, job, rhs_range, columns_of<E>(rhs_range, {0, job.n()}, job)), job);
   time_per_rhs_ = (now() - began) / rhs_range.count;
 }
 
+// Without a certificate, the coordinator makes one with the first right-hand side, while the helpers begin.
 template <numeric::Entry E>
-void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Certificate& certificate,
+void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::RemoteSystem<E>& system,
                                const pb::Job& job) {
-  time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_));
-  helpers.refine(
-      unsolved(width), certificate, [&](RhsRange rhs_range) { return columns_of<E>(rhs_range, job); },
-      [&](RhsRange rhs_range, const RefinedBatch& batch) { return take<E>(rhs_range, batch, job); });
+  std::deque<RhsRange> batches = unsolved(width);
+  if (!system.certificate && (++batches.front().first, --batches.front().count) == 0) batches.pop_front();
+  if (!helpers.are_worth_asking(batches)) return;
+  Signal judged;
+  const auto refine_first = [&] {
+    if (!system.certificate) refine_next(system, job, 1, &helpers);
+    time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_ + 1));
+    findings_.verdict == Verdict::solved ? helpers.certify(system.certificate.value_or(certificate()))
+                                         : judged.notify();
+  };
+  const auto refine_others = [&] {
+    helpers.refine(
+        batches,
+        [&](RhsRange rhs_range) {
+          return columns_of<E>(rhs_range, {0, job.n()}, job);
+        },
+        [&](RhsRange rhs_range, const RefinedBatch& batch) { return take<E>(rhs_range, batch, job); });
+  };
+  race({[&] { side_by_side(refine_first, refine_others); },
+        [&] { judged.wait([this] { return findings_.verdict != Verdict::solved; }); }})
+      .value();
+}
+
+template <numeric::Entry E>
+void RightHandSides::store_through(Helpers& helpers, const pb::Job& job) {
+  std::optional<pb::Blob> blob;
+  std::vector<Digest> digests;
+  RunningDigest whole;
+  side_by_side(
+      [&] {
+        blob = helpers.store([&](RhsRange range, RowSpan rows) { return columns_of<E>(range, rows, job); });
+      },
+      [&] {
+        check_each_block([&](Index, const Buffer& copy) {
+          return whole.add(copy.view()), digests.push_back(sha256(copy.view())), true;
+        });
+      });
+  if (!blob || !std::ranges::equal(blob->digests(), digests)) return probe("solve.workers_did_not_store_x");
+  probe("solve.workers_stored_x");
+  stored_ = blob, digest_ = whole.finish();
 }
 
 template <numeric::Entry E>
@@ -137,15 +195,18 @@ numeric::View<E> RightHandSides::rows_of(RhsRange rhs_range, const pb::Job& job)
 }
 
 template <numeric::Entry E>
-Buffer RightHandSides::columns_of(RhsRange rhs_range, const pb::Job& job) const {
+Buffer RightHandSides::columns_of(RhsRange rhs_range, RowSpan rows, const pb::Job& job) {
+  await_load();
   Matrix<E> b;
-  offload(Lane::io, [&, rows = rows_of<E>(rhs_range, job)] { b = numeric::transposed<E>(rows); });
+  offload(Lane::io,
+          [&] { b = numeric::transposed<E>(rows_of<E>(rhs_range, job).col_range(rows.first, rows.end)); });
   return b.buffer();
 }
 
 // Returns whether all have been solved so far.
 template <numeric::Entry E>
 bool RightHandSides::take(RhsRange rhs_range, const RefinedBatch& batch, const pb::Job& job) {
+  await_load();
   if (findings_.verdict != Verdict::solved) return false;
   if (batch.findings.verdict != Verdict::solved) return findings_ = batch.findings, false;
   const numeric::View<E> rows = rows_of<E>(rhs_range, job);
@@ -174,6 +235,7 @@ const Buffer& RightHandSides::x() const {
 }
 
 Digest RightHandSides::confirm(const pb::Blob& stored) {
+  if (stored_ && std::ranges::equal(stored.digests(), stored_->digests())) return digest_;
   RunningDigest digest;
   check_each_block([&](Index i, const Buffer& copy) {
     digest.add(copy.view());

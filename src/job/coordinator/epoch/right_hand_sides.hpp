@@ -12,8 +12,10 @@ namespace farsolve::job {
 // it or to x after it, so a checksum follows both.
 class RightHandSides {
  public:
-  // Reads b from the store, and the batches that the job's latest attempt has saved. Throws Failure.
+  // Reads the batches that the job's latest attempt has saved. Throws Failure.
   RightHandSides(const Services& services, const pb::Job& job);
+  // Reads what it lacks of b. solve() does so too, beside its helpers. Throws Failure.
+  void load();
 
   bool serves(const pb::Attempt& attempt) const { return attempt.factors() == factors_ && !damaged_; }
   // The refinement that was done before, and is not among them.
@@ -28,6 +30,8 @@ class RightHandSides {
                           Helpers* helpers);
   // Row after row, as the store keeps it. Only once all are solved.
   const Buffer& x() const;
+  // If the helpers of the latest solve() have put that very x into the store.
+  const std::optional<pb::Blob>& stored() const { return stored_; }
   // The digest of x. Throws Failure, and serves no more, unless what was stored is the x that passed the gate
   // for the job's own b.
   Digest confirm(const pb::Blob& stored);
@@ -35,16 +39,25 @@ class RightHandSides {
  private:
   Buffer block(Index i) const;
   void check_each_block(const std::function<bool(Index, const Buffer&)>& accept);
-  Index helpers_width(const pb::Job& job) const;
+  void await_load();
+  Index helpers_width(const pb::Job& job, const Helpers& helpers) const;
+  numeric::Certificate certificate() const {
+    return {findings_.condition_estimate, findings_.log2_inverse_norm};
+  }
   std::deque<RhsRange> unsolved(Index width) const;
   template <numeric::Entry E>
   void refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most, Helpers* helpers);
   template <numeric::Entry E>
-  void refine_on(Helpers& helpers, Index width, const numeric::Certificate& certificate, const pb::Job& job);
+  void refine_all(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
+                  Helpers* helpers);
+  template <numeric::Entry E>
+  void refine_on(Helpers& helpers, Index width, const numeric::RemoteSystem<E>& system, const pb::Job& job);
+  template <numeric::Entry E>
+  void store_through(Helpers& helpers, const pb::Job& job);
   template <numeric::Entry E>
   numeric::View<E> rows_of(RhsRange rhs_range, const pb::Job& job) const;
   template <numeric::Entry E>
-  Buffer columns_of(RhsRange rhs_range, const pb::Job& job) const;
+  Buffer columns_of(RhsRange rhs_range, RowSpan rows, const pb::Job& job);
   template <numeric::Entry E>
   bool take(RhsRange rhs_range, const RefinedBatch& batch, const pb::Job& job);
   void count_as_solved(RhsRange rhs_range, const numeric::Findings& findings, std::uint64_t checksum_change);
@@ -53,7 +66,10 @@ class RightHandSides {
   const std::uint64_t factors_;
   const Index count_;
   SavedBatches saved_;
+  const pb::Blob b_;
   Buffer rows_;
+  std::vector<bool> is_loaded_;  // each block of those
+  Signal loaded_;
   std::uint64_t checksum_ = 0;  // that rows_ should have
   bool damaged_ = false;
   std::vector<bool> is_solved_;  // these columns hold x, and the rest b
@@ -61,6 +77,8 @@ class RightHandSides {
   // Of the coordinator's own batch. A later epoch starts there too, so that it asks the same questions.
   std::pair<RhsRange, Buffer> start_;
   numeric::Findings findings_{.verdict = numeric::Verdict::solved};
+  std::optional<pb::Blob> stored_;
+  Digest digest_;           // of that
   Seconds time_per_rhs_{};  // in the latest batch
 };
 

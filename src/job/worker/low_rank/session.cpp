@@ -62,7 +62,7 @@ wire::SavedPanel Session::save(Index step) {
   return saved;
 }
 
-RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) {
+RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const pb::Job& job = request.job();
   const RhsRange rhs_range = decode(request.rhs_range());
   const std::vector<Slab>& slabs = member().team().slabs;
@@ -70,7 +70,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
   validate(job.n() == factors_->tiling().n() && job.matrix().dtype() == factors_->attempt.dtype() &&
                columns_per_rhs(job) > 0 && rhs_range.count > 0 &&
                is_below(rhs_range.first, job.rhs_count()) &&
-               b.size() / (job.n() * entry_bytes(job.dtype())) == rhs_range.count && job.rhs_count() < kGiB &&
+               rhs_range.count <= job.rhs_count() - rhs_range.first && job.rhs_count() < kGiB &&
                request.history_size() == slabs.back().end && parse_bounded(request.parts(), parts),
            "a batch belongs to the attempt");
   validate(is_below(request.backup(), peers_.size()) && all_below(request.earlier_backups(), peers_.size()),
@@ -78,7 +78,8 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
   const auto turn = refining_.acquire();
   const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, rhs_range.count);
   if (grant.rhs_count < rhs_range.count) throw Failure(error(Code::unavailable, "it is short of memory"));
-  matrix_.set_readers(parts);
+  if (!parts.parts().empty()) matrix_.set_readers(parts);
+  if (!request.readers().empty()) b = batches_.fetch_rhs(request);
   const History history(factors_->origin, {request.history().data(), std::size_t(request.history_size())});
   DistributedFactors factors(peers_, epoch(), slabs, *factors_->analysis, history);
   factors.share_holders(rhs_range.first / rhs_range.count);
@@ -89,11 +90,18 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) 
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
     system.multiply = std::bind_front(&DistributedMatrix::multiply<E>, &matrix_);
-    system.certificate = {request.condition(), request.log2_inverse_norm()};
+    if (request.has_condition()) {
+      system.certificate = {request.condition(), request.log2_inverse_norm()};
+    } else {
+      system.await_certificate = [this] { return batches_.await_certificate(); };
+    }
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
     use_backup(system, job, rhs_range, start, backup, services_.settings);
-    return refine_batch(system, job, rhs_range, b);
+    RefinedBatch batch = refine_batch(system, job, rhs_range, b);
+    batch.is_kept = !request.readers().empty() &&
+                    batches_.keep(rhs_range, job.n(), rhs_range.count * columns_per_rhs(job), batch.x);
+    return batch;
   });
 }
 

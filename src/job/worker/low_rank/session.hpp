@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/passes/distributed_matrix.hpp"
+#include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
 #include "job/worker/low_rank/team_member.hpp"
 #include "job/worker/session/epoch_session.hpp"
@@ -22,7 +23,8 @@ class Session final : public EpochSession {
   TeamMember& member();
   wire::SavedPanel save(Index step);
   // As a helper, and as a backup.
-  RefinedBatch refine(const wire::RefineBatch& request, const Buffer& b);
+  RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
+  BatchExchange& batches() { return batches_; }
   void keep_iterates(RhsRange rhs_range, Buffer iterates) {
     factors_->iterates.keep(job_id_, rhs_range, std::move(iterates));
   }
@@ -39,6 +41,7 @@ class Session final : public EpochSession {
   Compressor compressor_;
   std::optional<TeamMember> member_;
   DistributedMatrix matrix_;
+  BatchExchange batches_{services_, peers_, job_id_};
   Semaphore refining_{1};
   Signal started_;
   bool solved_ = false;

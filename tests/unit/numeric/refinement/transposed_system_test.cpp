@@ -19,8 +19,7 @@ Products<E> multiply_adjoint(const Scaling& scaling, RowBlock<E> a, In<E> y, Sum
     upper.add_rows(strip, 0, {a.data, middle, a.n});
     lower.add_rows(strip, middle, {a.row(middle).data(), a.n - middle, a.n});
   }
-  upper.add_sums({0, a.n}, lower.sums());
-  return upper.sums();
+  return sum_of<E>(std::array{upper.sums(), lower.sums()});
 }
 
 template <Entry E>

@@ -1,0 +1,116 @@
+#include "job/passes/adjoint_sums.hpp"
+
+#include <cmath>
+
+#include "core/validation.hpp"
+#include "numeric/refinement/adjoint_products.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Matrix;
+using numeric::Products;
+using numeric::Summation;
+
+// A smaller slice is not worth its messages.
+constexpr Bytes kLeastSlice = 64 * kKiB;
+constexpr Index kLeastGroup = 4;
+
+template <numeric::Entry E>
+Products<E> fetch(Peers& peers, WorkerId worker, const wire::FetchSums& request) {
+  const With<wire::SumsShape> reply = peers.call<wire::SumsShape>(worker, request).value();
+  validate(is_below(reply.message.columns(), reply.payload.size() + 1),
+           "sums have the columns that they claim");
+  return unpack<E>(reply.payload, request.end_row() - request.first_row(), reply.message.columns(),
+                   reply.message.doubled() ? Summation::doubled : Summation::working);
+}
+
+template <numeric::Entry E>
+bool have_one_width(const Products<E>& one, const Products<E>& other) {
+  return one.signed_sum.cols == other.signed_sum.cols && one.remainder.cols == other.remainder.cols;
+}
+
+}  // namespace
+
+template <numeric::Entry E>
+Products<E> gather_sums(Peers& peers, Epoch epoch, Index pass, std::vector<WorkerId> readers,
+                        numeric::In<E> y, Summation summation) {
+  std::ranges::stable_sort(readers, {}, [&](WorkerId worker) { return peers[worker].site(); });
+  const Index width = std::max<Index>(kLeastGroup, std::ceil(std::sqrt(readers.size())));
+  wire::FetchSums common;
+  common.set_epoch(epoch);
+  common.set_pass(pass);
+  for (Index i = 0; i < std::ssize(readers); ++i) {
+    if (i % width == 0) common.add_groups();
+    common.mutable_groups()->rbegin()->add_workers(readers[i]);
+  }
+  const Bytes size = y.rows * y.cols * bytes_per_sum<E>(summation);
+  const Index slices = std::clamp<Index>(size / kLeastSlice, 1, std::min(width, y.rows));
+  const Products<E> sums{
+      {y.rows, y.cols}, {y.rows, y.cols}, {y.rows, summation == Summation::doubled ? y.cols : 0}};
+  for_each_index(slices, slices, [&](Index turn) {
+    wire::FetchSums request = common;
+    const Index first = y.rows * turn / slices, end = y.rows * (turn + 1) / slices;
+    request.set_first_row(first), request.set_end_row(end), request.set_turn(turn);
+    const auto& group = common.groups(int(turn % common.groups_size())).workers();
+    const Products<E> slice = fetch<E>(peers, group[int(turn % group.size())], request);
+    validate(have_one_width(slice, sums), "the sums have the shape of y");
+    place_rows<E>(slice, sums, first);
+  }).value();
+  return sums;
+}
+
+With<wire::SumsShape> AdjointSums::serve(const wire::FetchSums& request) {
+  validate(is_below(request.first_row(), request.end_row()) && request.end_row() <= shape_.n &&
+               request.turn() >= 0,
+           "a slice is in the sums");
+  return with_entry(shape_.dtype, [&]<class E>(E) {
+    const Products<E> sums = request.groups().empty() ? own_rows<E>(request) : add_up<E>(request);
+    With<wire::SumsShape> reply{{}, pack(sums)};
+    reply.message.set_columns(sums.signed_sum.cols);
+    reply.message.set_doubled(sums.remainder.cols > 0);
+    return reply;
+  });
+}
+
+template <numeric::Entry E>
+Products<E> AdjointSums::own_rows(const wire::FetchSums& request) {
+  kept_.wait([&] { return pass_ >= request.pass(); });
+  if (pass_ > request.pass() || rows_left_ <= 0)
+    throw Failure(error(Code::unavailable, "the sums of pass {} are gone", request.pass()));
+  const Products<E> all = std::get<Products<E>>(sums_);
+  const Index first = request.first_row(), end = request.end_row();
+  if ((rows_left_ -= end - first) <= 0) sums_ = {};
+  return {Matrix<E>::copy_of(all.signed_sum.row_range(first, end)),
+          Matrix<double>::copy_of(all.absolute_sum.row_range(first, end)),
+          all.remainder.cols > 0 ? Matrix<E>::copy_of(all.remainder.row_range(first, end)) : Matrix<E>()};
+}
+
+// From the workers of one group, or from one worker in each of several.
+template <numeric::Entry E>
+Products<E> AdjointSums::add_up(const wire::FetchSums& request) {
+  for (const wire::Holders& group : request.groups())
+    validate(!group.workers().empty() && all_below(group.workers(), peers_.size()), "sums come from peers");
+  const bool is_one_group = request.groups_size() == 1;
+  std::vector<Products<E>> shares(is_one_group ? request.groups(0).workers_size() : request.groups_size());
+  for_each_index(std::ssize(shares), std::ssize(shares), [&](Index i) {
+    wire::FetchSums further = request;
+    further.clear_groups();
+    const wire::Holders& group = request.groups(is_one_group ? 0 : int(i));
+    if (!is_one_group) *further.add_groups() = group;
+    shares[i] = fetch<E>(peers_, group.workers(int(is_one_group ? i : request.turn() % group.workers_size())),
+                         further);
+  }).value();
+  for (const Products<E>& share : shares)
+    validate(have_one_width(share, shares[0]), "all sums have one shape");
+  Products<E> total;
+  offload(Lane::compute, [&] { total = numeric::sum_of<E>(shares); });
+  return total;
+}
+
+#define INSTANTIATE(E) \
+  template Products<E> gather_sums<E>(Peers&, Epoch, Index, std::vector<WorkerId>, numeric::In<E>, Summation);
+using numeric::Complex;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::job

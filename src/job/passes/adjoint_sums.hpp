@@ -1,0 +1,46 @@
+#pragma once
+
+#include <variant>
+
+#include "job/protocol/packed_products.hpp"
+#include "job/protocol/peers.hpp"
+
+// In a product with the adjoint, every reader has sums for all n rows. They are added up in slices: first
+// within groups of √W readers, and then across the groups. So a worker moves about as many bytes as one
+// reader has. Calls wait in a fiber, and throw Failure.
+namespace farsolve::job {
+
+// The root's side. It waits for the readers to finish.
+template <numeric::Entry E>
+numeric::Products<E> gather_sums(Peers& peers, Epoch epoch, Index pass, std::vector<WorkerId> readers,
+                                 numeric::In<E> y, numeric::Summation summation);
+
+// A reader's side.
+class AdjointSums {
+ public:
+  // Both must outlive it.
+  AdjointSums(Peers& peers, const matrix::Shape& shape) : peers_(peers), shape_(shape) {}
+
+  // Until all their rows have been fetched, or a later pass has some.
+  template <numeric::Entry E>
+  void keep(Index pass, numeric::Products<E> sums) {
+    if (pass <= pass_) return;
+    pass_ = pass, rows_left_ = shape_.n, sums_ = std::move(sums);
+    kept_.notify();
+  }
+  With<wire::SumsShape> serve(const wire::FetchSums& request);
+
+ private:
+  template <numeric::Entry E>
+  numeric::Products<E> own_rows(const wire::FetchSums& request);
+  template <numeric::Entry E>
+  numeric::Products<E> add_up(const wire::FetchSums& request);
+
+  Peers& peers_;
+  const matrix::Shape& shape_;
+  Index pass_ = 0, rows_left_ = 0;
+  std::variant<numeric::Products<double>, numeric::Products<numeric::Complex>> sums_;
+  Signal kept_;
+};
+
+}  // namespace farsolve::job
