@@ -128,10 +128,11 @@ std::deque<RhsRange> RightHandSides::unsolved(Index width) const {
 
 template <numeric::Entry E>
 void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most,
-                                 Helpers* helpers) {
+                                 Helpers* helpers, const std::function<void()>& has_room) {
   const Instant began = now();
   RhsRange rhs_range = unsolved(count_).front();
   const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), rhs_range.count);
+  if (has_room) has_room();
   rhs_range.count = std::min(most, grant.rhs_count);
   system.direction_bytes = grant.direction_bytes;
   saved_.resume();
@@ -148,14 +149,18 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
   std::deque<RhsRange> batches = unsolved(width);
   if (!system.certificate && (++batches.front().first, --batches.front().count) == 0) batches.pop_front();
   if (!helpers.are_worth_asking(batches)) return;
-  Signal judged;
+  // Helpers hold their memory while they wait, and another job's may be on this worker.
+  bool may_begin = system.certificate.has_value();
+  Signal changed;
   const auto refine_first = [&] {
-    if (!system.certificate) refine_next(system, job, 1, &helpers);
+    if (!system.certificate)
+      refine_next(system, job, 1, &helpers, [&] { may_begin = true, changed.notify(); });
     time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_ + 1));
     findings_.verdict == Verdict::solved ? helpers.certify(system.certificate.value_or(certificate()))
-                                         : judged.notify();
+                                         : changed.notify();
   };
   const auto refine_others = [&] {
+    changed.wait([&] { return may_begin; });
     helpers.refine(
         batches,
         [&](RhsRange rhs_range) {
@@ -164,7 +169,7 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
         [&](RhsRange rhs_range, const RefinedBatch& batch) { return take<E>(rhs_range, batch, job); });
   };
   race({[&] { side_by_side(refine_first, refine_others); },
-        [&] { judged.wait([this] { return findings_.verdict != Verdict::solved; }); }})
+        [&] { changed.wait([this] { return findings_.verdict != Verdict::solved; }); }})
       .value();
 }
 

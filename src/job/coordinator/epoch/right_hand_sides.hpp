@@ -46,7 +46,8 @@ class RightHandSides {
   }
   std::deque<RhsRange> unsolved(Index width) const;
   template <numeric::Entry E>
-  void refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most, Helpers* helpers);
+  void refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most, Helpers* helpers,
+                   const std::function<void()>& has_room = {});
   template <numeric::Entry E>
   void refine_all(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
                   Helpers* helpers);
