@@ -10,6 +10,7 @@
 #include "control/etcd/etcd_client.hpp"
 #include "control/voter/precedence.hpp"
 #include "control/voter/voter.hpp"
+#include "core/busy_cores.hpp"
 #include "core/data_format.hpp"
 #include "core/disk/folder_disk.hpp"
 #include "core/idle_buffers.hpp"
@@ -135,7 +136,8 @@ class RealWorker {
   RealWorker(EventLoop& loop, const NodeConfig& config, scheduler::Speed speed)
       : disk_(config.data_dir, config.settings.disk_mb * kMiB),
         network_(net::listen_tcp(loop, config.address, net::tls::Context::between_nodes(config.tls),
-                                 {.site_of = [this](const Address& peer) { return site_of(peer); }})
+                                 {.threads = config.settings.threads,
+                                  .site_of = [this](const Address& peer) { return site_of(peer); }})
                      .value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
@@ -147,6 +149,7 @@ class RealWorker {
         loop, config.api_address, net::tls::Context::for_api(config.tls),
         [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads);
     memory_is_short = [this] { return leaves_uploads_short(worker_.solver(), worker_.members().self()); };
+    cores_are_busy = CoreMeter(config.settings.threads);
   }
   ~RealWorker() {
     memory_is_short = [] { return false; };
