@@ -69,6 +69,7 @@ class Worker::State {
     serve_control();
     serve_session();
     serve_low_rank();
+    serve_compression();
     serve_rounds();
     serve_refinement();
     listen();
@@ -147,7 +148,7 @@ class Worker::State {
 
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
   static Epoch epoch_of(const wire::ReadParts& request) { return request.shared().epoch(); }
-  static Epoch epoch_of(const wire::Compress& request) { return request.shared().epoch(); }
+  static Epoch epoch_of(const wire::AdoptAnalysis& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
     return std::array{"equilibration and load", "load",         "", "scale columns", "",
@@ -157,7 +158,11 @@ class Worker::State {
     if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
     return pass.task() == wire::ReadParts::FIND_NEIGHBOURS ? "find neighbours" : "residual";
   }
-  static std::string span_name(const wire::Compress&) { return "compress"; }
+  static std::string span_name(const wire::MakeStrip& request) {
+    return request.has_twin() ? "" : "compress";
+  }
+  static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
+  static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
   static std::string span_name(const wire::SweepGroups&) { return "triangular solves"; }
   static std::string span_name(const wire::SaveGroup&) { return "save a group's factors"; }
@@ -279,28 +284,6 @@ class Worker::State {
         [](Session& session, const auto&, const Buffer&) {
           return Done{{}, session.analysis()};
         });
-    serve_in_session<wire::Compress, wire::Compressed, Session>(
-        [](Session& session, const auto& request, const Buffer& analysis) {
-          return With{session.compress(request, analysis)};
-        });
-    serve_in_session<wire::StripRows, wire::Done, Session>(
-        [](Session& session, const auto& message, const Buffer& rows) {
-          session.compressor().receive(message, rows);
-          return Done{};
-        });
-    serve_in_session<wire::GetSkeletons, wire::SkeletonRows, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return With{session.compressor().skeletons(request)};
-        });
-    serve_in_session<wire::SkeletonRows, wire::Done, Session>(
-        [](Session& session, const auto& message, const Buffer& rows) {
-          session.compressor().receive(message, rows);
-          return Done{};
-        });
-    serve_in_session<wire::GetStripTiles, wire::Done, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return Done{{}, session.compressor().tiles(request)};
-        });
     serve_in_session<wire::StartTeam, wire::Done, Session>(
         [](Session& session, const auto& plan, const Buffer&) {
           session.start(plan);
@@ -325,6 +308,36 @@ class Worker::State {
         [handler](low_rank::Session& session, const Request& request, const Buffer& payload) {
           return With<wire::Done>{{}, handler(session, request, payload)};
         });
+  }
+
+  void serve_compression() {
+    using low_rank::Session;
+    serve_bytes<wire::AdoptAnalysis>([](Session& session, const auto& request, const Buffer& analysis) {
+      return session.adopt(request, analysis), Buffer();
+    });
+    serve_bytes<wire::ReadRuns>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().read(request);
+    });
+    serve_in_session<wire::MakeStrip, wire::MadeStrip, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return With{session.compressor().make(request)};
+        });
+    serve_in_session<wire::CopyStrip, wire::MadeStrip, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return session.compressor().copy(request);
+        });
+    serve_bytes<wire::GetStripTiles>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().tiles(request);
+    });
+    serve_bytes<wire::GetFineTiles>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().fine_tiles(request);
+    });
+    serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
+      return session.patches().fill(request), Buffer();
+    });
+    serve_bytes<wire::MultiplyPatch>([](Session& session, const auto& request, const Buffer& x) {
+      return session.patches().multiply(request, x);
+    });
   }
 
   void serve_rounds() {

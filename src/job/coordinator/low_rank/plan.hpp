@@ -13,8 +13,8 @@ struct RecoveredState {
   History history{0};                      // of the panels. Its origin is 0 if there can be none yet
   std::vector<wire::PanelReport> reports;  // by step
   std::vector<Holdings> holdings;          // by worker
-  std::map<Index, WorkerId> compressors;   // by strip
-  std::map<Index, std::pair<WorkerId, wire::GatheredRows>> gatherers;  // by strip: who has most of its rows
+  std::map<Index, std::vector<WorkerId>> strip_holders;  // by strip: first those that have its fine tiles too
+  std::map<Index, WorkerId> gatherers;                   // by strip: who has begun to compress it
   std::vector<WorkerId> with_analysis;
 };
 

@@ -10,6 +10,7 @@
 #include "job/coordinator/record/growth_curve.hpp"
 #include "job/coordinator/record/time_left.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
+#include "job/worker/low_rank/distributed_copy.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::job::low_rank {
@@ -104,8 +105,7 @@ std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::opt
   if (fresh) {
     const Index n = context.job_journal.job().n();
     pb::Attempt attempt = *fresh;
-    if (n >= context.services.settings.sketch_from_n && attempt.tolerance() > 0)
-      attempt.set_samples(kSketchSamples);
+    Compression::plan(context.services.settings, context.job_journal.job(), attempt);
     attempt.set_skeleton_levels(
         scheduler::skeleton_levels(context.job_journal.job(), context.services.settings));
     context.job_journal.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
@@ -159,8 +159,9 @@ EpochRun::Ending Run::work() {
   matrix_.set_readers(worker_group_, parts);
   if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, before);
   std::optional<Ending> ending;
-  const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); },
-                              [&] { ending = await_attempt_failure(); }});
+  const Status status =
+      race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); },
+            [&] { ending = await_attempt_failure(); }, [&] { compression_.await_failure(); }});
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   if (auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending)) {
@@ -392,9 +393,16 @@ EpochRun::Ending Run::refine() {
   wire::RefineBatch common;
   common.set_epoch(job_journal_.epoch());
   assign(common.mutable_history(), history_.digests());
+  std::optional<DistributedCopy> fine;
+  if (const auto& layout = compression_.fine_layout()) {
+    *common.mutable_fine_layout() = layout->encode();
+    fine.emplace(worker_group_.peers(), job_journal_.epoch(), *layout, *carried_.analysis);
+  }
   Helpers helpers(services_, worker_group_, job_journal_.job(), matrix_, common, holders_of(*team_));
   const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
-    return find_answer(factors_->as_remote<E>(), history_.digests().back(), &helpers);
+    numeric::RemoteSystem<E> system = factors_->as_remote<E>();
+    if (fine) system.fine = fine->as_remote<E>();
+    return find_answer(system, history_.digests().back(), &helpers);
   });
   log_time(fmt::format("Refining, with {} triangular solves,", factors_->solves()));
   return conclude(answer, growth_);
@@ -487,7 +495,14 @@ bool Run::may_need_tiles() const {
 
 // A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.
 bool Run::carry_on(const Fault& fault) {
-  if (!compressed_ || (team_ && !survives(*team_, worker_group_.lost()))) return false;
+  // Until A is compressed, nothing has been planned that could depend on the lost, unless they brought it
+  // along.
+  const auto holds_nothing = [this](WorkerId worker) {
+    return recovered_.holdings[worker].panels.empty() && recovered_.holdings[worker].columns.empty();
+  };
+  if (!compressed_ && !(recovered_.links.empty() && std::ranges::all_of(worker_group_.lost(), holds_nothing)))
+    return false;
+  if (team_ && !survives(*team_, worker_group_.lost())) return false;
   // If most are out of reach, the cut is more likely around the coordinator.
   if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
   if (may_need_tiles() && !(compression_.survives() && (!rounds_ || rounds_->survive()))) return false;

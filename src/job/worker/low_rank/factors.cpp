@@ -19,10 +19,19 @@ constexpr Bytes kBlameless = 16 * kMiB;
 
 }  // namespace
 
+Bytes FineHoldings::size() const {
+  Bytes size = filling;
+  for (const auto& [strip, tiles] : strips) {
+    for (const FineTile& tile : tiles) size += tile.bytes().size();
+  }
+  for (const auto& [number, patch] : patches) size += patch->size();
+  return size;
+}
+
 void Factors::keep_to(PanelDigest analysis_origin, std::span<const PanelDigest> links,
                       const History& history) {
   if (analysis_origin != origin)
-    analysis.reset(), rounds.reset(), gathering.clear(), strips.clear(), origin = 0;
+    analysis.reset(), rounds.reset(), gathering.clear(), strips.clear(), made.clear(), fine = {}, origin = 0;
   if (rounds) rounds->keep_to(links);
   if (!analysis || history.origin() != ring_origin)
     ring_tiling.reset(), engine.reset(), panels.clear(), ring_origin = 0;
@@ -63,9 +72,8 @@ const Tiling& Factors::tiling() const {
 Bytes Factors::memory_at_rest() const {
   Bytes size = (engine ? engine->size() : 0) + (rounds ? rounds->size() : 0);
   for (const auto& [step, panel] : panels) size += panel.size();
-  for (const auto& [strip, some] : gathering) {
-    for (const Buffer& row : some.rows) size += row.size();
-  }
+  for (const auto& [strip, some] : gathering) size += some->memory;
+  size += fine.size();
   for (const auto& [strip, tiles] : strips) {
     for (const PackedTiles& tile : tiles) size += tile.bytes().size();
   }
@@ -74,6 +82,19 @@ Bytes Factors::memory_at_rest() const {
 
 bool Factors::has_room(Bytes more, Bytes memory) {
   if (shortage != Shortage::none) return false;
+  if (has_spare_room(more, memory)) return true;
+  if (!fine.strips.empty() || !fine.patches.empty()) probe("low_rank.dropped_fine_copy");
+  fine.strips.clear();
+  if (!has_spare_room(more, memory)) fine.patches.clear();
+  shortage = shortage_with(more - fine.filling, memory);
+  return shortage == Shortage::none;
+}
+
+bool Factors::has_spare_room(Bytes more, Bytes memory) {
+  return shortage == Shortage::none && shortage_with(more, memory) == Shortage::none;
+}
+
+Factors::Shortage Factors::shortage_with(Bytes more, Bytes memory) {
   const Bytes own = memory_at_rest() + more, all = own + others_bytes;
   // Gathered rows do not grow, so they need no margin.
   const Bytes most = gathering.empty() ? Bytes(kMostMemory * double(memory)) : memory;
@@ -86,11 +107,8 @@ bool Factors::has_room(Bytes more, Bytes memory) {
   const auto is_full = [&] { return all > blameless && process_outgrows(memory - reserve - more); };
   bool full = is_full();
   while (full && drop_a_cache()) full = is_full();
-  if (own > most || (full && own > blameless && !has_neighbours()))
-    shortage = Shortage::own;
-  else if (all > most || full)
-    shortage = Shortage::crowded;
-  return shortage == Shortage::none;
+  if (own > most || (full && own > blameless && !has_neighbours())) return Shortage::own;
+  return all > most || full ? Shortage::crowded : Shortage::none;
 }
 
 void Factors::describe(wire::FoundFactors& found) const {
@@ -104,13 +122,10 @@ void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving
   wire::LowRankSurvivingState& held = *surviving.mutable_low_rank();
   held.set_origin(origin);
   for (const auto& [strip, tiles] : strips) held.add_strips(strip);
-  for (const auto& [strip, some] : gathering) {
-    wire::GatheredRows& gathered = *held.add_gathered();
-    gathered.set_strip(strip);
-    for (Index row = 0; row < std::ssize(some.rows); ++row) {
-      if (!some.rows[row].empty()) gathered.add_rows(row);
-    }
-  }
+  for (const auto& [strip, tiles] : fine.strips) held.add_fine_strips(strip);
+  for (const auto& [strip, some] : gathering) held.add_begun_strips(strip);
+  for (const auto& [number, patch] : fine.patches) held.add_patches(number);
+  if (!fine.patches.empty()) *held.mutable_fine_layout() = fine.layout->encode();
   assign(held.mutable_links(), rounds->plan.digests());
   for (const auto& [task, items] : rounds->results) {
     if (task.kind != lu::skeleton::Kind::elimination) continue;

@@ -3,6 +3,7 @@
 #include "job/passes/distributed_matrix.hpp"
 #include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/patch_holder.hpp"
 #include "job/worker/low_rank/shelf_holder.hpp"
 #include "job/worker/low_rank/team_member.hpp"
 #include "job/worker/session/epoch_session.hpp"
@@ -18,7 +19,9 @@ class Session final : public EpochSession {
 
   Compressor& compressor() { return compressor_; }
   const Buffer& analysis() const { return factors_->encoded_analysis; }
-  wire::Compressed compress(const wire::Compress& request, const Buffer& payload);
+  void adopt(const wire::AdoptAnalysis& request, const Buffer& payload);
+  // Waits for the analysis.
+  PatchHolder& patches();
   Buffer links() const;  // joined
   void start(const wire::StartRounds& start);
   void start(const wire::StartTeam& plan);
@@ -40,13 +43,14 @@ class Session final : public EpochSession {
  private:
   With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
   wire::PollReply report(const wire::Poll& request, Seconds interval) override;
-  void check_strips(const Holders& strips) const;
+  void check_analysis() const;
   TeamMember::FetchTiles begin_ring(const wire::StartTeam& plan);
 
   const std::string job_id_;
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
   Compressor compressor_;
+  PatchHolder patches_;
   std::optional<TaskHost> host_;
   std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
