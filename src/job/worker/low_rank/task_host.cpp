@@ -13,6 +13,8 @@ using lu::skeleton::Merger;
 constexpr Seconds kRetryInterval{0.2};
 // Before the next worker that has the same results is asked.
 constexpr Seconds kQuiet{0.08};
+// A level takes about so long, unless a host is slow.
+constexpr Seconds kLongestForTwin{1.5};
 // That get a link from one relay, which gets it from the coordinator.
 constexpr Index kWorkersPerRelay = 16;
 // A survey that waits for its pieces takes some ten megabytes.
@@ -121,17 +123,6 @@ void TaskHost::fetch_own_columns() {
   });
 }
 
-Buffer TaskHost::measure(Index strip) {
-  validate(is_below(strip, plan().blocks(0)), "a strip is in the matrix");
-  std::vector<Index> ranks;
-  for (const Buffer& tile : await_all({Kind::row, 0, strip})) {
-    const PackedTiles packed(tile);
-    validate(packed.size() == 1, "a strip has one tile for each column");
-    ranks.push_back(packed.shape(0).rank);
-  }
-  return lu::skeleton::bytes_of<Index>(ranks);
-}
-
 Buffer TaskHost::serve(const wire::GetResults& request) {
   const Need need = need_in(request);
   if (request.only_if_held() && !held_.has(need))
@@ -163,7 +154,7 @@ Results TaskHost::fetch(const Need& need) {
   }
   const wire::GetResults request = request_for(start_.epoch(), need);
   for (;; sleep_for(kRetryInterval)) {
-    const auto joined = peers_.ask_any(hosts_.candidates({level, group}, kQuiet),
+    const auto joined = peers_.ask_any(hosts_.candidates({level, group}, {kQuiet, kLongestForTwin}),
                                        [&](WorkerId host) { return ask(host, request); });
     if (joined) return split_buffers(joined.value(), std::ssize(need.items));
   }
