@@ -3,7 +3,6 @@
 import random
 import threading
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext, suppress
 from http.client import HTTPException
@@ -26,20 +25,10 @@ UPLOADS_AT_ONCE = 3
 UPSETS = {"lost quorums": "have no quorum", "changes of coordinator": "takes over as coordinator"}
 
 
-def home_share(machine: Machine) -> str:
-    """The share of the rows that its worker will hold, if all are live. Unlike `--share home` it is the same
-    when some are not, so the machines still send every row."""
-    workers = sorted((node["name"], node["site"]) for node in machine.nodes
-                     if node["name"] in machine.workers.values())
-    sizes = Counter(site for _, site in workers)
-    places = {name: ((sum(other == site for _, other in workers[:i]) + 0.5) / sizes[site], site)
-              for i, (name, site) in enumerate(workers)}
-    return f"{sorted(places, key=places.__getitem__).index(machine.worker)}/{len(workers)}"
-
-
 def send_rows(machine: Machine, job: Arrival, share: str) -> None:
-    machine.upload_and_stay(machine.folder / f"{job.id}.sent.npy", "upload", "--id", job.id, "--n", job.n,
-                            "--example", job.example, "--seed", job.seed, "--share", share,
+    via = ["--via", machine.worker] if share == "home" else []
+    machine.upload_and_stay(machine.folder / f"{job.id}.sent.npy", *via, "upload", "--id", job.id,
+                            "--n", job.n, "--example", job.example, "--seed", job.seed, "--share", share,
                             "--user", job.user)
 
 
@@ -93,7 +82,7 @@ class Participant:
                  if node["name"] in machine.workers.values()}
         site = self._day.sending_site(job.user, sorted(set(sites.values())))
         if site is None:
-            return home_share(machine)
+            return "home"
         senders = sorted(name for name in sites if sites[name] == site)
         return f"{senders.index(machine.worker)}/{len(senders)}" if machine.worker in senders else None
 
