@@ -113,6 +113,7 @@ class Api {
   ResourceMeter resources_;
   FairPool requests_{128, 64};
   FairPool long_polls_{32, 64};
+  const std::shared_ptr<void> waiting_senders_ = std::make_shared<char>();  // each has a copy
   FairPool cluster_scans_{4, 4};  // that read every job or ask every worker
   FairPool part_memory_{intake_memory(worker_.members().self()), 64 * kMiB, 16 * kMiB};
   UploadQueue upload_queue_{part_memory_, worker_.services().jobs, worker_.members(),

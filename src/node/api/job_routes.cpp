@@ -17,6 +17,7 @@ namespace {
 
 constexpr Bytes kLeastPartCost = 256 * kKiB;  // of memory, however small the part
 constexpr double kMaxWaitS = 30, kMaxSenderWaitS = 2;
+constexpr Index kMostSendersWaiting = 16;   // at one worker, where each takes the place of another request
 constexpr Index kMostWorkersInDetail = 32;  // unless a caller asks
 constexpr Index kMostTimelineBins = 1000;
 constexpr std::size_t kMostUploadsMeasured = 8;  // in one list
@@ -278,15 +279,18 @@ HttpReply Api::acknowledgement(const HttpRequest& request) {
 
 HttpReply Api::hear_sender(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  const Seconds wait(
-      std::min(kMaxSenderWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
+  Seconds wait(std::min(kMaxSenderWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
   Document document = read_document(request);
   const RunOfJob of{id, parse_shape(document.json).parts(), document.json.value("run", "")};
   const pb::Share share = parse_share(document.json);
   document = {};
+  const auto waits = waiting_senders_;
+  if (waits.use_count() > kMostSendersWaiting) wait = {};
   pb::Job job = worker_.jobs().glance(id).value();
   worker_.uploads().hear_sender(job, of, share, wait).value();
-  if (wait > Seconds(0)) job = worker_.jobs().glance(id).value();
+  // The voters are not asked again without a reason: hundreds may stay for the whole solve.
+  if (control::awaits_acknowledgement(job) && !takes_parts(job) && worker_.jobs().await_news(id, wait))
+    job = worker_.jobs().glance(id).value();
   return reply_with(acknowledgement_document({job}, of.run));
 }
 

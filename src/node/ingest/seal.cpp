@@ -22,8 +22,6 @@ namespace {
 constexpr int kTriesToClose = 3;  // a touch may come between
 // So that a reply comes well within a client's timeout.
 constexpr Seconds kLongestAssembly{10};
-constexpr Seconds kLookForLostPartsAfter{1};  // by each sender that stays
-constexpr Index kMostSendersWaiting = 16;     // at one worker, where each takes the place of another request
 
 Error begun_again(const std::string& id) {
   probe("node.upload_begun_again");
@@ -99,11 +97,7 @@ Status Uploads::hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Sh
   return capture([&] {
     check_share(share, of.parts);
     const auto upload = upload_for(job, of.run);
-    if (control::is_acknowledged(job)) return;
-    if (waiting_senders_.use_count() > kMostSendersWaiting) wait = {};
-    const auto waits = waiting_senders_;
-    if (!upload || job.state() != pb::UPLOADING)
-      return wait > Seconds(0) ? sleep_for(std::min(wait, kLookForLostPartsAfter)) : void();
+    if (!upload || job.state() != pb::UPLOADING) return;
     check_fits(job, upload.value(), of.parts).value();
     shares_.hear({job.id(), of.parts, upload->number()}, share, wait);
   });
@@ -150,8 +144,10 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
     abort(job.id(), upload.number()).value();
     throw Failure(begun_again(job.id()));
   }
-  const bool names_conflict = !completion && completion.error().code == Code::conflict;
-  if (is_open && !names_conflict && (upload.contradicted() || marks.contains(Mark::contradicted)))
+  // A conflict that the look at the parts finds names the rows.
+  const bool has_found_none =
+      completion ? completion->parts_left == 0 : completion.error().code == Code::invalid;
+  if (is_open && has_found_none && (upload.contradicted() || marks.contains(Mark::contradicted)))
     throw Failure(contradicted(job.id(), upload));
   if (!completion && completion.error().code == Code::invalid) {
     std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {

@@ -107,8 +107,8 @@ class Uploads {
 
   // seal.cpp
 
-  // A sender that stays says what it has sent. `job` may be a hint. Returns after `wait`, or once the sender
-  // should say it again.
+  // A sender that stays says what it has sent. `job` may be a hint. While the job is uploading, it returns
+  // after `wait`, or once the sender should say it again.
   Status hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share, Seconds wait = {});
   // Does for a few seconds what a commit without digests begins with. It has no digests for a job that has
   // been committed, whose matrix may be another run's.
@@ -181,7 +181,6 @@ class Uploads {
   std::map<std::string, Instant> touched_;
   std::map<std::string, Instant> stalled_since_;
   std::map<std::string, Arrived> fractions_;
-  const std::shared_ptr<void> waiting_senders_ = std::make_shared<char>();  // each has a copy
   Scope scope_;
   Assembler assembler_;  // last, since its fibers use all the rest
 };

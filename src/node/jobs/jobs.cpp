@@ -107,6 +107,12 @@ Result<pb::Job> Jobs::glance(const std::string& id) {
   return capture([&] { return shown(confirmed(id).value()); });
 }
 
+bool Jobs::await_news(const std::string& id, Seconds wait) {
+  constexpr Seconds kUntilVoterKnows{0.1};
+  if (wait <= Seconds(0) || !unfinished_.wait_for_news(id, wait)) return false;
+  return sleep_for(kUntilVoterKnows), true;
+}
+
 Result<pb::Job> Jobs::confirmed(const std::string& id) {
   return with_quorum([&] { return table_.get(id); });
 }

@@ -67,6 +67,8 @@ class Jobs {
   // For the many senders who ask again and again. It is a hint, unless it says that the job is acknowledged
   // or has ended.
   Result<pb::Job> glance(const std::string& id);
+  // Returns whether the job was announced within `wait`. By then a glance is likely to show the news.
+  bool await_news(const std::string& id, Seconds wait);
   // Those of the first `limit` ids after `after`, oldest first. Without a quorum there is one page, of all
   // the unfinished jobs, and `wanted` is shown them as shared with nobody. Unless it `may_withhold`, it
   // fails where it would.

@@ -72,8 +72,8 @@ void UnfinishedJobs::announce(const pb::Job& job) {
   }
 }
 
-void UnfinishedJobs::wait_for_news(const std::string& id, Seconds timeout) {
-  announced_.wait_for(timeout, [&, since = now() - kNewsLasts] {
+bool UnfinishedJobs::wait_for_news(const std::string& id, Seconds timeout) {
+  return announced_.wait_for(timeout, [&, since = now() - kNewsLasts] {
     return announced_at_.contains(id) && announced_at_.at(id) > since;
   });
 }

@@ -20,8 +20,8 @@ class UnfinishedJobs {
   void announce(const pb::Job& job);
   // Without a quorum, a job is shown as acknowledged only by a worker that knows this.
   void announce_on_record(const pb::Job& job);
-  // Returns early once the job is announced, and at once for a moment after that.
-  void wait_for_news(const std::string& id, Seconds timeout);
+  // Returns early once the job is announced, and at once for a moment after that. Says whether it was.
+  bool wait_for_news(const std::string& id, Seconds timeout);
 
   // Also asks any voter that is left, for up to a second.
   std::optional<pb::Job> last_known(const std::string& id);

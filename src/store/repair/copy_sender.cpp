@@ -14,6 +14,8 @@ namespace {
 
 // Those under way when a job starts still take its time. Those that are needed must fill three links.
 constexpr Index kAtOnce = 2, kNeededAtOnce = 6;
+// For each thread. A little over the mean, or a slow worker would soon hold up all the senders.
+constexpr Index kMostAccepted = 8;
 constexpr Index kMostWorkersTried = 4;
 constexpr Seconds kReportInterval{3}, kNeededFor{2 * kReportInterval};
 constexpr Seconds kOfferTimeout{30}, kAskAgainAfter{0.5};
@@ -92,15 +94,21 @@ pb::StoreCopiesLeft CopySender::take_order(const pb::StoreSendCopies& request) {
   return left;
 }
 
-pb::StoreCopyAnswer CopySender::consider(const pb::StoreOfferCopy& offer) const {
+pb::StoreCopyAnswer CopySender::consider(const pb::StoreOfferCopy& offer) {
   validate(is_below(offer.size(), kLargestNumber) && is_below(offer.leave_free(), kLargestNumber),
            "a copy has a size");
+  std::erase_if(accepted_, [this](const auto& entry) {
+    return now() - entry.second > kOfferTimeout || local_store_.has_whole_copy(entry.first);
+  });
+  const BlockId id = from_message(offer.block());
   using Answer = pb::StoreCopyAnswer;
   Answer reply;
-  reply.set_answer(local_store_.has_whole_copy(from_message(offer.block()))  ? Answer::HAS_IT
-                   : !offer.needed() && !has_time()                          ? Answer::LATER
-                   : local_store_.room() < offer.size() + offer.leave_free() ? Answer::NO_ROOM
-                                                                             : Answer::SEND_IT);
+  reply.set_answer(local_store_.has_whole_copy(id)                                  ? Answer::HAS_IT
+                   : !offer.needed() && !has_time()                                 ? Answer::LATER
+                   : local_store_.room() < offer.size() + offer.leave_free()        ? Answer::NO_ROOM
+                   : std::ssize(accepted_) >= kMostAccepted * peers_.self().threads ? Answer::ELSEWHERE
+                                                                                    : Answer::SEND_IT);
+  if (reply.answer() == Answer::SEND_IT) accepted_[id] = now();
   return reply;
 }
 
@@ -150,6 +158,7 @@ CopySender::Outcome CopySender::send(const BlockId& id) {
   const auto usable = [&](const Member& worker) {
     return !tried.contains(worker.name) && !peers_.is_silent(worker);
   };
+  bool one_lags = false;
   Placement held;
   held.copies[peers_.self().name] = {.home = true};
   while (std::ssize(tried) < kMostWorkersTried && local_store_.has_whole_copy(id)) {
@@ -159,9 +168,12 @@ CopySender::Outcome CopySender::send(const BlockId& id) {
     // There are two if this worker drains, and then it is repair's business.
     if (!assignments || assignments->size() != 1) break;
     const Member& worker = *assignments->front().worker;
-    if (const auto outcome = capture([&] { return send_to(worker, id, size); })) return outcome.value();
+    const auto outcome = capture([&] { return send_to(worker, id, size); });
+    if (outcome && outcome.value() != Outcome::elsewhere) return outcome.value();
+    one_lags |= outcome.ok();
     tried.insert(worker.name);
   }
+  if (one_lags) return Outcome::later;
   probe("store.second_copy_given_up");
   return Outcome::done;
 }
@@ -175,6 +187,8 @@ CopySender::Outcome CopySender::send_to(const Member& worker, const BlockId& id,
   const auto answer = peers_.call_until_lost<pb::StoreCopyAnswer>(worker, offer, kOfferTimeout)->answer();
   if (answer == pb::StoreCopyAnswer::HAS_IT) return Outcome::done;
   if (answer == pb::StoreCopyAnswer::LATER) return probe("store.second_copy_yielded"), Outcome::later;
+  if (answer == pb::StoreCopyAnswer::ELSEWHERE)
+    return probe("store.second_copy_turned_away"), Outcome::elsewhere;
   if (answer != pb::StoreCopyAnswer::SEND_IT) throw Failure(error(Code::no_space, "{} is full", worker.name));
 
   LoadedPiece copy = local_store_.read(id, Shape{}).value();

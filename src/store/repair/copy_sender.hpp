@@ -18,7 +18,8 @@ namespace farsolve::store {
 //   4. What it owes is only in memory. After a restart, or if it gives a block up, a repair scanner asks
 //   again.
 //
-// A copy is never sent elsewhere for being slow: on a slow link all are, and substitutes would add to that.
+// A copy that is on its way is never sent elsewhere for being slow: on a slow link all are, and substitutes
+// would add to that. But a worker that lags turns offers away.
 class CopySender {
  public:
   CopySender(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store,
@@ -37,10 +38,10 @@ class CopySender {
   void order(const Member& holder, pb::StoreSendCopies request);
 
  private:
-  enum class Outcome { done, later };
+  enum class Outcome { done, later, elsewhere };
 
   pb::StoreCopiesLeft take_order(const pb::StoreSendCopies& request);
-  pb::StoreCopyAnswer consider(const pb::StoreOfferCopy& offer) const;
+  pb::StoreCopyAnswer consider(const pb::StoreOfferCopy& offer);
   bool has_time() const;
   bool is_needed(const BlockId& id) const;
   [[noreturn]] void dispatch();
@@ -57,6 +58,7 @@ class CopySender {
   std::set<BlockId> owed_;                           // those in `line_`, and those under way
   std::map<std::string, std::deque<BlockId>> line_;  // by bucket; none is empty
   std::map<std::string, Instant> needed_until_;      // likewise
+  std::map<BlockId, Instant> accepted_;              // offers whose copies have not arrived here
   Index underway_ = 0;
   Index news_ = 0;
   Signal changed_;

@@ -4,6 +4,7 @@
 #include "core/probe.hpp"
 #include "core/repeated_field.hpp"
 #include "core/runtime/log.hpp"
+#include "farsolve/node.pb.h"
 #include "job/coordinator/record/missing_input.hpp"
 
 namespace farsolve::job {
@@ -75,6 +76,10 @@ class LostParts {
       control::request_parts(stored, {lost_.begin(), lost_.end()});
       stored.set_reason("Waiting for parts of A that were lost to be sent again.");
     });
+    pb::JobNews news;  // for the workers at which its senders wait
+    *news.mutable_job() = stored_;
+    for (const Member& worker : worker_group_.members())
+      services_.rpc.tell(worker.address, news, {}, Priority::urgent);
   }
 
   void pause() {
