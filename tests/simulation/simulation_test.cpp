@@ -132,6 +132,7 @@ constexpr const char* kRoundsPaths[] = {"audit.adjoint_sweep_of_shelf",
                                         "rounds.took_up_all_links",
                                         "rounds.took_up_some_links",
                                         "rounds.twin_shelf_was_first",
+                                        "rounds.twin_was_first",
                                         "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.

@@ -132,9 +132,11 @@ void WorkerGroup::bar(WorkerId worker) {
 void WorkerGroup::release_bystanders(const std::set<WorkerId>& readers) {
   const std::vector<lu::WorkerSlot> worker_slots = this->worker_slots();
   for (WorkerId worker = size() - 1; worker >= 0; --worker) {
+    const wire::LowRankSurvivingState& held = surviving_[worker].low_rank();
     const bool has_part = worker_slots[worker].threads > 0 || !surviving_[worker].tiles().empty() ||
-                          !surviving_[worker].low_rank().panels().empty() ||
-                          !surviving_[worker].low_rank().columns().empty() || readers.contains(worker);
+                          !held.panels().empty() || !held.columns().empty() ||
+                          !held.group_factors().empty() || !held.patches().empty() ||
+                          readers.contains(worker);
     if (has_part || worker == peers_.self()) continue;
     probe("solve.released_bystander");
     members_.erase(members_.begin() + worker);

@@ -28,6 +28,8 @@ struct Patience {
   Seconds longest = kUntilDone;  // with one that does
 };
 
+inline constexpr Patience kAtOnce{};
+
 // One of several workers that can give the same answer. It is asked once each of those before it has failed,
 // is lost, or has used up this patience. With none at all, it is asked along with them.
 struct Candidate {

@@ -95,7 +95,7 @@ void LowRankAuditor::follow_rounds(const Event& event) {
   }
   if (const auto added = message_in<wire::AddLink>(event); added && is_judged(added->epoch()))
     replay_of(added->epoch(), true).check_link(added->number(), event.packet->payload, event.from);
-  if (const auto asked = result_calls_.answered_by(event)) {
+  if (const auto asked = result_calls_.answered_by(event); asked && !asked->message.only_wait()) {
     const Epoch epoch = asked->message.epoch();
     epochs_.at(epoch)->rounds_excused |= event.packet_was_altered;
     if (is_judged(epoch))

@@ -58,7 +58,8 @@ void Faults::alter_numbers(const Event& event) {
     if (whole ? alters_ == Altered::panel || alters_ == Altered::upper : alters_ == Altered::multipliers)
       pieces = whole ? 3 : 0;
   }
-  if (const auto asked = result_calls_.answered_by(event); asked && alters_ == Altered::piece) {
+  if (const auto asked = result_calls_.answered_by(event);
+      asked && !asked->message.only_wait() && alters_ == Altered::piece) {
     const job::low_rank::Need need = job::low_rank::need_in(asked->message);
     if (need.task.kind == lu::skeleton::Kind::elimination && need.items.back() >= lu::skeleton::kFirstPiece)
       pieces = std::ssize(need.items);

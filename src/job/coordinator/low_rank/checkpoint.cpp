@@ -6,6 +6,8 @@ namespace farsolve::job::low_rank {
 namespace {
 
 constexpr Index kSavesAtOnce = 16;
+// A save mostly waits, for the slowest of many disks, and all must end before the job does.
+constexpr Index kWorkersPerGroupSave = 4;
 constexpr Seconds kRetryInterval{1};
 
 // Those that hold neither a column nor a slab, if there are enough of them.
@@ -80,7 +82,8 @@ void Checkpoint::save_head(const Head& head) {
   const auto save_rounds = [&] {
     if (!head.rounds) return;
     std::vector<pb::Blob> groups(head.rounds->groups());
-    for_each_index(std::ssize(groups), kSavesAtOnce, [&](Index number) {
+    const Index at_once = std::max(kSavesAtOnce, worker_group_.size() / kWorkersPerGroupSave);
+    for_each_index(std::ssize(groups), at_once, [&](Index number) {
       groups[number] = until_saved([&] { return head.save_group(number); });
     }).value();
     assign(entry.mutable_group_factors(), groups);

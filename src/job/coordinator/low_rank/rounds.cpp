@@ -11,7 +11,7 @@ namespace numerics = numeric::low_rank::skeleton;
 using lu::skeleton::Report;
 
 constexpr Seconds kQuiet{0.15}, kRetryInterval{0.2};
-constexpr Patience kAtOnce{}, kOnlyAfterFailure{kUntilDone};
+constexpr Patience kOnlyAfterFailure{kUntilDone};
 // In a larger group the coordinator takes no task, since every level waits for it.
 constexpr Index kMostWorkersWithCoordinator = 8;
 constexpr double kRootDensity = 0.5;

@@ -3,8 +3,8 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-// Every worker asks every other at once, so pings must be few.
-constexpr Patience kPatience{Seconds(0.2)};
+// Every worker asks every other at once, so pings must be few, and the slowest holder must be passed by.
+constexpr Patience kPatience{Seconds(0.2), Seconds(0.4)};
 constexpr Seconds kRetryInterval{0.2};
 
 }  // namespace

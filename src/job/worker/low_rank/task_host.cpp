@@ -13,8 +13,8 @@ using lu::skeleton::Merger;
 constexpr Seconds kRetryInterval{0.2};
 // Before the next worker that has the same results is asked.
 constexpr Seconds kQuiet{0.08};
-// A level takes about so long, unless a host is slow.
-constexpr Seconds kLongestForTwin{1.5};
+// For the nearest host, once its twin has the results: to say that it has them too, and then to send them.
+constexpr Seconds kTimeToAnswer{0.06}, kTimeToSend{0.4};
 // That get a link from one relay, which gets it from the coordinator.
 constexpr Index kWorkersPerRelay = 16;
 // A survey that waits for its pieces takes some ten megabytes.
@@ -132,6 +132,7 @@ Buffer TaskHost::serve(const wire::GetResults& request) {
                (need.task.kind == Kind::strip ? need.task.level > 0 : need.task.level < plan().levels()),
            "a task is in one of the levels");
   const Results items = await(need);
+  if (request.only_wait()) return {};
   Buffer joined;
   offload(Lane::io, [&] { joined = join_buffers(items); });
   timeline_.count_transfer(joined.size(), 0);
@@ -152,11 +153,28 @@ Results TaskHost::fetch(const Need& need) {
     changed_.wait([this] { return !hosts_.strips().empty(); });  // or else the next epoch has them
     return fetch_strip_tiles(peers_, start_.epoch(), hosts_.strips()[group], group, need.items);
   }
+  // The nearest host is asked for the results, and its twin to say when it has them. So a chain of tasks goes
+  // at the pace of the quicker of each pair, and the bytes are seldom sent twice.
+  const std::vector<Candidate> hosts = hosts_.candidates({level, group}, kAtOnce);
   const wire::GetResults request = request_for(start_.epoch(), need);
+  wire::GetResults question = request;
+  question.set_only_wait(true);
+  bool sending = false;
+  const auto ask_one = [&](WorkerId host) {
+    if (host != hosts[0].worker) {
+      ask(host, question);
+      const auto let_it_send = [&] {
+        std::ignore = capture([&] { ask(hosts[0].worker, question), sending = true; });
+      };
+      if (!sending) race({let_it_send, [] { sleep_for(kTimeToAnswer); }}).value();
+      if (sending) sleep_for(kTimeToSend);
+      probe("rounds.twin_was_first");
+    }
+    return ask(host, request);
+  };
   for (;; sleep_for(kRetryInterval)) {
-    const auto joined = peers_.ask_any(hosts_.candidates({level, group}, {kQuiet, kLongestForTwin}),
-                                       [&](WorkerId host) { return ask(host, request); });
-    if (joined) return split_buffers(joined.value(), std::ssize(need.items));
+    if (const auto joined = peers_.ask_any(hosts, ask_one))
+      return split_buffers(joined.value(), std::ssize(need.items));
   }
 }
 
