@@ -89,7 +89,7 @@ void print_variants(const Cases& cases, const std::string& family, const example
     Bytes root_bytes = 0;
     for (const low_rank::Panel& panel : lu->panels()) root_bytes += panel.size();
     fmt::print(
-        "{} {}: root {} in {} steps, {:.0f} MB; {:.1f} CPU s; {} iterations; a solve {:.0f} ms, of 64 "
+        "{} {}: root {} in {} steps, {:.0f} MB; {:.1f} CPU s; {:.1f} iterations; a solve {:.0f} ms, of 64 "
         "{:.0f}\n",
         name, variant, lu->tiling().n(), lu->tiling().blocks(), double(root_bytes) / 1e6, factor_s,
         system.iterations(*lu), solve_ms(1), solve_ms(64));

@@ -25,7 +25,7 @@ class TiledSystem {
     const low_rank::Analysis analysis = low_rank::analyse(system.a, width);
     tiling = analysis.tiling;
     b_ = analysis.into_tiled<E>(Op::plain, scaled(analysis.scaling, system.b));
-    fine_ = low_rank::compress_all(system.a, analysis, {.tolerance = 3e-5});
+    fine_ = low_rank::compress_all(system.a, analysis, {.tolerance = 1e-4});
     if (!kept.empty()) save(kept);
   }
 
@@ -46,22 +46,28 @@ class TiledSystem {
     return matrix;
   }
 
-  // Of flexible GMRES on the finer copy, until the residual is 1e-9 of b; or kMostIterations.
-  Index iterations(const low_rank::TiledLu<T>& lu) const {
+  // Of flexible GMRES on the finer copy, until the residual is 1e-9 of b, with the last one in part;
+  // or kMostIterations.
+  double iterations(const low_rank::TiledLu<T>& lu) const {
     std::vector<Matrix<E>> images;  // orthonormal, of the directions so far
     const auto residual = Matrix<E>::copy_of(b_);
-    while (std::ssize(images) < kMostIterations && !(norm(residual) <= 1e-9 * norm(b_))) {
+    const double target = 1e-9 * norm(b_);
+    for (bool stalled = false; std::ssize(images) < kMostIterations;) {
       const Matrix<T> direction(b_.rows, 1);
       const double size = norm(residual);
-      for (Index i = 0; i < b_.rows; ++i) direction(i, 0) = T(residual(i, 0) / size);
+      for (Index i = 0; i < b_.rows; ++i)
+        direction(i, 0) = T(stalled ? images.back()(i, 0) : residual(i, 0) / size);
       lu.solve(Op::plain, direction);
       const Matrix<E> image = multiply(widened(direction));
       for (const Matrix<E>& earlier : images) project_out(earlier, image);
       const double length = norm(image);
       for (Index i = 0; i < b_.rows; ++i) image(i, 0) /= length;
       project_out(images.emplace_back(image), residual);
+      stalled = norm(residual) > 0.9 * size;
+      const double share = std::log(size / target) / std::log(size / norm(residual));
+      if (0 <= share && share <= 1) return double(images.size() - 1) + share;
     }
-    return std::ssize(images);
+    return kMostIterations;
   }
 
   const low_rank::skeleton::ForEach for_each;

@@ -38,6 +38,13 @@ void scatter_rows(In<T> from, std::span<const Index> rows, View<T> to) {
   }
 }
 
+// Sixteen bits serve if what they lose of each column is within the tolerance.
+template <Scalar T>
+Index bits_for(View<const T> inverse, const Options& options) {
+  const double error = max_abs<T>(inverse) * 0x1p-15 * std::sqrt(double(inverse.rows) / 12);
+  return error <= options.tolerance ? options.tiles.bits : 32;
+}
+
 }  // namespace
 
 GroupFactors::GroupFactors(const Level& level, Buffer bytes)
@@ -67,8 +74,9 @@ GroupFactors GroupFactors::pack(const Level& level, const Survivors& survivors, 
   const Note note{survivors, {halo.begin(), halo.end()}, survivors.group};
   const Tile<T> inverse{{}, blocks.inverse};
   return {level,
-          join_buffers(std::array{PackedTiles::pack<T>(tiles, level.options.tiles, note.encode()).bytes(),
-                                  PackedTiles::pack<T>({&inverse, 1}, 32).bytes()})};
+          join_buffers(std::array{
+              PackedTiles::pack<T>(tiles, level.options.tiles, note.encode()).bytes(),
+              PackedTiles::pack<T>({&inverse, 1}, bits_for<T>(blocks.inverse, level.options)).bytes()})};
 }
 
 // Plain:   y_r −= Tᵀ·y_s,                     and y_n −= lower·y_r

@@ -70,6 +70,13 @@ void Interpolation<T>::keep(std::span<const Index> places) {
 }
 
 template <Scalar T>
+std::vector<float> Interpolation<T>::weights() const {
+  std::vector<float> weights = squares_of_rows<T>(transpose_of<T>(mix));
+  for (float& weight : weights) weight = rounded_weight(std::sqrt(1 + weight));
+  return weights;
+}
+
+template <Scalar T>
 Matrix<T> Interpolation<T>::reduced(View<const T> m) const {
   const Matrix<T> result = gather_rows<T>(m, redundant);
   multiply<T>(result, Accumulation::subtract, mix, gather_rows<T>(m, skeleton));

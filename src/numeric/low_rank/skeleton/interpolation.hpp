@@ -14,6 +14,8 @@ struct Interpolation {
   static Interpolation none(Index rows);
   // These places in `redundant`, ascending, join the skeleton. No other row leans on them.
   void keep(std::span<const Index> places);
+  // An error in a skeleton row reaches every row that leans on it: its weight is the norm of [1; mix[:, s]].
+  std::vector<float> weights() const;
   // M[redundant, :] − mix·M[skeleton, :]
   Matrix<T> reduced(View<const T> m) const;
 };

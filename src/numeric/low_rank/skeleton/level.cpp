@@ -89,14 +89,14 @@ bool is_sound(const Options& o) {
 
 Options read(const pb::SkeletonLevel::Options& m) {
   const Options options{.levels = m.levels(),
+                        .fewest_groups = m.fewest_groups(),
                         .tolerance = m.tolerance(),
                         .tiles = {m.tile_tolerance(), m.bits(), m.least_norm()},
                         .colours = m.colours(),
                         .most_neighbours = m.most_neighbours(),
                         .halo = m.halo(),
                         .most_halo = m.most_halo(),
-                        .width = m.width(),
-                        .fewest_groups = m.fewest_groups()};
+                        .width = m.width()};
   validate(is_sound(options), "a level's options are in range");
   return options;
 }

@@ -12,16 +12,17 @@
 // next matrix (merger.hpp), which goes through another level, or is the *root* and goes to the tournament LU.
 namespace farsolve::numeric::low_rank::skeleton {
 
+// The defaults weigh the root's steps against the chain and the iterations (journal/1301).
 struct Options {
-  Index levels = 2;         // at most
-  double tolerance = 1e-3;  // absolute, of what a skeleton misses of one unknown's far row and column
-  Accuracy tiles;           // of the updates, and of the next matrix
-  Index colours = 5;        // the tasks in a level's longest chain
+  Index levels = 2;          // at most
+  Index fewest_groups = 24;  // of a further level: the root takes fewer blocks in less time
+  double tolerance = 1e-3;   // absolute, of what a skeleton misses of one unknown's far row and column
+  Accuracy tiles;            // of the updates, and of the next matrix
+  Index colours = 4;         // the tasks in a level's longest chain
   Index most_neighbours = 12;
-  double halo = 2;  // times the group's size, for the first colour
-  Index most_halo = 1400;
-  Index width = 1024;  // of the next matrix's blocks, about, unless that is over twice the widest group's
-  Index fewest_groups = 12;  // of a further level: the root takes fewer blocks in less time
+  double halo = 6;  // times the group's size, for the first colour
+  Index most_halo = 4000;
+  Index width = 1024;  // of the next matrix's blocks, unless that leaves only a few
 };
 
 // For tiles of this accuracy. The root is factored with `tiles`.

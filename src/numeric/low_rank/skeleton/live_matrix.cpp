@@ -44,6 +44,7 @@ Surroundings<T> survey(const Level& level, Index group, std::span<const Tile<T>>
       sketch.add(Term<T>::whole(transposed(column[h]), h));
     }
   }
+  found.share = accuracy_beside<T>(found.diagonal, 1, {}).least_norm;
   found.probes = probes_beside<T>(found.distant, level.options.tolerance, random);
   return found;
 }
@@ -123,21 +124,6 @@ Matrix<T> LiveMatrix<T>::far_field(std::span<const Part> halo, Random& random) c
     for (const Term<T>& term : *terms) sketch.add(term, weights[term.group]);
   }
   return values;
-}
-
-template <Scalar T>
-Matrix<T> LiveMatrix<T>::expanded(std::span<const Term<T>> terms, std::span<const Part> halo) const {
-  Index size = 0;
-  for (const Part& part : halo) size += part.size();
-  const auto block = Matrix<T>::zeros(diagonal_.rows, size);
-  for (Index first = 0; const Part& part : halo) {
-    for (const Term<T>& term : terms) {
-      if (term.group == part.group)
-        term.add_to(block.col_range(first, first + part.size()), first_indices(block.rows), part.rows);
-    }
-    first += part.size();
-  }
-  return block;
 }
 
 #define INSTANTIATE(T)          \

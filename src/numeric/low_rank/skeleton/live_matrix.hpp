@@ -22,15 +22,13 @@ class LiveMatrix {
   std::vector<Part> choose_halo(Index count) const;
   // A sketch of [A_gf, A_fgᵀ], where f is all that lies outside the group and the halo.
   Matrix<T> far_field(std::span<const Part> halo, Random& random) const;
-  // A_gh and A_hgᵀ, where h is the halo.
-  Matrix<T> in_row(std::span<const Part> halo) const { return expanded(in_row_, halo); }
-  Matrix<T> in_column(std::span<const Part> halo) const { return expanded(in_column_, halo); }
+  // A_gh and A_hgᵀ, where h is a part of the halo.
+  Tile<T> in_row(const Part& part) const { return sum_of<T>(in_row_, diagonal_.rows, part); }
+  Tile<T> in_column(const Part& part) const { return sum_of<T>(in_column_, diagonal_.rows, part); }
 
  private:
   // By neighbour, for each of its unknowns. One that has been eliminated weighs nothing.
   using Weights = std::map<Index, std::vector<float>>;
-
-  Matrix<T> expanded(std::span<const Term<T>> terms, std::span<const Part> halo) const;
 
   const Surroundings<T>& surroundings_;
   Matrix<T> diagonal_;

@@ -6,6 +6,8 @@ namespace farsolve::numeric::low_rank::skeleton {
 namespace {
 
 constexpr Index kSeeds = 12;
+// With fewer, workers would idle. But blocks narrower than this level's would only add steps.
+constexpr Index kEnoughBlocks = 16;
 
 Index size_of(std::span<const Survivors> survivors, std::span<const Index> groups) {
   Index size = 0;
@@ -146,7 +148,9 @@ Merger plan_merger(const Level& level, const Contacts& contacts, std::vector<Sur
   Index widest = 0;
   for (Index g = 0; g < level.groups(); ++g) groups.push_back(g), widest = std::max(widest, level.width(g));
   Bisection bisection{contacts, survivors};
-  bisection.split(groups, ceil_div(size_of(survivors, groups), std::min(level.options.width, 2 * widest)));
+  const Index size = size_of(survivors, groups);
+  bisection.split(groups,
+                  ceil_div(size, std::min(level.options.width, std::max(widest, size / kEnoughBlocks))));
   return {std::move(survivors), std::move(bisection.members)};
 }
 

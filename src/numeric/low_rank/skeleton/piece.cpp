@@ -21,7 +21,10 @@ template <Scalar T>
 Piece Piece::pack(const Level& level, const Survivors& sender, Index to, std::span<const Part> parts,
                   std::span<const Tile<T>> tiles) {
   const Note note{sender, {parts.begin(), parts.end()}, to};
-  return {level, PackedTiles::pack<T>(tiles, level.options.tiles, note.encode()).bytes()};
+  // The weights magnify the rounding of a skeleton's rows, and those are few.
+  Accuracy accuracy = level.options.tiles;
+  if (!level.precedes(sender.group, to)) accuracy.bits = 32;
+  return {level, PackedTiles::pack<T>(tiles, accuracy, note.encode()).bytes()};
 }
 
 std::span<const Index> Piece::rows() const {

@@ -11,6 +11,8 @@ namespace farsolve::numeric::low_rank::skeleton {
 template <Scalar T>
 struct Surroundings {
   Index group = 0;
+  // Of the tolerances: less than 1 if the diagonal tile's inverse magnifies errors greatly.
+  double share = 1;
   Matrix<T> diagonal;
   std::vector<Tile<T>> in_row;     // A_gh, for each neighbour h
   std::vector<Tile<T>> in_column;  // A_hgᵀ, likewise

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank::skeleton {
@@ -67,8 +66,35 @@ void Term<T>::add_to(View<T> block, std::span<const Index> wanted_rows,
   }
 }
 
-#define INSTANTIATE(T)     \
-  template struct Term<T>; \
+template <Scalar T>
+Tile<T> sum_of(std::span<const Term<T>> terms, Index rows, const Part& part) {
+  std::vector<const Term<T>*> chosen;
+  Index rank = 0;
+  for (const Term<T>& term : terms) {
+    if (term.group == part.group) chosen.push_back(&term), rank += term.tile.rank();
+  }
+  if (rank * (rows + part.size()) >= rows * part.size()) {
+    const auto sum = Matrix<T>::zeros(rows, part.size());
+    for (const Term<T>* term : chosen) term->add_to(sum, first_indices(rows), part.rows);
+    return {{}, sum};
+  }
+  const Tile<T> sum{Matrix<T>::zeros(rows, rank), Matrix<T>::zeros(rank, part.size())};
+  for (Index first = 0; const Term<T>* term : chosen) {
+    const Tile<T>& tile = term->tile;
+    const View<T> left = sum.left->col_range(first, first + tile.rank());
+    if (!tile.is_dense()) add_to_rows<T>(left, term->rows, *tile.left);
+    for (Index i = 0; tile.is_dense() && i < tile.rank(); ++i) left(term->rows[i], i) = 1;
+    const Common j(term->columns, part.rows);
+    for (std::size_t k = 0; k < j.to.size(); ++k)
+      std::copy_n(tile.right.column(j.from[k]), tile.rank(), &sum.right(first, j.to[k]));
+    first += tile.rank();
+  }
+  return sum;
+}
+
+#define INSTANTIATE(T)                                                      \
+  template struct Term<T>;                                                  \
+  template Tile<T> sum_of<T>(std::span<const Term<T>>, Index, const Part&); \
   template Matrix<T> gather_columns<T>(View<const T>, std::span<const Index>);
 FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
 

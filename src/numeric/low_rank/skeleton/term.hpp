@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "numeric/low_rank/compression/tile.hpp"
+#include "numeric/low_rank/skeleton/level.hpp"
 
 namespace farsolve::numeric::low_rank::skeleton {
 
@@ -29,5 +29,10 @@ struct Term {
   // Adds its entries in those ascending rows and columns.
   void add_to(View<T> block, std::span<const Index> wanted_rows, std::span<const Index> wanted_columns) const;
 };
+
+// The sum of those terms that are of the part's group, in the part's columns. It has the terms' factors side
+// by side, unless dense is smaller.
+template <Scalar T>
+Tile<T> sum_of(std::span<const Term<T>> terms, Index rows, const Part& part);
 
 }  // namespace farsolve::numeric::low_rank::skeleton
