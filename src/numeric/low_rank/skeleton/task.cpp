@@ -12,6 +12,9 @@ namespace {
 constexpr double kLargestSkeleton = 0.8;
 // Of what a skeleton may miss of the whole far field: what each of the near tiles may.
 constexpr double kNearShare = 0.03;
+// An ill-conditioned group magnifies what its skeleton misses on the way in and on the way out. But under
+// this share of the tiles' own tolerance, a skeleton would chase their errors.
+constexpr double kLeastSecondShare = 0.2;
 
 // Later colours have fewer live neighbours.
 Index halo_size(const Level& level, Index group) {
@@ -69,7 +72,8 @@ Outcome eliminate(const Level& level, const Surroundings<T>& surroundings, std::
   const std::vector<Part> halo = live.choose_halo(halo_size(level, group));
 
   // [A_rf, A_frᵀ] ≈ Tᵀ·[A_sf, A_fsᵀ]
-  const double tolerance = surroundings.share * level.options.tolerance;
+  const double tolerance =
+      level.options.tolerance * surroundings.share * std::max(surroundings.share, kLeastSecondShare);
   Random random(1 + level.groups() + group);
   Interpolation<T> id = interpolate<T>(live.far_field(halo, random), tolerance,
                                        Index(kLargestSkeleton * double(level.width(group))), random);

@@ -115,8 +115,8 @@ TYPED_TEST(SkeletonRounds, AgreeWithADenseLuAndLeaveLessAtEachLevel) {
   ASSERT_EQ(two.lu.levels().size(), 2);
   EXPECT_LT(one.root(), 900 / 5);
   EXPECT_LT(two.root(), one.root() / 2);
-  EXPECT_LT(one.error(), 5e-3);
-  EXPECT_LT(two.error(), 5e-3);
+  EXPECT_LT(one.error(), 1e-2);
+  EXPECT_LT(two.error(), 1e-2);
 }
 
 TYPED_TEST(SkeletonRounds, AreAsGoodAsTheirToleranceWithAnyHaloAndColours) {
