@@ -12,9 +12,6 @@ namespace {
 constexpr double kLargestSkeleton = 0.8;
 // Of what a skeleton may miss of the whole far field: what each of the near tiles may.
 constexpr double kNearShare = 0.03;
-// Under this share a group is so near to singular that it magnifies what its skeleton misses twice, on the
-// way in and on the way out (journal/1302).
-constexpr double kResonantShare = 0.05;
 
 // Later colours have fewer live neighbours.
 Index halo_size(const Level& level, Index group) {
@@ -72,8 +69,7 @@ Outcome eliminate(const Level& level, const Surroundings<T>& surroundings, std::
   const std::vector<Part> halo = live.choose_halo(halo_size(level, group));
 
   // [A_rf, A_frᵀ] ≈ Tᵀ·[A_sf, A_fsᵀ]
-  const double tolerance =
-      level.options.tolerance * surroundings.share * std::min(surroundings.share / kResonantShare, 1.0);
+  const double tolerance = surroundings.share * level.options.tolerance;
   Random random(1 + level.groups() + group);
   Interpolation<T> id = interpolate<T>(live.far_field(halo, random), tolerance,
                                        Index(kLargestSkeleton * double(level.width(group))), random);
