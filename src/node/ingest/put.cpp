@@ -194,7 +194,7 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
                                       const std::string& home_site, const std::string& home_worker) {
   const pb::Job& job = to.job;
   const store::BlockId block{bucket_of(job, kind, to.upload.number), part.index, part.digest};
-  if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
+  if (job.state() != pb::UPLOADING && !known_input_.may_have(job, block)) throw Failure(taken(part.job_id));
 
   const store::Redundancy redundancy = redundancy_for(job, kind, to.upload.number);
   const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy,

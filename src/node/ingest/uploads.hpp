@@ -175,6 +175,7 @@ class Uploads {
   const Settings& settings_;
   Claims claims_;
   Shares shares_;
+  KnownInput known_input_{store_};
   JobHints hints_{table_};
   DigestQueue digests_{settings_.threads};
   const Seconds touch_interval_;

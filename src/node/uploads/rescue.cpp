@@ -13,6 +13,8 @@
 namespace farsolve::node {
 namespace {
 
+constexpr Seconds kTimeToReadManifest{0.5};
+
 bool has_digest(const auto& digests, const store::BlockId& block) {
   return is_below(block.index, std::ssize(digests)) && digests[block.index] == block.digest;
 }
@@ -48,10 +50,17 @@ pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store
   return table.update(job.id(), reopen).value();
 }
 
-bool may_be_input_of(store::Store& store, const pb::Job& job, const store::BlockId& block) {
+bool KnownInput::may_have(const pb::Job& job, const store::BlockId& block) {
   if (block.bucket == job.rhs().bucket()) return has_digest(job.rhs().digests(), block);
-  if (const auto manifest = store.get_blob(job.matrix().manifest()))
-    return has_digest(digests_in(manifest->view()), block);
+  const std::string wanted = job.matrix().manifest().SerializeAsString();
+  // A manifest that is lost takes seconds to give up, so the others wait only briefly for the first reader.
+  Semaphore::Permit turn;
+  race({[&] { turn = reading_.acquire(); }, [] { sleep_for(kTimeToReadManifest); }}).value();
+  if (manifest_ != wanted) {
+    if (const auto manifest = store_.get_blob(job.matrix().manifest()))
+      manifest_ = wanted, digests_ = digests_in(manifest->view());
+  }
+  if (manifest_ == wanted) return has_digest(digests_, block);
   // Only the commit can tell. Until then, nobody fills another user's bucket.
   const auto bucket = parse_bucket_name(block.bucket);
   return bucket && owner_of(bucket->job_id) == owner_of(job.id());

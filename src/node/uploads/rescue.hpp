@@ -17,8 +17,19 @@ bool takes_parts(const pb::Job& job);
 pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
                                    const pb::Job& job);
 
-// False if the block is known to be none of the job's.
-bool may_be_input_of(store::Store& store, const pb::Job& job, const store::BlockId& block);
+// Remembers the last manifest that it has read, since a running job waits for the parts that are sent again.
+class KnownInput {
+ public:
+  explicit KnownInput(store::Store& store) : store_(store) {}
+  // False if the block is known to be none of the job's.
+  bool may_have(const pb::Job& job, const store::BlockId& block);
+
+ private:
+  store::Store& store_;
+  Semaphore reading_{1};
+  std::string manifest_;  // its Blob, encoded
+  std::vector<Digest> digests_;
+};
 
 // For a submission of the job's own data. Protects the input as its commit did, and ends the pause.
 pb::Job rescue(control::JobTable& table, store::Store& store, const Directory& directory, const pb::Job& job,
