@@ -383,7 +383,8 @@ class SpecialFaults(generation_faults.GenerationFaults):
         """
         n = self.world.profile.settings.get("defer_parity_from_n", 8000) + 60
         for moment in (("running", *ENDED), ENDED):
-            job, system = self.admin.fresh(), self._system(f"dam:{n}:{self.random.randrange(10**6)}", columns=0)
+            job = self.admin.fresh()
+            system = self._system(f"dam:{n}:{self.random.randrange(10**6)}", columns=0)
             row = np.load(matrix_file(self.record.folder, system[0]), mmap_mode="r")[0, :64].tobytes()
             self.victims()  # waits until earlier losses are repaired
             self.lab.shape(rtt_ms=100)  # only so that the moment is easier to hit
@@ -395,7 +396,8 @@ class SpecialFaults(generation_faults.GenerationFaults):
             self.heal()
             was_acknowledged = acknowledges(self.admin.ask("status", job, pinned=0))
             self.admin.note(sender.wait(120))
-            if self.admin.ask("submit", job, system, pinned=0, timeout=120)["code"] == 0 and not was_acknowledged:
+            repeated = self.admin.ask("submit", job, system, pinned=0, timeout=120)
+            if repeated["code"] == 0 and not was_acknowledged:
                 sites = {self.nodes[name].site for name in self._holders(row, within_s=600)}
                 self.note.setdefault("sites_at_ack", {})[job] = sorted(sites)
             self.admin.follow(job)
