@@ -79,8 +79,12 @@ def add_single_jobs(commands: Commands) -> None:
     beside.add_argument("--baseline", type=Path, help="an older farsolve program")
     beside.add_argument("--only", nargs="+", default=[], choices=compare.NAMES)
 
-    command(commands, "upload", "the command line beside Python", repeated_job_options,
-            lambda asked: upload.benchmark(Case.of(asked), asked.repeats))
+    sent = command(commands, "upload", "one client, through each interface", repeated_job_options,
+                   lambda asked: upload.benchmark(Case.of(asked), asked.repeats, asked.alone, asked.only,
+                                                  asked.baseline))
+    sent.add_argument("--alone", action="store_true", help="send to a sink in place of a cluster")
+    sent.add_argument("--only", nargs="+", default=[], metavar="WORD", help="interfaces whose names have one")
+    sent.add_argument("--baseline", type=Path, metavar="CHECKOUT", help="an older one, built, to take turns with")
     spread = command(commands, "layouts", "a matrix from many processes, in each layout", cluster_options,
                      lambda asked: layouts.benchmark(Case.of(asked), asked.repeats, asked.grid))
     spread.add_argument("-n", type=int, default=12000)

@@ -1,49 +1,180 @@
-"""The same matrix, uploaded by the command line and by the Python package."""
+"""The same matrix, uploaded through each interface by one client with eight cores."""
 
 import os
+import shlex
+import signal
+import statistics
 import subprocess
 import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
 
-from farsolve_lab import Cluster, System
+import h5py
+import numpy as np
+from farsolve_lab import System, program
+from farsolve_lab.system import Array
 
+from . import sink
 from .case import ROOT, Case
 from .table import Table
 
-PACKAGE = ROOT / "clients/python"
-SCRIPT = """
-import sys, farsolve, numpy
+Converter = Callable[[Path, Path], None]  # from the system's A, to a file in another form
+
+CORES = 8
+# Like the other programs that first put A in memory, it prints the seconds of the clock and the processor since.
+PYTHON = """
+import sys, time, farsolve, numpy, h5py
 a, b = sys.argv[1:3]
-def blocks(n=len(numpy.load(b))):
-    with open(a, "rb") as file:
-        file.seek(-8 * n * n, 2)
-        buffer = numpy.empty((100, n))
-        while size := file.readinto(buffer):
-            yield buffer[:size // (8 * n)]
-farsolve.submit({}, b, id=sys.argv[3])
+def blocks(whole):
+    return lambda: (whole[first:first + 100] for first in range(0, len(whole), 100))
+matrix = {}
+began, used = time.monotonic(), time.process_time()
+try:
+    farsolve.submit(matrix, b, id=sys.argv[3])
+finally:
+    print(time.monotonic() - began, time.process_time() - used)
 """
-CLIENTS = {"command line": None, "Python, a path": "a", "Python, a function": "blocks"}
 
 
-def _measure(cluster: Cluster, system: System, client: str) -> dict[str, str]:
-    job_id, matrix = f"upload-{list(CLIENTS).index(client)}", CLIENTS[client]
-    command: list[object] = [cluster.program, "submit", system.a, system.b, "--id", job_id]
-    if matrix:
-        command = [sys.executable, "-c", SCRIPT.format(matrix), system.a, system.b, job_id]
-    process = subprocess.Popen([str(word) for word in command], stdout=subprocess.DEVNULL, env={
-        **os.environ, "FARSOLVE_CONFIG": str(cluster.config), "PYTHONPATH": str(PACKAGE)})
+def _npy(convert: Callable[[Array], Array]) -> Converter:
+    def write(a: Path, file: Path) -> None:
+        with file.open("wb") as opened:
+            np.save(opened, convert(np.load(a, mmap_mode="r")))
+    return write
+
+
+def _hdf5(transposed: bool, chunks: bool | None = None) -> Converter:
+    def write(a: Path, file: Path) -> None:
+        numbers = np.load(a, mmap_mode="r")
+        with h5py.File(file, "w") as root:
+            root.create_dataset("A", data=numbers.T if transposed else numbers, chunks=chunks)
+    return write
+
+
+@dataclass(frozen=True)
+class Interface:
+    command: str  # for the shell, with $F, $A, $B, $ID, $N and $BIN
+    convert: Converter | None = None
+    is_exact: bool = True  # it sends the system's own numbers, and commits them
+
+
+def _command(items: str = "", convert: Converter | None = None, is_exact: bool = True) -> Interface:
+    return Interface(f'"$F" submit "$A{items}" "$B" --id $ID >/dev/null', convert, is_exact)
+
+
+def _python(matrix: str, convert: Converter | None = None, is_exact: bool = True) -> Interface:
+    return Interface(f'{sys.executable} -c {shlex.quote(PYTHON.format(matrix))} "$A" "$B" $ID', convert, is_exact)
+
+
+def _library(way: str) -> Interface:
+    return Interface(f'"$BIN/blocks_bench" {way} "$A" "$B" $N $ID')
+
+
+BY_COLUMNS, SINGLES = _npy(np.asfortranarray), _npy(lambda a: a.astype("f4"))
+CHUNKED, CONTIGUOUS = _hdf5(False, True), _hdf5(False)
+INTERFACES = {
+    ".npy": _command(),
+    ".npy, open for writing": Interface(_command().command + ' 9>>"$A"'),
+    "raw": _command(":dtype=float64,order=C,offset=128"),
+    "pipe": Interface('cat "$A" | "$F" upload - --id $ID --n $N --run r >/dev/null', is_exact=False),
+    "generated dam": Interface('"$F" submit --example dam --n $N --id $ID >/dev/null', is_exact=False),
+    "Python, a path": _python("a"),
+    "Python, an array": _python("numpy.load(a)"),
+    "Python, a memory map": _python("numpy.load(a, mmap_mode='r')"),
+    "Python, a generator": _python("blocks(numpy.load(a))"),
+    "C, farsolve_solve": _library("solve-rows"),
+    "C, put whole": _library("whole-rows"),
+    "C, put row by row": _library("rows"),
+    "C, a callback": _library("callback"),
+    "C, put in column order": _library("whole-columns"),
+    "C, put 64 columns at a time": _library("columns"),
+    "C, put tiles of 256": _library("tiles"),
+    "Fortran, farsolve_solve": Interface('"$BIN/fortran_bench" "$A" "$B" $N $ID'),
+    ".npy, Fortran order": _command("", BY_COLUMNS),
+    "Python, Fortran order": _python("numpy.load(a)", BY_COLUMNS),
+    ".npy, float32": _command("", SINGLES, False),
+    "Python, float32": _python("numpy.load(a)", SINGLES, False),
+    "HDF5": _command(":order=C", CONTIGUOUS),
+    "Python, h5py": _python("h5py.File(a)['A']", CONTIGUOUS),
+    "HDF5, Fortran order": _command(":order=F", _hdf5(True)),
+    "HDF5, in chunks": _command(":order=C", CHUNKED)}
+
+
+@contextmanager
+def _sink(case: Case, cores: set[int]) -> Iterator[Path]:
+    with case.folder() as folder, subprocess.Popen(
+            [sys.executable, "-I", sink.__file__, folder], stdout=subprocess.PIPE, start_new_session=True,
+            preexec_fn=lambda: os.sched_setaffinity(0, cores)) as process:
+        try:
+            assert process.stdout and process.stdout.readline(), "the sink did not start"
+            yield folder / "client.toml"
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+
+
+def _run(interface: Interface, names: dict[str, object], cores: set[int]) -> tuple[float, float, str]:
+    """The seconds of the clock and of the processor, and what it complained of."""
+    began = time.monotonic()
+    process = subprocess.Popen(
+        interface.command, shell=True, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+        env=os.environ | {name: str(value) for name, value in names.items()},
+        preexec_fn=lambda: os.sched_setaffinity(0, cores))
+    assert process.stdout and process.stderr
+    complaint, own = process.stderr.read(), process.stdout.read().split()
     _, process.returncode, usage = os.wait4(process.pid, 0)
-    job = cluster.finish(job_id, system)
-    return {"client": client, "upload s": f"{job['seconds']['upload']:.1f}",
-            "client CPU s": f"{usage.ru_utime + usage.ru_stime:.1f}", "client MB": str(usage.ru_maxrss >> 10)}
+    took, used = map(float, own or (time.monotonic() - began, usage.ru_utime + usage.ru_stime))
+    return took, used, complaint if process.returncode else ""
 
 
-def benchmark(case: Case, repeats: int) -> list[Table]:
-    table = Table(str(case))
-    clients = list(CLIENTS)
-    for repeat in range(repeats):
-        with case.system(seed=repeat + 1) as system:
-            for client in clients:
-                with case.cluster() as cluster:
-                    table.add(_measure(cluster, system, client))
-        clients.append(clients.pop(0))
+def _measure(case: Case, system: System, file: Path, interface: Interface, alone: bool,
+             checkout: Path | None) -> tuple[float, float] | None:
+    """Nothing if an older checkout lacks the interface."""
+    binaries = checkout / "build/bin" if checkout else program().parent
+    names = {"F": binaries / "farsolve", "A": file, "B": system.b, "ID": "upload", "N": case.n,
+             "BIN": program().parent, "LD_LIBRARY_PATH": binaries.parent / "lib",
+             "PYTHONPATH": (checkout or ROOT) / "clients/python"}
+    with ExitStack() as running:
+        cluster = None if alone else running.enter_context(case.cluster())
+        spare = sorted(os.sched_getaffinity(0))
+        cores = set(spare[-CORES:])
+        config = cluster.config if cluster else running.enter_context(_sink(case, set(spare[:-CORES]) or cores))
+        took, used, complaint = _run(interface, names | {"FARSOLVE_CONFIG": config}, cores)
+        if complaint and sink.REFUSAL not in complaint:
+            if checkout:
+                return None
+            raise RuntimeError(complaint)
+        if cluster and interface.is_exact:
+            took = cluster.finish("upload", system)["seconds"]["upload"]
+    return took, used
+
+
+def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: Path | None) -> list[Table]:
+    where = "a sink, over TLS" if alone else f"a cluster: {case}"
+    table = Table(f"{case.matrix_bytes / 1e9:.3g} GB from the page cache or memory to {where}; the median and the "
+                  f"range of {repeats} runs")
+    versions = {"": None, **({"before: ": baseline} if baseline else {})}
+    size, converted = case.matrix_bytes / 1e9, None
+    with case.system(seed=1) as system:
+        for name, interface in INTERFACES.items():
+            if only and not any(word in name for word in only):
+                continue
+            file = system.folder / "converted" if interface.convert else system.a
+            if interface.convert and interface.convert is not converted:
+                (converted := interface.convert)(system.a, file)
+            os.sync()
+            runs = [[_measure(case, system, file, interface, alone, checkout) for checkout in versions.values()]
+                    for _ in range(repeats)]
+            row = {"interface": name}
+            for prefix, of_version in zip(versions, zip(*runs)):
+                if all(of_version):
+                    row[prefix + "GB/s"] = _spread([size / took for took, _ in of_version])
+                    row[prefix + "CPU s a GB"] = _spread([used / size for _, used in of_version])
+            table.add(row)
     return [table]
+
+
+def _spread(values: list[float]) -> str:
+    return f"{statistics.median(values):.2f}" + f" ({min(values):.2f} to {max(values):.2f})" * (len(values) > 1)

@@ -7,6 +7,7 @@
 #include <pthread.h>
 
 #include <cstring>
+#include <thread>
 
 #include "client/jobs.hpp"
 #include "client/rows/viewed_rows.hpp"
@@ -137,6 +138,13 @@ Json solved(OpenJob& job, std::optional<Seconds> timeout) {
   throw Failure({Code::failed, why});
 }
 
+// Returns the job's warning.
+std::string fetch_result(OpenJob& job, const ArrayView& x) {
+  const Json status = solved(job, {});
+  job.download(status, x);
+  return status.at("warning");
+}
+
 std::string field_of(OpenJob& job, const std::string& field) {
   if (field == "id") return job.id();
   const Json status = job.status();
@@ -259,6 +267,24 @@ int farsolve_commit(farsolve_job job, farsolve_array b) {
   return as_code([&] { handles()[job]->commit([&] { return view_of(b); }); });
 }
 
+int farsolve_solve(farsolve_job job, farsolve_array a, farsolve_array b, farsolve_array x) {
+  return as_code([&] {
+    const std::shared_ptr<OpenJob> open = handles()[job];
+    open->commit_whole([&] {
+      const ArrayView matrix = view_of(a), rhs = view_of(b), answer = view_of(x);
+      check(answer.rows == rhs.rows && answer.cols == rhs.cols &&
+                answer.dtype == common_dtype(matrix.dtype, rhs.dtype),
+            "x must have b's shape, and be complex just if A or b is");
+      return std::array{matrix, rhs};
+    });
+    // b may be overwritten by now, so no outage is a reason to give up.
+    for (;; std::this_thread::sleep_for(Seconds(0.3))) {
+      const auto warning = capture([&] { return fetch_result(*open, view_of(x)); });
+      if (warning || warning.error().code != Code::unavailable) return warning.value();
+    }
+  });
+}
+
 int farsolve_wait(farsolve_job job, double seconds) {
   return as_code(
       [&] { solved(*handles()[job], seconds >= 0 ? std::optional(Seconds(seconds)) : std::nullopt); });
@@ -267,10 +293,7 @@ int farsolve_wait(farsolve_job job, double seconds) {
 int farsolve_result(farsolve_job job, farsolve_array x) {
   return as_code([&] {
     const std::shared_ptr<OpenJob> open = handles()[job];
-    const ArrayView view = view_of(x);
-    const Json status = solved(*open, {});
-    open->download(status, view);
-    return status.at("warning").get<std::string>();
+    return fetch_result(*open, view_of(x));
   });
 }
 

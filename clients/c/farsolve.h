@@ -5,7 +5,8 @@
  * closes, and one commits.
  *
  * Every function may be called from any thread. Rows and columns count from 0. The library holds at most
- * 256 MB, and no pointer to the caller's data except a callback's. A handle does not outlive a fork. */
+ * 256 MB, or a sixteenth of what it has been given up to 2.3 GB, and no pointer to the caller's data except a
+ * callback's. A handle does not outlive a fork. */
 #ifndef FARSOLVE_H
 #define FARSOLVE_H
 
@@ -65,6 +66,12 @@ int farsolve_attach(const char* id, farsolve_job* job);
  * them. */
 int farsolve_close(farsolve_job job);
 
+/* For a program that has all of A in memory, in any order, this is the quickest way: in place of the blocks,
+ * the commit and the result. A is read where it lies, and the solve starts before the cluster has a second
+ * copy. It returns x as soon as that is verified and safe, even if the job is not acknowledged yet. Repeating
+ * it with the same id sends only what is missing. */
+int farsolve_solve(farsolve_job job, farsolve_array a, farsolve_array b, farsolve_array x);
+
 /* Hands over the block of A that begins at (first_row, first_col). It is copied, and sent in the background.
  * Blocks may overlap where their numbers are the same. A block with a NaN or an infinity is refused whole. */
 int farsolve_put(farsolve_job job, int64_t first_row, int64_t first_col, farsolve_array block);
@@ -96,7 +103,11 @@ int farsolve_flush(farsolve_job job);
  *   transpose    N for A x = b, T for A^T x = b, or C for A^H x = b
  *   entry_error  the relative error of the entries of A and b, such as 6e-8 if they were floats
  *   keep         for how long after the job's end A stays stored, such as 7d, or none
- *   label        your own words for the job */
+ *   label        your own words for the job
+ *   stays        yes if the program keeps its blocks, and hands them over again whenever the commit is
+ *                FARSOLVE_INCOMPLETE. If all its processes say so before their first block, a large job
+ * starts sooner. A single crash can then cause that until        acknowledged, or ended: a commit then also
+ * returns once the job has ended, unless it keeps A */
 int farsolve_set(farsolve_job job, const char* option, const char* value);
 /* States each unknown's typical size, if a refusal blames the units: n real numbers above 0. They are copied.
  */

@@ -5,6 +5,7 @@
 
 #include "client/jobs.hpp"
 #include "client/rows/rows_in_memory.hpp"
+#include "client/rows/steady_rows.hpp"
 #include "client/rows/viewed_rows.hpp"
 #include "client/upload/scales.hpp"
 #include "core/api/accuracy.hpp"
@@ -35,6 +36,12 @@ Error with_advice(Error refusal, const std::string& run) {
         ". Another handle's blocks count only if both have set the same run, with farsolve_set";
   return refusal;
 }
+
+// Even if it has a single entry.
+struct Square final : client::ViewedRows {
+  using ViewedRows::ViewedRows;
+  bool is_vector() const override { return false; }
+};
 
 // Whatever it throws: a want of memory is no Failure.
 template <class Step>
@@ -96,7 +103,7 @@ void OpenJob::put(const StridedRange& rows, const StridedRange& columns, const A
     refuse("the block is {}, and A is {}", kind_of(block.dtype), kind_of(dtype));
   if (block.rows > 0 && block.cols > 0) {
     check_place(rows, columns);
-    blocks().declare_not_rereadable();
+    if (!stays_) blocks().declare_not_rereadable();
     blocks().put(rows, columns, block);
     broken_off_ = false;
   }
@@ -108,7 +115,7 @@ void OpenJob::fill(const Fill& fill) {
   check_place(StridedRange::consecutive(fill.first_row, fill.rows),
               StridedRange::consecutive(fill.first_col, fill.cols));
   // The rest may be another process's, which a commit cannot ask.
-  if (fill.rows < n || fill.cols < n) blocks().declare_not_rereadable();
+  if (!stays_ && (fill.rows < n || fill.cols < n)) blocks().declare_not_rereadable();
   note_failure_in(broken_off_, [&] { compute_and_put(fill, fill.first_row, fill.first_row + fill.rows); });
   const std::lock_guard lock(mutex_);
   fills_.push_back(fill);
@@ -198,6 +205,13 @@ void OpenJob::set(std::string_view option, const std::string& value) {
   } else if (option == "label") {
     check_label(value).value();
     submission_.label = value;
+  } else if (option == "stays") {
+    if (value != "yes" && value != "no") refuse("stays is yes or no, and not '{}'", value);
+    stays_ = value == "yes";
+  } else if (option == "until") {
+    if (value != "acknowledged" && value != "ended")
+      refuse("until is acknowledged or ended, and not '{}'", value);
+    submission_.only_needs_result = value == "ended";
   } else if (option == "run") {
     check_run_name(value).value();
     if (blocks_) blocks_->name_run(value);
@@ -205,7 +219,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
   } else {
     refuse(
         "there is no option '{}'; there are run, method, precision, panel_width, entry_error, transpose, "
-        "keep and label",
+        "keep, label, stays and until",
         option);
   }
 }
@@ -225,13 +239,33 @@ void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
   });
 }
 
-void OpenJob::try_to_commit(const ArrayView& b) {
+void OpenJob::commit_whole(const std::function<std::array<ArrayView, 2>()>& checked_a_and_b) {
+  note_failure_in(commit_failed_, [&] {
+    const auto [a, b] = checked_a_and_b();
+    if (!blocks_) refuse("job {} takes no matrix, since it was not opened by farsolve_open", id_);
+    if (blocks_->has_blocks()) refuse("this handle has handed over blocks; commit those, or open another");
+    if (const MatrixParts& cut = blocks_->cut(); a.rows != cut.n || a.cols != cut.n || a.dtype != cut.dtype) {
+      refuse("A is {0} and {1} x {1}, and the array is {2} and {3} x {4}", kind_of(cut.dtype), cut.n,
+             kind_of(a.dtype), a.rows, a.cols);
+    }
+    const client::SteadyRows rows("A", std::make_unique<Square>(a), client::SteadyRows::Origin::memory);
+    try_to_commit(b, &rows);
+    committed_ = true;
+  });
+}
+
+void OpenJob::try_to_commit(const ArrayView& b, const client::RowSource* a) {
   if (b.rows == 0 || b.cols == 0) refuse("b is empty: it is {} x {}", b.rows, b.cols);
   const client::ViewedRows rhs(b);
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   const auto scales = (std::lock_guard(mutex_), scales_);
   submission.rhs = &rhs, submission.scales = scales.get();
-  if (blocks_) submission.own_shape = blocks_->cut();
+  if (a) {
+    submission.matrix = a, submission.only_needs_result = true;
+    submission.least_memory = client::kMemoryWithoutDrafts;
+  } else if (blocks_) {
+    submission.own_shape = blocks_->cut();
+  }
   // The caller means a block that came too late.
   if (blocks_ && committed_ && broken_off_) throw Failure(client::takes_no_more(id_));
   // It has cancelled the job, and its blocks would go uncompared.
@@ -240,7 +274,7 @@ void OpenJob::try_to_commit(const ArrayView& b) {
   std::string missing;
   for (int refills = 0;; ++refills, fill_again()) {
     const auto job = capture([&] {
-      if (blocks_) blocks_->prepare(submission);
+      if (blocks_ && !a) blocks_->prepare(submission);
       return client::submit(cluster_, submission, {}).value();
     });
     if (job) {

@@ -38,6 +38,8 @@ class OpenJob {
   void set(std::string_view option, const std::string& value);
   void set_scales(const client::RowSource& scales);  // copies them
   void commit(const std::function<ArrayView()>& checked_b);
+  // In place of the blocks and the commit. It returns once the job is acknowledged or has ended.
+  void commit_whole(const std::function<std::array<ArrayView, 2>()>& checked_a_and_b);
 
   Json status();
   // Returns the job once it has ended. Fails with conflict if it may have other numbers than this handle
@@ -52,7 +54,7 @@ class OpenJob {
   void check_place(const StridedRange& rows, const StridedRange& columns);
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
   void fill_again();
-  void try_to_commit(const ArrayView& b);
+  void try_to_commit(const ArrayView& b, const client::RowSource* a = nullptr);
   void check_meant(const Json& ended);
 
   const std::string id_;
@@ -62,6 +64,7 @@ class OpenJob {
   std::optional<std::counting_semaphore<>> fill_buffers_;
   std::atomic<bool> takes_blocks_ = false;
   std::atomic<bool> broken_off_ = false;  // the latest block has failed
+  std::atomic<bool> stays_ = false;
   std::atomic<bool> committed_ = false;
   std::atomic<bool> commit_failed_ = false;  // so the job, if there is one, may have other numbers
 

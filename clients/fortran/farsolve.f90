@@ -12,7 +12,7 @@ module farsolve
   public :: farsolve_open, farsolve_open_on, farsolve_attach, farsolve_close, farsolve_put, farsolve_put_cyclic, &
             farsolve_fill_real, farsolve_fill_complex, farsolve_flush, farsolve_set, farsolve_set_scales, &
             farsolve_commit, farsolve_wait, farsolve_result, farsolve_get, farsolve_cancel, farsolve_delete, &
-            farsolve_message
+            farsolve_solve, farsolve_message
 
   integer, parameter, public :: FARSOLVE_OK = 0, FARSOLVE_FAILED = 1, FARSOLVE_INVALID = 2, &
                                 FARSOLVE_UNAVAILABLE = 3, FARSOLVE_CONFLICT = 4, FARSOLVE_NOT_FOUND = 5, &
@@ -64,6 +64,9 @@ module farsolve
   interface farsolve_commit
     module procedure commit_real, commit_complex
   end interface
+  interface farsolve_solve
+    module procedure solve_real, solve_complex
+  end interface
   interface farsolve_result
     module procedure result_real, result_complex
   end interface
@@ -92,6 +95,11 @@ module farsolve
       import
       integer(long), value :: job
       type(array), value :: b
+    end function
+    integer(c_int) function c_solve(job, a, b, x) bind(c, name="farsolve_solve")
+      import
+      integer(long), value :: job
+      type(array), value :: a, b, x
     end function
     integer(c_int) function c_result(job, x) bind(c, name="farsolve_result")
       import
@@ -337,6 +345,23 @@ contains
     complex(c_double_complex), intent(in), target :: b(..)
     integer, intent(out), optional :: info
     call report(c_commit(job%handle, array_of(b)), info)
+  end subroutine
+
+  ! As in dgesv, x overwrites b. Both have A's type.
+  subroutine solve_real(job, a, b, info)
+    type(farsolve_job), intent(in) :: job
+    real(c_double), intent(in), target :: a(..)
+    real(c_double), intent(inout), target :: b(..)
+    integer, intent(out), optional :: info
+    call report(c_solve(job%handle, array_of(a), array_of(b), array_of(b)), info)
+  end subroutine
+
+  subroutine solve_complex(job, a, b, info)
+    type(farsolve_job), intent(in) :: job
+    complex(c_double_complex), intent(in), target :: a(..)
+    complex(c_double_complex), intent(inout), target :: b(..)
+    integer, intent(out), optional :: info
+    call report(c_solve(job%handle, array_of(a), array_of(b), array_of(b)), info)
   end subroutine
 
   subroutine farsolve_wait(job, seconds, info)

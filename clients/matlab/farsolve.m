@@ -36,6 +36,8 @@ function [x, job] = farsolve(A, b, varargin)
     handle = call('open', id, int64(size(b, 1)), type_of(is_complex));
   end
   closer = onCleanup(@() attempt('close', handle));
+  set_option(handle, 'stays', 'yes');
+  set_option(handle, 'until', 'ended');
   if is_single
     set_option(handle, 'entry_error', max(double(eps('single')), stored_entry_error(A)));
   end

@@ -53,7 +53,7 @@ class CollectiveSolve {
     return info_for(code == FARSOLVE_OK ? deliver_x() : code);
   }
 
-  // Whether the cluster has acknowledged A, and as which job.
+  // Whether the cluster has acknowledged A, or is done with one that is not to be kept, and as which job.
   bool is_saved() const { return is_saved_; }
   const char* id() const { return id_.data(); }
 
@@ -142,8 +142,12 @@ class CollectiveSolve {
       int code = job_ ? FARSOLVE_OK : farsolve_open(id, a_.rows, a_.type, &job_);
       // With a pin, p?getrs never finds A gone. It is off, since nothing tells when a program is done with a
       // matrix, so one that solves many would fill the disks. Turn it on for p?getrs (journal/1100).
-      if (const char* const keep = std::getenv("FARSOLVE_KEEP"); code == FARSOLVE_OK && keep && *keep)
-        code = farsolve_set(job_, "keep", keep);
+      const char* const wanted = std::getenv("FARSOLVE_KEEP");
+      const std::string_view keep = wanted ? wanted : "";
+      if (code == FARSOLVE_OK && !keep.empty()) code = farsolve_set(job_, "keep", wanted);
+      if (code == FARSOLVE_OK) code = farsolve_set(job_, "stays", "yes");
+      // Otherwise a p?getrs may follow, so A may be overwritten only once the cluster has saved it.
+      if (code == FARSOLVE_OK && keep == "none") code = farsolve_set(job_, "until", "ended");
       return code == FARSOLVE_OK ? farsolve_set(job_, "run", name_) : code;  // a new id has only this run
     };
     if (const int code = agree(grid_.is_root() ? open_once(nullptr) : FARSOLVE_OK); code != FARSOLVE_OK)

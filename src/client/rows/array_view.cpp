@@ -62,18 +62,17 @@ void ArrayView::pack(double* out, Index row_length) const {
   }
 }
 
-Status ArrayView::check_finite(const StridedRange& rows_of_a, const StridedRange& columns_of_a) const {
+std::optional<ArrayView::Number> ArrayView::first_not_finite() const {
   const bool by_columns = row_stride == 1 && col_stride != 1;
   const ArrayView lines = by_columns ? transposed() : *this;
   const Index width = numbers_per_entry(dtype), run = lines.col_stride == 1 ? lines.cols : 1;
   for (Index i = 0; i < lines.rows; ++i) {
     for (Index j = 0; j < lines.cols; j += run) {
       const std::span<const double> numbers(lines.at(i, j), run * width);
-      const std::optional<Index> bad = first_not_finite(numbers);
+      const std::optional<Index> bad = farsolve::first_not_finite(numbers);
       if (!bad) continue;
       const Index along = j + *bad / width;
-      return not_finite("A", numbers[*bad], rows_of_a[by_columns ? along : i],
-                        columns_of_a[by_columns ? i : along]);
+      return Number{numbers[*bad], by_columns ? along : i, by_columns ? i : along};
     }
   }
   return {};

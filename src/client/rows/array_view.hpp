@@ -30,8 +30,12 @@ struct ArrayView {
   // Copies them to `out`, row after row. There, rows begin `row_length` entries apart.
   void pack(double* out, Index row_length) const;
   void pack(double* out) const { pack(out, cols); }
-  // Fails for a NaN or an infinity, saying where it is in A, of which these are the rows and columns given.
-  Status check_finite(const StridedRange& rows_of_a, const StridedRange& columns_of_a) const;
+  struct Number {
+    double number;
+    Index row, col;
+  };
+  // A NaN or an infinity, if there is any.
+  std::optional<Number> first_not_finite() const;
 };
 
 }  // namespace farsolve::client

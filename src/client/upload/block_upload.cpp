@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "client/jobs.hpp"
+#include "client/rows/parallel.hpp"
+#include "client/rows/viewed_rows.hpp"
 #include "client/upload/draft_memory.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
@@ -14,6 +16,11 @@ namespace {
 // For all uploads of a process together. With the pool's idle buffers and the connections, these keep it
 // under 256 MB.
 constexpr Bytes kDraftMemory = 32 * kMiB, kSendingMemory = 80 * kMiB;
+// From this size on, a block is read where it lies. Its caller would have to wait for most of it anyway.
+constexpr Bytes kLeastSentInPlace = 256 * kMiB;
+constexpr Bytes kCheckedAtOnce = 16 * kMiB;
+// How long a part waits for others, to be hashed with them.
+constexpr Seconds kWaitForCompany{0.25};
 // Of one request, unless a single piece is larger.
 constexpr Bytes kBatchSize = 4 * kMiB;
 constexpr std::size_t kMostPiecesInBatch = 4096;
@@ -32,6 +39,37 @@ std::optional<StridedRange> joined(StridedRange range, const StridedRange& next)
     return {};
   range.count += next.count;
   return range;
+}
+
+void check_finite(const StridedRange& rows, const StridedRange& columns, const ArrayView& block) {
+  const bool by_columns = block.lies_by_columns();
+  const StridedRange& lines = by_columns ? columns : rows;
+  const Index each = ceil_div(lines.count, ceil_div(block.size(), kCheckedAtOnce));
+  in_parallel(ceil_div(lines.count, each), block.size() > kCheckedAtOnce ? reader_count() : 1, [&](Index i) {
+    const Index first = i * each, count = std::min(each, lines.count - first);
+    const ArrayView some = by_columns ? block.some_columns(first, count) : block.some_rows(first, count);
+    if (const auto bad = some.first_not_finite()) {
+      throw Failure(not_finite("A", bad->number, rows[bad->row + (by_columns ? 0 : first)],
+                               columns[bad->col + (by_columns ? first : 0)]));
+    }
+  });
+}
+
+// The block's rows, cut where a part or a run of them ends.
+std::vector<MatrixPiece> pieces_of(const StridedRange& rows, const StridedRange& columns,
+                                   const MatrixParts& cut) {
+  std::vector<MatrixPiece> pieces;
+  for (Index i = 0; i < rows.count; i += pieces.back().rows) {
+    MatrixPiece piece{rows[i], 0, columns, columns.count < cut.n};
+    piece.rows = std::min(rows.count - i, cut.first_row(piece.part(cut) + 1) - piece.first_row);
+    if (rows.stride > rows.run) piece.rows = std::min(piece.rows, rows.run - i % rows.run);
+    pieces.push_back(piece);
+  }
+  return pieces;
+}
+
+bool is_whole_part(const MatrixPiece& piece, const MatrixParts& cut) {
+  return piece.entries() == cut.rows(piece.part(cut)) * cut.n;
 }
 
 // A wait for disk space has no end of its own.
@@ -65,6 +103,7 @@ BlockUpload::BlockUpload(Failover& cluster, std::string id, Json shape, UploadOb
       uploader_(cluster, id_, observer_),
       cut_{shape_.at("n"), parse_dtype(shape_.at("dtype").get<std::string>()).value()},
       draft_memory_(DraftMemory::shared()),
+      memory_(kSendingMemory),
       fingerprint_(id_, cut_),
       queue_(kSendingMemory) {
   Json admission = shape_;
@@ -115,31 +154,92 @@ void BlockUpload::declare_not_rereadable() {
 void BlockUpload::put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block) {
   require(rows.fit(cut_.n) && columns.fit(cut_.n) && block.dtype == cut_.dtype,
           "a block is one of the matrix");
-  block.check_finite(rows, columns).value();
-  const bool whole_rows = columns.count == cut_.n;
-  for (Index i = 0, count; i < rows.count; i += count) {
-    MatrixPiece piece{rows[i], 0, columns, !whole_rows};
-    count = std::min(rows.count - i, cut_.first_row(piece.part(cut_) + 1) - piece.first_row);
-    if (rows.stride > rows.run) count = std::min(count, rows.run - i % rows.run);
-    piece.rows = count;
+  check_finite(rows, columns, block);
+  const std::vector<MatrixPiece> pieces = pieces_of(rows, columns, cut_);
+  const bool has_sent_parts = block.size() >= kLeastSentInPlace && send_in_place(pieces, block);
+  for (Index row = 0; const MatrixPiece& piece : pieces) {
+    const ArrayView entries = block.some_rows(std::exchange(row, row + piece.rows), piece.rows);
+    if (has_sent_parts && is_whole_part(piece, cut_)) continue;
     const std::lock_guard lock(taking_);
-    take(piece, block.some_rows(i, count));
+    take(piece, entries);
   }
 }
 
-void BlockUpload::take(const MatrixPiece& piece, const ArrayView& entries) {
-  const Index part = piece.part(cut_);
+void BlockUpload::begin_taking() {
   join();
   is_flushed_ = false;
   uploader_.extend_share();
   recognised_input_ = nullptr;
   recognised_parts_.clear();
-  if (entries.size() == cut_.size(part)) {
-    queue_.await_room(entries.size());
-    const Buffer bytes = Buffer::allocate(entries.size());
-    entries.pack(bytes.as<double>().data());
-    return send_part(part, bytes);
+}
+
+// The whole parts among the pieces. Returns false if there are none, or other uploads are using the memory.
+bool BlockUpload::send_in_place(const std::vector<MatrixPiece>& pieces, const ArrayView& block) {
+  const ViewedRows source(block);
+  std::vector<Part> parts;
+  for (Index row = 0; const MatrixPiece& piece : pieces) {
+    if (is_whole_part(piece, cut_)) {
+      parts.push_back({"matrix", piece.part(cut_), cut_.dtype, &source, piece.first_row - row,
+                       piece.first_row * cut_.n, piece.entries()});
+    }
+    row += piece.rows;
   }
+  if (parts.empty()) return false;
+  const std::lock_guard lock(taking_);
+  begin_taking();
+  queue_.drain();
+  const Bytes size = std::ssize(parts) * cut_.size(0);
+  allow_memory(taken_ + size);
+  const std::shared_ptr<Bytes> memory = queue_.reserve_all();
+  if (!memory) return false;
+  learn_what_is_stored(parts.front().index);
+  taken_ += size, offered_ += std::ssize(parts);
+  despite_expiry([&] { uploader_.send(parts, *memory, &fingerprint_); });
+  for (const Part& part : parts) note_sent(part);
+  return true;
+}
+
+// For a handle that has been given so much.
+void BlockUpload::allow_memory(Bytes taken) {
+  memory_ = std::max(kSendingMemory,
+                     upload_memory(taken, draft_memory_->used() > 0 ? kSendingMemory : kMemoryWithoutDrafts));
+  queue_.set_memory(memory_);
+}
+
+void BlockUpload::take(const MatrixPiece& piece, const ArrayView& entries) {
+  begin_taking();
+  const Index part = piece.part(cut_), place = piece.first_row - cut_.first_row(part);
+  const bool continues = open_part_ && open_part_->index == part && open_part_->rows == place;
+  piece.columns.count == cut_.n && (continues || place == 0) ? take_rows(piece, entries)
+                                                             : draft(piece, entries);
+  taken_ += entries.size();
+}
+
+// They begin a part, or continue the open one.
+void BlockUpload::take_rows(const MatrixPiece& piece, const ArrayView& entries) {
+  const Index index = piece.part(cut_), place = piece.first_row - cut_.first_row(index);
+  if (place == 0) {
+    close_open_part();
+    allow_memory(taken_);
+    queue_.await_room(cut_.size(index));
+    open_part_ = {index, 0, Buffer::allocate(cut_.size(index))};
+  }
+  entries.pack(&open_part_->bytes.as<double>()[place * cut_.row_size() / kNumberBytes]);
+  if (place + piece.rows < cut_.rows(index)) return void(open_part_->rows += piece.rows);
+  send_part(index, open_part_->bytes);
+  open_part_.reset();
+}
+
+void BlockUpload::close_open_part() {
+  if (open_part_ && open_part_->rows > 0) {
+    const auto& [index, rows, bytes] = *open_part_;
+    draft({cut_.first_row(index), rows, StridedRange::consecutive(0, cut_.n)},
+          {bytes.as<double>().data(), cut_.dtype, rows, cut_.n, cut_.n, 1});
+  }
+  open_part_.reset();
+}
+
+void BlockUpload::draft(const MatrixPiece& piece, const ArrayView& entries) {
   make_room_for_a_draft();
   Draft draft{piece, std::pmr::vector<double>(entries.size() / kNumberBytes, draft_memory_.get())};
   (piece.by_columns ? entries.transposed() : entries).pack(draft.numbers.data());
@@ -176,6 +276,7 @@ void BlockUpload::keep(Draft draft) {
 
 // Drafts that overlap, and so leave a gap or disagree, are left to the service.
 void BlockUpload::send_if_whole(Home& home, Index part) {
+  allow_memory(taken_);
   queue_.await_room(cut_.size(part));
   Drafts& drafts = home.parts.at(part);
   PartAssembly assembly(cut_, part);
@@ -187,20 +288,35 @@ void BlockUpload::send_if_whole(Home& home, Index part) {
   home.parts.erase(part);
 }
 
-void BlockUpload::send_part(Index index, Buffer bytes) {
-  if (!knows_what_is_stored_) despite_expiry([&] { uploader_.learn_what_is_stored(index); });
+void BlockUpload::learn_what_is_stored(Index if_begun) {
+  if (!knows_what_is_stored_) despite_expiry([&] { uploader_.learn_what_is_stored(if_begun); });
   knows_what_is_stored_ = true;
+}
+
+void BlockUpload::send_part(Index index, Buffer bytes) {
+  learn_what_is_stored(index);
+  const Part part{"matrix", index, cut_.dtype};
+  std::shared_ptr<HeldParts> held = std::move(held_parts_);
+  std::optional<Index> number = held ? held->add(part, bytes) : std::nullopt;
+  if (!number) held = std::make_shared<HeldParts>(), number = held->add(part, bytes);
+  const bool is_last = *number + 1 >= hashed_together(cut_.size(0), memory_ / cut_.size(0));
+  // The queue may run it again even after it has succeeded, and lets go of it at last.
+  const std::shared_ptr<void> drop(nullptr, [held, number](void*) { held->drop(*number); });
+  const auto send = [this, held, number, drop] {
+    const HeldParts::Ready ready = held->prepare(*number, fingerprint_, cut_);
+    uploader_.send(ready.part, ready.body);
+    note_sent(ready.part);
+  };
+  enqueue(bytes.size(), bytes.size(), send, is_last ? Seconds(0) : kWaitForCompany);
   ++offered_;
-  enqueue(bytes.size(), bytes.size(), [this, index, bytes] {
-    Part part{"matrix", index, cut_.dtype};
-    part.sha256 = to_hex(sha256(bytes.view()));
-    uploader_.send(part, Body{bytes});
-    const auto terms = fingerprint_.sum_of(MatrixPiece::whole(cut_, index), bytes.as<const double>());
-    const std::lock_guard lock(sending_);
-    const auto [known, is_new] = digests_.try_emplace(index, part.sha256);
-    if (is_new) fingerprint_.add(terms);
-    has_replaced_a_part_ |= known->second != part.sha256;
-  });
+  if (!is_last) held_parts_ = held;
+}
+
+void BlockUpload::note_sent(const Part& part) {
+  const std::lock_guard lock(sending_);
+  const auto [known, is_new] = digests_.try_emplace(part.index, part.sha256);
+  if (is_new) fingerprint_.add(part.terms);
+  has_replaced_a_part_ |= known->second != part.sha256;
 }
 
 // Those of the home's first parts, which are the likeliest to be complete soon.
@@ -214,6 +330,7 @@ void BlockUpload::send_some_drafts(Home& home) {
     batch.push_back(&draft), size += more;
   }
   if (batch.empty()) return home.parts.clear();  // there was no memory for a part's first draft
+  allow_memory(taken_);
   queue_.await_room(size);
 
   const Buffer records = Buffer::allocate(size);
@@ -225,10 +342,10 @@ void BlockUpload::send_some_drafts(Home& home) {
   }
   enqueue(size, size - std::ssize(batch) * PieceRecord::kHeaderSize, [this, records] {
     std::vector<Fingerprint::Sum> terms;
-    for (const PieceRecord& record : PieceRecord::split(records, cut_)) {
-      PieceRecord::seal(record.piece(), record.bytes());
+    const std::vector<PieceRecord> each = PieceRecord::split(records, cut_);
+    PieceRecord::seal_each(each);
+    for (const PieceRecord& record : each)
       terms.push_back(fingerprint_.sum_of(record.piece(), record.numbers()));
-    }
     uploader_.send_pieces(records);
     const std::lock_guard lock(sending_);
     for (const Fingerprint::Sum& of_piece : terms) fingerprint_.add(of_piece);
@@ -245,15 +362,17 @@ void BlockUpload::send_some_drafts(Home& home) {
   offered_ += std::ssize(batch);
 }
 
-void BlockUpload::enqueue(Bytes size, Bytes of_matrix, std::function<void()> send) {
-  queue_.add(size, [this, of_matrix, send] {
+void BlockUpload::enqueue(Bytes size, Bytes of_matrix, std::function<void()> send, Seconds delay) {
+  const auto send_and_report = [this, of_matrix, send] {
     despite_expiry(send);
     const std::lock_guard lock(sending_);
     observer_.on_progress(done_ += of_matrix, cut_.n * cut_.row_size());
-  });
+  };
+  queue_.add(size, send_and_report, delay);
 }
 
 void BlockUpload::send_everything() {
+  close_open_part();
   // In turns, so that all homes have work from the start.
   for (bool any = true; std::exchange(any, false);) {
     for (auto& [number, home] : homes_) {

@@ -3,12 +3,17 @@
 #include <memory_resource>
 
 #include "client/rows/array_view.hpp"
+#include "client/upload/held_parts.hpp"
 #include "client/upload/send_queue.hpp"
 #include "client/upload/uploader.hpp"
 
 namespace farsolve::client {
 
 class DraftMemory;
+
+// For sending, in a process that sends only whole parts. They are all of one size, and so leave no buffers
+// idle.
+inline constexpr Bytes kMemoryWithoutDrafts = 176 * kMiB;
 
 // Uploads a matrix, or one sender's share of it, that is handed over in blocks of any shape and in any order.
 // Blocks that make a whole part here are sent as that part, and the rest as pieces, many to a request.
@@ -28,7 +33,8 @@ class BlockUpload {
   bool has_blocks() const { return joined_; }
   // Tells the service that this sender cannot read its rows again, if `shape` said that it can.
   void declare_not_rereadable();
-  // Copies the block, which is these rows and columns of A. If an entry is not finite, none is taken.
+  // Copies the block, which is these rows and columns of A. If an entry is not finite, none is taken. Of
+  // a block that is much larger than the memory for sending, the whole parts are stored before it returns.
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
   // Returns once the cluster has all that was put. If the job has been committed without that, it fails with
   // conflict, unless this is the whole of the job's matrix.
@@ -66,13 +72,27 @@ class BlockUpload {
     Bytes cost = 0;
   };
 
+  // The part whose rows are being put one after another.
+  struct OpenPart {
+    Index index, rows;
+    Buffer bytes;
+  };
+
+  void begin_taking();
+  bool send_in_place(const std::vector<MatrixPiece>& pieces, const ArrayView& block);
+  void allow_memory(Bytes taken);
   void take(const MatrixPiece& piece, const ArrayView& entries);
+  void take_rows(const MatrixPiece& piece, const ArrayView& entries);
+  void close_open_part();
+  void draft(const MatrixPiece& piece, const ArrayView& entries);
+  void learn_what_is_stored(Index if_begun);
+  void note_sent(const Part& part);
   void make_room_for_a_draft();
   void keep(Draft draft);
   void send_if_whole(Home& home, Index part);
   void send_part(Index part, Buffer bytes);
   void send_some_drafts(Home& home);
-  void enqueue(Bytes size, Bytes of_matrix, std::function<void()> send);
+  void enqueue(Bytes size, Bytes of_matrix, std::function<void()> send, Seconds delay = {});
   void send_everything();
   void join();
   void refuse_two_contents() const;
@@ -93,6 +113,9 @@ class BlockUpload {
   std::mutex taking_;  // one block is copied at a time, which bounds the memory
   const std::shared_ptr<DraftMemory> draft_memory_;
   std::map<Index, Home> homes_;
+  std::optional<OpenPart> open_part_;
+  std::shared_ptr<HeldParts> held_parts_;  // the latest, which wait for more
+  Bytes taken_ = 0, memory_;               // of A, and for sending
   bool knows_what_is_stored_ = false;
   // These hold until the next block is put.
   bool is_flushed_ = true;

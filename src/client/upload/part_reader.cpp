@@ -74,10 +74,8 @@ void PartReader::watch_matrix(std::span<const Part> all) {
   }
   if (!any) return;
   watch_ = any->source->watch(rows, [top = any->first_row](Index row, Index col, const ArrayView& block) {
-    block
-        .check_finite(StridedRange::consecutive(top + row, block.rows),
-                      StridedRange::consecutive(col, block.cols))
-        .value();
+    if (const auto bad = block.first_not_finite())
+      throw Failure(not_finite("A", bad->number, top + row + bad->row, col + bad->col));
   });
 }
 

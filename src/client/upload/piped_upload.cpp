@@ -18,7 +18,9 @@
 namespace farsolve::client {
 namespace {
 
-constexpr Bytes kReadAtOnce = 4 * kMiB;
+// Rows then stay in the cache until they are copied. Columns are cut into pieces, which should not be small.
+constexpr Bytes kRowsAtOnce = 512 * kKiB, kColumnsAtOnce = 4 * kMiB;
+constexpr int kPipeSize = kMiB;
 
 // Consecutive rows in the pipe.
 struct StepRange {
@@ -40,6 +42,7 @@ class PipeReader {
     // What was inherited lacks this flag: a library has taken the free number before main().
     if (!opened_ && (::fcntl(STDIN_FILENO, F_GETFD) & FD_CLOEXEC)) refuse("is closed");
     stamp_ = stamp_of(::fileno(file()));
+    ::fcntl(::fileno(file()), F_SETPIPE_SZ, kPipeSize);  // if it is a pipe, and we may
   }
 
   UploadCounts run() {
@@ -146,7 +149,8 @@ class PipeReader {
     std::vector<double> numbers;
     Index done = 0;
     for (Index count; done < lines && (stretch.rows || !at_end()); done += count) {
-      count = std::clamp<Index>(kReadAtOnce / line_size, 1, lines - done);
+      count =
+          std::clamp<Index>((stretch.by_columns ? kColumnsAtOnce : kRowsAtOnce) / line_size, 1, lines - done);
       numbers.resize(count * length * numbers_per_entry(dtype));
       const Bytes got = read(numbers.data(), count * line_size);
       check_unchanged();

@@ -5,12 +5,13 @@
 #include <utility>
 
 #include "client/rows/parallel.hpp"
+#include "client/upload/allowance.hpp"
 #include "core/fork_guard.hpp"
 
 namespace farsolve::client {
 namespace {
 
-constexpr Index kMostThreads = 48;
+Instant now() { return std::chrono::steady_clock::now(); }
 
 // What a forked child's parent was sending takes none of the child's room.
 std::atomic<Bytes>& held_by_this_process() {
@@ -44,7 +45,9 @@ void SendQueue::await_room(Bytes size) {
     return state_ == State::failed || held_ == 0 || held_by_all_ + size <= memory_;
   };
   while (threads_.empty() && state_ != State::failed && !waiting_.empty()) send_next(lock);
-  work_ended_.wait(lock, settled);
+  for (; !settled(); work_ended_.wait(lock)) {
+    if (std::ssize(waiting_) == unfinished_) make_all_due();
+  }
   if (state_ != State::failed) return;
   state_ = State::failure_reported;
   try {
@@ -56,22 +59,44 @@ void SendQueue::await_room(Bytes size) {
   }
 }
 
-void SendQueue::add(Bytes size, std::function<void()> send) {
+void SendQueue::add(Bytes size, std::function<void()> send, Seconds delay) {
   const std::lock_guard lock(mutex_);
-  waiting_.push_back({size, std::move(send)});
+  waiting_.push_back({size, std::move(send), now() + delay});
   held_ += size, held_by_all_ += size;
-  if (std::ssize(threads_) < std::min(++unfinished_, kMostThreads))
+  if (std::ssize(threads_) < std::min(++unfinished_, requests_within(memory_)))
     try_to_start(threads_, [this](std::stop_token) { work(); });
-  work_came_.notify_one();
+  delay > Seconds(0) ? work_came_.notify_one() : make_all_due();
+}
+
+void SendQueue::make_all_due() {
+  for (Send& send : waiting_) {
+    if (std::exchange(send.due, Instant()) != Instant()) work_came_.notify_one();
+  }
+}
+
+void SendQueue::drain() {
+  (std::lock_guard(mutex_), make_all_due());
+  await_room(memory_);
+}
+
+std::shared_ptr<Bytes> SendQueue::reserve_all() {
+  const std::shared_ptr<Bytes> taken(new Bytes(0),
+                                     [&held = held_by_all_](Bytes* size) { held -= *size, delete size; });
+  if (Bytes none = 0; !held_by_all_.compare_exchange_strong(none, memory_)) return nullptr;
+  *taken = memory_;
+  return taken;
 }
 
 void SendQueue::work() {
   std::unique_lock lock(mutex_);
-  for (;;) {
-    work_came_.wait(
-        lock, [&] { return state_ == State::closing || (state_ == State::sending && !waiting_.empty()); });
-    if (state_ == State::closing) return;
-    send_next(lock);
+  while (state_ != State::closing) {
+    if (state_ != State::sending || waiting_.empty()) {
+      work_came_.wait(lock);
+    } else if (const Seconds early = waiting_.front().due - now(); early > Seconds(0)) {
+      work_came_.wait_for(lock, early);
+    } else {
+      send_next(lock);
+    }
   }
 }
 

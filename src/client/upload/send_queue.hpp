@@ -5,6 +5,7 @@
 #include <exception>
 #include <functional>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -25,22 +26,28 @@ class SendQueue {
   // Drops the sends that have not begun, and waits for the others.
   ~SendQueue();
 
+  void set_memory(Bytes memory) { memory_ = memory; }
   void await_room(Bytes size);
-  // `send` holds `size` bytes, for which there is room. If this throws, it is not added.
-  void add(Bytes size, std::function<void()> send);
-  void drain() { await_room(memory_); }
+  // `send` holds `size` bytes, for which there is room. If this throws, it is not added. It begins after
+  // `delay`, or with a later one that has none, or once a call would wait for it alone.
+  void add(Bytes size, std::function<void()> send, Seconds delay = {});
+  void drain();
+  // Takes all the memory for the caller, while the result lives. Null if any queue is using some.
+  [[nodiscard]] std::shared_ptr<Bytes> reserve_all();
 
  private:
   struct Send {
     Bytes size;
     std::function<void()> run;
+    Instant due;
   };
   enum class State { sending, failed, failure_reported, closing };
 
+  void make_all_due();
   void work();
   void send_next(std::unique_lock<std::mutex>& lock);
 
-  const Bytes memory_;
+  Bytes memory_;
   std::mutex mutex_;
   std::condition_variable work_came_, work_ended_;
   std::list<Send> waiting_;

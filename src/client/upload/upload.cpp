@@ -151,8 +151,8 @@ Json send_and_assemble(Uploader& uploader, const Submission& submission, std::ve
   const Bytes memory =
       upload_memory(a ? a->rows() * a->numbers_per_row() * kNumberBytes : 0, submission.least_memory);
   if (submission.matrix || !submission.matrix_of.empty()) {
-    uploader.send(parts, memory);
     Fingerprint fingerprint(submission.id, uploader.cut());
+    uploader.send(parts, memory, &fingerprint);
     for (const Part& part : parts) fingerprint.add(part.terms);
     if (submission.matrix) matrix["fingerprint"] = fingerprint.hex();
     return matrix;

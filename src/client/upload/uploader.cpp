@@ -127,10 +127,8 @@ std::vector<Part> Uploader::rhs_parts(const RowSource& rhs) const {
   return parts;
 }
 
-void Uploader::send(std::span<Part> parts, Bytes memory) {
-  const Fingerprint fingerprint(id_, cut());
-  PartReader reader({parts, memory, [this](const Part& part) { return needed(part); },
-                     is_private_run(run_) ? &fingerprint : nullptr});
+void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fingerprint) {
+  PartReader reader({parts, memory, [this](const Part& part) { return needed(part); }, fingerprint});
   Bytes total = 0;
   for (const Part& part : parts) total += part.size();
   Bytes done = total;

@@ -60,8 +60,8 @@ class Uploader {
   std::vector<Part> matrix_parts(const RowSource& rows, Index first_row) const;
   std::vector<Part> rhs_parts(const RowSource& rhs) const;
 
-  // Fills in every part's digest, and sends those that are needed.
-  void send(std::span<Part> parts, Bytes memory);
+  // Fills in every part's digest, and its terms if there is a fingerprint, and sends those that are needed.
+  void send(std::span<Part> parts, Bytes memory, const Fingerprint* fingerprint = nullptr);
   // Sends one, if it is needed, whose digest is filled in.
   void send(const Part& part, const Body& body);
   // Sends those that are needed of piece records that have the same home.

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "core/digest.hpp"
+#include "core/digest_lanes.hpp"
 
 namespace farsolve {
 namespace {
@@ -27,6 +28,13 @@ PieceRecord PieceRecord::seal(const MatrixPiece& piece, Buffer bytes) {
   std::memcpy(bytes.data() + kDigestSize, &piece, sizeof piece);
   std::memcpy(bytes.data(), sha256(bytes.view().substr(kDigestSize)).data(), kDigestSize);
   return {piece, std::move(bytes)};
+}
+
+void PieceRecord::seal_each(const std::vector<PieceRecord>& records) {
+  std::vector<std::string_view> contents;
+  for (const PieceRecord& record : records) contents.push_back(record.bytes_.view().substr(kDigestSize));
+  for (auto record = records.begin(); const Digest& digest : sha256_of_each(contents))
+    std::memcpy(record++->bytes_.data(), digest.data(), kDigestSize);
 }
 
 std::vector<PieceRecord> PieceRecord::split(const Buffer& records, const MatrixParts& parts, Form form) {

@@ -42,6 +42,8 @@ class PieceRecord {
 
   // Makes a record of `bytes`, whose entries are in place after kHeaderSize.
   static PieceRecord seal(const MatrixPiece& piece, Buffer bytes);
+  // Fills in the digests of records that have all the rest.
+  static void seal_each(const std::vector<PieceRecord>& records);
   // Of records end to end. Throws Failure unless each lies inside one part. Digests are not checked.
   static std::vector<PieceRecord> split(const Buffer& records, const MatrixParts& parts,
                                         Form form = Form::whole);

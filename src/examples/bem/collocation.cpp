@@ -8,10 +8,7 @@
 namespace farsolve::examples::bem {
 namespace {
 
-// From this many diameters away, an element is integrated by its centre alone.
-constexpr double kFarDiameters = 6;
-
-void put(const Tensor& block, Index first_column, std::array<double*, 3> rows) {
+[[gnu::always_inline]] inline void put(const Tensor& block, Index first_column, std::array<double*, 3> rows) {
   const auto put_row = [&](Vec values, double* row) {
     row[first_column] = values.x;
     row[first_column + 1] = values.y;
@@ -22,22 +19,14 @@ void put(const Tensor& block, Index first_column, std::array<double*, 3> rows) {
   put_row(block.z, rows[2]);
 }
 
-// Enters H·u = G·t for one element: the unknown's block goes into the rows, the given term into `rhs`.
-[[gnu::always_inline]] inline void enter(const Element& element, const Tensor& g, const Tensor& h,
-                                         Index first_column, std::array<double*, 3> rows, Vec& rhs) {
-  if (element.supported) {
-    put(-1 * g, first_column, rows);
-    rhs = rhs - h * element.given;
-  } else {
-    put(h, first_column, rows);
-    rhs += g * element.given;
-  }
-}
-
 }  // namespace
 
 Collocation::Collocation(const Structure& structure, Index n)
-    : Example(n), kelvin_(structure.material), mesh_(make_mesh(structure, n / 3)), gauge_(structure.gauge) {}
+    : Example(n),
+      kelvin_(structure.material),
+      mesh_(make_mesh(structure, n / 3)),
+      gauge_(structure.gauge),
+      far_field_(kelvin_, mesh_.elements) {}
 
 void Collocation::fill_rows(Index first_row, std::span<double> a, std::span<double> b) const {
   const auto wanted = [&](Index row) { return row >= 0 && row < std::ssize(b); };
@@ -61,24 +50,29 @@ Vec Collocation::collocate(Index point, ThreeRows rows) const {
 
   Vec rhs;
   Tensor sum_of_h;
+  const auto enter = [&](Index e, const Influence& influence) {
+    put(influence.block, 3 * e, rows), rhs += influence.given;
+  };
+  const auto influence_of = [&](Index e, const Kelvin::Integrals& integrals) {
+    return Influence::of(integrals, mesh_.elements[e].supported, mesh_.elements[e].given);
+  };
+  FarField::Influences far;
   for (Index e = 0; e < count; ++e) {
+    const Index k = e % FarField::kRun;
+    if (k == 0) far_field_.compute(source, e / FarField::kRun, far);
     if (e == point) continue;
-    const Element& element = mesh_.elements[e];
-    const Vec r = element.centre - source;
-    const auto [g, h] = norm(r) < kFarDiameters * element.diameter
-                            ? kelvin_.integrate(source, mesh_.shapes[e])
-                            : Kelvin::Integrals{kelvin_.displacement(r, element.area),
-                                                kelvin_.traction(r, element.normal, element.area)};
-    enter(element, g, h, 3 * e, rows, rhs);
-    sum_of_h += h;
+    if (far.is_near[k] != 0) [[unlikely]] {
+      const Influence near = influence_of(e, kelvin_.integrate(source, mesh_.shapes[e]));
+      far.block.set(k, near.block), far.given.set(k, near.given), far.h.set(k, near.h);
+    }
+    enter(e, {far.block[k], far.given[k]});
+    sum_of_h += far.h[k];
   }
 
   // A rigid translation needs no traction. That gives c and the strongly singular integral of T together.
   const Tensor own_h = -1 * sum_of_h;
-  if (!at_gauge) {
-    enter(mesh_.elements[point], kelvin_.integrate_around(source, mesh_.shapes[point]), own_h, 3 * point,
-          rows, rhs);
-  }
+  if (!at_gauge)
+    enter(point, influence_of(point, {kelvin_.integrate_around(source, mesh_.shapes[point]), own_h}));
   for (int i = 0; i < 3; ++i) {
     for (int j = 0; j < n() % 3; ++j) rows[i][3 * count + j] = at_gauge ? own_h[i][j] : 0;
   }

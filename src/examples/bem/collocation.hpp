@@ -1,6 +1,6 @@
 #pragma once
 
-#include "examples/bem/mesh.hpp"
+#include "examples/bem/far_field.hpp"
 #include "examples/example.hpp"
 
 namespace farsolve::examples::bem {
@@ -23,6 +23,7 @@ class Collocation : public Example {
   Kelvin kelvin_;
   Mesh mesh_;
   Vec gauge_;
+  FarField far_field_;
 };
 
 // A Collocation, or for an n too small to give each face an element, a corner of the coarsest one.

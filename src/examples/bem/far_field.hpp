@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "examples/bem/mesh.hpp"
+
+namespace farsolve::examples::bem {
+
+// What an element adds to the three equations of a source, H·u = G·t.
+struct Influence {
+  Tensor block;  // of its unknowns
+  Vec given;     // for the right-hand side
+  Tensor h;
+
+  [[gnu::always_inline]] static Influence of(const Kelvin::Integrals& integrals, bool supported, Vec given) {
+    const auto& [g, h] = integrals;
+    const Tensor if_supported = -1 * g;
+    const auto pick = [supported](Vec one, Vec other) {
+      return Vec{supported ? one.x : other.x, supported ? one.y : other.y, supported ? one.z : other.z};
+    };
+    return {{pick(if_supported.x, h.x), pick(if_supported.y, h.y), pick(if_supported.z, h.z)},
+            pick(-1 * (h * given), g * given),
+            h};
+  }
+};
+
+// The influences of elements that are far enough from a source to be integrated by their centres alone. Each
+// number of a run of elements lies beside its like, so that a vector computes several, to the same bits.
+class FarField {
+ public:
+  static constexpr Index kRun = 64;
+  using Numbers = std::array<double, kRun>;
+
+  struct Vecs {
+    [[gnu::always_inline]] Vec operator[](Index k) const { return {x[k], y[k], z[k]}; }
+    [[gnu::always_inline]] void set(Index k, Vec v) { x[k] = v.x, y[k] = v.y, z[k] = v.z; }
+
+    Numbers x, y, z;
+  };
+  struct Tensors {
+    [[gnu::always_inline]] Tensor operator[](Index k) const { return {x[k], y[k], z[k]}; }
+    [[gnu::always_inline]] void set(Index k, const Tensor& t) { x.set(k, t.x), y.set(k, t.y), z.set(k, t.z); }
+
+    Vecs x, y, z;
+  };
+  struct Elements {
+    Vecs centre, normal, given;
+    Numbers area, far_from, supported;
+  };
+  struct Influences {
+    Tensors block;
+    Vecs given;
+    Tensors h;
+    Numbers is_near;  // and so the rest means nothing
+  };
+
+  FarField(const Kelvin& kelvin, const std::vector<Element>& elements);
+
+  // Of the elements from run · kRun on.
+  void compute(Vec source, Index run, Influences& out) const;
+
+ private:
+  Kelvin kelvin_;
+  std::vector<Elements> runs_;
+};
+
+}  // namespace farsolve::examples::bem
