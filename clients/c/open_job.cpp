@@ -262,7 +262,7 @@ void OpenJob::try_to_commit(const ArrayView& b, const client::RowSource* a) {
   submission.rhs = &rhs, submission.scales = scales.get();
   if (a) {
     submission.matrix = a, submission.only_needs_result = true;
-    submission.least_memory = client::kMemoryWithoutDrafts;
+    submission.least_memory = client::kLeastUploadMemory;
   } else if (blocks_) {
     submission.own_shape = blocks_->cut();
   }

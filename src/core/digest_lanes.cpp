@@ -14,9 +14,20 @@
 namespace farsolve {
 namespace {
 
-std::vector<Digest> one_by_one(std::span<const std::string_view> buffers) {
+// Of each buffer at a time, so that those of all lanes stay in the cache.
+constexpr std::size_t kPiece = 16 * 1024;
+
+std::vector<Digest> one_by_one(std::span<const std::string_view> buffers, const OnHashed& on_hashed) {
   std::vector<Digest> digests;
-  for (const std::string_view bytes : buffers) digests.push_back(sha256(bytes));
+  for (const std::string_view bytes : buffers) {
+    RunningDigest digest;
+    for (std::size_t at = 0; at < bytes.size(); at += kDigestLanes * kPiece) {
+      const std::string_view piece = bytes.substr(at, kDigestLanes * kPiece);
+      digest.add(piece);
+      if (on_hashed) on_hashed(digests.size(), piece);
+    }
+    digests.push_back(digest.finish());
+  }
   return digests;
 }
 
@@ -47,7 +58,7 @@ alignas(16) constexpr auto kRoundConstants = roots_of_primes<64, 3>();
 class Message {
  public:
   explicit Message(std::string_view bytes)
-      : next(bytes.data()), blocks(bytes.size() / kBlock), end_blocks_(bytes.size() % kBlock < 56 ? 1 : 2) {
+      : next(bytes.data()), blocks(bytes.size() / kBlock), unseen(bytes), end_blocks_(bytes.size() % kBlock < 56 ? 1 : 2) {
     end_[bytes.substr(blocks * kBlock).copy(end_.data(), kBlock)] = char(0x80);
     const std::uint64_t bits = __builtin_bswap64(8 * bytes.size());
     std::memcpy(&end_[end_blocks_ * kBlock - sizeof bits], &bits, sizeof bits);
@@ -69,6 +80,7 @@ class Message {
   std::array<Word, 8> state = roots_of_primes<8, 2>();
   const char* next;
   std::size_t blocks;  // that lie end to end from there
+  std::string_view unseen;  // by on_hashed
 
  private:
   std::array<char, 2 * kBlock> end_ = {};  // the last bytes, and the padding
@@ -204,21 +216,26 @@ const Processor kProcessor;
 constexpr std::size_t kLeastForLanes = 10, kLeastForLanesWithoutSha = 3;
 constexpr std::array kInTurns = {compress_in_turns<1>, compress_in_turns<2>, compress_in_turns<3>};
 
-void compress_some(std::span<Message* const> unfinished) {
+void compress_some(std::span<Message* const> unfinished, const auto& show) {
   const bool in_lanes = kProcessor.has_lanes && (!kProcessor.has_sha || unfinished.size() >= kLeastForLanes);
   const std::size_t most = in_lanes ? kDigestLanes : unfinished.size() == 4 ? 2 : kInTurns.size();
   const auto some = unfinished.first(std::min(unfinished.size(), most));
-  const std::size_t blocks = std::ranges::min(some, {}, &Message::blocks)->blocks;
+  const std::size_t blocks = std::min(std::ranges::min(some, {}, &Message::blocks)->blocks, kPiece / kBlock);
   in_lanes ? compress_in_lanes(some, blocks) : kInTurns[some.size() - 1](some, blocks);
-  for (Message* message : some) message->advance(blocks);
+  for (Message* message : some) message->advance(blocks), show(*message, blocks * kBlock);
 }
 
-std::vector<Digest> side_by_side(std::span<const std::string_view> buffers) {
+std::vector<Digest> side_by_side(std::span<const std::string_view> buffers, const OnHashed& on_hashed) {
   std::vector<Message> messages(buffers.begin(), buffers.end());
   std::vector<Message*> unfinished;
   for (Message& message : messages) message.advance(0), unfinished.push_back(&message);
+  const auto show = [&](Message& message, std::size_t size) {
+    const std::string_view piece = message.unseen.substr(0, size);
+    message.unseen.remove_prefix(piece.size());
+    if (on_hashed && !piece.empty()) on_hashed(&message - messages.data(), piece);
+  };
   while (!unfinished.empty()) {
-    compress_some(unfinished);
+    compress_some(unfinished, show);
     std::erase_if(unfinished, [](const Message* message) { return message->blocks == 0; });
   }
   std::vector<Digest> digests;
@@ -230,13 +247,13 @@ std::vector<Digest> side_by_side(std::span<const std::string_view> buffers) {
 
 }  // namespace
 
-std::vector<Digest> sha256_of_each(std::span<const std::string_view> buffers) {
+std::vector<Digest> sha256_of_each(std::span<const std::string_view> buffers, const OnHashed& on_hashed) {
 #ifdef __x86_64__
   if (kProcessor.has_sha ? buffers.size() > 1
                          : kProcessor.has_lanes && buffers.size() >= kLeastForLanesWithoutSha)
-    return side_by_side(buffers);
+    return side_by_side(buffers, on_hashed);
 #endif
-  return one_by_one(buffers);
+  return one_by_one(buffers, on_hashed);
 }
 
 }  // namespace farsolve

@@ -15,7 +15,7 @@ constexpr Index kLeastRequests = 48;
 // A smaller part's digest takes less time than waiting for others.
 constexpr Bytes kLeastHashedTogether = 512 * kKiB;
 // With fewer, the lanes gain little over three at a time.
-constexpr Index kFewestLanes = 12, kWithoutLanes = 3;
+constexpr Index kFewestLanes = 10, kWithoutLanes = 3;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ Index requests_within(Bytes memory) {
 
 Index hashed_together(Bytes part_size, Index fitting) {
   if (part_size < kLeastHashedTogether) return 1;
-  const Index most = std::min<Index>(2 * fitting / 3, kDigestLanes);
+  const Index most = std::min<Index>(fitting / 2, kDigestLanes);
   return most >= kFewestLanes ? most : std::clamp<Index>(most, 1, kWithoutLanes);
 }
 

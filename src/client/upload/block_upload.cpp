@@ -16,6 +16,8 @@ namespace {
 // For all uploads of a process together. With the pool's idle buffers and the connections, these keep it
 // under 256 MB.
 constexpr Bytes kDraftMemory = 32 * kMiB, kSendingMemory = 80 * kMiB;
+// For sending, in a process that sends only whole parts. They are all of one size, and leave no buffers idle.
+constexpr Bytes kMemoryWithoutDrafts = 176 * kMiB;
 // From this size on, a block is read where it lies. Its caller would have to wait for most of it anyway.
 constexpr Bytes kLeastSentInPlace = 256 * kMiB;
 constexpr Bytes kCheckedAtOnce = 16 * kMiB;
@@ -295,7 +297,7 @@ void BlockUpload::learn_what_is_stored(Index if_begun) {
 
 void BlockUpload::send_part(Index index, Buffer bytes) {
   learn_what_is_stored(index);
-  const Part part{"matrix", index, cut_.dtype};
+  const Part part{.kind = "matrix", .index = index, .dtype = cut_.dtype, .first = cut_.first_row(index) * cut_.n};
   std::shared_ptr<HeldParts> held = std::move(held_parts_);
   std::optional<Index> number = held ? held->add(part, bytes) : std::nullopt;
   if (!number) held = std::make_shared<HeldParts>(), number = held->add(part, bytes);

@@ -11,10 +11,6 @@ namespace farsolve::client {
 
 class DraftMemory;
 
-// For sending, in a process that sends only whole parts. They are all of one size, and so leave no buffers
-// idle.
-inline constexpr Bytes kMemoryWithoutDrafts = 176 * kMiB;
-
 // Uploads a matrix, or one sender's share of it, that is handed over in blocks of any shape and in any order.
 // Blocks that make a whole part here are sent as that part, and the rest as pieces, many to a request.
 // Any number of threads may call it. Calls throw Failure, and are safe to repeat.

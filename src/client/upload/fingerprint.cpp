@@ -5,35 +5,45 @@
 
 #include "client/rows/row_checksums.hpp"
 #include "core/api/job_id.hpp"
+#include "core/vectorised.hpp"
 
 namespace farsolve::client {
 namespace {
 
 __extension__ using Wide = unsigned __int128;
 
-// Few enough that a piece by columns is read from the cache, and so many that one by rows is read in long
-// runs.
-constexpr Index kColumnsAtOnce = 256, kColumnsAlongRows = 2048;
+using Word = std::uint64_t;
+
+// Numbers of a piece by columns, which are turned into rows in the cache.
+constexpr Index kTurnedAtOnce = 16384;
 
 std::uint64_t weight(std::uint64_t key, Index index) {
   return scattered(key + std::uint64_t(index) * kScatterStep);
-}
-
-// Σ s[j] · (bits(row[j · step]) + 1), as the sums of the products' low and high words.
-std::pair<Wide, Wide> weighted_sum(const std::uint64_t* s, const double* row, Index count, Index step) {
-  Wide low = 0, high = 0;
-#pragma GCC unroll 4
-  for (Index j = 0; j < count; ++j) {
-    const Wide term = Wide(s[j]) * (std::bit_cast<std::uint64_t>(row[j * step]) + 1);
-    low += std::uint64_t(term), high += std::uint64_t(term >> 64);
-  }
-  return {low, high};
 }
 
 // sum += term · 2^(64 · place), where the term is at most a product of two words.
 void add_at(Fingerprint::Sum& sum, std::size_t place, Wide term) {
   for (; term != 0 && place < sum.size(); ++place, term >>= 64)
     sum[place] = std::uint64_t(term += sum[place]);
+}
+
+// sum += outer · Σ weights[k] · (bits(numbers[k]) + 1), for fewer than 2^32 numbers. A vector multiplies halves
+// of words. Each sum of such products is known modulo 2^64, and that of their upper halves gives the rest.
+FARSOLVE_VECTORISED void add_line(Fingerprint::Sum& sum, Word outer, const Word* weights, const double* numbers, Index count) {
+  constexpr Word kHalf = 0xffffffff;
+  Word wrapped[4] = {}, upper[4] = {};
+  for (Index k = 0; k < count; ++k) {
+    const Word x = std::bit_cast<Word>(numbers[k]) + 1, w = weights[k];
+    const Word products[] = {(x & kHalf) * (w & kHalf), (x & kHalf) * (w >> 32), (x >> 32) * (w & kHalf), (x >> 32) * (w >> 32)};
+#pragma GCC unroll 4
+    for (int p = 0; p < 4; ++p) wrapped[p] += products[p], upper[p] += products[p] >> 32;
+  }
+  const auto lower = [&](int p) { return Wide(wrapped[p] - (upper[p] << 32)); };
+  const Wide low = lower(0) + ((upper[0] + lower(1) + lower(2)) << 32);
+  const Wide high = (low >> 64) + upper[1] + upper[2] + lower(3) + (Wide(upper[3]) << 32);
+  add_at(sum, 0, Wide(outer) * Word(low));
+  add_at(sum, 1, Wide(outer) * Word(high));
+  add_at(sum, 2, Wide(outer) * Word(high >> 64));
 }
 
 }  // namespace
@@ -45,31 +55,43 @@ Fingerprint::Fingerprint(const std::string& job_id, MatrixParts parts) : parts_(
 }
 
 // The real and imaginary parts of a complex column count as two columns.
+const std::vector<Word>& Fingerprint::column_weights() const {
+  std::call_once(has_weights_, [&] {
+    column_weights_.resize(parts_.n * numbers_per_entry(parts_.dtype));
+    for (Index j = 0; Word & s : column_weights_) s = weight(column_key_, j++);
+  });
+  return column_weights_;
+}
+
+void Fingerprint::add_terms(Sum& sum, Index first, std::span<const double> numbers) const {
+  const std::vector<Word>& s = column_weights();
+  for (Index at = first * numbers_per_entry(parts_.dtype), count; !numbers.empty(); at += count) {
+    const Index place = at % std::ssize(s);
+    count = std::min(std::ssize(numbers), std::ssize(s) - place);
+    add_line(sum, weight(row_key_, at / std::ssize(s)), &s[place], numbers.data(), count);
+    numbers = numbers.subspan(count);
+  }
+}
+
 Fingerprint::Sum Fingerprint::sum_of(const MatrixPiece& piece, std::span<const double> numbers) const {
-  const Index width = numbers_per_entry(parts_.dtype);
-  require(std::ssize(numbers) == piece.entries() * width, "a piece has its entries");
-  const StridedRange& columns = piece.columns;
-  const Index down = piece.by_columns ? width : columns.count * width;
-  const Index across = piece.by_columns ? piece.rows * width : width;
+  const Index width = numbers_per_entry(parts_.dtype), length = piece.columns.count * width;
+  require(std::ssize(numbers) == piece.entries() * width && piece.rows * width <= kTurnedAtOnce, "a piece has its entries, and the rows of one part");
+  std::vector<Word> s(length);
+  for (Index j = 0, count; j < piece.columns.count; j += count) {
+    count = std::min(piece.columns.run, piece.columns.count - j);
+    std::copy_n(&column_weights()[piece.columns[j] * width], count * width, &s[j * width]);
+  }
+  const ArrayView entries{const_cast<double*>(numbers.data()), parts_.dtype, piece.rows, piece.columns.count,
+                          piece.by_columns ? 1 : piece.columns.count, piece.by_columns ? piece.rows : 1};
   Sum sum = {};
-  const Index at_once = piece.by_columns ? kColumnsAtOnce : kColumnsAlongRows;
-  std::array<std::array<std::uint64_t, kColumnsAlongRows>, 2> s;
-  for (Index first = 0, run_start = columns.first, in_run = 0; first < columns.count; first += at_once) {
-    const Index count = std::min(at_once, columns.count - first);
-    for (Index j = 0; j < count; ++j) {
-      for (Index k = 0; k < width; ++k) s[k][j] = weight(column_key_, (run_start + in_run) * width + k);
-      if (++in_run == columns.run) in_run = 0, run_start += columns.stride;
-    }
+  std::vector<double> turned(piece.by_columns ? std::min(kTurnedAtOnce, std::ssize(numbers)) : 0);
+  const Index at_once = piece.by_columns ? kTurnedAtOnce / width / piece.rows : piece.columns.count;
+  for (Index first = 0; first < entries.cols; first += at_once) {
+    const ArrayView some = entries.some_columns(first, std::min(at_once, entries.cols - first));
+    if (piece.by_columns) some.pack(turned.data());
     for (Index i = 0; i < piece.rows; ++i) {
-      const Wide r = weight(row_key_, piece.first_row + i);
-      for (Index k = 0; k < width; ++k) {
-        const auto [low, high] =
-            weighted_sum(s[k].data(), &numbers[i * down + first * across + k], count, across);
-        const Wide upper = high + (low >> 64);
-        add_at(sum, 0, r * std::uint64_t(low));
-        add_at(sum, 1, r * std::uint64_t(upper));
-        add_at(sum, 2, r * std::uint64_t(upper >> 64));
-      }
+      add_line(sum, weight(row_key_, piece.first_row + i), &s[first * width],
+               piece.by_columns ? &turned[i * some.cols * width] : some.at(i, 0), some.cols * width);
     }
   }
   return sum;

@@ -2,8 +2,10 @@
 
 #include <array>
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "core/api/matrix_pieces.hpp"
 
@@ -25,13 +27,20 @@ class Fingerprint {
 
   // The piece's terms. It may run on any thread.
   Sum sum_of(const MatrixPiece& piece, std::span<const double> numbers) const;
+  // Adds to `sum` the terms of consecutive numbers of A, from entry `first` on, row after row.
+  void add_terms(Sum& sum, Index first, std::span<const double> numbers) const;
   void add(const Sum& terms);
   // A SHA-256 of F and the shape.
   std::string hex() const;
 
  private:
+  const std::vector<std::uint64_t>& column_weights() const;
+
   MatrixParts parts_;
   std::uint64_t row_key_ = 0, column_key_ = 0;
+  // Made when first needed, since a shape that is about to be refused may be of any size.
+  mutable std::once_flag has_weights_;
+  mutable std::vector<std::uint64_t> column_weights_;
   Sum sum_ = {};
 };
 

@@ -13,13 +13,13 @@ HeldParts::Ready HeldParts::prepare(Index number, const Fingerprint& fingerprint
   (std::lock_guard(mutex_), is_closed_ = true);
   Held& held = parts_[number];
   if (held.is_ready) return held;
-  held.part.terms =
-      fingerprint.sum_of(MatrixPiece::whole(cut, held.part.index), held.body.bytes.as<const double>());
   if (const std::lock_guard lock(hashing_); held.part.sha256.empty()) {
-    std::vector<Buffer> all;
-    for (const Held& each : parts_) all.push_back(each.body.bytes);
-    std::vector<std::string> digests = hex_digests_of(all);
-    for (std::size_t i = 0; i < digests.size(); ++i) parts_[i].part.sha256 = std::move(digests[i]);
+    std::vector<Part*> parts;
+    std::vector<Buffer> numbers;
+    for (Held& each : parts_) {
+      if (each.part.sha256.empty() && !each.body.bytes.empty()) parts.push_back(&each.part), numbers.push_back(each.body.bytes);
+    }
+    examine(parts, numbers, cut.n, &fingerprint);
   }
   held.body = Body::in_place_of(held.body.bytes);
   held.is_ready = true;

@@ -17,17 +17,25 @@ Body Body::in_place_of(const Buffer& numbers) {
 
 std::string Body::query() const { return expands_to == 0 ? "" : fmt::format("&expands_to={}", expands_to); }
 
-std::vector<std::string> hex_digests_of(std::span<const Buffer> parts) {
-  std::vector<std::string_view> views;
-  for (const Buffer& part : parts) views.push_back(part.view());
-  std::vector<std::string> digests(parts.size());
-  in_parallel(ceil_div(std::ssize(parts), kDigestLanes), core_count(), [&](Index group) {
-    std::size_t i = group * kDigestLanes;
-    for (const Digest& digest :
-         sha256_of_each(std::span(views).subspan(i, std::min(kDigestLanes, views.size() - i))))
-      digests[i++] = to_hex(digest);
+void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Index cols, const Fingerprint* fingerprint) {
+  std::vector<std::string_view> all;
+  for (const Buffer& of_part : numbers) all.push_back(of_part.view());
+  in_parallel(ceil_div(std::ssize(all), kDigestLanes), core_count(), [&](Index group) {
+    const std::size_t first = group * kDigestLanes, count = std::min(kDigestLanes, all.size() - first);
+    std::array<Fingerprint::Sum, kDigestLanes> terms = {};
+    const auto look = [&](std::size_t lane, std::string_view piece) {
+      const Part& part = *parts[first + lane];
+      const Index entry = part.first + (piece.data() - all[first + lane].data()) / entry_bytes(part.dtype);
+      const std::span some(reinterpret_cast<const double*>(piece.data()), piece.size() / kNumberBytes);
+      check_finite(part.kind == "rhs" ? "b" : "A", cols, entry, some, part.dtype).value();
+      if (fingerprint && part.kind == "matrix") fingerprint->add_terms(terms[lane], entry, some);
+    };
+    const std::vector<Digest> digests = sha256_of_each(std::span(all).subspan(first, count), look);
+    for (std::size_t lane = 0; lane < count; ++lane) {
+      Part& part = *parts[first + lane];
+      if (!part.is_piece) part.terms = terms[lane], part.sha256 = to_hex(digests[lane]);
+    }
   });
-  return digests;
 }
 
 }  // namespace farsolve::client

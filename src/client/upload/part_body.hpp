@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/upload/part.hpp"
 #include "core/buffer.hpp"
 
 namespace farsolve::client {
@@ -19,7 +20,8 @@ struct Body {
   std::string query() const;
 };
 
-// In hexadecimal, and on several threads if they are many.
-std::vector<std::string> hex_digests_of(std::span<const Buffer> parts);
+// In one pass over the parts' numbers, it fills in their digests, and for those of A the fingerprint's terms.
+// Throws Failure unless all are finite. `cols` are their array's.
+void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Index cols, const Fingerprint* fingerprint);
 
 }  // namespace farsolve::client

@@ -125,22 +125,10 @@ void PartReader::prepare(Index number) {
     while (read_ < std::ssize(batches_) && batches_[read_].is_read) ++read_;
   });
 
-  // The first thread hashes, and the others see to the rest.
-  std::vector<std::string> digests;
-  const Index count = std::ssize(parts), threads = count == 1 ? 1 : reader_count();
-  in_parallel(count + 1, threads, [&](Index task) {
-    if (task == 0)
-      return void(digests = hex_digests_of(parts.front()->is_piece ? std::span<const Buffer>() : numbers));
-    Part& part = *parts[task - 1];
-    const auto entries = numbers[task - 1].as<const double>();
-    const Index cols = part.source->cols();
-    check_finite(is_of_matrix(part) ? "A" : "b", cols, part.first, entries, part.dtype).value();
-    if (fingerprint_ && is_of_matrix(part))
-      part.terms = fingerprint_->sum_of(
-          {part.first / cols, part.count / cols, StridedRange::consecutive(0, cols)}, entries);
-  });
+  examine(parts, numbers, parts.front()->source->cols(), fingerprint_);
+  const Index count = std::ssize(parts);
   std::vector<Body> bodies(count);
-  in_parallel(count, threads, [&](Index i) {
+  in_parallel(count, reader_count(), [&](Index i) {
     const bool may_be_compact = is_of_matrix(*parts[i]) && !parts[i]->is_piece;
     bodies[i] = may_be_compact ? Body::in_place_of(numbers[i]) : Body{numbers[i]};
   });
@@ -148,7 +136,6 @@ void PartReader::prepare(Index number) {
     await([&] { return read_ > number; });
     watch_->confirm();
   }
-  for (std::size_t i = 0; i < digests.size(); ++i) parts[i]->sha256 = std::move(digests[i]);
   announce([&] {
     if (!failure_) std::ranges::move(bodies, bodies_.begin() + batch.first);
     batch.is_ready = true;

@@ -49,6 +49,23 @@ TEST_P(Fingerprints, AreTheSameInAnyLayout) {
   EXPECT_NE(of({whole}, "another"), of({whole}));
 }
 
+TEST_P(Fingerprints, AreTheSameForNumbersThatComeInRunsOfAnyLength) {
+  Fingerprint fingerprint("job", {kOrder, GetParam()});
+  Fingerprint::Sum sum = {};
+  for (Index first = 0, count = 0; first < kOrder * kOrder; first += count) {
+    count = std::min(count + 7, kOrder * kOrder - first);
+    fingerprint.add_terms(sum, first, std::span(numbers).subspan(first * width, count * width));
+  }
+  fingerprint.add(sum);
+  EXPECT_EQ(fingerprint.hex(), of({whole}));
+}
+
+// Stored jobs keep theirs.
+TEST_P(Fingerprints, NeverChange) {
+  for (std::uint64_t bits = 0; double& number : numbers) number = std::bit_cast<double>(bits -= 0x0123456789abcdef);
+  EXPECT_EQ(of({whole}).substr(0, 16), GetParam() == pb::FLOAT64 ? "eb181cf080567f35" : "600b9230fb311033");
+}
+
 TEST_P(Fingerprints, DifferByAnyBitAndByAnyExchange) {
   std::set<std::string> seen{of({whole})};
   for (int bit = 0; bit < 64; ++bit) {

@@ -88,14 +88,19 @@ TEST(Digest, MatchesThePublishedCheckValues) {
 
 TEST(Digest, SideBySideGivesEachBuffersOwnDigestWhateverTheirNumberAndSizes) {
   std::mt19937 random(1);
-  std::string noise(5000, 0);
+  std::string noise(50'000, 0);
   std::ranges::generate(noise, random);
   for (std::size_t round = 0; round < 400; ++round) {
     std::vector<std::string_view> buffers(round % (2 * kDigestLanes + 4));
     for (std::string_view& bytes : buffers)
       bytes =
-          std::string_view(noise).substr(random() % 1000, round % 3 == 0 ? round : random() % (8 * round));
-    const std::vector<Digest> digests = sha256_of_each(buffers);
+          std::string_view(noise).substr(random() % 1000, round % 3 == 0 ? round : random() % (100 * round));
+    std::vector<std::string> shown(buffers.size());
+    const std::vector<Digest> digests = sha256_of_each(buffers, [&](std::size_t i, std::string_view piece) {
+      EXPECT_EQ(shown[i].size() % 64, 0);
+      shown[i] += piece;
+    });
+    ASSERT_TRUE(std::ranges::equal(shown, buffers));
     ASSERT_EQ(digests.size(), buffers.size());
     for (std::size_t i = 0; i < buffers.size(); ++i) ASSERT_EQ(digests[i], sha256(buffers[i])) << round;
   }
