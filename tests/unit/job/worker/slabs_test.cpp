@@ -3,6 +3,7 @@
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/dense/band_solver.hpp"
+#include "matrix/survey.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/store/cluster.hpp"
 #include "tests/world/simulated_etcd.hpp"
@@ -41,6 +42,7 @@ class Slabs : public testing::Test {
       Peers peers(node.rpc(), {plan.worker_group().begin(), plan.worker_group().end()}, 0);
       UtilisationMeter utilisations(node.rpc());
       RefinementMemory memory(kGiB, [] { return 0; });
+      matrix::Surveys surveys;
       body({node.runtime(),
             node.rpc(),
             node.disk(),
@@ -49,7 +51,8 @@ class Slabs : public testing::Test {
             jobs,
             {},
             utilisations,
-            memory},
+            memory,
+            surveys},
            peers);
       return true;
     };
