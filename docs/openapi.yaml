@@ -263,6 +263,7 @@ paths:
           description: Where the rows should be factored. By default, where the plan says.
           schema: {type: string}
         - {$ref: "#/components/parameters/run"}
+        - {$ref: "#/components/parameters/expands_to"}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -278,6 +279,7 @@ paths:
         - {name: scales, in: query, description: "1 if the scales follow b.", schema: {type: integer, enum: [0, 1], default: 0}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
         - {$ref: "#/components/parameters/run"}
+        - {$ref: "#/components/parameters/expands_to"}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -290,6 +292,7 @@ paths:
         - {$ref: "#/components/parameters/run"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
+        - {$ref: "#/components/parameters/expands_to"}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -603,6 +606,7 @@ components:
     token: {name: token, in: path, required: true, description: The token's id., schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
     part: {name: part, in: path, required: true, schema: {type: integer, minimum: 0}}
+    expands_to: {name: expands_to, in: query, description: "The plain size of a body that is compact: see http.md.", schema: {type: integer, minimum: 8}}
     sha256: {name: sha256, in: query, required: true, schema: {$ref: "#/components/schemas/Digest"}}
   requestBodies:
     Share:

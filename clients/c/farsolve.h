@@ -5,7 +5,7 @@
  * closes, and one commits.
  *
  * Every function may be called from any thread. Rows and columns count from 0. The library holds at most
- * 256 MB, or a sixteenth of what it has been given up to 2.3 GB, and no pointer to the caller's data except a
+ * 256 MB and a sixteenth of A, never more than 2.3 GB, and no pointer to the caller's data except a
  * callback's. A handle does not outlive a fork. */
 #ifndef FARSOLVE_H
 #define FARSOLVE_H

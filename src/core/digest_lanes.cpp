@@ -58,7 +58,10 @@ alignas(16) constexpr auto kRoundConstants = roots_of_primes<64, 3>();
 class Message {
  public:
   explicit Message(std::string_view bytes)
-      : next(bytes.data()), blocks(bytes.size() / kBlock), unseen(bytes), end_blocks_(bytes.size() % kBlock < 56 ? 1 : 2) {
+      : next(bytes.data()),
+        blocks(bytes.size() / kBlock),
+        unseen(bytes),
+        end_blocks_(bytes.size() % kBlock < 56 ? 1 : 2) {
     end_[bytes.substr(blocks * kBlock).copy(end_.data(), kBlock)] = char(0x80);
     const std::uint64_t bits = __builtin_bswap64(8 * bytes.size());
     std::memcpy(&end_[end_blocks_ * kBlock - sizeof bits], &bits, sizeof bits);
@@ -79,7 +82,7 @@ class Message {
 
   std::array<Word, 8> state = roots_of_primes<8, 2>();
   const char* next;
-  std::size_t blocks;  // that lie end to end from there
+  std::size_t blocks;       // that lie end to end from there
   std::string_view unseen;  // by on_hashed
 
  private:

@@ -14,8 +14,8 @@ inline constexpr std::size_t kDigestLanes = 16;
 // The sha256() of each. One digest is a chain in which every step waits for the last, so several are computed
 // side by side, in the lanes of a vector, where the processor can (journal/1200).
 //
-// Whatever else must read the bytes can do so while they are in the cache: `on_hashed` sees each buffer once, in
-// consecutive pieces that begin at multiples of 64.
+// Whatever else must read the bytes can do so while they are in the cache: `on_hashed` sees each buffer once,
+// in consecutive pieces that begin at multiples of 64.
 using OnHashed = std::function<void(std::size_t buffer, std::string_view piece)>;
 std::vector<Digest> sha256_of_each(std::span<const std::string_view> buffers, const OnHashed& on_hashed = {});
 

@@ -1,5 +1,6 @@
 """A look at what the Python package sends."""
 
+import threading
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -16,7 +17,9 @@ class Tap(ThreadingHTTPServer):
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         super().__init__(("127.0.0.1", 0), TappedRequest)
         self.cluster = cluster
+        self.lock = threading.Lock()
         self.parts: list[str] = []
+        self.bytes_of_parts = 0
         self.results_to_damage = 0
         self.before_numbers_pass: Callable[[], object] = lambda: None
         config = folder / "tapped.toml"
@@ -37,6 +40,8 @@ class TappedRequest(BaseHTTPRequestHandler):
         body = bytearray(reply.body)
         if "/matrix/" in self.path:
             self.server.parts.append(self.path)
+            with self.server.lock:
+                self.server.bytes_of_parts += len(sent)
         if "/result?" in self.path and self.server.results_to_damage:
             self.server.results_to_damage -= 1
             body[0] ^= 1

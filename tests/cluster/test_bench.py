@@ -37,3 +37,8 @@ def test_the_upkeep_benchmark_watches_a_cluster_before_during_and_after_a_job() 
 def test_the_layouts_benchmark_uploads_and_solves_in_each_layout() -> None:
     report = Running(BENCH, "layouts", "-n", 500, "--workers", 4, "--repeats", 1, "--grid", 2, 2)
     assert report.wait().checked().stdout.count("\n| ") == 2 + 5
+
+
+def test_the_upload_benchmark_times_the_interfaces_against_its_sink() -> None:
+    report = Running(BENCH, "upload", "-n", 300, "--alone", "--only", "Fortran", "tiles")
+    assert report.wait().checked().stdout.count("\n| ") == 2 + 5

@@ -87,7 +87,24 @@ def by_a_callback(cluster: Cluster, system: System, job_id: str) -> None:
     assert asked.count(0) > 1 and len(asked) < 2 * N
 
 
-@pytest.mark.parametrize("submit", [by_submit, by_senders_that_stay, by_python, by_a_callback])
+def by_columns_that_stay(cluster: Cluster, system: System, job_id: str) -> None:
+    """As pdgesv does it."""
+    a, jobs = np.load(system.a), [c.Job(job_id, N, c.REAL, run="r") for _ in range(2)]
+
+    def hand_over_and_commit() -> None:
+        for first, job in zip((0, N // 2), jobs):
+            for option, value in (SLOWLY | {"stays": "yes"}).items():
+                job.set(option, str(value))
+            job.put(0, first, a[:, first:first + N // 2])
+            job.flush()
+        jobs[0].commit(np.load(system.b))
+
+    with pytest.raises(c.Refusal, match=f"^{c.INCOMPLETE}: "):
+        hand_over_and_commit()
+    hand_over_and_commit()
+
+
+@pytest.mark.parametrize("submit", [by_submit, by_senders_that_stay, by_python, by_a_callback, by_columns_that_stay])
 def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
         new_cluster: NewCluster, example: Example, monkeypatch: pytest.MonkeyPatch,
         submit: Callable[[Cluster, System, str], None]) -> None:

@@ -31,9 +31,8 @@ class CallersArray final : public client::ViewedRows {
             strides.back()};
   }
 
-  void copy(const client::Window& window, bool by_columns, std::span<double> out) const override {
-    const auto held = call_.hold_memory();
-    ViewedRows::copy(window, by_columns, out);
+  std::shared_ptr<void> hold() const override {
+    return std::make_shared<std::shared_lock<std::shared_mutex>>(call_.hold_memory());
   }
 
   Call& call_;

@@ -151,7 +151,8 @@ class Status:
                 ("growth", _measure(self.growth)),
                 *(("factors", f"{last.factor_bytes / 1e6:.1f} MB{', held twice' * last.twins}; "
                               f"refined in {last.passes} passes over A") for last in self.attempts[-1:]),
-                ("time", ", ".join(f"{key} {seconds:.1f} s" for key, seconds in self.seconds.items())),
+                ("time", ", ".join(f"{key} {seconds:.1f} s" for key, seconds in self.seconds.items()
+                                   if seconds is not None)),
                 ("result sha256", self.result_sha256 or "")]
 
 

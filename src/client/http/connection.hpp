@@ -31,8 +31,10 @@ struct Request {
   Bytes lent_size = 0;
   // Called once a worker has asked for a heavy body.
   std::function<void()> on_asked_for = {};
-  // If it says so, a silent worker is given up as soon as for a light request.
+  // If it says so, a silent worker is given up as soon as for a light request. The next tries then have
+  // the target that `target_at` gives for their worker.
   std::function<bool()> is_urgent = {};
+  std::function<std::string(const std::string& worker)> target_at = {};
 
   bool is_heavy() const { return std::ssize(body) + lent_size > kMiB; }
 };

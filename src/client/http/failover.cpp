@@ -70,8 +70,11 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     Choice choice{choose_known(preferred)};
     if (!choice.worker) choice = discover_together();
     const Instant chosen = now();
+    std::optional<Request> moved;
+    if (failures > 0 && choice.worker && request.is_urgent && request.is_urgent())
+      moved.emplace(request).target = request.target_at(choice.worker->endpoint.name);
     Result<Json> answer = choice.worker
-                              ? ask(*choice.worker, request)
+                              ? ask(*choice.worker, moved ? *moved : request)
                               : error(Code::unavailable, "no worker can be reached; {}", choice.obstacle);
     if (answer) under_way_ = true;
     const bool settled = answer || answer.error().code != Code::unavailable;

@@ -28,7 +28,7 @@ FARSOLVE_VECTORISED void add_column(const double* column, Index rows, Index widt
 
 void add_to_checksums(const ArrayView& block, Index first_col, std::span<Word> checksums) {
   require(std::ssize(checksums) == block.rows && (block.col_stride == 1 || block.row_stride == 1),
-          "a dense block has a checksum for each row");
+          "a block lies by rows or by columns, and has a checksum for each row");
   const Index width = numbers_per_entry(block.dtype);
   const auto place = [&](Index j) { return Word((first_col + j) * width) * kScatterStep; };
   if (block.col_stride == 1) {

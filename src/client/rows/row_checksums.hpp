@@ -16,7 +16,7 @@ constexpr std::uint64_t scattered(std::uint64_t z) {
 
 // A row's checksum is Σ scattered(bits(number j) + j · kScatterStep) modulo 2^64. So it does not depend on
 // the blocks that the row is read in. A change of one number always shows, and any other accident all but
-// always. This adds a dense block's terms to the checksums of its rows.
+// always. This adds a block's terms to the checksums of its rows.
 void add_to_checksums(const ArrayView& block, Index first_col, std::span<std::uint64_t> checksums);
 
 }  // namespace farsolve::client

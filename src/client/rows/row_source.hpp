@@ -15,7 +15,7 @@ struct RowRange {
   Index end;
 };
 
-// Sees a dense block of a matrix, which lies by rows or by columns, and lasts only for the call.
+// Sees a block of a matrix, whose rows or whose columns have no gaps, and which lasts only for the call.
 using BlockVisitor = std::function<void(Index first_row, Index first_col, const ArrayView& block)>;
 
 // A check, beside the reading of some rows, that they hold still. It stops when it is destroyed.
@@ -56,6 +56,8 @@ class RowSource {
   // Shows each entry of the rows once, from several threads, in the blocks that cost least. None comes from
   // a cache.
   virtual void show(RowRange range, const BlockVisitor& visit) const;
+  // The same, but a block may be the source's own memory, and so change during its visit.
+  virtual void glance(RowRange range, const BlockVisitor& visit) const { show(range, visit); }
   // Null if they cannot change unnoticed. What it reads for itself, it shows to `inspect`, which may throw.
   virtual std::unique_ptr<Watch> watch(RowRange, const BlockVisitor& /*inspect*/) const { return nullptr; }
   // What is read from now on comes from the file again. Nobody may be reading.

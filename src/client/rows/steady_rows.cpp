@@ -124,14 +124,16 @@ void SteadyRows::read_and_compare(Index first_row, std::span<double> out) const 
 void SteadyRows::show_and_compare(RowRange range, Reader reader, const BlockVisitor& visit) const {
   compare(range, reader, [&](Checksums& sums) {
     std::mutex mutex;
-    rows_->show(range, [&](Index first_row, Index first_col, const ArrayView& block) {
+    const BlockVisitor add = [&](Index first_row, Index first_col, const ArrayView& block) {
       visit(first_row, first_col, block);
       if (times_tell_all_) return;
       Checksums terms(block.rows);
       add_to_checksums(block, first_col, terms);
       const std::lock_guard lock(mutex);
       for (Index i = 0; i < block.rows; ++i) sums[first_row - range.first + i] += terms[i];
-    });
+    };
+    // What the reader takes must be what is added up.
+    reader == Reader::watch ? rows_->glance(range, add) : rows_->show(range, add);
   });
 }
 

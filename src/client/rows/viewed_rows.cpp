@@ -31,11 +31,22 @@ void ViewedRows::show(RowRange range, const BlockVisitor& visit) const {
   Windows{cols(), dtype(), lies_by_columns()}.show(range, read, visit);
 }
 
+void ViewedRows::glance(RowRange range, const BlockVisitor& visit) const {
+  if (numbers_ != Numbers::float64 || (lies_by_columns() ? view_.row_stride : view_.col_stride) != 1)
+    return show(range, visit);
+  Windows{cols(), dtype(), lies_by_columns()}.for_each(range, [&](const Window& window, Buffer&) {
+    const std::shared_ptr<void> held = hold();
+    visit(window.first_row, window.first_col,
+          view_.some_rows(window.first_row, window.rows).some_columns(window.first_col, window.cols));
+  });
+}
+
 void ViewedRows::copy(const Window& window, bool by_columns, std::span<double> out) const {
   const Index first = (window.first_row * view_.row_stride + window.first_col * view_.col_stride) *
                       numbers_per_entry(dtype());
   ArrayView lines{nullptr, dtype(), window.rows, window.cols, view_.row_stride, view_.col_stride};
   if (by_columns) std::swap(lines.rows, lines.cols), std::swap(lines.row_stride, lines.col_stride);
+  const std::shared_ptr<void> held = hold();
   if (numbers_ == Numbers::float32)
     return widen(reinterpret_cast<const float*>(view_.data) + first, lines, out.data());
   lines.data = view_.data + first;

@@ -22,12 +22,15 @@ class ViewedRows : public RowSource {
   bool lies_by_columns() const override { return view_.lies_by_columns(); }
   void read(Index first_row, std::span<double> out) const override;
   void show(RowRange range, const BlockVisitor& visit) const override;
+  void glance(RowRange range, const BlockVisitor& visit) const override;
 
  protected:
-  // Only this touches the memory.
-  virtual void copy(const Window& window, bool by_columns, std::span<double> out) const;
+  // The memory is touched only while the result lives.
+  virtual std::shared_ptr<void> hold() const { return nullptr; }
 
  private:
+  void copy(const Window& window, bool by_columns, std::span<double> out) const;
+
   const ArrayView view_;
   const Numbers numbers_;
 };

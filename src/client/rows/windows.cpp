@@ -2,7 +2,6 @@
 
 #include "client/rows/array_view.hpp"
 #include "client/rows/parallel.hpp"
-#include "core/buffer.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -16,7 +15,7 @@ constexpr Bytes kWindowsAtOnce = 32 * kMiB;
 
 }  // namespace
 
-void Windows::show(RowRange range, const Read& read, const BlockVisitor& visit) const {
+void Windows::for_each(RowRange range, const std::function<void(const Window&, Buffer&)>& visit) const {
   const Index entries = kWindow / entry_bytes(dtype), top = range.first - range.first % grain_rows;
   const Index height =
       std::min(whole_grains(by_columns ? kTallest : entries / cols, grain_rows), range.end - top);
@@ -27,16 +26,24 @@ void Windows::show(RowRange range, const Read& read, const BlockVisitor& visit) 
   const Index threads = std::min(reader_count(), threads_within_memory(size, kWindowsAtOnce));
   const Index in_turn = std::min(kMostInTurn, ceil_div(count, 2 * threads));
   in_parallel(ceil_div(count, in_turn), threads, [&](Index turn) {
-    const Buffer buffer = Buffer::allocate(size);
+    Buffer scratch;
     for (Index i = turn * in_turn; i < std::min(count, (turn + 1) * in_turn); ++i) {
       const Index row = top + i / across * height, first_row = std::max(row, range.first);
       const Index rows = std::min(row + height, range.end) - first_row, first_col = i % across * width;
-      const Window window{first_row, rows, first_col, std::min(width, cols - first_col)};
-      const auto numbers = buffer.as<double>().first(rows * window.cols * numbers_per_entry(dtype));
-      read(window, numbers);
-      visit(first_row, first_col,
-            {numbers.data(), dtype, rows, window.cols, by_columns ? 1 : window.cols, by_columns ? rows : 1});
+      visit({first_row, rows, first_col, std::min(width, cols - first_col)}, scratch);
     }
+  });
+}
+
+void Windows::show(RowRange range, const Read& read, const BlockVisitor& visit) const {
+  for_each(range, [&](const Window& window, Buffer& scratch) {
+    const Bytes size = window.rows * window.cols * entry_bytes(dtype);
+    if (scratch.size() < size) scratch = Buffer::allocate(size);
+    const auto numbers = scratch.slice(0, size).as<double>();
+    read(window, numbers);
+    visit(window.first_row, window.first_col,
+          {numbers.data(), dtype, window.rows, window.cols, by_columns ? 1 : window.cols,
+           by_columns ? window.rows : 1});
   });
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "client/rows/row_source.hpp"
+#include "core/buffer.hpp"
 
 namespace farsolve::client {
 
@@ -18,6 +19,10 @@ struct Windows {
   Dtype dtype;
   bool by_columns;
   Index grain_rows = 1, grain_cols = 1;  // a window is made of whole ones
+
+  // From several threads. Neighbours get the same `scratch`, which is empty at first.
+  void for_each(RowRange range,
+                const std::function<void(const Window& window, Buffer& scratch)>& visit) const;
 
   // Fills `out` column after column if `by_columns`, and else row after row.
   using Read = std::function<void(const Window& window, std::span<double> out)>;

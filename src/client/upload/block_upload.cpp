@@ -26,6 +26,8 @@ constexpr Seconds kWaitForCompany{0.25};
 // Of one request, unless a single piece is larger.
 constexpr Bytes kBatchSize = 4 * kMiB;
 constexpr std::size_t kMostPiecesInBatch = 4096;
+// A longer draft is joined with the next only in its request, which spares copying it.
+constexpr Bytes kLargestExtended = 16 * kKiB;
 // Among so many of a part's latest drafts, a block looks for one that it continues.
 constexpr std::size_t kDraftsSearched = 64;
 
@@ -74,6 +76,14 @@ bool is_whole_part(const MatrixPiece& piece, const MatrixParts& cut) {
   return piece.entries() == cut.rows(piece.part(cut)) * cut.n;
 }
 
+// Likewise, of pieces whose numbers are then end to end.
+std::optional<MatrixPiece> joined(MatrixPiece piece, const MatrixPiece& next) {
+  if (!piece.by_columns || piece.first_row != next.first_row || piece.rows != next.rows) return {};
+  const std::optional<StridedRange> columns = joined(piece.columns, next.columns);
+  if (!columns) return {};
+  return piece.columns = *columns, piece;
+}
+
 // A wait for disk space has no end of its own.
 UploadObserver giving_up_once(const std::atomic<bool>& closing, UploadObserver observer) {
   observer.on_waiting = [&closing, say = observer.on_waiting](const std::string& reason) {
@@ -87,12 +97,11 @@ UploadObserver giving_up_once(const std::atomic<bool>& closing, UploadObserver o
 
 // Tiles that are handed over one by one so become the strided piece that they are.
 bool BlockUpload::Draft::extend(const Draft& next) {
-  if (!piece.by_columns || piece.first_row != next.piece.first_row || piece.rows != next.piece.rows)
-    return false;
-  const std::optional<StridedRange> columns = joined(piece.columns, next.piece.columns);
-  if (!columns) return false;
+  const std::optional<MatrixPiece> both =
+      cost() < kLargestExtended ? joined(piece, next.piece) : std::nullopt;
+  if (!both) return false;
   numbers.insert(numbers.end(), next.numbers.begin(), next.numbers.end());
-  piece.columns = *columns;
+  piece = *both;
   return true;
 }
 
@@ -243,7 +252,8 @@ void BlockUpload::close_open_part() {
 
 void BlockUpload::draft(const MatrixPiece& piece, const ArrayView& entries) {
   make_room_for_a_draft();
-  Draft draft{piece, std::pmr::vector<double>(entries.size() / kNumberBytes, draft_memory_.get())};
+  Draft draft{piece,
+              std::vector<double, Unzeroed>(entries.size() / kNumberBytes, Unzeroed(draft_memory_.get()))};
   (piece.by_columns ? entries.transposed() : entries).pack(draft.numbers.data());
   keep(std::move(draft));
 }
@@ -297,7 +307,8 @@ void BlockUpload::learn_what_is_stored(Index if_begun) {
 
 void BlockUpload::send_part(Index index, Buffer bytes) {
   learn_what_is_stored(index);
-  const Part part{.kind = "matrix", .index = index, .dtype = cut_.dtype, .first = cut_.first_row(index) * cut_.n};
+  const Part part{
+      .kind = "matrix", .index = index, .dtype = cut_.dtype, .first = cut_.first_row(index) * cut_.n};
   std::shared_ptr<HeldParts> held = std::move(held_parts_);
   std::optional<Index> number = held ? held->add(part, bytes) : std::nullopt;
   if (!number) held = std::make_shared<HeldParts>(), number = held->add(part, bytes);
@@ -324,25 +335,30 @@ void BlockUpload::note_sent(const Part& part) {
 // Those of the home's first parts, which are the likeliest to be complete soon.
 void BlockUpload::send_some_drafts(Home& home) {
   std::vector<const Draft*> batch;
+  std::vector<MatrixPiece> pieces;  // each of one draft or more
   Bytes size = 0;
   for (const Draft& draft :
        home.parts | std::views::values | std::views::transform(&Drafts::of_part) | std::views::join) {
     const Bytes more = PieceRecord::size_of(draft.piece, cut_.dtype);
-    if (!batch.empty() && (size + more > kBatchSize || batch.size() == kMostPiecesInBatch)) break;
-    batch.push_back(&draft), size += more;
+    if (!batch.empty() && (size + more > kBatchSize || pieces.size() == kMostPiecesInBatch)) break;
+    const auto both = pieces.empty() ? std::nullopt : joined(pieces.back(), draft.piece);
+    both ? pieces.back() = *both : pieces.emplace_back(draft.piece);
+    batch.push_back(&draft), size += more - (both ? PieceRecord::kHeaderSize : 0);
   }
   if (batch.empty()) return home.parts.clear();  // there was no memory for a part's first draft
   allow_memory(taken_);
   queue_.await_room(size);
 
   const Buffer records = Buffer::allocate(size);
-  for (Bytes at = 0; const Draft* draft : batch) {
-    const Buffer record = records.slice(at, PieceRecord::size_of(draft->piece, cut_.dtype));
-    std::memcpy(record.data() + PieceRecord::kDigestSize, &draft->piece, sizeof draft->piece);
-    std::ranges::copy(draft->numbers, record.as<double>().begin() + PieceRecord::kHeaderSize / kNumberBytes);
-    at += record.size();
+  std::byte* end = records.data();
+  for (auto draft = batch.begin(); const MatrixPiece& piece : pieces) {
+    std::memcpy(end + PieceRecord::kDigestSize, &piece, sizeof piece);
+    end += PieceRecord::kHeaderSize;
+    for (Index left = piece.entries(); left > 0; left -= (*draft++)->piece.entries())
+      end = std::copy_n(std::as_bytes(std::span((*draft)->numbers)).data(),
+                        (*draft)->numbers.size() * kNumberBytes, end);
   }
-  enqueue(size, size - std::ssize(batch) * PieceRecord::kHeaderSize, [this, records] {
+  enqueue(size, size - std::ssize(pieces) * PieceRecord::kHeaderSize, [this, records] {
     std::vector<Fingerprint::Sum> terms;
     const std::vector<PieceRecord> each = PieceRecord::split(records, cut_);
     PieceRecord::seal_each(each);
@@ -361,7 +377,7 @@ void BlockUpload::send_some_drafts(Home& home) {
     drafts.entries = 0, left -= gone;
     if (drafts.of_part.empty()) home.parts.erase(home.parts.begin());
   }
-  offered_ += std::ssize(batch);
+  offered_ += std::ssize(pieces);
 }
 
 void BlockUpload::enqueue(Bytes size, Bytes of_matrix, std::function<void()> send, Seconds delay) {

@@ -52,9 +52,18 @@ class BlockUpload {
   UploadCounts counts() const { return {offered_, uploader_.sent()}; }
 
  private:
+  struct Unzeroed : std::pmr::polymorphic_allocator<double> {
+    using polymorphic_allocator::polymorphic_allocator;
+    template <class>
+    struct rebind {
+      using other = Unzeroed;
+    };
+    void construct(double*) {}
+    void construct(double* place, double number) { *place = number; }
+  };
   struct Draft {
     MatrixPiece piece;
-    std::pmr::vector<double> numbers;
+    std::vector<double, Unzeroed> numbers;
 
     Bytes cost() const { return Bytes(sizeof(Draft) + numbers.capacity() * kNumberBytes); }
     bool extend(const Draft& next);

@@ -27,14 +27,17 @@ void add_at(Fingerprint::Sum& sum, std::size_t place, Wide term) {
     sum[place] = std::uint64_t(term += sum[place]);
 }
 
-// sum += outer · Σ weights[k] · (bits(numbers[k]) + 1), for fewer than 2^32 numbers. A vector multiplies halves
-// of words. Each sum of such products is known modulo 2^64, and that of their upper halves gives the rest.
-FARSOLVE_VECTORISED void add_line(Fingerprint::Sum& sum, Word outer, const Word* weights, const double* numbers, Index count) {
+// sum += outer · Σ weights[k] · (bits(numbers[k]) + 1), for fewer than 2^32 numbers. A vector multiplies
+// halves of words. Each sum of such products is known modulo 2^64, and that of their upper halves gives the
+// rest.
+FARSOLVE_VECTORISED void add_line(Fingerprint::Sum& sum, Word outer, const Word* weights,
+                                  const double* numbers, Index count) {
   constexpr Word kHalf = 0xffffffff;
   Word wrapped[4] = {}, upper[4] = {};
   for (Index k = 0; k < count; ++k) {
     const Word x = std::bit_cast<Word>(numbers[k]) + 1, w = weights[k];
-    const Word products[] = {(x & kHalf) * (w & kHalf), (x & kHalf) * (w >> 32), (x >> 32) * (w & kHalf), (x >> 32) * (w >> 32)};
+    const Word products[] = {(x & kHalf) * (w & kHalf), (x & kHalf) * (w >> 32), (x >> 32) * (w & kHalf),
+                             (x >> 32) * (w >> 32)};
 #pragma GCC unroll 4
     for (int p = 0; p < 4; ++p) wrapped[p] += products[p], upper[p] += products[p] >> 32;
   }
@@ -75,14 +78,19 @@ void Fingerprint::add_terms(Sum& sum, Index first, std::span<const double> numbe
 
 Fingerprint::Sum Fingerprint::sum_of(const MatrixPiece& piece, std::span<const double> numbers) const {
   const Index width = numbers_per_entry(parts_.dtype), length = piece.columns.count * width;
-  require(std::ssize(numbers) == piece.entries() * width && piece.rows * width <= kTurnedAtOnce, "a piece has its entries, and the rows of one part");
+  require(std::ssize(numbers) == piece.entries() * width && piece.rows * width <= kTurnedAtOnce,
+          "a piece has its entries, and the rows of one part");
   std::vector<Word> s(length);
   for (Index j = 0, count; j < piece.columns.count; j += count) {
     count = std::min(piece.columns.run, piece.columns.count - j);
     std::copy_n(&column_weights()[piece.columns[j] * width], count * width, &s[j * width]);
   }
-  const ArrayView entries{const_cast<double*>(numbers.data()), parts_.dtype, piece.rows, piece.columns.count,
-                          piece.by_columns ? 1 : piece.columns.count, piece.by_columns ? piece.rows : 1};
+  const ArrayView entries{const_cast<double*>(numbers.data()),
+                          parts_.dtype,
+                          piece.rows,
+                          piece.columns.count,
+                          piece.by_columns ? 1 : piece.columns.count,
+                          piece.by_columns ? piece.rows : 1};
   Sum sum = {};
   std::vector<double> turned(piece.by_columns ? std::min(kTurnedAtOnce, std::ssize(numbers)) : 0);
   const Index at_once = piece.by_columns ? kTurnedAtOnce / width / piece.rows : piece.columns.count;

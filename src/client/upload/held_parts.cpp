@@ -17,7 +17,8 @@ HeldParts::Ready HeldParts::prepare(Index number, const Fingerprint& fingerprint
     std::vector<Part*> parts;
     std::vector<Buffer> numbers;
     for (Held& each : parts_) {
-      if (each.part.sha256.empty() && !each.body.bytes.empty()) parts.push_back(&each.part), numbers.push_back(each.body.bytes);
+      if (each.part.sha256.empty() && !each.body.bytes.empty())
+        parts.push_back(&each.part), numbers.push_back(each.body.bytes);
     }
     examine(parts, numbers, cut.n, &fingerprint);
   }

@@ -17,7 +17,8 @@ Body Body::in_place_of(const Buffer& numbers) {
 
 std::string Body::query() const { return expands_to == 0 ? "" : fmt::format("&expands_to={}", expands_to); }
 
-void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Index cols, const Fingerprint* fingerprint) {
+void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Index cols,
+             const Fingerprint* fingerprint) {
   std::vector<std::string_view> all;
   for (const Buffer& of_part : numbers) all.push_back(of_part.view());
   in_parallel(ceil_div(std::ssize(all), kDigestLanes), core_count(), [&](Index group) {

@@ -22,6 +22,7 @@ struct Body {
 
 // In one pass over the parts' numbers, it fills in their digests, and for those of A the fingerprint's terms.
 // Throws Failure unless all are finite. `cols` are their array's.
-void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Index cols, const Fingerprint* fingerprint);
+void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Index cols,
+             const Fingerprint* fingerprint);
 
 }  // namespace farsolve::client

@@ -15,6 +15,9 @@ constexpr int kMaxRounds = 6;
 // Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 constexpr Index kMostSharesThatAsk = 32;
 constexpr Seconds kSendersPoll{2}, kLongestRest{20};
+// A worker answers a sender sooner than this only to tell it something, or if it has too many to keep
+// waiting.
+constexpr Seconds kPromptReply{0.5};
 
 class RowSender {
  public:
@@ -51,8 +54,9 @@ class RowSender {
     const std::string share = uploader_.share(digests_of(parts_)).front();
     Instant rested_at;
     bool is_complete = true;
-    for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
-      const auto job = cluster_.call({"POST", job_path(upload_.id) + "/senders", share});
+    Json sent_again;
+    for (double requested_at_s = 0;;) {
+      const auto job = report_presence(share);
       if (!job && job.error().code == Code::unavailable) continue;
       if (job->at("acknowledged") == true) {
         const Status confirmed = capture([&] { uploader_.confirm(job.value(), digests_of(parts_)); });
@@ -63,8 +67,12 @@ class RowSender {
       if (job->at("parts_requested_at_s") != requested_at_s || job->at("upload") != uploader_.number())
         is_complete = false;
       const Instant began = std::chrono::steady_clock::now();
-      if (is_complete || job->at("takes_parts") == false || began < rested_at) continue;
+      // A job that names other parts than before is waiting for them.
+      const Json wanted = job->value("wanted_parts", Json::array());
+      const bool is_urgent = !wanted.empty() && wanted != sent_again;
+      if (is_complete || job->at("takes_parts") == false || (began < rested_at && !is_urgent)) continue;
       probe("client.sent_parts_again");
+      sent_again = wanted;
       const auto resent = capture([&] { return uploader_.open(shape_), try_to_send(/*again=*/true); });
       // Each round asks every worker, and a commit that waits for slower senders keeps calling for more.
       const Instant ended = std::chrono::steady_clock::now();
@@ -75,6 +83,15 @@ class RowSender {
   }
 
  private:
+  Result<Json> report_presence(const std::string& share) {
+    if (prompt_replies_ > 1) std::this_thread::sleep_for(kSendersPoll / 2), prompt_replies_ = 0;
+    const Instant asked = std::chrono::steady_clock::now();
+    auto job = cluster_.call(
+        {"POST", fmt::format("{}/senders?wait_s={}", job_path(upload_.id), kSendersPoll.count()), share});
+    prompt_replies_ = std::chrono::steady_clock::now() - asked < kPromptReply ? prompt_replies_ + 1 : 0;
+    return job;
+  }
+
   // Returns false if the run has gone on in another upload, which lacks what was sent.
   bool try_to_send(bool again = false) {
     learn_what_is_stored(again);
@@ -103,6 +120,7 @@ class RowSender {
   }
 
   void learn_what_is_stored(bool again) {
+    if (again && !upload_.only_missing && uploader_.learn_what_is_wanted()) return;
     const bool always_asks =
         again || upload_.only_missing || kMostSharesThatAsk * std::ssize(parts_) >= uploader_.cut().count();
     const auto first_whole = std::ranges::find(parts_, false, &Part::is_piece);
@@ -115,7 +133,8 @@ class RowSender {
   const Json shape_;
   Uploader uploader_;
   std::vector<Part> parts_;
-  Index trusted_ = 0;  // the last of those, which only_missing has found stored
+  Index prompt_replies_ = 0;  // in a row
+  Index trusted_ = 0;         // the last of those, which only_missing has found stored
 };
 
 }  // namespace

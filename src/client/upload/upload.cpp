@@ -109,7 +109,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
-                {"rereadable", !is_dense && is_rereadable(submission) && !pins_matrix(submission)},
+                {"rereadable", !is_dense && is_rereadable(submission)},
                 {"run", submission.run},
                 {"user", submission.user},
                 {"label", submission.label}};
@@ -247,6 +247,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
   const bool is_only_sender = submission.matrix || !submission.matrix_of.empty();
   uploader.stop_at_other_numbers(is_rereadable(submission));
   for (int round = 1, names_tried = 0;;) {
+    bool knows_the_loss = false;
     const Status opened = capture([&] {
       if (is_only_sender) submission.run = private_run_of(submission, names_tried);
       const bool is_first = parts.empty();
@@ -256,8 +257,9 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
         scales = inherited_scales(cluster, submission, uploader.job());
         if (!scales.empty()) uploader.open(shape_of(submission, matrix_dtype, true));
       }
+      knows_the_loss = submission.matrix && !is_first && uploader.learn_what_is_wanted();
       // Asking waits for every worker, which takes longer than sending a small b again.
-      if (submission.matrix || submission.rhs->rows() * submission.rhs->cols() > kSmallRhs)
+      if (submission.matrix ? !knows_the_loss : submission.rhs->rows() * submission.rhs->cols() > kSmallRhs)
         uploader.learn_what_is_stored();
     });
     if (!opened) return drop_if_invalid(opened.error()), opened.error();
@@ -295,7 +297,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
     // Or the voters were rebuilt. If it is the owner of a shared matrix that is gone, the next round says so.
     const bool expired = is_unknown(job.error()) || (code == Code::not_found && submission.matrix);
     if (code != Code::corrupt && !expired) return job;
-    if (round++ == kMaxRounds) return Error{Code::unavailable, job.error().message};
+    if (!knows_the_loss && round++ == kMaxRounds) return Error{Code::unavailable, job.error().message};
     probe("client.sent_parts_again");
   }
 }

@@ -5,6 +5,7 @@
 #include "client/jobs.hpp"
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
+#include "core/api/compact.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
 #include "core/api/share.hpp"
@@ -74,7 +75,7 @@ void Uploader::open(const Json& shape) {
   resumed_ = plan_.at("resumed").get<bool>();
   closed_ = !plan_.at("takes_parts").get<bool>();
   run_ = shape.at("run");
-  met_other_numbers_ = false;
+  met_other_numbers_ = sends_only_wanted_ = false;
   stored_.clear();
 }
 
@@ -87,6 +88,16 @@ void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   for (const std::string kind : {"matrix", "rhs"}) {
     for (const Json& part : stored.at(kind)) stored_[{kind, part.at("part")}].insert(part.at("sha256"));
   }
+}
+
+bool Uploader::learn_what_is_wanted() {
+  const auto wanted = job().value("wanted_parts", std::set<Index>());
+  return sends_only_wanted_ = !wanted.empty() && std::exchange(wanted_, wanted) != wanted;
+}
+
+bool Uploader::needed(const Part& part) const {
+  return !closed_ &&
+         (sends_only_wanted_ ? part.kind == "matrix" && wanted_.contains(part.index) : !holds(part));
 }
 
 void Uploader::abort() { cluster_.call({"POST", path_ + "/abort?upload=" + escape(number())}).value(); }
@@ -178,11 +189,14 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
     if (ticket) homes->give_back(*ticket, stored);
   });
   const Endpoint home = ticket ? endpoint(ticket->home) : Endpoint{};
-  const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
-                                         : fmt::format("home={}", escape(home.name));
   Request request{.method = "PUT", .content_type = kNumbers, .lent_size = body.bytes.size()};
-  request.target = fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}{}", path_, part.kind, part.index,
-                               escape(run_), cut().n, name_of(part.dtype), detail, part.sha256, body.query());
+  request.target_at = [&, query = body.query()](const std::string& keeper) {
+    const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
+                                           : "home=" + escape(keeper);
+    return fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}{}", path_, part.kind, part.index,
+                       escape(run_), cut().n, name_of(part.dtype), detail, part.sha256, query);
+  };
+  request.target = request.target_at(home.name);
   request.is_urgent = [this] { return is_ending_.load(); };
   const bool can_let_go = read_again && request.is_heavy() && !home.name.empty();
   if (can_let_go) silent_homes_.await(home.name, [&] { body = {}; });
@@ -215,7 +229,10 @@ void Uploader::send_pieces(const Buffer& all) {
     }
     if (std::ssize(missing) < count) count = std::ssize(missing), body = PieceRecord::join(missing);
   }
-  if (count > 0 && call_while_open({"PUT", path_ + "/pieces" + query, body.view(), kNumbers}, home))
+  const std::optional<Buffer> compacted = compact(body.view());
+  const Body sent = compacted ? Body{*compacted, body.size()} : Body{body};
+  if (count > 0 &&
+      call_while_open({"PUT", path_ + "/pieces" + query + sent.query(), sent.bytes.view(), kNumbers}, home))
     sent_ += count;
   const std::lock_guard lock(pieces_mutex_);
   for (const PieceRecord& record : records)

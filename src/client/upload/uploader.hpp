@@ -36,6 +36,9 @@ class Uploader {
   void reopen() { closed_ = false; }
   // With `if_begun`, it learns nothing unless that part of A was sent before. Nobody may be sending.
   void learn_what_is_stored(std::optional<Index> if_begun = {});
+  // In place of that, if the job named the parts that it has lost when it was opened: only those are sent. It
+  // returns false if it named none, or the same as the last time.
+  bool learn_what_is_wanted();
   // Makes sending fail at a part of A that is stored with other numbers, and so shows that the upload is
   // another run's.
   void stop_at_other_numbers(bool stop) { stops_at_other_numbers_ = stop; }
@@ -91,7 +94,7 @@ class Uploader {
   Result<Json> commit(const Json& submission);
 
  private:
-  bool needed(const Part& part) const { return !closed_ && !holds(part); }
+  bool needed(const Part& part) const;
   Endpoint endpoint(Index number) const;
   // Without `read_again`, it holds the body until it is stored.
   void put(const Part& part, Body body, const std::function<Body()>& read_again);
@@ -110,6 +113,8 @@ class Uploader {
   Index rhs_count_ = 1;
   bool has_scales_ = false;
   std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
+  std::set<Index> wanted_;  // of A, when last named
+  bool sends_only_wanted_ = false;
   std::mutex pieces_mutex_;
   std::string piece_headers_;  // end to end
   bool stops_at_other_numbers_ = false;

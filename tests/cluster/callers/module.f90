@@ -35,6 +35,19 @@ contains
     call farsolve_close(job)
   end subroutine
 
+  subroutine try_one_call()
+    use farsolve
+    type(farsolve_job) :: job
+    real(dp) :: padded(n + 3, n), b(n, 2), x(n, 2)
+    call random_number(padded)
+    call random_number(b)
+    x = b
+    call farsolve_open(job, "", n, FARSOLVE_REAL)
+    call farsolve_solve(job, padded(2:n + 1, :), x)
+    if (maxval(abs(matmul(padded(2:n + 1, :), x) - b)) > 1d-8) error stop "a wrong x from one call"
+    call farsolve_close(job)
+  end subroutine
+
   ! The second unknown is 2**60 times the first, if it is anything.
   subroutine try_scales()
     use farsolve
@@ -207,7 +220,8 @@ program caller
   call try_pointers(grid, loads, field)
   block
     type(with_slope) :: extended(n, n)
-    call try_scales()
+    call try_one_call()
+  call try_scales()
   call try_polymorphic(extended)
   end block
   print "(a)", "all is well"

@@ -62,7 +62,8 @@ TEST_P(Fingerprints, AreTheSameForNumbersThatComeInRunsOfAnyLength) {
 
 // Stored jobs keep theirs.
 TEST_P(Fingerprints, NeverChange) {
-  for (std::uint64_t bits = 0; double& number : numbers) number = std::bit_cast<double>(bits -= 0x0123456789abcdef);
+  for (std::uint64_t bits = 0; double& number : numbers)
+    number = std::bit_cast<double>(bits -= 0x0123456789abcdef);
   EXPECT_EQ(of({whole}).substr(0, 16), GetParam() == pb::FLOAT64 ? "eb181cf080567f35" : "600b9230fb311033");
 }
 

@@ -30,5 +30,23 @@ TEST(SendQueue, DoesNotReportAgainAFailureThatWasUnderWayWhenTheCallerWentOn) {
   EXPECT_EQ(slow_tries, 2);
 }
 
+TEST(SendQueue, ASendThatAwaitsCompanyBeginsOnceAnybodyWaitsForIt) {
+  constexpr Seconds kForEver{1e6};
+  std::atomic<int> sent = 0;
+  SendQueue queue(10);
+  queue.add(
+      6, [&] { ++sent; }, kForEver);
+  queue.await_room(4);
+  EXPECT_EQ(sent, 0);
+  EXPECT_FALSE(queue.reserve_all());
+  queue.await_room(5);
+  EXPECT_EQ(sent, 1);
+  queue.add(
+      1, [&] { ++sent; }, kForEver);
+  queue.drain();
+  EXPECT_EQ(sent, 2);
+  EXPECT_TRUE(queue.reserve_all());
+}
+
 }  // namespace
 }  // namespace farsolve::client
