@@ -61,7 +61,8 @@ class Request(BaseHTTPRequestHandler):
     do_GET = do_POST = do_PUT
 
     def _plan(self, shape: dict[str, object]) -> dict[str, object]:
-        workers = [{"name": f"w{i}", "site": f"s{i % 4}", "address": self.server.address} for i in range(WORKERS)]
+        workers = [{"name": f"w{i}", "site": f"s{i % 4}", "address": self.server.address}
+                   for i in range(WORKERS)]
         return {"job": {"id": "sunk", "state": "uploading"}, "n": shape["n"], "resumed": False,
                 "matrix_dtype": shape.get("matrix_dtype", shape["dtype"]), "rhs_part_bytes": 1 << 22,
                 "endpoints": workers, "homes": list(range(WORKERS)), "share_homes": []}

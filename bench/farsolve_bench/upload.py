@@ -24,7 +24,7 @@ from .table import Table
 Converter = Callable[[Path, Path], None]  # from the system's A, to a file in another form
 
 CORES = 8
-# Like the other programs that first put A in memory, it prints the seconds of the clock and the processor since.
+# Like the other programs that first load A, it prints the seconds of the clock and the processor since.
 PYTHON = """
 import sys, time, farsolve, numpy, h5py
 a, b = sys.argv[1:3]
@@ -66,7 +66,8 @@ def _command(items: str = "", convert: Converter | None = None, is_exact: bool =
 
 
 def _python(matrix: str, convert: Converter | None = None, is_exact: bool = True) -> Interface:
-    return Interface(f'{sys.executable} -c {shlex.quote(PYTHON.format(matrix))} "$A" "$B" $ID', convert, is_exact)
+    script = shlex.quote(PYTHON.format(matrix))
+    return Interface(f'{sys.executable} -c {script} "$A" "$B" $ID', convert, is_exact)
 
 
 def _library(way: str) -> Interface:
@@ -140,7 +141,8 @@ def _measure(case: Case, system: System, file: Path, interface: Interface, alone
         cluster = None if alone else running.enter_context(case.cluster())
         spare = sorted(os.sched_getaffinity(0))
         cores = set(spare[-CORES:])
-        config = cluster.config if cluster else running.enter_context(_sink(case, set(spare[:-CORES]) or cores))
+        others = set(spare[:-CORES]) or cores
+        config = cluster.config if cluster else running.enter_context(_sink(case, others))
         took, used, complaint = _run(interface, names | {"FARSOLVE_CONFIG": config}, cores)
         if complaint and sink.REFUSAL not in complaint:
             if checkout:
@@ -153,8 +155,8 @@ def _measure(case: Case, system: System, file: Path, interface: Interface, alone
 
 def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: Path | None) -> list[Table]:
     where = "a sink, over TLS" if alone else f"a cluster: {case}"
-    table = Table(f"{case.matrix_bytes / 1e9:.3g} GB from the page cache or memory to {where}; the median and the "
-                  f"range of {repeats} runs")
+    table = Table(f"{case.matrix_bytes / 1e9:.3g} GB from the page cache or memory to {where}; "
+                  f"the median and the range of {repeats} runs")
     versions = {"": None, **({"before: ": baseline} if baseline else {})}
     size, converted = case.matrix_bytes / 1e9, None
     with case.system(seed=1) as system:
@@ -165,8 +167,8 @@ def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: 
             if interface.convert and interface.convert is not converted:
                 (converted := interface.convert)(system.a, file)
             os.sync()
-            runs = [[_measure(case, system, file, interface, alone, checkout) for checkout in versions.values()]
-                    for _ in range(repeats)]
+            runs = [[_measure(case, system, file, interface, alone, checkout)
+                     for checkout in versions.values()] for _ in range(repeats)]
             row = {"interface": name}
             for prefix, of_version in zip(versions, zip(*runs)):
                 if all(of_version):
@@ -177,4 +179,5 @@ def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: 
 
 
 def _spread(values: list[float]) -> str:
-    return f"{statistics.median(values):.2f}" + f" ({min(values):.2f} to {max(values):.2f})" * (len(values) > 1)
+    extremes = f" ({min(values):.2f} to {max(values):.2f})" if len(values) > 1 else ""
+    return f"{statistics.median(values):.2f}{extremes}"

@@ -104,7 +104,8 @@ def by_columns_that_stay(cluster: Cluster, system: System, job_id: str) -> None:
     hand_over_and_commit()
 
 
-@pytest.mark.parametrize("submit", [by_submit, by_senders_that_stay, by_python, by_a_callback, by_columns_that_stay])
+@pytest.mark.parametrize(
+    "submit", [by_submit, by_senders_that_stay, by_python, by_a_callback, by_columns_that_stay])
 def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
         new_cluster: NewCluster, example: Example, monkeypatch: pytest.MonkeyPatch,
         submit: Callable[[Cluster, System, str], None]) -> None:
