@@ -31,6 +31,7 @@ class Attempt:
     factor_bytes: int = 0
     tolerance: float | None = None  # of low-rank factors
     twins: bool = False  # they are held twice
+    skeleton_rounds: int = 0
 
     def __str__(self) -> str:
         form = self.precision if self.tolerance is None else f"tolerance {self.tolerance:g}"

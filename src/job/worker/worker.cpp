@@ -69,6 +69,7 @@ class Worker::State {
     serve_control();
     serve_session();
     serve_low_rank();
+    serve_compression();
     serve_rounds();
     serve_refinement();
     listen();
@@ -147,17 +148,21 @@ class Worker::State {
 
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
   static Epoch epoch_of(const wire::ReadParts& request) { return request.shared().epoch(); }
-  static Epoch epoch_of(const wire::Compress& request) { return request.shared().epoch(); }
+  static Epoch epoch_of(const wire::AdoptAnalysis& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"equilibration and load", "load",         "", "scale columns", "transposed residual",
+    return std::array{"equilibration and load", "load",         "", "scale columns", "",
                       "equilibration",          "equilibration"}[pass.task()];
   }
   static std::string span_name(const wire::ReadParts& pass) {
     if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
     return pass.task() == wire::ReadParts::FIND_NEIGHBOURS ? "find neighbours" : "residual";
   }
-  static std::string span_name(const wire::Compress&) { return "compress"; }
+  static std::string span_name(const wire::MakeStrip& request) {
+    return request.has_twin() ? "" : "compress";
+  }
+  static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
+  static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
   static std::string span_name(const wire::SweepGroups&) { return "triangular solves"; }
   static std::string span_name(const wire::SaveGroup&) { return "save a group's factors"; }
@@ -233,9 +238,9 @@ class Worker::State {
         [](EpochSession& session, const auto& request, const Buffer&) {
           return Done{{}, session.input().broadcast().chunk(request)};
         });
-    serve_in_session<wire::FetchSums, wire::Done, EpochSession>(
+    serve_in_session<wire::FetchSums, wire::SumsShape, EpochSession>(
         [](EpochSession& session, const auto& request, const Buffer&) {
-          return Done{{}, session.input().release_sums(request)};
+          return session.input().adjoint_sums().serve(request);
         });
     serve_in_session<wire::PartRows, wire::Done>(
         [](DenseSession& session, const auto& rows, const Buffer& payload) {
@@ -279,28 +284,6 @@ class Worker::State {
         [](Session& session, const auto&, const Buffer&) {
           return Done{{}, session.analysis()};
         });
-    serve_in_session<wire::Compress, wire::Compressed, Session>(
-        [](Session& session, const auto& request, const Buffer& analysis) {
-          return With{session.compress(request, analysis)};
-        });
-    serve_in_session<wire::StripRows, wire::Done, Session>(
-        [](Session& session, const auto& message, const Buffer& rows) {
-          session.compressor().receive(message, rows);
-          return Done{};
-        });
-    serve_in_session<wire::GetSkeletons, wire::SkeletonRows, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return With{session.compressor().skeletons(request)};
-        });
-    serve_in_session<wire::SkeletonRows, wire::Done, Session>(
-        [](Session& session, const auto& message, const Buffer& rows) {
-          session.compressor().receive(message, rows);
-          return Done{};
-        });
-    serve_in_session<wire::GetStripTiles, wire::Done, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return Done{{}, session.compressor().tiles(request)};
-        });
     serve_in_session<wire::StartTeam, wire::Done, Session>(
         [](Session& session, const auto& plan, const Buffer&) {
           session.start(plan);
@@ -327,14 +310,41 @@ class Worker::State {
         });
   }
 
+  void serve_compression() {
+    using low_rank::Session;
+    serve_bytes<wire::AdoptAnalysis>([](Session& session, const auto& request, const Buffer& analysis) {
+      return session.adopt(request, analysis), Buffer();
+    });
+    serve_bytes<wire::ReadRuns>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().read(request);
+    });
+    serve_in_session<wire::MakeStrip, wire::MadeStrip, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return With{session.compressor().make(request)};
+        });
+    serve_in_session<wire::CopyStrip, wire::MadeStrip, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return session.compressor().copy(request);
+        });
+    serve_bytes<wire::GetStripTiles>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().tiles(request);
+    });
+    serve_bytes<wire::GetFineTiles>([](Session& session, const auto& request, const Buffer&) {
+      return session.compressor().fine_tiles(request);
+    });
+    serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
+      return session.patches().fill(request), Buffer();
+    });
+    serve_bytes<wire::MultiplyPatch>([](Session& session, const auto& request, const Buffer& x) {
+      return session.patches().multiply(request, x);
+    });
+  }
+
   void serve_rounds() {
     using low_rank::Session;
     serve_bytes<wire::GetLinks>([](Session& session, const auto&, const Buffer&) { return session.links(); });
     serve_bytes<wire::StartRounds>(
         [](Session& session, const auto& start, const Buffer&) { return session.start(start), Buffer(); });
-    serve_bytes<wire::MeasureStrip>([](Session& session, const auto& request, const Buffer&) {
-      return session.host().measure(request.strip());
-    });
     serve_bytes<wire::AddLink>([](Session& session, const auto& request, const Buffer& link) {
       return session.host().add_link(request.number(), link), Buffer();
     });
@@ -358,6 +368,24 @@ class Worker::State {
     serve_in_session<wire::RefineBatch, wire::RefinedBatch, Session>(
         [](Session& session, const auto& request, const Buffer& b) {
           return encode(session.refine(request, b));
+        });
+    using Done = With<wire::Done>;
+    serve_in_session<wire::GetRhsColumns, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return Done{{}, session.batches().serve(request)};
+        });
+    serve_in_session<wire::GetSolvedRows, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return Done{{}, session.batches().serve(request)};
+        });
+    serve_in_session<wire::StoreResultBlock, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer& rows) {
+          return Done{{}, Buffer::copy_of(session.batches().store(request, rows))};
+        });
+    serve_in_session<wire::Certify, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          session.batches().certify({request.condition(), request.log2_inverse_norm()});
+          return Done{};
         });
     serve_in_session<wire::GetIterates, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {

@@ -30,6 +30,15 @@ struct FineCopy {
   double accuracy;  // about ‖F·y − S·y‖ / ‖|S||y|‖
 };
 
+// Nearly dependent rows or columns of S, which were mixed before it was compressed. Rough solves leave
+// residuals that are small only once they are mixed in the same way.
+template <Entry E>
+struct Ties {
+  // Mixes residuals of op(S) in place, or undoes that. It is plain arithmetic.
+  std::function<void(Op, bool undo, View<E> residuals)> mix;
+  double magnification;  // by the largest weight: so much of the condition is known exactly
+};
+
 // A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
 // columns than for one, and may throw.
 template <Entry E>
@@ -47,6 +56,8 @@ struct RemoteSystem {
   std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
   // From an earlier answer with these low-precision factors. It spares the probe and the condition estimate.
   std::optional<Certificate> certificate = {};
+  // In its place, while another search is making it: this waits for it, once x has been refined.
+  std::function<Certificate()> await_certificate = {};
   // Two, if each right-hand side is complex and given to a real matrix as its real and its imaginary part.
   Index columns_per_rhs = 1;
   // The factors are low-rank ones, good to a few digits. See find_answer().
@@ -67,6 +78,7 @@ struct RemoteSystem {
   bool rescaled = false;
   EntryErrors entry_errors = {};
   std::optional<FineCopy<E>> fine = {};
+  std::optional<Ties<E>> ties = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }

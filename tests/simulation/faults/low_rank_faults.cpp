@@ -1,6 +1,7 @@
 // The faults that strike a low-rank job's team.
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
+#include "farsolve/compression.pb.h"
 #include "farsolve/control.pb.h"
 #include "job/protocol/low_rank_wire.hpp"
 #include "tests/simulation/faults/faults.hpp"
@@ -42,10 +43,9 @@ void Faults::follow_team(const Event& event) {
   if (const auto plan = message_in<wire::PrepareLowRank>(event))
     worker_groups_[plan->epoch()] = plan->worker_group();
   if (const auto team = message_in<wire::StartTeam>(event)) team_ = *team;
-  const auto pass = message_in<wire::InputPass>(event);
   const auto reading = message_in<wire::ReadParts>(event);
-  if ((reading && reading->task() == wire::ReadParts::MULTIPLY) ||
-      (pass && pass->task() == wire::InputPass::MULTIPLY_ADJOINT))
+  if (reading &&
+      (reading->task() == wire::ReadParts::MULTIPLY || reading->task() == wire::ReadParts::MULTIPLY_ADJOINT))
     cluster_.announce({Event::kind_of(Event::kProduct), event.to, event.to});
 }
 
@@ -153,7 +153,7 @@ void Faults::wipe_team_after_checkpoint() {
 }
 
 void Faults::crash_coordinator(Node&) {
-  const auto [phase, kind] = rng_.pick(std::array{std::pair("loading", Event::kind_of<wire::StripRows>()),
+  const auto [phase, kind] = rng_.pick(std::array{std::pair("loading", Event::kind_of<wire::ReadRuns>()),
                                                   std::pair("factoring", Event::kind_of<wire::GetPanel>()),
                                                   std::pair("refining", Event::kind_of(Event::kProduct))});
   if (!await(kind, rng_.from_to(1, 20), kTimeout)) return;

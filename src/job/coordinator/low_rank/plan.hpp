@@ -13,8 +13,8 @@ struct RecoveredState {
   History history{0};                      // of the panels. Its origin is 0 if there can be none yet
   std::vector<wire::PanelReport> reports;  // by step
   std::vector<Holdings> holdings;          // by worker
-  std::map<Index, WorkerId> compressors;   // by strip
-  std::map<Index, std::pair<WorkerId, wire::GatheredRows>> gatherers;  // by strip: who has most of its rows
+  std::map<Index, std::vector<WorkerId>> strip_holders;  // by strip: first those that have its fine tiles too
+  std::map<Index, WorkerId> gatherers;                   // by strip: who has begun to compress it
   std::vector<WorkerId> with_analysis;
 };
 
@@ -28,6 +28,9 @@ std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_grou
 // For a matrix that takes so many bytes, compressed.
 TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt,
                    Bytes size);
+
+// Of its slabs, and of its shelves from the start.
+std::set<WorkerId> holders_of(const Team& team);
 
 // Whether some holder has yet to load a column from A.
 bool needs_strips(const Team& team, const RecoveredState& recovered);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "job/passes/distributed_matrix.hpp"
+#include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/patch_holder.hpp"
 #include "job/worker/low_rank/shelf_holder.hpp"
 #include "job/worker/low_rank/team_member.hpp"
 #include "job/worker/session/epoch_session.hpp"
@@ -17,7 +19,9 @@ class Session final : public EpochSession {
 
   Compressor& compressor() { return compressor_; }
   const Buffer& analysis() const { return factors_->encoded_analysis; }
-  wire::Compressed compress(const wire::Compress& request, const Buffer& payload);
+  void adopt(const wire::AdoptAnalysis& request, const Buffer& payload);
+  // Waits for the analysis.
+  PatchHolder& patches();
   Buffer links() const;  // joined
   void start(const wire::StartRounds& start);
   void start(const wire::StartTeam& plan);
@@ -28,7 +32,8 @@ class Session final : public EpochSession {
   wire::SavedPanel save(Index step);
   pb::Blob save_group(Index number);
   // As a helper, and as a backup.
-  RefinedBatch refine(const wire::RefineBatch& request, const Buffer& b);
+  RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
+  BatchExchange& batches() { return batches_; }
   void keep_iterates(RhsRange rhs_range, Buffer iterates) {
     factors_->iterates.keep(job_id_, rhs_range, std::move(iterates));
   }
@@ -38,17 +43,19 @@ class Session final : public EpochSession {
  private:
   With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
   wire::PollReply report(const wire::Poll& request, Seconds interval) override;
-  void check_strips(const Holders& strips) const;
+  void check_analysis() const;
   TeamMember::FetchTiles begin_ring(const wire::StartTeam& plan);
 
   const std::string job_id_;
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
   Compressor compressor_;
+  PatchHolder patches_;
   std::optional<TaskHost> host_;
   std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
   DistributedMatrix matrix_;
+  BatchExchange batches_{services_, peers_, job_id_};
   Semaphore refining_{1};
   Signal started_;
   bool solved_ = false;

@@ -6,9 +6,6 @@ namespace farsolve::numeric::low_rank {
 
 // The widest tile that can be compressed.
 inline constexpr Index kWidestTile = 1280;
-// Of each row of a tile, in its sketch. A tile whose rank is over two thirds of that travels whole. The
-// samples beyond the rank vouch for it, so a narrow tile does not get fewer.
-inline constexpr Index kSketchSamples = 48;
 
 // How rough the factors may be.
 struct Accuracy {
@@ -19,15 +16,20 @@ struct Accuracy {
   double least_norm = 1;
   // Unless zero, a tile of A is compressed from so many samples of each row, and from its skeleton rows.
   Index samples = 0;
+  // Unless zero, A is also kept with this tolerance, as the *fine copy* that refinement iterates on.
+  double fine_tolerance = 0;
 
   double allowed_error(double norm) const { return tolerance * std::max(norm, least_norm); }
 };
 
-// For the tiles in the rows or columns of this diagonal tile. Faint tiles matter more if there are many
-// `blocks`, since their errors add up, and if its inverse magnifies errors greatly, as a resonant antenna's
-// does.
+// Faint tiles matter more if there are many `blocks`, since their errors add up.
+Accuracy accuracy_among(Index blocks, Accuracy accuracy);
+// For the tiles in the rows or columns of this diagonal tile. They matter more still if its inverse magnifies
+// errors greatly, as a resonant antenna's does.
 template <Scalar T>
 Accuracy accuracy_beside(View<const T> diagonal, Index blocks, Accuracy accuracy);
+// The finest that any diagonal tile calls for.
+Accuracy accuracy_beside_any(Index blocks, Accuracy accuracy);
 
 // A tile within about the allowed error of A, or A expanded if no such tile is worth having. The result may
 // be A's own matrix. A zero row stays zero.
