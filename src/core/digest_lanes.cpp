@@ -250,6 +250,14 @@ std::vector<Digest> side_by_side(std::span<const std::string_view> buffers, cons
 
 }  // namespace
 
+std::size_t digests_at_once() {
+#ifdef __x86_64__
+  if (kProcessor.has_lanes || kProcessor.has_sha)
+    return kProcessor.has_lanes ? kDigestLanes : kInTurns.size();
+#endif
+  return 1;
+}
+
 std::vector<Digest> sha256_of_each(std::span<const std::string_view> buffers, const OnHashed& on_hashed) {
 #ifdef __x86_64__
   if (kProcessor.has_sha ? buffers.size() > 1

@@ -8,8 +8,10 @@
 
 namespace farsolve {
 
-// So many buffers of one size cost the least for each byte. Fewer gain less, and one gains nothing.
+// No processor hashes more buffers side by side than this.
 inline constexpr std::size_t kDigestLanes = 16;
+// On this one, so many of one size cost the least for each byte. More only take longer.
+std::size_t digests_at_once();
 
 // The sha256() of each. One digest is a chain in which every step waits for the last, so several are computed
 // side by side, in the lanes of a vector, where the processor can (journal/1200).

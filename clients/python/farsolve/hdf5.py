@@ -3,12 +3,13 @@
 import fcntl
 import math
 import os
+import re
 import sys
 import tempfile
 from contextlib import ExitStack, suppress
 from typing import Any
 
-from .sources import File, PathLike, Sliced, Source
+from .sources import SLAB_BYTES, File, PathLike, Sliced, Source
 
 NETCDF_MARKS = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "valid_min",
                 "valid_max", "valid_range", "_NCProperties", "_Netcdf4Dimid", "_Netcdf4Coordinates"}
@@ -20,9 +21,11 @@ def is_dataset(given: object) -> bool:
 
 
 def open_dataset(dataset: Any, name: str, open_files: ExitStack) -> Source:
-    """h5py reads it, with whatever drivers and filters it has, unless it may mean more than it shows."""
+    """h5py reads it, with whatever drivers and filters it has, unless it may mean more than it shows.
+
+    The library also reads a large one that needs neither, which it does several times as fast."""
     states_its_order = "MATLAB_class" in dataset.attrs or _is_octaves(dataset.file)
-    if not states_its_order and _is_plain(dataset):
+    if not states_its_order and _is_plain(dataset) and not _is_large_and_flat(dataset):
         return Sliced(dataset, name)
     order = "" if states_its_order else ",order=C"
     return File(f"{_on_disk(dataset.file, open_files)}:{dataset.name}{order}")
@@ -58,6 +61,15 @@ def _is_plain(dataset: Any) -> bool:
         return bool(dataset.id.get_storage_size() or not dataset.size)
     due = math.prod(-(-extent // chunk) for extent, chunk in zip(dataset.shape, dataset.chunks))
     return bool(dataset.id.get_num_chunks() >= due)
+
+
+def _is_large_and_flat(dataset: Any) -> bool:
+    file = dataset.file
+    if dataset.nbytes <= SLAB_BYTES or dataset.chunks or dataset.dtype not in ("<f4", "<f8", "<c16"):
+        return False
+    if file.driver != "sec2" or file.mode != "r" or not re.fullmatch(r"[\w/]+", dataset.name or ""):
+        return False
+    return os.fstat(file.id.get_vfd_handle()).st_nlink > 0 and ":" not in _path_of(file)
 
 
 def _path_of(file: Any) -> str:

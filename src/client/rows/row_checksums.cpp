@@ -1,27 +1,57 @@
 #include "client/rows/row_checksums.hpp"
 
-#include <bit>
+#include <vector>
 
-#include "core/vectorised.hpp"
+#include "client/rows/word_lanes.hpp"
 
 namespace farsolve::client {
 namespace {
 
-using Word = std::uint64_t;
+constexpr Word kGoldenRatio = 0x9e3779b97f4a7c15;
 
-FARSOLVE_VECTORISED Word sum_along(const double* row, Index count, Word place) {
-  Word sum = 0;
-  for (Index j = 0; j < count; ++j, place += kScatterStep)
-    sum += scattered(std::bit_cast<Word>(row[j]) + place);
-  return sum;
+Word key_of(Index place) { return Word(place + 1) * kGoldenRatio; }
+
+// One round alone would leave a change of sign in the upper half of the sum.
+template <class Words>
+void add_term(Words& sum, const double* numbers, const Words& keys) {
+  Words x, product;
+  load(x, numbers);
+  x ^= keys;
+  multiply_halves(product, x, x >> 32), x += product;
+  multiply_halves(product, x, x >> 32), sum += x + product;
 }
 
-FARSOLVE_VECTORISED void add_column(const double* column, Index rows, Index width, Word place, Word* sums) {
-  const auto term = [&](Index at, Word k) {
-    return scattered(std::bit_cast<Word>(column[at]) + place + k * kScatterStep);
-  };
-  for (Index i = 0; width == 1 && i < rows; ++i) sums[i] += term(i, 0);
-  for (Index i = 0; width == 2 && i < rows; ++i) sums[i] += term(2 * i, 0) + term(2 * i + 1, 1);
+// Lane k has the key of the place `first + k mod period`.
+template <class Words>
+void set_keys(Words& keys, Index first, Index period) {
+  Word each[kLanesOf<Words>];
+  for (Index k = 0; k < kLanesOf<Words>; ++k) each[k] = key_of(first + k % period);
+  load(keys, each);
+}
+
+void add_row(Word& checksum, const double* row, Index count, Index place) {
+  in_word_lanes(count, [&]<class Words>(Index first, Index end) {
+    Words sum = {}, keys;
+    set_keys(keys, place + first, kLanesOf<Words>);
+    for (Index j = first; j < end; j += kLanesOf<Words>, keys += Word(kLanesOf<Words>) * kGoldenRatio)
+      add_term(sum, row + j, keys);
+    checksum += sum_of_lanes(sum);
+  });
+}
+
+// There is a sum for each number of the column.
+template <Index kWidth>
+void add_column(Word* sums, const double* column, Index count, Index place) {
+  in_word_lanes(count, [=]<class Words>(Index first, Index end) {
+    Words sum, keys;
+    set_keys(keys, place, kWidth);
+    for (Index i = first; i < end; i += kLanesOf<Words>) {
+      if (kLanesOf<Words> < kWidth) set_keys(keys, place + i % kWidth, 1);
+      load(sum, sums + i);
+      add_term(sum, column + i, keys);
+      std::memcpy(sums + i, &sum, sizeof sum);
+    }
+  });
 }
 
 }  // namespace
@@ -30,14 +60,16 @@ void add_to_checksums(const ArrayView& block, Index first_col, std::span<Word> c
   require(std::ssize(checksums) == block.rows && (block.col_stride == 1 || block.row_stride == 1),
           "a block lies by rows or by columns, and has a checksum for each row");
   const Index width = numbers_per_entry(block.dtype);
-  const auto place = [&](Index j) { return Word((first_col + j) * width) * kScatterStep; };
   if (block.col_stride == 1) {
     for (Index i = 0; i < block.rows; ++i)
-      checksums[i] += sum_along(block.at(i, 0), block.cols * width, place(0));
-  } else {
-    for (Index j = 0; j < block.cols; ++j)
-      add_column(block.at(0, j), block.rows, width, place(j), checksums.data());
+      add_row(checksums[i], block.at(i, 0), block.cols * width, first_col * width);
+    return;
   }
+  std::vector<Word> sums(block.rows * width);
+  for (Index j = 0; j < block.cols; ++j)
+    (width == 1 ? add_column<1> : add_column<2>)(sums.data(), block.at(0, j), std::ssize(sums),
+                                                 (first_col + j) * width);
+  for (Index i = 0; i < std::ssize(sums); ++i) checksums[i / width] += sums[i];
 }
 
 }  // namespace farsolve::client

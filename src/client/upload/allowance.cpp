@@ -31,7 +31,7 @@ Index requests_within(Bytes memory) {
 
 Index hashed_together(Bytes part_size, Index fitting) {
   if (part_size < kLeastHashedTogether) return 1;
-  const Index most = std::min<Index>(fitting / 2, kDigestLanes);
+  const Index most = std::min<Index>(fitting / 2, digests_at_once());
   return most >= kFewestLanes ? most : std::clamp<Index>(most, 1, kWithoutLanes);
 }
 

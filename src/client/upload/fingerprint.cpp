@@ -1,24 +1,25 @@
 #include "client/upload/fingerprint.hpp"
 
-#include <bit>
 #include <cstring>
 
-#include "client/rows/row_checksums.hpp"
+#include "client/rows/array_view.hpp"
+#include "client/rows/word_lanes.hpp"
 #include "core/api/job_id.hpp"
-#include "core/vectorised.hpp"
 
 namespace farsolve::client {
 namespace {
 
 __extension__ using Wide = unsigned __int128;
 
-using Word = std::uint64_t;
-
 // Numbers of a piece by columns, which are turned into rows in the cache.
 constexpr Index kTurnedAtOnce = 16384;
 
-std::uint64_t weight(std::uint64_t key, Index index) {
-  return scattered(key + std::uint64_t(index) * kScatterStep);
+// SplitMix64.
+Word weight(Word key, Index index) {
+  Word z = key + Word(index) * 0x9e3779b97f4a7c15;
+  z = (z ^ (z >> 30)) * 0xbf58476d1ce4e5b9;
+  z = (z ^ (z >> 27)) * 0x94d049bb133111eb;
+  return z ^ (z >> 31);
 }
 
 // sum += term · 2^(64 · place), where the term is at most a product of two words.
@@ -30,17 +31,23 @@ void add_at(Fingerprint::Sum& sum, std::size_t place, Wide term) {
 // sum += outer · Σ weights[k] · (bits(numbers[k]) + 1), for fewer than 2^32 numbers. A vector multiplies
 // halves of words. Each sum of such products is known modulo 2^64, and that of their upper halves gives the
 // rest.
-FARSOLVE_VECTORISED void add_line(Fingerprint::Sum& sum, Word outer, const Word* weights,
-                                  const double* numbers, Index count) {
-  constexpr Word kHalf = 0xffffffff;
+void add_line(Fingerprint::Sum& sum, Word outer, const Word* weights, const double* numbers, Index count) {
   Word wrapped[4] = {}, upper[4] = {};
-  for (Index k = 0; k < count; ++k) {
-    const Word x = std::bit_cast<Word>(numbers[k]) + 1, w = weights[k];
-    const Word products[] = {(x & kHalf) * (w & kHalf), (x & kHalf) * (w >> 32), (x >> 32) * (w & kHalf),
-                             (x >> 32) * (w >> 32)};
+  in_word_lanes(count, [&]<class Words>(Index first, Index end) {
+    Words wrapped_here[4] = {}, upper_here[4] = {}, x, w, product;
+    for (Index k = first; k < end; k += kLanesOf<Words>) {
+      load(x, numbers + k), load(w, weights + k);
+      x += 1;
 #pragma GCC unroll 4
-    for (int p = 0; p < 4; ++p) wrapped[p] += products[p], upper[p] += products[p] >> 32;
-  }
+      for (int p = 0; p < 4; ++p) {
+        multiply_halves(product, x >> p / 2 * 32, w >> p % 2 * 32);
+        wrapped_here[p] += product, upper_here[p] += product >> 32;
+      }
+    }
+#pragma GCC unroll 4
+    for (int p = 0; p < 4; ++p)
+      wrapped[p] += sum_of_lanes(wrapped_here[p]), upper[p] += sum_of_lanes(upper_here[p]);
+  });
   const auto lower = [&](int p) { return Wide(wrapped[p] - (upper[p] << 32)); };
   const Wide low = lower(0) + ((upper[0] + lower(1) + lower(2)) << 32);
   const Wide high = (low >> 64) + upper[1] + upper[2] + lower(3) + (Wide(upper[3]) << 32);

@@ -21,8 +21,9 @@ void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Inde
              const Fingerprint* fingerprint) {
   std::vector<std::string_view> all;
   for (const Buffer& of_part : numbers) all.push_back(of_part.view());
-  in_parallel(ceil_div(std::ssize(all), kDigestLanes), core_count(), [&](Index group) {
-    const std::size_t first = group * kDigestLanes, count = std::min(kDigestLanes, all.size() - first);
+  const std::size_t lanes = digests_at_once();
+  in_parallel(ceil_div(std::ssize(all), lanes), core_count(), [&](Index group) {
+    const std::size_t first = group * lanes, count = std::min(lanes, all.size() - first);
     std::array<Fingerprint::Sum, kDigestLanes> terms = {};
     const auto look = [&](std::size_t lane, std::string_view piece) {
       const Part& part = *parts[first + lane];

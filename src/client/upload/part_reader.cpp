@@ -14,6 +14,7 @@ namespace {
 constexpr Index kPartsPerBuffer = 3;
 // Of what lies by columns, so many rows are a page of each column.
 constexpr Index kRowsWorthReading = 512;
+constexpr Bytes kLeastReadTogether = 512 * kKiB;
 
 bool is_of_matrix(const Part& part) { return part.kind == "matrix"; }
 bool comes_in_order(const Part& part) { return part.source->access() != RowSource::Access::any_order; }
@@ -51,7 +52,7 @@ void PartReader::form_batches(Bytes memory) {
   for (Index first = 0, end; first < std::ssize(parts_); first = end) {
     const Part& leader = *parts_[first];
     Index length = leader.is_piece ? 1 : hashed_together(leader.size(), fitting);
-    if (length > 1 && leader.source->lies_by_columns()) {
+    if (leader.size() >= kLeastReadTogether && !leader.is_piece && leader.source->lies_by_columns()) {
       const Index worth_it = round_up(ceil_div(kRowsWorthReading, height_of(leader)), length);
       length = std::max(length, std::min(worth_it, fitting / 2) / length * length);
     }
