@@ -18,7 +18,7 @@ struct Options {
   Index fewest_groups = 14;  // of a further level: the root takes fewer blocks in less time
   double tolerance = 1e-3;   // absolute, of what a skeleton misses of one unknown's far row and column
   Accuracy tiles;            // of the updates, and of the next matrix
-  Index colours = 4;         // the tasks in a level's longest chain
+  Index colours = 5;         // the tasks in a level's longest chain
   Index most_neighbours = 12;
   double halo = 6;  // times the group's size, for the first colour
   Index most_halo = 4000;
