@@ -205,6 +205,7 @@ def test_handles_that_are_kept_leave_a_program_its_files() -> None:
 
 def test_a_commit_without_files_fails_and_leaves_no_x_of_another_b() -> None:
     run_in_a_process_of_its_own("""
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, HARD))  # so it keeps 64 idle connections
         first = c.Job(name := new_id(), 8, c.REAL)
         first.put(0, 0, np.eye(8))
         first.solve(np.ones(8))
