@@ -23,7 +23,20 @@ struct Member {
   // Drawn afresh when it starts, is back from being listed as down, or has lost pieces. So whoever missed
   // that can still tell.
   std::uint64_t disk_mark = 0;
+  bool shares_core_with_voter = false;
 };
+
+// The voters of a large cluster need most of a core each, and come first. A worker on that core would hold up
+// every job. So for home copies and arithmetic it counts as draining, if such workers are few.
+inline std::vector<Member> sparing_voters(std::vector<Member> workers) {
+  constexpr Index kFewestWorkersForEach = 16;
+  const Index sharing = std::ranges::count(workers, true, &Member::shares_core_with_voter);
+  if (sharing * kFewestWorkersForEach >
+      std::ranges::count_if(workers, [](const Member& worker) { return worker.live && !worker.draining; }))
+    return workers;
+  for (Member& worker : workers) worker.draining |= worker.shares_core_with_voter;
+  return workers;
+}
 
 // On the network of a very large cluster, the first packet to a peer can take seconds. Whoever waits for a
 // peer that it has not talked to of late adds this to its timeout.

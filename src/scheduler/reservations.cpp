@@ -60,7 +60,7 @@ Reservations::Reservations(std::span<const QueuePlace> queue, std::vector<Member
     : settings_(settings),
       alone_(queue.size() == 1 || settings.max_running_jobs == 1),
       hardware_(hardware),
-      workers_(std::move(workers)) {
+      workers_(sparing_voters(std::move(workers))) {
   std::erase_if(workers_, [](const Member& worker) { return !worker.live || worker.draining; });
   // The list is only a hint, so jobs still start, one at a time, and find out who is there.
   if (workers_.empty()) workers_.emplace_back();

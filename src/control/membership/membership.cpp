@@ -495,7 +495,12 @@ class Membership::State {
 
   bool wants_role() const {
     if (now() < aside_until || voters_.is_half_cut() || kept_out_) return false;
-    return !candidacy_.expired() && (!self.draining || std::ranges::none_of(registry.workers(), can_serve));
+    if (candidacy_.expired()) return false;
+    if (!self.draining && !self.shares_core_with_voter) return true;
+    const std::vector<Member> workers = sparing_voters(registry.workers());
+    const auto own = std::ranges::find(workers, self.name, &Member::name);
+    return !(self.draining || (own != workers.end() && own->draining)) ||
+           std::ranges::none_of(workers, can_serve);
   }
 
   bool in_doubt() const { return failures_ > 0 || (look_began_ && now() - *look_began_ > 2 * timing.beat); }

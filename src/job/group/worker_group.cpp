@@ -68,7 +68,7 @@ WorkerGroup WorkerGroup::form(const Services& services, const wire::Fence& fence
                               AdaptiveTimeout& adaptive_timeout) {
   for (auto* workers : {&exclusions.absent, &exclusions.crowded})
     std::erase_if(*workers, [](const auto& entry) { return entry.second <= now(); });
-  std::vector<Member> asked = workers_to_ask(services.directory, exclusions);
+  std::vector<Member> asked = sparing_voters(workers_to_ask(services.directory, exclusions));
   Answers answers = fence_workers(services, fence, asked, adaptive_timeout.for_contact(std::ssize(asked)));
   leave_out_restarting(asked, answers, exclusions);
   excuse_draining(services.directory, asked, answers);

@@ -61,6 +61,7 @@ Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, co
 }
 
 bool fits_densely(const Shape& shape, std::vector<Member> workers) {
+  workers = sparing_voters(std::move(workers));
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   Bytes memory = 0;
   for (const Member& worker : workers) memory += worker.memory;
@@ -69,6 +70,7 @@ bool fits_densely(const Shape& shape, std::vector<Member> workers) {
 
 Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store,
                       bool may_be_low_rank) {
+  workers = sparing_voters(std::move(workers));
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   const Index count = std::ssize(workers);
   if (count == 0) return error(Code::unavailable, "no worker is taking jobs");

@@ -53,13 +53,14 @@ std::vector<Index> round_the_sites(const std::vector<Member>& workers, const std
 }  // namespace
 
 std::vector<Member> takers(const Directory& directory) {
-  std::vector<Member> workers = directory.workers();
+  std::vector<Member> workers = sparing_voters(directory.workers());
   std::erase_if(workers, [](const Member& worker) { return !worker.live || worker.draining; });
   if (workers.empty()) throw Failure(error(Code::unavailable, "no worker is taking jobs"));
   return workers;
 }
 
 std::vector<Index> deal_homes(std::vector<Member> workers, const MatrixParts& parts) {
+  workers = sparing_voters(std::move(workers));
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   std::vector<Index> among_takers;
   Index live = 0;

@@ -9,7 +9,7 @@
 // Where the cluster wants the parts of an upload.
 namespace farsolve::node {
 
-// The live workers that are not draining. Throws Failure if there is none.
+// The live workers that are neither draining nor spared. Throws Failure if there is none.
 std::vector<Member> takers(const Directory& directory);
 
 // Part p belongs with takers[homes[p mod homes.size()]]. Neighbours are at different sites as far as the

@@ -55,7 +55,7 @@ std::optional<Member> Delegation::choose(const control::Admission& admission) co
   if (!job || job->state() != pb::QUEUED || !job->attempts().empty() || job->retries() > 0 ||
       job->n() < services_.settings.low_rank_from_n)
     return std::nullopt;
-  std::vector<Member> idle = members_.workers();
+  std::vector<Member> idle = sparing_voters(members_.workers());
   std::erase_if(idle, [&](const Member& worker) {
     return !worker.live || worker.draining || jobs_.contains(worker.name);
   });

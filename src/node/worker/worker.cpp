@@ -1,5 +1,7 @@
 #include "node/worker/worker.hpp"
 
+#include <thread>
+
 #include "control/etcd/keys.hpp"
 #include "control/jobs/commit_fence.hpp"
 #include "control/jobs/retention.hpp"
@@ -39,13 +41,22 @@ bool keeps_tiles_while_paused(const pb::Job& job) {
          (job.pause().cause() == pb::Pause::REPEATED_FAILURE && dense);
 }
 
+bool shares_core_with_voter(const NodeConfig& config) {
+  const auto host_of = [](const Address& address) { return address.substr(0, address.rfind(':')); };
+  const auto is_here = [&](const VoterConfig& voter) {
+    return host_of(voter.client_address) == host_of(config.address);
+  };
+  return std::ranges::any_of(config.voters, is_here) && std::thread::hardware_concurrency() == 1;
+}
+
 Member member_of(const NodeConfig& config, Bytes memory) {
   return {.name = config.name,
           .site = config.site,
           .address = config.address,
           .api_address = config.api_address,
           .threads = config.settings.threads,
-          .memory = memory};
+          .memory = memory,
+          .shares_core_with_voter = shares_core_with_voter(config)};
 }
 
 }  // namespace

@@ -142,6 +142,15 @@ TEST(Homes, OfLiveWorkersStayWhenAnotherIsDownAndItsPartsAreShared) {
     EXPECT_NEAR(std::ranges::count(after, taker), after.size() / 7.0, 1);
 }
 
+TEST(Homes, AreNotOnAVotersOnlyCoreUnlessManyWorkersAre) {
+  std::vector<Member> workers(34);
+  for (Index i = 0; i < 34; ++i)
+    workers[i].site = char('a' + i % 4), workers[i].shares_core_with_voter = i < 2;
+  EXPECT_EQ(deal_homes(workers, {1000}).size(), 32u);
+  workers[2].shares_core_with_voter = true;
+  EXPECT_EQ(deal_homes(workers, {1000}).size(), 34u);
+}
+
 TEST(LoadCases, GetTheMatrixThatTheyNameWhateverRivalsNameMeanwhile) {
   Cluster cluster(1, 1);
   cluster.run([&] {
