@@ -321,21 +321,24 @@ Result<std::vector<Holding>> Store::protect_blocks(const std::string& bucket,
 void Store::erase(const BlockId& id) { parts_->eraser.erase(id); }
 
 Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes,
-                                 Precedence precedence, Redundancy redundancy) {
+                                 Precedence precedence, Redundancy redundancy, Index first_index) {
   std::vector<Digest> digests(ceil_div(bytes.size(), kBlobBlockSize));
   const std::vector<Member> homes = parts_->peers.cluster_map()->live();
   const Status stored = for_each_index(std::ssize(digests), kBlobBlocksAtOnce, [&](Index i) {
     const Bytes offset = i * kBlobBlockSize;
     const Buffer block = bytes.slice(offset, std::min(kBlobBlockSize, bytes.size() - offset));
     digests[i] = digest_of(block);
-    const std::string home = homes.empty() ? "" : homes[(checksum(bucket) + i) % homes.size()].site;
-    const Bytes sent = put({bucket, i, digests[i]}, block, home, {}, redundancy, precedence)->wan_bytes;
+    const std::string home =
+        homes.empty() ? "" : homes[(checksum(bucket) + first_index + i) % homes.size()].site;
+    const Bytes sent =
+        put({bucket, first_index + i, digests[i]}, block, home, {}, redundancy, precedence)->wan_bytes;
     if (wan_bytes) *wan_bytes += sent;
   });
   if (!stored) return stored.error();
   pb::Blob blob;
   blob.set_bucket(bucket);
   blob.set_size(bytes.size());
+  blob.set_first_index(first_index);
   blob.mutable_digests()->Assign(digests.begin(), digests.end());
   return blob;
 }
@@ -350,9 +353,9 @@ Result<Buffer> Store::get_blob(const pb::Blob& blob) {
 Status Store::read_blob(const pb::Blob& blob, Index first, const Buffer& bytes) {
   if (const Status agrees = check_digests(blob); !agrees) return agrees;
   return for_each_index(ceil_div(bytes.size(), kBlobBlockSize), kBlobBlocksAtOnce, [&](Index i) {
-    const BlockId id{blob.bucket(), first + i, blob.digests().at(int(first + i))};
+    const BlockId id{blob.bucket(), blob.first_index() + first + i, blob.digests().at(int(first + i))};
     const Buffer block = get(id).value();
-    if (block.size() != std::min(kBlobBlockSize, blob.size() - id.index * kBlobBlockSize)) {
+    if (block.size() != std::min(kBlobBlockSize, blob.size() - (first + i) * kBlobBlockSize)) {
       throw Failure(error(Code::corrupt, "{} has the wrong size", describe(id)));
     }
     const Buffer place = bytes.slice(i * kBlobBlockSize, block.size());

@@ -88,11 +88,12 @@ class Store {
   // Best effort, for blocks that have been superseded.
   void erase(const BlockId& id);
 
-  // Bytes of any size, as blocks 0, 1, ... of a bucket. Adds what it sent between sites to `wan_bytes`. Their
-  // home copies are dealt to all sites.
+  // Bytes of any size, as consecutive blocks of a bucket. Adds what it sent between sites to `wan_bytes`.
+  // Their home copies are dealt to all sites, by their indices: so many blobs of one bucket should not all
+  // have the same `first_index`.
   Result<pb::Blob> put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes = nullptr,
                             Precedence precedence = Precedence::usual,
-                            Redundancy redundancy = Redundancy::full);
+                            Redundancy redundancy = Redundancy::full, Index first_index = 0);
   Result<Buffer> get_blob(const pb::Blob& blob);
   // Fills `bytes` with whole blocks of it, from number `first` on.
   Status read_blob(const pb::Blob& blob, Index first, const Buffer& bytes);

@@ -10,7 +10,7 @@ constexpr Index kHosts = 4;
 constexpr double kMostGroupsPerThreadForTwins = 1.5;
 // A solve streams a shelf through one core, and each shelf costs its caller a message in each round.
 constexpr Bytes kShelfBytes = 64 * kMiB;
-constexpr Index kShelvesAtATime = 4, kMostShelves = 24;
+constexpr Index kShelvesAtATime = 4, kMostShelves = 12;
 constexpr double kShelfShare = 1.0 / 8;  // of a worker's memory
 
 Index threads_of(std::span<const WorkerSlot> worker_slots) {
@@ -84,6 +84,23 @@ std::vector<std::vector<Index>> shelves_of(const Plan& plan) {
     }
   }
   return shelves;
+}
+
+void keep_rings_from_home(std::span<WorkerSlot> worker_slots, WorkerId coordinator, Index columns,
+                          low_rank::TeamSize size) {
+  const SiteId home = worker_slots[coordinator].site;
+  std::map<SiteId, std::pair<Index, Index>> sites;  // the reserved, and all that take work
+  for (const WorkerSlot& slot : worker_slots) {
+    if (slot.site != home && slot.threads > 0)
+      sites[slot.site].first += slot.reserved, ++sites[slot.site].second;
+  }
+  const Index ring = std::min(columns, size.ring);
+  std::erase_if(sites, [&](const auto& site) { return site.second.second < ring; });
+  if (std::ssize(sites) < size.replicas) return;
+  while (std::ssize(sites) > size.replicas)
+    sites.erase(std::ranges::min_element(sites, {}, [](const auto& site) { return site.second; }));
+  for (WorkerSlot& slot : worker_slots)
+    slot.reserved = sites.contains(slot.site) && (slot.reserved || sites.at(slot.site).first < ring);
 }
 
 void place_shelves(std::span<const WorkerSlot> worker_slots, const Plan& plan, const Holders& keepers,

@@ -24,6 +24,11 @@ std::vector<std::vector<Index>> shelves_of(const Plan& plan);
 // So many of a shelf's holders, the first, fetch it at once. The others wait until they are asked.
 inline constexpr Index kEagerHolders = 2;
 
+// The coordinator's site fills its shelves while the root is factored. So if other sites have room for a ring
+// each, this reserves the team's workers there.
+void keep_rings_from_home(std::span<WorkerSlot> worker_slots, WorkerId coordinator, Index columns,
+                          low_rank::TeamSize size);
+
 struct Room {
   Bytes root_bytes;
   Bytes memory;  // of a worker

@@ -72,7 +72,7 @@ auto Checkpoint::until_saved(const Put& put) {
 
 pb::Blob Checkpoint::save(const Buffer& bytes) {
   return until_saved(
-      [&] { return save_blob(services_.store, job_journal_.job().id(), bytes, worker_group_.peers()); });
+      [&] { return save_blob(services_.store, job_journal_.job().id(), 0, bytes, worker_group_.peers()); });
 }
 
 void Checkpoint::save_head(const Head& head) {

@@ -9,9 +9,9 @@ namespace {
 constexpr double kFactorBytes = 1.3, kColumnBytes = 2.2;
 // Of a worker's memory, for one slab and for its columns.
 constexpr double kSlabShare = 1.0 / 6, kColumnShare = 1.0 / 3;
-// A root is factored in a second or two, in which its slabs must be filled.
-constexpr Bytes kRootSlabBytes = 48 * kMiB;
-constexpr Index kMostRootSlabs = 6;
+// A root is factored in a second or two, in which its slabs must be filled. Each adds two hops to a solve.
+constexpr Bytes kRootSlabBytes = 64 * kMiB;
+constexpr Index kMostRootSlabs = 3;
 
 PanelDigest best_origin(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
   if (checkpoint.head().has_analysis()) return checkpoint.head().origin();

@@ -2,7 +2,6 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
-#include "job/protocol/hold_points.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -80,8 +79,10 @@ wire::StartRounds Rounds::start(const Holders& strips) {
   return start;
 }
 
-bool Rounds::run(const std::vector<std::vector<Index>>& ranks) {
+bool Rounds::run(const std::vector<std::vector<Index>>& ranks,
+                 const std::function<void()>& after_first_level) {
   for (Index number = 0; number < std::ssize(plan_.links()); ++number) publish(number);
+  if (plan_.is_closed(0)) after_first_level();
   if (plan_.root()) return true;
   Contacts contacts(plan_.blocks(0));
   for (Index strip = 0; strip < contacts.groups(); ++strip) contacts.add_strip(strip, ranks.at(strip));
@@ -99,8 +100,9 @@ bool Rounds::run(const std::vector<std::vector<Index>>& ranks) {
     const Instant began = now();
     job_journal_.begin_activity(fmt::format("running the skeleton rounds of level {}", level + 1));
     Reports reports(plan_.blocks(level));
-    if (!eliminate(level, reports)) return false;
-    if (level == 0) wait_while_held(job_journal_.job().id(), "rounds", services_.directory.self().name);
+    const bool pays = eliminate(level, reports);
+    if (level == 0) after_first_level();
+    if (!pays) return false;
     close(level, reports, contacts);
     JobLog{job_journal_.job().id(), job_journal_.epoch()}.info(
         "{} rounds of {} groups left {} of {} unknowns, in {:.2f} s", plan_.rounds_of(level).size(),

@@ -21,7 +21,8 @@ class Rounds {
   wire::StartRounds start(const Holders& strips);
   // Until the root is known, from the `ranks` of each strip's tiles. Returns false as soon as it is clear
   // that the first level eliminates too little. Throws conflict if a task has given two different results.
-  bool run(const std::vector<std::vector<Index>>& ranks);
+  // After the first level, most workers are idle.
+  bool run(const std::vector<std::vector<Index>>& ranks, const std::function<void()>& after_first_level);
   // Whether every task can still be run, given the strips.
   bool survive() { return !hosts_ || hosts_->survive(); }
 

@@ -9,6 +9,8 @@
 namespace farsolve::job::low_rank {
 namespace {
 
+// Of the budget for lost work, how long the saving of a root may be put off.
+constexpr double kMostUnsaved = 0.02;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
 constexpr const char* kOrdering = "ordering the unknowns";
@@ -110,8 +112,9 @@ EpochRun::Ending Run::solve() {
 // Workers hold their tasks' requests until they are told of the rounds, so nothing waits for all to be.
 EpochRun::Ending Run::factor_with_rounds() {
   const wire::StartRounds start = rounds_->start(compression_.holders());
+  const auto after_first_level = [this] { pass_hold_point("rounds"); };
   const auto factor = [&]() -> Ending {
-    const Result<bool> paid = capture([&] { return rounds_->run(compression_.ranks()); });
+    const Result<bool> paid = capture([&] { return rounds_->run(compression_.ranks(), after_first_level); });
     if (!paid && paid.error().code == Code::conflict) return other_skeletons();
     pb::Attempt& attempt = job_journal_.attempt();
     job_journal_.job().mutable_progress()->clear_activity();
@@ -151,11 +154,11 @@ EpochRun::Ending Run::factor_on_team() {
   const auto keep_checkpoint = [&] {
     // Reused factors have served, and a job that loses them makes its own.
     if (first_step() == ring_tiling().blocks() && job_journal_.attempt().reused_factors()) return;
-    // Until the first panel is there, the groups' hosts are making the root.
-    const auto save_group = [this](Index number) {
-      changed_.wait([this] { return history_.steps() > 0; });
-      return rounds_->save_group(number);
-    };
+    // A root's first steps are its longest, and the shelves are filled beside them.
+    if (rounds_)
+      changed_.wait_for(Seconds(kMostUnsaved * services_.settings.max_lost_work_s),
+                        [this] { return 2 * history_.steps() >= ring_tiling().blocks(); });
+    const auto save_group = [this](Index number) { return rounds_->save_group(number); };
     checkpoint_.save_all({encoded_analysis_, origin_of(tiling()), plan(), save_group}, *team_, history_,
                          changed_);
   };
@@ -257,8 +260,10 @@ Team Run::plan_team() {
       validate(column.number < blocks, "a column is in the matrix");
   }
   validate(first_step() <= blocks, "a panel is in the matrix");
-  return form_team(worker_slots_for_team(worker_group_, job_journal_.job()), recovered_.holdings, blocks,
-                   first_step(), team_size(), worker_group_.self());
+  std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
+  if (rounds_) lu::skeleton::keep_rings_from_home(worker_slots, worker_group_.self(), blocks, team_size());
+  return form_team(worker_slots, recovered_.holdings, blocks, first_step(), team_size(),
+                   worker_group_.self());
 }
 
 // Only tasks and new columns need strips.

@@ -121,7 +121,7 @@ wire::SavedPanel Session::save(Index step) {
   offload(Lane::io, [&] { bytes = panel.encode(); });
   wire::SavedPanel saved;
   *saved.mutable_report() = report_of(*factors_->ring_tiling, panel);
-  *saved.mutable_blob() = save_blob(services_.store, job_id_, bytes, peers_);
+  *saved.mutable_blob() = save_blob(services_.store, job_id_, step, bytes, peers_);
   probe("low_rank.saved_panel");
   return saved;
 }
@@ -130,7 +130,7 @@ pb::Blob Session::save_group(Index number) {
   const Results items = host().obtain_factors(number);
   Buffer bytes;
   offload(Lane::io, [&] { bytes = join_buffers(items); });
-  const pb::Blob blob = save_blob(services_.store, job_id_, bytes, peers_);
+  const pb::Blob blob = save_blob(services_.store, job_id_, number, bytes, peers_);
   probe("rounds.saved_group");
   return blob;
 }
@@ -215,12 +215,15 @@ wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   return poll_reply;
 }
 
-pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer& bytes, Peers& peers) {
+pb::Blob save_blob(store::Store& store, const std::string& job_id, Index number, const Buffer& bytes,
+                   Peers& peers) {
   pb::Blob blob;
   Bytes wan_bytes = 0;
   store
       .for_whole_cluster([&] {
-        blob = store.put_blob(bucket_name("panel", job_id), bytes, &wan_bytes, store::Precedence::yields)
+        blob = store
+                   .put_blob(bucket_name("panel", job_id), bytes, &wan_bytes, store::Precedence::yields,
+                             store::Redundancy::full, number)
                    .value();
       })
       .value();

@@ -61,7 +61,9 @@ class Session final : public EpochSession {
   bool solved_ = false;
 };
 
-// Puts a part of a checkpoint into the store, fully protected. Throws Failure.
-pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer& bytes, Peers& peers);
+// Puts a part of a checkpoint into the store, fully protected. Its `number` decides which workers get its
+// whole copies. Throws Failure.
+pb::Blob save_blob(store::Store& store, const std::string& job_id, Index number, const Buffer& bytes,
+                   Peers& peers);
 
 }  // namespace farsolve::job::low_rank

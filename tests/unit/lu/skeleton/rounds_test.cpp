@@ -202,6 +202,18 @@ TEST(SkeletonPlacement, LeavesAGroupWhereItsOutcomeOrElseItsStripIs) {
   EXPECT_EQ(hosts[1].ready, (std::vector<WorkerId>{6, 7}));
 }
 
+TEST(SkeletonPlacement, KeepsTheRootsRingsOutOfTheCoordinatorsSite) {
+  auto slots = four_sites_of(16);
+  for (WorkerSlot& slot : slots) slot.reserved = slot.site < 2;
+  keep_rings_from_home(slots, 1, 12, {.ring = 32});
+  const auto team =
+      low_rank::form_team(slots, std::vector<low_rank::Holdings>(slots.size()), 12, 0, {.ring = 32}, 1);
+  for (const std::vector<WorkerId>& twins : team.holders) {
+    const std::set sites{slots[twins[0]].site, slots[twins[1]].site};
+    EXPECT_TRUE(sites.size() == 2 && sites.contains(0) && !sites.contains(1));
+  }
+}
+
 TEST(SkeletonPlacement, GivesEachSiteTwoHoldersOfEveryShelfUnlessMemoryIsShort) {
   const Plan& plan = finished().plan;
   const auto slots = four_sites_of(8);
