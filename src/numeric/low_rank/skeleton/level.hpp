@@ -22,7 +22,7 @@ struct Options {
   Index most_neighbours = 12;
   double halo = 6;  // times the group's size, for the first colour
   Index most_halo = 4000;
-  Index width = 1024;  // of the next matrix's blocks, unless that leaves only a few
+  Index width = 1024;  // of the next matrix's blocks, at most; the root's are about half as wide
 };
 
 // For tiles of this accuracy. The root is factored with `tiles`.

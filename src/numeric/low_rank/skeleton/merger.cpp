@@ -8,11 +8,22 @@ namespace {
 constexpr Index kSeeds = 12;
 // With fewer, workers would idle. But blocks narrower than this level's would only add steps.
 constexpr Index kEnoughBlocks = 16;
+// Beyond so many, the hops between the root's steps cost what narrower ones save.
+constexpr Index kMostNarrowSteps = 32;
 
 Index size_of(std::span<const Survivors> survivors, std::span<const Index> groups) {
   Index size = 0;
   for (const Index g : groups) size += survivors[g].size();
   return size;
+}
+
+// A step of the root takes time as the square of its width, so half the width shortens the chain.
+Index next_width(const Level& level, Index size) {
+  Index widest = 0;
+  for (Index g = 0; g < level.groups(); ++g) widest = std::max(widest, level.width(g));
+  const Index width = std::min(level.options.width, std::max(widest, size / kEnoughBlocks));
+  if (level.number + 1 < level.options.levels) return width;
+  return std::min(width, std::max(ceil_div(level.options.width, 2), ceil_div(size, kMostNarrowSteps)));
 }
 
 // Recursive bisection by greedy growing: Karypis and Kumar, "A fast and high quality multilevel scheme for
@@ -145,12 +156,10 @@ Merger plan_merger(const Level& level, const Contacts& contacts, std::vector<Sur
   require(std::ssize(survivors) == level.groups() && contacts.groups() == level.groups(),
           "a merger is of all the level's groups");
   std::vector<Index> groups;
-  Index widest = 0;
-  for (Index g = 0; g < level.groups(); ++g) groups.push_back(g), widest = std::max(widest, level.width(g));
+  for (Index g = 0; g < level.groups(); ++g) groups.push_back(g);
   Bisection bisection{contacts, survivors};
   const Index size = size_of(survivors, groups);
-  bisection.split(groups,
-                  ceil_div(size, std::min(level.options.width, std::max(widest, size / kEnoughBlocks))));
+  bisection.split(groups, ceil_div(size, next_width(level, size)));
   return {std::move(survivors), std::move(bisection.members)};
 }
 
