@@ -18,11 +18,11 @@ struct Options {
   Index fewest_groups = 14;  // of a further level: the root takes fewer blocks in less time
   double tolerance = 1e-3;   // absolute, of what a skeleton misses of one unknown's far row and column
   Accuracy tiles;            // of the updates, and of the next matrix
-  Index colours = 4;         // the tasks in a level's longest chain
+  Index colours = 5;         // the tasks in a level's longest chain
   Index most_neighbours = 12;
   double halo = 6;  // times the group's size, for the first colour
   Index most_halo = 4000;
-  Index width = 1024;  // of the next matrix's blocks, unless that leaves only a few
+  Index width = 1024;  // of the next matrix's blocks, at most; the root's are about half as wide
 };
 
 // For tiles of this accuracy. The root is factored with `tiles`.
