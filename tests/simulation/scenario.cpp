@@ -431,6 +431,7 @@ Scenario Scenario::draw_rounds(Seed seed, Index workers) {
     for (ClientTask& client_task : scenario.client_tasks) client_task.options.set_panel_width(8);
   }
   keep_jobs_admissible(scenario);
+  scenario.twins_differ |= scenario.fault_level == FaultLevel::storm && rng.happens(0.3);
   scenario.rounds = true, scenario.has_tiny_worker = false;
   scenario.settings.skeleton_from_n = 1;
   scenario.settings.skeleton_levels = rng.happens(0.8) ? 2 : 1;

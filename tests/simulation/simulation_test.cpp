@@ -133,6 +133,7 @@ constexpr const char* kRoundsPaths[] = {"audit.adjoint_sweep_of_shelf",
                                         "rounds.took_up_some_links",
                                         "rounds.twin_shelf_was_first",
                                         "rounds.twin_was_first",
+                                        "rounds.twins_disagreed",
                                         "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.

@@ -445,6 +445,23 @@ TEST(Blob, ComesBackWhateverItsSize) {
   });
 }
 
+TEST(Blob, ManyOfOneBucketLieOnManyWorkers) {
+  for_seeds(1, {2, 2, 2, 2}, Cluster::Upkeep::off, [](Cluster& cluster) {
+    for (Index number = 0; number < 16; ++number) {
+      const Buffer bytes = cluster.block("panel", number, 100'000).bytes;
+      const auto put = [&](Store& s) {
+        return s.put_blob("panel", bytes, nullptr, Precedence::usual, Redundancy::full, number);
+      };
+      const pb::Blob blob = cluster.on("w0000", put).value();
+      EXPECT_TRUE(cluster.on("w0003", [&](Store& s) { return s.get_blob(blob); })->view() == bytes.view());
+    }
+    std::set<std::string> holders;
+    for (const Holding& holding : cluster.on("w0000", [](Store& s) { return s.inventory("panel"); }).value())
+      holders.insert(holding.holders.begin(), holding.holders.end());
+    EXPECT_GE(holders.size(), 6u);
+  });
+}
+
 TEST(Buckets, AreListedByPrefixFromAnyMajority) {
   for_seeds(3, [](Cluster& cluster) {
     for (const char* bucket : {"record.01", "record.02", "result.01"}) cluster.fill(bucket, 1, 50);
