@@ -90,7 +90,7 @@ class Pool {
       const std::lock_guard lock(mutex_);
       used_ -= region.size;
       add(joined(region));
-      for (const Bytes limit = round_up(std::max(kLeastKept, used_ / kUsedPerKept), kPageSize);
+      for (const Bytes limit = round_up(std::max(*least_kept_.rbegin(), used_ / kUsedPerKept), kPageSize);
            idle_ > limit;) {
         const auto [size, start] = *by_size_.begin();
         evicted.push_back(cut(start, std::min(size, idle_ - limit)));
@@ -98,6 +98,14 @@ class Pool {
     }
     std::ranges::for_each(evicted, unmap);
   } catch (const std::bad_alloc&) {  // in a destructor, it would end the process. The pages are lost.
+  }
+
+  std::shared_ptr<void> keep(Bytes size) {
+    const std::lock_guard lock(mutex_);
+    return {nullptr, [this, wish = least_kept_.insert(size)](void*) {
+              const std::lock_guard again(mutex_);
+              least_kept_.erase(wish);
+            }};
   }
 
   void release_idle() {
@@ -144,6 +152,7 @@ class Pool {
   std::mutex mutex_;
   std::map<std::byte*, Bytes> by_start_;
   std::set<std::pair<Bytes, std::byte*>> by_size_;
+  std::multiset<Bytes> least_kept_{kLeastKept};
   Bytes idle_ = 0, used_ = 0;
 };
 
@@ -194,6 +203,7 @@ Buffer Buffer::slice(Bytes offset, Bytes size) const {
   return {{data_, data() + offset}, size};
 }
 
+std::shared_ptr<void> keep_idle_buffers(Bytes size) { return pool().keep(size); }
 void release_idle_buffers() { pool().release_idle(); }
 
 void discard(const Buffer& slice) { advise(slice, MADV_DONTNEED); }

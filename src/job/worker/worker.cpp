@@ -353,6 +353,9 @@ class Worker::State {
     });
     serve_bytes<wire::GetResults>(
         [](Session& session, const auto& request, const Buffer&) { return session.host().serve(request); });
+    serve_bytes<wire::GetGroup>([](Session& session, const auto& request, const Buffer&) {
+      return session.group_factors(request.group());
+    });
     serve_bytes<wire::SweepGroups>([](Session& session, const auto& request, const Buffer& rows) {
       return request.rhs_count() == 0 ? session.shelves().footprints(request)
                                       : session.shelves().sweep(request, rows);

@@ -100,14 +100,15 @@ bool Rounds::run(const std::vector<std::vector<Index>>& ranks,
     const Instant began = now();
     job_journal_.begin_activity(fmt::format("running the skeleton rounds of level {}", level + 1));
     Reports reports(plan_.blocks(level));
-    const bool pays = eliminate(level, reports);
+    std::vector<double> ends_s;
+    const bool pays = eliminate(level, reports, ends_s);
     if (level == 0) after_first_level();
     if (!pays) return false;
     close(level, reports, contacts);
     JobLog{job_journal_.job().id(), job_journal_.epoch()}.info(
-        "{} rounds of {} groups left {} of {} unknowns, in {:.2f} s", plan_.rounds_of(level).size(),
-        plan_.blocks(level), plan_.merger(level).tiling().n(), plan_.level(level).starts.back(),
-        (now() - began).count());
+        "{} rounds of {} groups left {} of {} unknowns, in {:.2f} s. The rounds ended after {:.2f} s",
+        plan_.rounds_of(level).size(), plan_.blocks(level), plan_.merger(level).tiling().n(),
+        plan_.level(level).starts.back(), (now() - began).count(), fmt::join(ends_s, ", "));
   }
   return true;
 }
@@ -141,7 +142,8 @@ void Rounds::publish(Index number) {
   worker_group_.peers().call<wire::Done>(worker_group_.self(), request, plan_.links()[number]).value();
 }
 
-bool Rounds::eliminate(Index number, Reports& reports) {
+bool Rounds::eliminate(Index number, Reports& reports, std::vector<double>& ends_s) {
+  const Instant began = now();
   const Level& level = plan_.level(number);
   const std::vector<std::vector<Index>> rounds = plan_.rounds_of(number);
   Signal reported;
@@ -165,6 +167,7 @@ bool Rounds::eliminate(Index number, Reports& reports) {
         reported.wait([&] { return reports[group].has_value(); });
         survivors.push_back(reports[group]->survivors);
       }
+      ends_s.push_back((now() - began).count());
       pays = number > 0 || round > 0 || numerics::pays(level, survivors);
       attempt.set_skeleton_rounds(
           std::max(attempt.skeleton_rounds(), plan_.rounds_before(number) + round + 1));

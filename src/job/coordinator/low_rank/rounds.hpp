@@ -39,7 +39,7 @@ class Rounds {
   lu::skeleton::Report report_of(GroupId id);
   void add_link(const Buffer& link);
   void publish(Index number);
-  bool eliminate(Index level, Reports& reports);
+  bool eliminate(Index level, Reports& reports, std::vector<double>& ends_s);
   void close(Index level, const Reports& reports, Contacts& contacts);
 
   const Services& services_;

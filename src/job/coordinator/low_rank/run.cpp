@@ -291,9 +291,19 @@ void Run::start_team() {
   });
 }
 
+void Run::await_panels() {
+  std::vector<double> ends_s;
+  for (Index step = first_step(); step < ring_tiling().blocks(); ++step) {
+    changed_.wait([&] { return history_.steps() > step; });
+    ends_s.push_back((now() - last_logged_).count());
+  }
+  if (rounds_ && !ends_s.empty())
+    log().info("The steps of a root of {} unknowns ended after {:.1f} s", ring_tiling().n(),
+               fmt::join(ends_s, ", "));
+}
+
 EpochRun::Ending Run::refine() {
-  side_by_side([this] { fetch_right_hand_sides(); },
-               [this] { changed_.wait([this] { return finished(); }); });
+  side_by_side([this] { fetch_right_hand_sides(); }, [this] { await_panels(); });
   if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
   log_time("The tournament LU", first_step() < history_.steps());
   enter_phase("refining");

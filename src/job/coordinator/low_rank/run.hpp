@@ -40,6 +40,7 @@ class Run final : public EpochRun {
   TeamSize team_size() const;
   Team plan_team();
   void start_team();
+  void await_panels();
   Ending refine();
   void log_time(std::string_view of, bool did_work = true);
   double factored(Index steps, Index rounds) const;

@@ -1,5 +1,6 @@
 #include "job/worker/low_rank/session.hpp"
 
+#include "core/idle_buffers.hpp"
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
@@ -8,6 +9,12 @@
 #include "matrix/survey.hpp"
 
 namespace farsolve::job::low_rank {
+namespace {
+
+// Each phase frees what the next one needs, and a virtual machine may pay dearly for a fresh page.
+constexpr Bytes kMostIdleBuffers = 256 * kMiB, kMemoryPerIdleBuffers = 14;
+
+}  // namespace
 
 Session::Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
                  Timeline& timeline)
@@ -18,6 +25,8 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       job_id_(plan.job_id()),
       factors_(std::move(factors)),
       timeline_(timeline),
+      idle_buffers_(keep_idle_buffers(
+          std::min(kMostIdleBuffers, services.directory.self().memory / kMemoryPerIdleBuffers))),
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
       patches_(services, peers_, *factors_),
       matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
@@ -126,11 +135,15 @@ wire::SavedPanel Session::save(Index step) {
   return saved;
 }
 
-pb::Blob Session::save_group(Index number) {
+Buffer Session::group_factors(Index number) {
   const Results items = host().obtain_factors(number);
   Buffer bytes;
   offload(Lane::io, [&] { bytes = join_buffers(items); });
-  const pb::Blob blob = save_blob(services_.store, job_id_, number, bytes, peers_);
+  return bytes;
+}
+
+pb::Blob Session::save_group(Index number) {
+  const pb::Blob blob = save_blob(services_.store, job_id_, number, group_factors(number), peers_);
   probe("rounds.saved_group");
   return blob;
 }

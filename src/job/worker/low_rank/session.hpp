@@ -30,6 +30,7 @@ class Session final : public EpochSession {
   TeamMember& member();
   ShelfHolder& shelves();
   wire::SavedPanel save(Index step);
+  Buffer group_factors(Index number);  // joined
   pb::Blob save_group(Index number);
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
@@ -49,6 +50,7 @@ class Session final : public EpochSession {
   const std::string job_id_;
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
+  const std::shared_ptr<void> idle_buffers_;
   Compressor compressor_;
   PatchHolder patches_;
   std::optional<TaskHost> host_;

@@ -33,6 +33,10 @@ void ShelfHolder::begin_filling(Index shelf) {
 
 void ShelfHolder::fill(Index shelf) {
   const Plan& plan = host_.plan();
+  // So that a shelf comes to a site only once.
+  std::optional<WorkerId> partner =
+      *std::ranges::find_if(holders_[shelf], [this](WorkerId one) { return peers_.is_near(one); });
+  if (partner == peers_.self()) partner.reset();
   for_each_index(std::ssize(shelves_[shelf]), kGroupsInFlight, [&](Index i) {
     const Index number = shelves_[shelf][i];
     const GroupId id = plan.group_at(number);
@@ -41,8 +45,8 @@ void ShelfHolder::fill(Index shelf) {
     if (more > 0 && !factors_.has_room(more, services_.directory.self().memory))
       changed_.wait([] { return false; });
     const Level& level = plan.level(id.level);
-    lu::skeleton::GroupFactors factors(level,
-                                       host_.obtain_factors(number, holders_[shelf])[lu::skeleton::kFactors]);
+    lu::skeleton::GroupFactors factors(
+        level, host_.obtain_factors(number, holders_[shelf], partner)[lu::skeleton::kFactors]);
     validate(factors.group() == id.group, "a source sends the group that was asked for");
     groups_.emplace(number, Group{factors, lu::skeleton::Footprint::of(level, factors)});
   }).value();

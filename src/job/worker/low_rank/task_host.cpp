@@ -11,8 +11,8 @@ using lu::skeleton::Merger;
 
 // The epoch ends when no host is left, so a call that fails is simply made again until then.
 constexpr Seconds kRetryInterval{0.2};
-// Before the next worker that has the same results is asked.
-constexpr Seconds kQuiet{0.08};
+// Before the next worker that has the same is asked.
+constexpr Patience kPatienceForLink{Seconds(0.08)}, kPatienceForFactors{Seconds(0.3), Seconds(3)};
 // For the nearest host, once its twin has the results: to say that it has them too, and then to send them.
 constexpr Seconds kTimeToAnswer{0.06}, kTimeToSend{0.4};
 // That get a link from one relay, which gets it from the coordinator.
@@ -61,7 +61,7 @@ void TaskHost::follow_links() {
   request.set_epoch(start_.epoch());
   while (!plan().root()) {
     request.set_number(std::ssize(plan().links()));
-    const auto link = peers_.ask_any(sources, {kQuiet}, [&](WorkerId source) {
+    const auto link = peers_.ask_any(sources, kPatienceForLink, [&](WorkerId source) {
       return peers_.call<wire::Done>(source, request)->payload;
     });
     link ? add_link(request.number(), link.value()) : sleep_for(kRetryInterval);
@@ -184,21 +184,33 @@ std::vector<Results> TaskHost::fetch_all(const std::vector<Need>& needs) {
   return all;
 }
 
-Results TaskHost::obtain_factors(Index number, std::vector<WorkerId> others) {
+Results TaskHost::obtain_factors(Index number, const std::vector<WorkerId>& others,
+                                 std::optional<WorkerId> partner) {
   root();
   const GroupId id = plan().group_at(number);
   const Need need = factors_of(id);
+  changed_.wait([&] { return !obtaining_.contains(number); });
   if (held_.has(need)) return await(need);
+  obtaining_.insert(number);
+  const std::shared_ptr<void> leave(nullptr, [&](void*) { obtaining_.erase(number), changed_.notify(); });
+
   std::vector<WorkerId> holders = hosts_.keepers(number);
   if (holders.empty() && !hosts_.strips().empty()) holders = hosts_.of(id).ready;
   holders = peers_.nearest_first(holders);
+  const auto is_near = [this](WorkerId holder) { return peers_.is_near(holder); };
+  if (partner) holders.insert(std::ranges::find_if_not(holders, is_near), *partner);
   holders.insert(holders.end(), others.begin(), others.end());
   wire::GetResults request = request_for(start_.epoch(), need);
   request.set_only_if_held(true);
+  wire::GetGroup from_partner;
+  from_partner.set_epoch(start_.epoch());
+  from_partner.set_group(number);
+  const auto ask_one = [&](WorkerId holder) {
+    return holder == partner ? peers_.call<wire::Done>(holder, from_partner)->payload : ask(holder, request);
+  };
   std::optional<Results> items;
   while (!items) {
-    const auto joined =
-        peers_.ask_any(holders, {kQuiet}, [&](WorkerId holder) { return ask(holder, request); });
+    const auto joined = peers_.ask_any(holders, kPatienceForFactors, ask_one);
     items = joined ? split_buffers(joined.value(), std::ssize(need.items)) : restore(number);
     if (!items) hosts_.strips().empty() ? sleep_for(kRetryInterval) : void(items = fetch(need));
   }

@@ -23,8 +23,11 @@ class TaskHost {
   Buffer serve(const wire::GetResults& request);
   // From the nearest host that answers.
   Results fetch(const Need& need);
-  // As factors_of() has them. It keeps them, and tries the `others` before the checkpoint and the hosts.
-  Results obtain_factors(Index number, std::vector<WorkerId> others = {});
+  // As factors_of() has them, and it keeps them. They come from this site if they can, perhaps through a
+  // `partner` that needs them too. Then it tries the other sites and the `others`, the checkpoint, and last
+  // the hosts.
+  Results obtain_factors(Index number, const std::vector<WorkerId>& others = {},
+                         std::optional<WorkerId> partner = {});
 
   // The attempt goes on without the rounds.
   void abandon();
@@ -62,6 +65,7 @@ class TaskHost {
   lu::skeleton::HeldRounds& held_ = factors_.rounds.value();
   HostTable hosts_{start_, peers_, held_.plan};
   std::set<TaskId> running_;
+  std::set<Index> obtaining_;                                  // factors, by group
   std::multiset<std::pair<Index, Index>> waiting_for_thread_;  // by urgency
   Index free_threads_ = services_.directory.self().threads;
   Index surveys_ahead_ = 0;
