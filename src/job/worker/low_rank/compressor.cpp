@@ -1,13 +1,16 @@
 #include "job/worker/low_rank/compressor.hpp"
 
 #include "core/probe.hpp"
+#include "job/worker/low_rank/run_fetching.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
 
-// Of a worker's memory, for the strips that are compressed at once.
-constexpr Bytes kMemoryPerGathering = 8;
+// Of a worker's memory, for the strips that are compressed at once, and for rows that are sketched ahead.
+constexpr Bytes kMemoryPerGathering = 8, kMemoryPerSketchesAhead = 32;
+// Enough to hide the waits. More would only touch more pages.
+constexpr Index kStripsAtOnce = 3;
 // Compressing a strip takes longer than a pause lasts.
 constexpr Seconds kPatienceWithTwin{3};
 // Of a strip's entries. Ranks are foreseen only roughly, and only for tiles that are much wider than their
@@ -24,8 +27,10 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
       epoch_(epoch),
       rows_(rows),
       factors_(factors),
-      reader_(rows, services.directory.self().threads),
-      memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)) {}
+      reader_(rows, services.directory.self().threads,
+              services.directory.self().memory / kMemoryPerSketchesAhead),
+      memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)),
+      strips_(kStripsAtOnce) {}
 
 void Compressor::adopt(const Buffer& encoded_analysis) {
   if (factors_.analysis) return;
@@ -40,6 +45,7 @@ void Compressor::adopt(const Buffer& encoded_analysis) {
 }
 
 void Compressor::drop_unwanted() {
+  reader_.drop_kept();
   std::erase_if(factors_.gathering, [this](const auto& entry) { return !tasks_.contains(entry.first); });
 }
 
@@ -115,7 +121,7 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
                                        accuracy);
   const std::shared_ptr<Gathering> gathering = kept;
   auto& compressor = std::get<StripCompressor<E>>(gathering->compressor);
-  const auto share = memory_.acquire(compressor.most_memory());
+  const auto turn = strips_.acquire(), share = memory_.acquire(compressor.most_memory());
   const bool may_give_up = purpose == Purpose::rough_if_it_compresses &&
                            tiling.blocks() >= kFewestTilesToJudge &&
                            tiling.width(strip) >= kWidthPerSample * accuracy.samples;

@@ -1,8 +1,9 @@
 #pragma once
 
+#include "job/protocol/peers.hpp"
 #include "job/protocol/services.hpp"
 #include "job/worker/low_rank/factors.hpp"
-#include "job/worker/low_rank/runs.hpp"
+#include "job/worker/low_rank/run_reader.hpp"
 
 namespace farsolve::job::low_rank {
 
@@ -16,7 +17,7 @@ class Compressor {
   // Unless the worker has an analysis.
   void adopt(const Buffer& encoded_analysis);
   void await_analysis();
-  // The strips that it began in earlier epochs, and has not been asked for in this one.
+  // What it has begun, and has not been asked for in this epoch.
   void drop_unwanted();
   Buffer read(const wire::ReadRuns& request);
   wire::MadeStrip make(const wire::MakeStrip& request);
@@ -50,7 +51,7 @@ class Compressor {
   Factors& factors_;
   RunReader reader_;
   std::map<Index, Task> tasks_;  // by strip
-  Semaphore memory_;
+  Semaphore memory_, strips_;
   Semaphore working_{1};  // so that one strip's next round begins while another is worked on
   Signal changed_;
 };

@@ -119,7 +119,8 @@ Buffer RowPacker::pack(const Prepared& prepared, Index position, std::span<const
                              magnification ? 0 : kRoundingShare * tolerance};
   };
 
-  const std::array<std::span<const Index>, 2> lists{order.whole, own_tiles};
+  const std::array<std::span<const Index>, 3> lists{std::span(&strip, order.samples > 0), order.whole,
+                                                    own_tiles};
   Bytes most = order.samples > 0 ? tiling.blocks() * digits::largest_size(order.samples * kRealsIn<E>) : 0;
   for (const auto& list : lists) {
     for (const Index tile : list) most += digits::largest_size(tiling.width(tile) * kRealsIn<E>);

@@ -8,11 +8,15 @@ namespace farsolve::numeric::low_rank {
 // What a strip's compressor wants of each of the strip's rows. A *run* is a row's part of one tile, or of
 // that tile's sketch. Tiles are named by their block columns.
 struct Order {
-  Index samples = 0;         // unless zero, the runs of all the tiles' sketches come first
-  std::vector<Index> whole;  // then those of these tiles, and last those that are wanted of this row alone
+  // Unless zero, the runs of all the tiles' sketches come first, and that of the diagonal tile.
+  Index samples = 0;
+  // Then come those of these tiles, and last those that are wanted of one row alone.
+  std::vector<Index> whole;
   // The rounding errors of a tile are to be well within tolerance·max(its norm, least_norm).
   double tolerance = 0;
   double least_norm = 0;
+
+  bool operator==(const Order&) const = default;
 };
 
 // Makes runs from rows of A, where those are stored. A row's bytes depend on nothing but the row and the

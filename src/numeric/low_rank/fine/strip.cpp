@@ -53,9 +53,8 @@ StripCompressor<E>::StripCompressor(const Analysis& analysis, Index strip, Accur
   const Accuracy finest = fine_.tolerance > 0 ? fine_ : accuracy_beside_any(tiling_.blocks(), accuracy);
   order_ = {
       accuracy.samples, {}, finest.tolerance > 0 ? finest.tolerance : kSinglePrecision, finest.least_norm};
-  for (Index column = 0; column < tiling_.blocks(); ++column) {
-    if (column == strip || round_ == Round::rows) order_.whole.push_back(column);
-  }
+  for (Index column = 0; round_ == Round::rows && column < tiling_.blocks(); ++column)
+    order_.whole.push_back(column);
 }
 
 template <Entry E>
@@ -76,7 +75,7 @@ Index StripCompressor<E>::most_terms(Index column) const {
 
 template <Entry E>
 Bytes StripCompressor<E>::fetched_bytes() const {
-  Index entries = order_.samples * tiling_.blocks() * height_;
+  Index entries = order_.samples > 0 ? (order_.samples * tiling_.blocks() + height_) * height_ : 0;
   for (const Index column : order_.whole) entries += height_ * tiling_.width(column);
   for (Index column = 0; column < tiling_.blocks(); ++column)
     entries += tiles_[column].interpolation.rank() * tiling_.width(column);
@@ -101,8 +100,9 @@ void StripCompressor<E>::begin_round(std::vector<Buffer> rows) {
     for (Index column = 0; order_.samples > 0 && column < tiling_.blocks(); ++column)
       tiles_[column].sketch_runs[row] =
           std::exchange(at, digits::skip(at, order_.samples * kRealsIn<E>, end));
-    for (const auto* list : {&order_.whole, &own_tiles_[row]}) {
-      for (const Index column : *list) {
+    for (const auto list :
+         {std::span(&strip_, order_.samples > 0), std::span<const Index>(order_.whole), own_tiles(row)}) {
+      for (const Index column : list) {
         tiles_[column].runs.resize(height_);
         tiles_[column].runs[row] =
             std::exchange(at, digits::skip(at, tiling_.width(column) * kRealsIn<E>, end));

@@ -1,4 +1,4 @@
-#include "job/worker/low_rank/runs.hpp"
+#include "job/worker/low_rank/run_fetching.hpp"
 
 #include "core/probe.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
@@ -96,46 +96,7 @@ class Fetching {
   const std::function<void(Index, Buffer)>& take_;
 };
 
-Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
-  validate(is_sketch_width(request.samples()) && request.whole_size() <= tiling.blocks() &&
-               all_below(request.whole(), tiling.blocks()),
-           "an order is for tiles of the matrix");
-  return {request.samples(),
-          {request.whole().begin(), request.whole().end()},
-          request.tolerance(),
-          request.least_norm()};
-}
-
 }  // namespace
-
-Buffer RunReader::read(const Analysis& analysis, const wire::ReadRuns& request) {
-  const Tiling& tiling = analysis.tiling;
-  const matrix::Shape& shape = rows_.shape();
-  if (const auto turn = preparing_.acquire(); !packer_)
-    offload(Lane::compute, [&] { packer_.emplace(analysis, numbers_per_entry(shape.dtype)); });
-  const auto turn = reading_.acquire();
-  const RowPacker::Prepared order(order_in(request, tiling));
-  std::vector<Buffer> packed;
-  for (const wire::ReadRuns::Part& part : request.parts()) {
-    std::vector<Index> rows;
-    for (const wire::ReadRuns::Row& row : part.rows()) {
-      validate(is_below(row.position(), tiling.n()) && row.own_tiles_size() <= tiling.blocks() &&
-                   all_below(row.own_tiles(), tiling.blocks()),
-               "a run is in the matrix");
-      rows.push_back(tiling.rows[row.position()]);
-    }
-    packed.resize(packed.size() + rows.size());
-    const std::span own = std::span(packed).last(rows.size());
-    rows_.scan_rows(decode(part.block()), rows, [&](Index i, const Buffer& entries) {
-      const wire::ReadRuns::Row& row = part.rows(int(i));
-      const std::vector<Index> tiles(row.own_tiles().begin(), row.own_tiles().end());
-      own[i] = with_entry(shape.dtype, [&]<class E>(E) {
-        return packer_->pack<E>(order, row.position(), tiles, entries.as<const E>());
-      });
-    });
-  }
-  return join_buffers(packed);
-}
 
 void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
                 const wire::PlacedParts& parts, const WantedRuns& wanted,

@@ -5,23 +5,9 @@
 #include "job/protocol/peers.hpp"
 #include "numeric/low_rank/fine/row_packer.hpp"
 
-// How a strip's compressor comes by runs of its rows. It asks their readers, which keep no state, so any
-// worker can compress any strip at any time, and any copy of a part will do. Calls wait in a fiber, and throw
-// Failure.
+// How a strip's compressor comes by runs of its rows. It asks their readers, so any worker can compress any
+// strip at any time, and any copy of a part will do.
 namespace farsolve::job::low_rank {
-
-class RunReader {
- public:
-  RunReader(const matrix::Rows& rows, Index threads) : rows_(rows), reading_(threads + 1) {}
-
-  // The analysis must be the same in every call, and outlive the reader.
-  Buffer read(const Analysis& analysis, const wire::ReadRuns& request);
-
- private:
-  const matrix::Rows& rows_;
-  std::optional<RowPacker> packer_;
-  Semaphore preparing_{1}, reading_;
-};
 
 struct WantedRuns {
   Epoch epoch;
@@ -33,7 +19,7 @@ struct WantedRuns {
   bool backwards;
 };
 
-// `take` is given each row's position and its runs, perhaps twice.
+// `take` is given each row's position and its runs, perhaps twice. Throws Failure.
 void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
                 const wire::PlacedParts& parts, const WantedRuns& wanted,
                 const std::function<void(Index position, Buffer runs)>& take);

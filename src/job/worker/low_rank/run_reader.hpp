@@ -1,0 +1,48 @@
+#pragma once
+
+#include <set>
+
+#include "farsolve/compression.pb.h"
+#include "job/protocol/low_rank_wire.hpp"
+#include "numeric/low_rank/fine/row_packer.hpp"
+
+namespace farsolve::job::low_rank {
+
+// Makes runs of stored rows for the strips' compressors. A part has rows of several strips, and must be read
+// whole to be checked the first time. So all of its rows are sketched then, and kept until they are asked
+// for.
+class RunReader {
+ public:
+  // `rows` must outlive it.
+  RunReader(const matrix::Rows& rows, Index threads, Bytes most_kept);
+
+  // The analysis must be the same in every call, and outlive the reader. Throws Failure.
+  Buffer read(const Analysis& analysis, const wire::ReadRuns& request);
+  void drop_kept() { kept_.clear(), kept_bytes_ = 0; }
+
+ private:
+  struct Row {
+    Index position;
+    std::vector<Index> own_tiles = {};
+    bool is_wanted = true;
+    Buffer runs = {};
+  };
+  struct Kept {
+    Order order;
+    Buffer runs;
+  };
+
+  std::vector<Row> read_part(const Tiling& tiling, const RowPacker::Prepared& order,
+                             const wire::ReadRuns::Part& part);
+
+  const matrix::Rows& rows_;
+  const Bytes most_kept_;
+  std::set<Index> unread_;  // of this worker's own parts
+  std::optional<RowPacker> packer_;
+  std::vector<Index> position_of_;
+  std::map<Index, Kept> kept_;  // by position
+  Bytes kept_bytes_ = 0;
+  Semaphore preparing_{1}, reading_;
+};
+
+}  // namespace farsolve::job::low_rank
