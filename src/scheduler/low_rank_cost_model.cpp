@@ -24,9 +24,10 @@ struct Compressing {
 };
 constexpr Compressing kRough{1.6e9, 350}, kFine{7.3e9, 800};
 constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3;
-constexpr double kFineBytes = 3e9, kFineGrowth = 1.43, kFineHolders = 2, kMostPatches = 100;
+constexpr double kFineBytes = 3e9, kFineGrowth = 1.43, kFineHolders = 2, kMostPatches = 128;
 // A product with the fine copy: its bytes a second for the first column, and its flops a byte for each.
-constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4;
+constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4,
+                 kVectorHops = 2;
 constexpr double kIterationsAfterRounds = 12, kPassesWithFineCopy = 2.5, kColumnsInBatch = 16,
                  kMostHelpers = 32;
 // Of a worker's memory.
@@ -137,11 +138,10 @@ class Model {
     const double patches = std::clamp(double(team_.workers) / kFineHolders, 1.0, kMostPatches),
                  batches = std::ceil(columns / kColumnsInBatch);
     const double own = fine_bytes(problem_) / patches / std::min(batches, kFineHolders);
-    const double sent =
-        n_ * columns * numbers_per_entry(problem_.dtype) * kVectorNumberBytes * std::sqrt(patches);
+    const double sent = n_ * columns * numbers_per_entry(problem_.dtype) * kVectorNumberBytes * kVectorHops;
     return Seconds(batches * own / kMultipliedBytesPerS) +
            arithmetic(kProductFlopsPerByte * own * columns / numbers_per_entry(problem_.dtype)) +
-           transfer(sent / std::min(batches, kMostHelpers)) + hardware_.round_trip;
+           transfer(sent / std::min(batches, kMostHelpers)) + 2 * hardware_.round_trip;
   }
 
   // Bytes that come from all sites alike, and go to the team's.

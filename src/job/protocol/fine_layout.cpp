@@ -68,7 +68,7 @@ Buffer BlockVectors::pack(numeric::View<const E> x, double tolerance) const {
   const Buffer packed = Buffer::allocate(most);
   std::byte* to = packed.data();
   for_each_run(*this, x, [&](auto numbers) { to = digits::write(numbers, {.relative = tolerance}, to); });
-  return packed.slice(0, to - packed.data());
+  return Buffer::copy_of(packed.view().substr(0, to - packed.data()));
 }
 
 template <numeric::Entry E>

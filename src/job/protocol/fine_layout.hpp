@@ -2,11 +2,12 @@
 
 #include "farsolve/compression.pb.h"
 #include "job/protocol/low_rank_wire.hpp"
+#include "job/protocol/peers.hpp"
 
 namespace farsolve::job::low_rank {
 
-// The fine copy lies on a grid of *patches*. So a holder needs only a part of a product's vectors, and the
-// caller can send each its part itself: there is no relay that a pause could stop.
+// The fine copy lies on a grid of *patches*. So a holder needs only a slice of a product's vectors, and
+// gives only a slice of the result.
 struct FineLayout {
   std::vector<Index> row_group;  // by strip
   // Block columns are dealt round the groups, so that the large tiles near the diagonal are spread evenly.
@@ -29,6 +30,9 @@ struct FineLayout {
 
 // In one message.
 inline constexpr Index kMostFineColumns = 64;
+
+// With a silent worker, in a product of so many columns. A ping may wait behind the vectors.
+inline Patience patience_for(Index columns) { return {Seconds(0.03 + 0.02 * double(columns))}; }
 
 // Vectors travel block by block, with about the copy's digits. X has the rows of all positions if `in_place`,
 // and otherwise only those of the blocks.

@@ -161,6 +161,7 @@ class Worker::State {
   static std::string span_name(const wire::MakeStrip& request) {
     return request.has_twin() ? "" : "compress";
   }
+  static std::string span_name(const wire::SumPatches&) { return "add up patches"; }
   static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
   static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
@@ -335,9 +336,17 @@ class Worker::State {
     serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
       return session.patches().fill(request), Buffer();
     });
-    serve_bytes<wire::MultiplyPatch>([](Session& session, const auto& request, const Buffer& x) {
-      return session.patches().multiply(request, x);
+    serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
+      return session.relay().keep(request.slice(), x), Buffer();
     });
+    serve_bytes<wire::GetSlice>([](Session& session, const auto& request, const Buffer&) {
+      return session.relay().slice(request.slice());
+    });
+    serve_bytes<wire::MultiplyPatch>([](Session& session, const auto& request, const Buffer&) {
+      return session.patches().multiply(request);
+    });
+    serve_bytes<wire::SumPatches>(
+        [](Session& session, const auto& request, const Buffer&) { return session.sum(request); });
   }
 
   void serve_rounds() {

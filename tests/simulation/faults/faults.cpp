@@ -57,7 +57,8 @@ const std::vector<Aim>& low_rank_aims() {
       at<wire::SavePanel>(1),     at<wire::SavePanel>(1),    at<wire::Poll>(20),
       at<wire::SweepSlab>(1),     at<wire::SweepSlab>(3),    at<wire::EndEpoch>(1),
       at<wire::ReadParts>(8),     at<wire::MakeStrip>(2),    at<wire::ReadRuns>(40),
-      at<wire::CopyStrip>(2),     at<wire::GetFineTiles>(2), at<wire::MultiplyPatch>(4)};
+      at<wire::CopyStrip>(2),     at<wire::GetFineTiles>(2), at<wire::MultiplyPatch>(4),
+      at<wire::KeepSlice>(6)};
   return aims;
 }
 

@@ -16,6 +16,10 @@ namespace {
 constexpr double kMostEntries = 0.6;
 // A few strips may be dense in any matrix, as those of constraints are. They do not wait for a verdict.
 constexpr Index kStripsPerDenseOne = 8;
+// Once all but one in so many strips are made, the others may take so many times as long, and a little more.
+constexpr Index kStripsPerLateOne = 8;
+constexpr double kLateFactor = 1.3;
+constexpr Seconds kLateMargin{1};
 // For a worker whose call has failed.
 constexpr Seconds kTimeToGiveUp{0.5};
 // With so many workers there are so many patches that both holders of one are often paused.
@@ -76,8 +80,9 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
     judged_ = attempt.compressed_bytes() > 0 || !scheduler::may_go_dense(job_journal_.job());
     for (const Index strip : all) {
       for (const WorkerId holder : holders_[strip])
-        scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, holder); });
+        scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, holder, holders_[strip][0]); });
     }
+    scope_.spawn([this, &tiling] { hedge_late_strips(tiling); });
   }
   const auto share = [&] { return double(entries_) / double(tiling.n() * tiling.n()); };
   const auto is_too_large = [&] { return !judged_ && share() > kMostEntries; };
@@ -147,12 +152,10 @@ Holders Compression::deal_strips(const Tiling& tiling, const std::set<Index>& st
   return holders;
 }
 
-wire::MakeStrip Compression::request_for(const Tiling& tiling, const Holders& holders, Index strip,
-                                         WorkerId holder) const {
+wire::MakeStrip Compression::request_for(const Tiling& tiling, Index strip) const {
   wire::MakeStrip request;
   request.set_epoch(job_journal_.epoch());
   request.set_strip(strip);
-  if (holder != holders[strip][0]) request.set_twin(holders[strip][0]);
   std::set<Index> parts;
   for (const Index row : std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip)))
     parts.insert(row / matrix_.shape().rows_per_part);
@@ -164,8 +167,9 @@ wire::MakeStrip Compression::request_for(const Tiling& tiling, const Holders& ho
   return request;
 }
 
-void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder) {
-  wire::MakeStrip request = request_for(tiling, holders_, strip, holder);
+void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder, WorkerId compressor) {
+  wire::MakeStrip request = request_for(tiling, strip);
+  if (holder != compressor) request.set_twin(compressor);
   request.set_may_give_up(!judged_);
   const Status status = capture([&] {
     for (;; request.set_may_give_up(false)) {
@@ -189,12 +193,30 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder)
   changed_.notify();
 }
 
+// A compressor may be slow, and yet answer pings. Then its twin starts too, and each copies from the other.
+void Compression::hedge_late_strips(const Tiling& tiling) {
+  const Instant began = now();
+  const Index fresh = tiling.blocks() - std::ssize(recovered_.strip_holders);
+  changed_.wait([&] { return (tiling.blocks() - std::ssize(made_)) * kStripsPerLateOne <= fresh; });
+  sleep_for((kLateFactor - 1) * (now() - began) + kLateMargin);
+  for (Index strip = 0; strip < tiling.blocks(); ++strip) {
+    if (made_.contains(strip) || able_[strip].size() < 2) continue;
+    probe("low_rank.hedged_late_strip");
+    for (const WorkerId holder : able_[strip])
+      scope_.spawn([=, this, &tiling, twin = able_[strip][1]] { make_strip(tiling, strip, holder, twin); });
+  }
+}
+
 void Compression::note(Index strip, const wire::MadeStrip& made) {
   const auto [known, is_new] = made_.try_emplace(strip, made);
   if (!is_new && !known->second.gave_up()) return;
   if (!is_new) entries_ -= known->second.entries(), --given_up_;
   entries_ += made.entries(), given_up_ += made.gave_up();
   known->second = made;
+  // It has the fine tiles.
+  const auto maker =
+      std::ranges::find(holders_[strip], made.has_maker() ? made.maker() : lu::low_rank::kNobody);
+  if (maker != holders_[strip].end()) std::iter_swap(holders_[strip].begin(), maker);
   changed_.notify();
 }
 
@@ -206,7 +228,7 @@ void Compression::await_failure() {
 // Nobody waits for any of this, and whatever fails of it only leaves refinement to the exact passes.
 void Compression::place_fine_copy(const Tiling& tiling) {
   const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
-  FineSize size{tiling.n(), 0, 0, fine_copies(services_.settings, worker_group_)};
+  FineSize size{0, 0, fine_copies(services_.settings, worker_group_)};
   for (const auto& [strip, made] : made_) {
     if (!(made.fine_tolerance() > 0)) return;
     size.bytes += made.fine_bytes();
@@ -231,7 +253,8 @@ void Compression::place_fine_copy(const Tiling& tiling) {
   for (const Index strip : made_.empty() ? strips : std::set<Index>()) {
     probe("low_rank.replaced_lost_patch");
     for (const WorkerId holder : sources[strip]) {
-      wire::MakeStrip request = request_for(tiling, sources, strip, holder);
+      wire::MakeStrip request = request_for(tiling, strip);
+      if (holder != sources[strip][0]) request.set_twin(sources[strip][0]);
       request.set_only_fine(true);
       scope_.spawn([=, this] { std::ignore = worker_group_.call<wire::MadeStrip>(holder, request); });
     }

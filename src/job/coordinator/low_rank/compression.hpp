@@ -8,8 +8,8 @@
 namespace farsolve::job::low_rank {
 
 // The coordinator's side of compressing A, in one epoch. Each strip has a compressor, and a twin at another
-// site that copies its rough tiles. If the compressor is lost, the twin compresses the strip by itself. All
-// arguments must outlive it.
+// site that copies its rough tiles. If the compressor is lost or late, the twin compresses the strip by
+// itself. All arguments must outlive it.
 class Compression {
  public:
   Compression(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group,
@@ -35,9 +35,9 @@ class Compression {
  private:
   void share_analysis(const Buffer& encoded_analysis);
   Holders deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const;
-  wire::MakeStrip request_for(const Tiling& tiling, const Holders& holders, Index strip,
-                              WorkerId holder) const;
-  void make_strip(const Tiling& tiling, Index strip, WorkerId holder);
+  wire::MakeStrip request_for(const Tiling& tiling, Index strip) const;
+  void make_strip(const Tiling& tiling, Index strip, WorkerId holder, WorkerId compressor);
+  void hedge_late_strips(const Tiling& tiling);
   void note(Index strip, const wire::MadeStrip& made);
   void place_fine_copy(const Tiling& tiling);
 

@@ -6,17 +6,13 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-// A holder multiplies by so many bytes of a patch in the time that the caller takes to send one of a vector.
-constexpr double kMultipliedPerSent = 40;
-constexpr double kBytesPerNumber = 4;
+// A holder multiplies by so many in a few milliseconds. With fewer, its messages would take longer than that.
+constexpr Bytes kSmallestPatch = 32 * kMiB;
 constexpr Index kFewestPatches = 4;
 
-// With P patches, the caller sends each vector √P times, and a holder has 1/P of the bytes. This makes the
-// sum of their times least.
 Index patches_for(FineSize size, Index workers) {
-  const double ratio = 2 * double(size.bytes) / (kMultipliedPerSent * kBytesPerNumber * double(size.n));
-  const Index best = std::max(kFewestPatches, Index(std::cbrt(ratio * ratio)));
-  return std::max<Index>(1, std::min(best, workers / size.copies));
+  return std::max<Index>(
+      1, std::min(std::max(kFewestPatches, size.bytes / kSmallestPatch), workers / size.copies));
 }
 
 }  // namespace

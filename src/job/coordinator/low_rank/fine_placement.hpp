@@ -9,7 +9,6 @@
 namespace farsolve::job::low_rank {
 
 struct FineSize {
-  Index n = 0;
   Bytes bytes = 0;
   double tolerance = 0;
   Index copies = 2;

@@ -76,15 +76,20 @@ wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {
                                                        : Purpose::rough);
     return Buffer();
   };
-  const Status status = capture([&] {
-    if (factors_.strips.contains(strip)) return;
+  const auto try_all = [&] {
     if (!request.has_twin()) return void(obtain(peers_.self()));
     peers_.ask_any(std::array{WorkerId(request.twin()), peers_.self()}, {kPatienceWithTwin}, obtain).value();
-  });
+  };
+  const auto has_it = [&] { return factors_.strips.contains(strip); };
+  const Status status = has_it() ? Status() : race({try_all, [&] { changed_.wait(has_it); }});
   task->second.failed = !status;
   changed_.notify();
   status.value();
-  if (factors_.strips.contains(strip)) return factors_.made.at(strip);
+  if (has_it()) {
+    wire::MadeStrip made = factors_.made.at(strip);
+    if (task->second.maker) made.set_maker(*task->second.maker);
+    return made;
+  }
   wire::MadeStrip given_up;
   given_up.set_gave_up(true);
   given_up.set_entries(foreseen.value());
@@ -99,6 +104,7 @@ void Compressor::copy_from(WorkerId twin, Index strip) {
   const std::vector<Buffer> pieces = split_buffers(reply.payload, factors_.tiling().blocks());
   if (!factors_.strips.try_emplace(strip, pieces.begin(), pieces.end()).second) return;
   factors_.made[strip] = reply.message;
+  tasks_.at(strip).maker = twin;
   factors_.gathering.erase(strip);
   changed_.notify();
 }
@@ -189,6 +195,7 @@ void Compressor::keep(Index strip, Strip made) {
   summary.set_fine_tolerance(made.fine_tolerance);
   for (const FineTile& tile : made.fine) summary.set_fine_bytes(summary.fine_bytes() + tile.bytes().size());
   factors_.made[strip] = summary;
+  tasks_.at(strip).maker = peers_.self();
   factors_.strips.try_emplace(strip, std::move(made.rough));
   if (!made.fine.empty()) factors_.fine.strips[strip] = std::move(made.fine);
   changed_.notify();

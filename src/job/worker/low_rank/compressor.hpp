@@ -31,6 +31,7 @@ class Compressor {
   struct Task {
     wire::PlacedParts parts;
     bool failed = false;
+    std::optional<WorkerId> maker;
     Semaphore compressing{1};
   };
 

@@ -11,11 +11,9 @@ using numeric::Matrix;
 using numeric::Op;
 using numeric::View;
 
-// With a silent holder. A ping may wait behind the vectors.
-constexpr Seconds kQuiet{0.06}, kQuietPerColumn{0.03};
 // A patch that is being filled, or whose only holder is paused, is worth waiting for, but not for ever.
 constexpr Seconds kLongestWait{30};
-constexpr Bytes kSumsInFlight = 64 * kMiB, kBytesPerSum = 4;
+constexpr Seconds kBetweenPings{0.1};
 
 }  // namespace
 
@@ -55,7 +53,20 @@ std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
   return z;
 }
 
-// The patches' sums are added in their order, so the bits do not depend on who answers when.
+// The workers after this one in its site, but for those that did not answer last time.
+std::vector<WorkerId> DistributedCopy::choose_relays(Index count) {
+  std::vector<WorkerId> relays;
+  for (Index i = 1; i < peers_.size() && std::ssize(relays) < count; ++i) {
+    const WorkerId worker = (peers_.self() + i) % peers_.size();
+    if (!peers_.is_near(worker) || peers_.is_lost(worker)) continue;
+    if (peers_.silence(worker) < kBetweenPings) relays.push_back(worker);
+    peers_.probe(worker, kBetweenPings);
+  }
+  relays.push_back(peers_.self());
+  for (Index i = 0; std::ssize(relays) < count; ++i) relays.push_back(WorkerId(relays[i]));
+  return relays;
+}
+
 template <numeric::Entry E>
 void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
   const bool plain = op == Op::plain;
@@ -67,43 +78,53 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     return BlockVectors{analysis_.tiling, of_columns ? layout_.columns_of(patch) : layout_.strips_of(patch),
                         true};
   };
-  std::vector<Buffer> packed(ins);
-  offload(Lane::compute, [&] {
+  std::vector<Buffer> slices(ins);
+  offload(Lane::io, [&] {
     for (Index in = 0; in < ins; ++in)
-      packed[in] = vectors_of(patch_of(in, 0), plain).template pack<E>(x, layout_.tolerance);
+      slices[in] = vectors_of(patch_of(in, 0), plain).template pack<E>(x, layout_.tolerance);
   });
-  wire::MultiplyPatch common;
+  const std::vector<WorkerId> relays = choose_relays(ins);
+  wire::SumPatches common;
   common.set_epoch(epoch_);
-  common.set_layout(layout_.digest());
-  common.set_adjoint(!plain);
   common.set_columns(x.cols);
-  const Bytes of_one = std::max<Bytes>(1, ins * z.rows * z.cols * numeric::kRealsIn<E> * kBytesPerSum / outs);
-  for_each_index(outs, std::max<Index>(2, kSumsInFlight / of_one), [&](Index out) {
-    std::vector<Buffer> sums(ins);
-    for_each_index(ins, ins, [&](Index in) {
-      wire::MultiplyPatch request = common;
-      request.set_patch(patch_of(in, out));
-      sums[in] = ask(request, packed[in]);
-    }).value();
-    offload(Lane::compute, [&] {
-      const BlockVectors vectors = vectors_of(patch_of(0, out), !plain);
-      for (const Buffer& sum : sums) vectors.add_to<E>(z, sum);
-    });
-  }).value();
-}
-
-// A holder that has the patch goes before one that is still filling it.
-Buffer DistributedCopy::ask(wire::MultiplyPatch request, const Buffer& x) {
-  const std::vector<WorkerId>& holders = layout_.holders[request.patch()];
-  const auto ask_one = [&](WorkerId holder) { return peers_.call<wire::Done>(holder, request, x)->payload; };
-  Result<Buffer> sums = error(Code::unavailable, "no holder of patch {} answers", request.patch());
-  const auto ask_all = [&] {
-    const auto ready = peers_.ask_any(holders, {kQuiet + kQuietPerColumn * request.columns()}, ask_one);
-    request.set_wait(true);
-    sums = ready ? ready : peers_.ask_any(holders, {Seconds(0)}, ask_one);
+  common.set_tolerance(layout_.tolerance);
+  const std::uint64_t product = this_runtime().random();
+  Scope keeping;
+  for (Index in = 0; in < ins; ++in) {
+    wire::MultiplyPatch& request = *common.add_terms()->mutable_request();
+    request.set_epoch(epoch_);
+    request.set_layout(layout_.digest());
+    request.set_adjoint(!plain);
+    request.set_columns(x.cols);
+    request.set_relay(relays[in]);
+    request.mutable_slice()->set_caller(peers_.self());
+    request.mutable_slice()->set_product(product);
+    request.mutable_slice()->set_group(in);
+    wire::KeepSlice keep;
+    keep.set_epoch(epoch_);
+    *keep.mutable_slice() = request.slice();
+    for (const WorkerId keeper : std::set{peers_.self(), relays[in]})
+      keeping.spawn(
+          [&, keep, keeper, in] { std::ignore = peers_.call<wire::Done>(keeper, keep, slices[in]); });
+  }
+  const auto add_slice = [&](Index out) {
+    const BlockVectors vectors = vectors_of(patch_of(0, out), !plain);
+    wire::SumPatches request = common;
+    assign(request.mutable_blocks(), vectors.blocks);
+    for (Index in = 0; wire::SumPatches::Term & term : *request.mutable_terms()) {
+      term.mutable_request()->set_patch(patch_of(in, out));
+      assign(term.mutable_holders(), layout_.holders[patch_of(in++, out)]);
+    }
+    const auto ask = [&](WorkerId adder) { return peers_.call<wire::Done>(adder, request)->payload; };
+    const auto& adders = layout_.holders[patch_of((out + peers_.self() / 2) % ins, out)];
+    const Buffer sum = peers_.ask_any(adders, patience_for(x.cols), ask).value();
+    offload(Lane::io, [&] { vectors.add_to<E>(z, sum); });
   };
-  race({ask_all, [] { sleep_for(kLongestWait); }}).value();
-  return sums.value();
+  const auto give_up = [] {
+    sleep_for(kLongestWait);
+    throw Failure({Code::unavailable, "a patch has no holder that answers"});
+  };
+  race({[&] { for_each_index(outs, outs, add_slice).value(); }, give_up}).value();
 }
 
 template numeric::FineCopy<double> DistributedCopy::as_remote();

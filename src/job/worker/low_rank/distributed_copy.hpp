@@ -9,6 +9,10 @@ namespace farsolve::job::low_rank {
 
 // The fine copy, which lies in patches on a worker group, as a worker that refines uses it. Once a patch
 // cannot be had, it gives nothing more.
+//
+// The caller sends x once and receives the result once. It gives each slice of x to a *relay* in its own
+// site, from which the patches' holders fetch it. For each slice of the result it asks one holder, which asks
+// the others and adds up their products. Every one of those calls has another worker to turn to.
 class DistributedCopy {
  public:
   // The analysis must outlive it.
@@ -23,7 +27,7 @@ class DistributedCopy {
   std::optional<numeric::Matrix<E>> multiply(numeric::Op op, numeric::View<const E> y);
   template <numeric::Entry E>
   void add_tiled_product(numeric::Op op, numeric::View<const E> x, numeric::View<E> z);
-  Buffer ask(wire::MultiplyPatch request, const Buffer& x);
+  std::vector<WorkerId> choose_relays(Index count);
 
   Peers& peers_;
   const Epoch epoch_;

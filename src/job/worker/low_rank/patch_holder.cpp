@@ -69,24 +69,65 @@ std::shared_ptr<const Patch> PatchHolder::find(const wire::MultiplyPatch& reques
   throw Failure(error(Code::not_found, "{} lacks patch {}", peers_[peers_.self()].name(), number));
 }
 
-Buffer PatchHolder::multiply(const wire::MultiplyPatch& request, const Buffer& packed) {
-  const std::shared_ptr<const Patch> patch = find(request);
+Buffer PatchHolder::fetch_slice(const wire::MultiplyPatch& request) {
+  const std::array<WorkerId, 2> sources{request.relay(), request.slice().caller()};
+  validate(all_below(sources, peers_.size()), "a slice is with peers");
+  wire::GetSlice wanted;
+  wanted.set_epoch(request.epoch());
+  *wanted.mutable_slice() = request.slice();
+  const auto ask = [&](WorkerId source) { return peers_.call<wire::Done>(source, wanted)->payload; };
+  return peers_.ask_any(sources, patience_for(request.columns()), ask).value();
+}
+
+template <numeric::Entry E>
+std::vector<Buffer> PatchHolder::multiply(const Patch& patch, bool adjoint, const Batch& batch,
+                                          double tolerance) const {
   const Tiling& tiling = factors_.tiling();
-  const double tolerance = factors_.fine.layout->tolerance;
-  const BlockVectors in{tiling, request.adjoint() ? patch->strips : patch->columns, false};
-  const BlockVectors out{tiling, request.adjoint() ? patch->columns : patch->strips, false};
+  const BlockVectors in{tiling, adjoint ? patch.strips : patch.columns, false};
+  const BlockVectors out{tiling, adjoint ? patch.columns : patch.strips, false};
+  const auto x = numeric::Matrix<E>::zeros(width_of(tiling, in.blocks), batch.starts.back());
+  for (std::size_t i = 0; i < batch.packed.size(); ++i)
+    in.add_to<E>(x.col_range(batch.starts[i], batch.starts[i + 1]), batch.packed[i]);
+  const numeric::Matrix<E> z =
+      patch.multiply<E>(tiling, adjoint ? numeric::Op::adjoint : numeric::Op::plain, x);
+  std::vector<Buffer> products;
+  for (std::size_t i = 0; i < batch.packed.size(); ++i)
+    products.push_back(out.pack<E>(z.col_range(batch.starts[i], batch.starts[i + 1]), tolerance));
+  return products;
+}
+
+// The first request of a batch does its work.
+Buffer PatchHolder::multiply(const wire::MultiplyPatch& request) {
   validate(is_below(request.columns() - 1, kMostFineColumns), "a product has a few columns");
-  Buffer product;
-  offload(Lane::compute, [&] {
-    product = with_entry(factors_.attempt.dtype(), [&]<class E>(E) {
-      const auto x = numeric::Matrix<E>::zeros(width_of(tiling, in.blocks), request.columns());
-      in.add_to<E>(x, packed);
-      const numeric::Op op = request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain;
-      return out.pack<E>(patch->multiply<E>(tiling, op, x), tolerance);
+  const std::shared_ptr<const Patch> patch = find(request);
+  const double tolerance = factors_.fine.layout->tolerance;
+  const Buffer x = fetch_slice(request);
+  const std::pair key(patch.get(), request.adjoint());
+  std::shared_ptr<Batch> batch = open_batches_[key].lock();
+  if (!batch || batch->starts.back() + request.columns() > kMostFineColumns)
+    open_batches_[key] = batch = std::make_shared<Batch>();
+  const std::size_t place = batch->packed.size();
+  batch->packed.push_back(x);
+  batch->starts.push_back(batch->starts.back() + request.columns());
+  if (place > 0) {
+    probe("low_rank.shared_a_pass_over_a_patch");
+    changed_.wait([&] { return batch->products.has_value(); });
+    return batch->products->value()[place];
+  }
+  const auto turn = multiplying_.acquire();
+  if (open_batches_[key].lock() == batch) open_batches_.erase(key);
+  batch->products = capture([&] {
+    std::vector<Buffer> products;
+    offload(Lane::compute, [&] {
+      products = with_entry(factors_.attempt.dtype(), [&]<class E>(E) {
+        return multiply<E>(*patch, request.adjoint(), *batch, tolerance);
+      });
     });
+    return products;
   });
+  changed_.notify();
   probe(request.adjoint() ? "low_rank.multiplied_adjoint_patch" : "low_rank.multiplied_patch");
-  return product;
+  return batch->products->value()[0];
 }
 
 }  // namespace farsolve::job::low_rank

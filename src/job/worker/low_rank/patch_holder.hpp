@@ -16,15 +16,27 @@ class PatchHolder {
 
   // The worker must have the analysis.
   void fill(const wire::FillPatch& request);
-  Buffer multiply(const wire::MultiplyPatch& request, const Buffer& x);
+  Buffer multiply(const wire::MultiplyPatch& request);
 
  private:
+  // The requests that wait for one patch share a pass over it.
+  struct Batch {
+    std::vector<Buffer> packed;    // each one's x
+    std::vector<Index> starts{0};  // and its first column
+    std::optional<Result<std::vector<Buffer>>> products;
+  };
+
   std::shared_ptr<const Patch> find(const wire::MultiplyPatch& request);
+  Buffer fetch_slice(const wire::MultiplyPatch& request);
+  template <numeric::Entry E>
+  std::vector<Buffer> multiply(const Patch& patch, bool adjoint, const Batch& batch, double tolerance) const;
 
   const Services& services_;
   Peers& peers_;
   Factors& factors_;
-  std::set<Index> begun_, ended_;  // the patches' filling
+  std::set<Index> begun_, ended_;                                               // the patches' filling
+  std::map<std::pair<const Patch*, bool>, std::weak_ptr<Batch>> open_batches_;  // by patch and adjoint
+  Semaphore multiplying_{services_.directory.self().threads};
   Signal changed_;
 };
 

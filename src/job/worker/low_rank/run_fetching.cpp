@@ -11,6 +11,8 @@ constexpr Bytes kUsualReply = 2 * kMiB;
 constexpr Index kCallsInFlight = 40;
 // Every worker asks every other at once, so pings must be few.
 constexpr Seconds kQuiet{0.2};
+// A reader that answers pings is late after so many times the mean of the calls so far, and a little more.
+constexpr double kLateFactor = 3;
 
 bool may_pass(const Error& failure) {
   return failure.code == Code::unavailable || failure.code == Code::fenced;
@@ -32,16 +34,22 @@ class Fetching {
     const bool has_copies =
         std::ranges::all_of(parts, [](const Part& part) { return part.placed->readers_size() > 1; });
     bool failed = false;
+    const Instant began = now();
+    const auto is_late = [&] {
+      const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + 2 * kQuiet;
+      return has_copies && (is_slow || peers_.silence(reader) >= kQuiet);
+    };
     Signal changed;
     const auto ask_reader = [&] {
       const Status status = capture([&] { from(reader, parts); });
+      if (status) ++answers_, waited_ += now() - began;
       if (status || !may_pass(status.error())) return status.value();
       failed = true, changed.notify();
       changed.wait([] { return false; });
     };
     const auto ask_others = [&] {
       while (!changed.wait_for(has_copies ? kQuiet : kUntilDone,
-                               [&] { return failed || (has_copies && peers_.silence(reader) >= kQuiet); }))
+                               [&] { return failed || is_late(); }))
         peers_.probe(reader, kQuiet);
       if (!failed) probe("low_rank.asked_other_copy_for_runs");
       const Status status =
@@ -94,6 +102,8 @@ class Fetching {
   Peers& peers_;
   const WantedRuns& wanted_;
   const std::function<void(Index, Buffer)>& take_;
+  Index answers_ = 0;
+  Seconds waited_{};
 };
 
 }  // namespace

@@ -196,6 +196,11 @@ void Session::adopt(const wire::AdoptAnalysis& request, const Buffer& payload) {
   compressor_.adopt(input().broadcast().receive(request.shared(), payload));
 }
 
+Buffer Session::sum(const wire::SumPatches& request) {
+  compressor_.await_analysis();
+  return relay_.sum(factors_->tiling(), factors_->attempt.dtype(), request);
+}
+
 PatchHolder& Session::patches() {
   compressor_.await_analysis();
   return patches_;

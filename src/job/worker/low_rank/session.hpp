@@ -4,6 +4,7 @@
 #include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
 #include "job/worker/low_rank/patch_holder.hpp"
+#include "job/worker/low_rank/product_relay.hpp"
 #include "job/worker/low_rank/shelf_holder.hpp"
 #include "job/worker/low_rank/team_member.hpp"
 #include "job/worker/session/epoch_session.hpp"
@@ -22,6 +23,8 @@ class Session final : public EpochSession {
   void adopt(const wire::AdoptAnalysis& request, const Buffer& payload);
   // Waits for the analysis.
   PatchHolder& patches();
+  ProductRelay& relay() { return relay_; }
+  Buffer sum(const wire::SumPatches& request);
   Buffer links() const;  // joined
   void start(const wire::StartRounds& start);
   void start(const wire::StartTeam& plan);
@@ -51,6 +54,7 @@ class Session final : public EpochSession {
   Timeline& timeline_;
   Compressor compressor_;
   PatchHolder patches_;
+  ProductRelay relay_{peers_};
   std::optional<TaskHost> host_;
   std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;

@@ -8,7 +8,7 @@
 namespace farsolve::numeric::low_rank {
 
 // In a sketch for the rough tiles alone, and for fine ones too. About nine in ten tiles need no more.
-inline constexpr Index kRoughSamples = 40, kFineSamples = 80;
+inline constexpr Index kRoughSamples = 40, kFineSamples = 96;
 inline constexpr double kFineTolerance = 1e-9;
 // A row's error in a product with the fine copy, to which all of its tiles add.
 inline constexpr double kErrorPerTolerance = 10;

@@ -52,6 +52,36 @@ TEST(LocalStore, KeepsItsPiecesWhileNoReadOfTheDiskWorks) {
   });
 }
 
+TEST(LocalStore, ChecksSingleStretchesOfAPieceThatItHasReadWhole) {
+  Machine machine;
+  std::string text;
+  for (char letter = 'a'; letter < 'f'; ++letter) text += std::string(20, letter);
+  const LoadedPiece written{{{"matrix", 0, sha256(text)}, {}, {100, checksum(text), 100, true}},
+                            Buffer::copy_of(text)};
+  const auto body = [&](LocalStore& local_store) {
+    local_store.write(written).value();
+    std::vector<std::uint64_t> sums, none;
+    const auto seen = [&](std::vector<Index> wanted, std::vector<std::uint64_t>& known) {
+      std::string letters;
+      const auto note = [&](Bytes offset, const Buffer& stretch) {
+        letters += fmt::format("{}{}", offset, stretch.view()[19]);
+      };
+      return local_store.scan_some(written.piece.block, 20, wanted, known, note) ? letters : "damaged";
+    };
+    EXPECT_EQ(seen({1}, sums), "20b");
+    EXPECT_EQ(seen({0, 2, 3}, sums), "0a40c60d");
+    const std::string path = machine.file_ending(".segment");
+    const Buffer file =
+        machine.node.disk().read(path, 0, std::ssize(machine.node.drive().files().at(path).bytes)).value();
+    machine.node.drive().flip_bit(path, 8 * Bytes(file.view().find("ddddd")) + 3);
+    EXPECT_EQ(seen({2, 4}, sums), "40c80e");
+    EXPECT_EQ(seen({2, 3}, sums), "damaged");
+    EXPECT_EQ(seen({0}, none), "damaged");
+    EXPECT_TRUE(none.empty());
+  };
+  machine.world.run([&] { machine.with_local_store(body).value(); });
+}
+
 // Fails only for the files with pieces.
 struct BadSegments final : Disk {
   explicit BadSegments(Disk& inner) : disk(inner) {}

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+
+#include "job/protocol/fine_layout.hpp"
+
+namespace farsolve::job::low_rank {
+
+// What any worker does for the caller of a product with the fine copy: it hands out slices of x, and adds up
+// patches' products. Calls wait in a fiber, and throw Failure.
+class ProductRelay {
+ public:
+  explicit ProductRelay(Peers& peers) : peers_(peers) {}
+
+  void keep(const wire::Slice& slice, Buffer x);
+  Buffer slice(const wire::Slice& slice);
+  Buffer sum(const Tiling& tiling, Dtype dtype, const wire::SumPatches& request);
+
+ private:
+  struct Product {
+    std::uint64_t number;
+    std::map<Index, Buffer> slices = {};  // by group
+  };
+
+  const Buffer* find(const wire::Slice& slice);
+  Buffer ask(const wire::SumPatches::Term& term, Seconds longest);
+
+  Peers& peers_;
+  std::map<WorkerId, std::deque<Product>> products_;         // by caller
+  std::map<std::pair<WorkerId, Index>, WorkerId> answered_;  // by caller and patch
+  std::optional<Seconds> usual_;
+  Signal kept_;
+};
+
+}  // namespace farsolve::job::low_rank

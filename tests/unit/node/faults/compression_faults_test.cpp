@@ -1,0 +1,135 @@
+// What compressing, and the fine copy, make of workers that are lost or slow.
+#include "core/probe.hpp"
+#include "job/worker/low_rank/factors.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using job::low_rank::Factors;
+using Names = std::vector<std::string>;
+
+class CompressionFaults : public testing::TestWithParam<int> {
+ protected:
+  CompressionFaults() {
+    cluster.settings.sketch_from_n = 0;
+    cluster.settings.fine_copy = 2;
+    system.submission.options.set_method(pb::LOW_RANK);
+    system.submission.options.set_panel_width(32);
+  }
+
+  pb::Job job(const std::string& id = "job") {
+    return cluster.at(witness, [&](Worker& w) { return w.table().get(id); }).value();
+  }
+
+  pb::Job ended(const std::string& id = "job") {
+    EXPECT_TRUE(world::eventually([&] { return job(id).state() >= pb::SOLVED; }));
+    return job(id);
+  }
+
+  void submit(const System& given) {
+    cluster.upload(witness, given).value();
+    cluster.commit(witness, given).value();
+  }
+
+  Names those(const std::function<bool(const Factors&)>& holds) {
+    Names names;
+    for (world::Node& node : cluster.world.nodes()) {
+      const auto look = [&](const job::HeldFactors& held, Epoch) {
+        if (const auto* factors = dynamic_cast<const Factors*>(&held); factors && holds(*factors))
+          names.push_back(node.name());
+      };
+      if (node.name().size() == 2 && node.up())
+        std::ignore =
+            cluster.once_at(node.name(), [&](Worker& w) { return w.solver().inspect(look), Status(); });
+    }
+    return names;
+  }
+
+  // Other than the coordinator, while it is in the middle of a strip.
+  world::Node& await_compressor() {
+    cluster.upload(witness, system).value();
+    cluster.world.conditions().work_time = Seconds(0.02);
+    cluster.commit(witness, system).value();
+    Names busy;
+    EXPECT_TRUE(world::eventually([&] {
+      return (busy = those([](const Factors& factors) { return !factors.gathering.empty(); })).size() > 3;
+    }));
+    std::erase(busy, witness = job().coordinator());
+    return cluster.world.node(busy[GetParam() % busy.size()]);
+  }
+
+  pb::Job solve_load_case(const std::string& id) {
+    System load_case{id, 640, 2, "dam"};
+    load_case.parts.clear();
+    load_case.submission.matrix_parts.reset();
+    load_case.submission.matrix_of = "job";
+    before = probe_counts();
+    submit(load_case);
+    return ended(id);
+  }
+
+  bool ran(const std::string& path) { return probe_counts()[path] > before[path]; }
+
+  Cluster cluster{std::uint64_t(GetParam())};
+  System system{"job", 640, 1, "dam"};
+  std::string witness = "a1";
+  std::map<std::string, std::int64_t> before = probe_counts();
+};
+
+TEST_P(CompressionFaults, ACrashedCompressorsTwinsMakeItsStripsInTheSameEpoch) {
+  cluster.run([&] {
+    world::Node& victim = await_compressor();
+    const Epoch epoch = job().epoch();
+    victim.crash();
+    const pb::Job solved = ended();
+    EXPECT_EQ(solved.state(), pb::SOLVED);
+    EXPECT_EQ(solved.epoch(), epoch);
+    EXPECT_TRUE(ran("low_rank.compressed_strip_of_lost_twin"));
+    EXPECT_TRUE(ran("low_rank.multiplied_patch"));
+    EXPECT_FALSE(ran("low_rank.went_on_without_fine_copy"));
+  });
+}
+
+TEST_P(CompressionFaults, ASlowCompressorIsRelieved) {
+  cluster.run([&] {
+    world::Node& victim = await_compressor();
+    victim.set_slowdown(100);
+    const Instant began = now();
+    EXPECT_TRUE(world::eventually([&] { return job().progress().phase() == "factoring"; }));
+    // Alone, it would take a second for each of the 40 turns that a strip needs, and it has two or three.
+    EXPECT_LT(now() - began, Seconds(30));
+    EXPECT_TRUE(ran("low_rank.hedged_late_strip"));
+    victim.set_slowdown(1);
+    EXPECT_EQ(ended().state(), pb::SOLVED);
+  });
+}
+
+TEST_P(CompressionFaults, TheFineCopyServesLaterLoadCasesAndALostPatchIsReplaced) {
+  cluster.run([&] {
+    submit(system);
+    const pb::Job first = ended();
+    ASSERT_EQ(first.state(), pb::SOLVED);
+    EXPECT_GT(first.attempts(0).fine_bytes(), 0);
+    EXPECT_LE(first.attempts(0).passes(), 3);
+    EXPECT_LE(solve_load_case("second").attempts(0).passes(), 3);
+    EXPECT_TRUE(ran("low_rank.multiplied_patch"));
+    EXPECT_FALSE(ran("low_rank.replaced_lost_patch"));
+
+    const Names holders =
+        those([](const Factors& factors) { return factors.fine.patches.contains(GetParam()); });
+    ASSERT_EQ(holders.size(), 2);
+    for (const std::string& name : holders) cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    const pb::Job third = solve_load_case("third");
+    EXPECT_EQ(third.state(), pb::SOLVED);
+    EXPECT_TRUE(third.attempts(0).reused_factors());
+    EXPECT_TRUE(ran("low_rank.replaced_lost_patch"));
+    EXPECT_FALSE(ran("low_rank.went_on_without_fine_copy"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CompressionFaults, testing::Range(0, 3));
+
+}  // namespace
+}  // namespace farsolve::node
