@@ -51,7 +51,7 @@ struct Settings {
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
   Index low_rank_from_n = 4000;      // below this order, --method auto goes dense at once
   Index sketch_from_n = 20'000;      // below this order, rows are gathered whole to be compressed
-  Index fine_copy = 1;               // 0 never keeps a fine copy of A to refine on, and 2 always does
+  Index fine_copy = 1;               // of A: 0 none, 1 whatever pays, 2 nine digits, 3 six
   Index defer_parity_from_n = 8000;  // below this order, each part gets its parity as it arrives
   double defer_parity_s = 900;       // that parity yields to its job's low-rank solve; 0 puts it first
   Index skeleton_levels = 2;         // of skeleton rounds before the tournament LU; 0 has none

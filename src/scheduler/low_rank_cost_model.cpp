@@ -5,6 +5,7 @@
 
 #include "core/config.hpp"
 #include "lu/low_rank/team.hpp"
+#include "numeric/low_rank/fine/strip.hpp"
 #include "scheduler/memory_model.hpp"
 
 namespace farsolve::scheduler::low_rank {
@@ -18,24 +19,27 @@ constexpr double kChainFlops = 2e9;  // of a step
 constexpr double kOrderingFlopsPerRow = 2.2e6;
 constexpr double kScannedBytesPerS = 1.6e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
 constexpr double kEquilibrations = 2, kPackedNumberBytes = 2;
-// Fitted in journal/1280, for rough tiles alone and with fine ones.
+// Fitted in journal/1280: the rough tiles alone, and with either fine copy.
 struct Compressing {
-  double fetched_bytes, flops_per_entry;  // at that order
+  double fine_tolerance, exact_passes;
+  double fetched_bytes, flops_per_entry, fine_bytes;  // at that order
 };
-constexpr Compressing kRough{1.6e9, 350}, kFine{7.3e9, 800};
-constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3;
-constexpr double kFineBytes = 3e9, kFineGrowth = 1.43, kFineHolders = 2, kMostPatches = 128;
+constexpr std::array<Compressing, 3> kWaysToCompress{
+    {{0, 0, 1.6e9, 350, 0},
+     {numeric::low_rank::kSixDigits, 3, 3.7e9, 550, 1.3e9},
+     {numeric::low_rank::kNineDigits, 2.3, 6.7e9, 800, 2.6e9}}};
+constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3, kFineGrowth = 1.43;
+constexpr double kFineHolders = 2, kMostPatches = 128;
 // A product with the fine copy: its bytes a second for the first column, and its flops a byte for each.
 constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4,
                  kVectorHops = 2;
-constexpr double kIterationsAfterRounds = 12, kPassesWithFineCopy = 2.5, kColumnsInBatch = 16,
-                 kMostHelpers = 32;
+constexpr double kIterationsAfterRounds = 12, kColumnsInBatch = 16, kMostHelpers = 32;
 // Of a worker's memory.
 constexpr double kFineMemoryShare = 0.15;
 // A worker sends as much as it receives, on the same core.
 constexpr double kWays = 2;
 // Rows are read from the page cache while they take less than this part of a worker's memory.
-constexpr double kCachedShare = 0.5;
+constexpr double kCachedShare = 0.6;
 constexpr double kRoundTripsToStart = 12, kRoundTripsPerPass = 3, kRoundTripsToPublish = 6;
 constexpr Seconds kHandoff{0.003};
 // Of the usual size of the factors, what a team has room for: its columns, and then the slabs.
@@ -45,11 +49,6 @@ double factor_bytes(const Problem& problem) {
   const double n = double(problem.n);
   return numbers_per_entry(problem.dtype) *
          std::min(kFactorBytes * std::pow(n / kFittedOrder, kFactorGrowth), kPackedNumberBytes * n * n);
-}
-
-double fine_bytes(const Problem& problem) {
-  return numbers_per_entry(problem.dtype) * kFineBytes *
-         std::pow(double(problem.n) / kFittedOrder, kFineGrowth);
 }
 
 double ring_of(Index workers) { return double(std::clamp<Index>(workers / 2, 1, lu::low_rank::kUsualRing)); }
@@ -65,33 +64,33 @@ class Model {
         sketched_(problem.n >= Settings().sketch_from_n),
         iterations_(problem.n >= kRoundsPayFrom ? kIterationsAfterRounds : kUsualPasses) {}
 
-  // For so many right-hand sides.
-  bool fine_copy_pays(Index count) const {
-    const double held = (1 + kFineHolders) * fine_bytes(problem_) / double(team_.workers);
-    if (!sketched_ || held > kFineMemoryShare * double(hardware_.memory)) return false;
+  // The quickest for so many right-hand sides, of those that the workers have room for.
+  const Compressing& best_way(Index count) const {
     const double columns = double(count);
-    const Seconds making = gathering(kFine) - gathering(kRough) + transfer(held) / kWays / 2;
-    return making + iterations_ * fine_product(columns) <
-           (iterations_ - kPassesWithFineCopy) * exact_product(columns);
+    return *std::ranges::min_element(kWaysToCompress, {}, [&](const Compressing& how) {
+      const double held = (1 + kFineHolders) * fine_bytes(how) / double(team_.workers);
+      if (held > (sketched_ ? kFineMemoryShare * double(hardware_.memory) : 0)) return Seconds::max();
+      // Half of the patches' filling is hidden behind the factorisation.
+      return gathering(how) + transfer(held) / 2 + passes(how) * exact_product(columns) +
+             iterations_ * fine_product(how, columns);
+    });
   }
 
   Cost cost() const {
-    const bool fine = fine_copy_pays(1);
-    const Compressing& how = fine ? kFine : kRough;
-    const double passes = fine ? kPassesWithFineCopy : iterations_;
+    const Compressing& how = best_way(1);
     const Seconds reading = kEquilibrations * input_pass();
     const Seconds loading = kRoundTripsToStart * hardware_.round_trip + reading + ordering() + gathering(how);
     const Seconds sweeps(factor_bytes(problem_) / kSweptBytesPerS);
-    const Seconds refining =
-        passes * input_pass() + iterations_ * (sweeps + kRoundTripsPerPass * hardware_.round_trip) +
-        (fine ? iterations_ * fine_product(1) : Seconds(0)) + kRoundTripsToPublish * hardware_.round_trip;
+    const Seconds refining = passes(how) * input_pass() +
+                             iterations_ * (sweeps + kRoundTripsPerPass * hardware_.round_trip) +
+                             iterations_ * fine_product(how, 1) + kRoundTripsToPublish * hardware_.round_trip;
     const double in_rings = std::min(1.0, 2 * ring_of(team_.workers) / team_.workers);
     return {.loading = loading * correction(Hardware::compressing),
             .factoring = overlapped({chain(), holder_work()}) * correction(Hardware::ring),
             .refining = refining * correction(Hardware::passes),
             .busy = (reading + compressing(how)) * correction(Hardware::compressing) +
                     in_rings * holder_work() * correction(Hardware::ring) +
-                    passes * input_pass() * correction(Hardware::passes)};
+                    passes(how) * input_pass() * correction(Hardware::passes)};
   }
 
  private:
@@ -106,6 +105,13 @@ class Model {
     const double share = n_ * n_ * entry_bytes(problem_.dtype) / hardware_.workers;
     const bool cached = share < kCachedShare * double(hardware_.memory);
     return Seconds(share / (cached ? kScannedBytesPerS * team_.threads : kDiskBytesPerS));
+  }
+
+  double passes(const Compressing& how) const {
+    return how.fine_tolerance > 0 ? how.exact_passes : iterations_;
+  }
+  double fine_bytes(const Compressing& how) const {
+    return numbers_per_entry(problem_.dtype) * how.fine_bytes * std::pow(n_ / kFittedOrder, kFineGrowth);
   }
 
   double fetched(const Compressing& how) const {
@@ -134,10 +140,11 @@ class Model {
   }
 
   // On a square grid of patches, which helpers ask side by side.
-  Seconds fine_product(double columns) const {
+  Seconds fine_product(const Compressing& how, double columns) const {
+    if (how.fine_tolerance == 0) return {};
     const double patches = std::clamp(double(team_.workers) / kFineHolders, 1.0, kMostPatches),
                  batches = std::ceil(columns / kColumnsInBatch);
-    const double own = fine_bytes(problem_) / patches / std::min(batches, kFineHolders);
+    const double own = fine_bytes(how) / patches / std::min(batches, kFineHolders);
     const double sent = n_ * columns * numbers_per_entry(problem_.dtype) * kVectorNumberBytes * kVectorHops;
     return Seconds(batches * own / kMultipliedBytesPerS) +
            arithmetic(kProductFlopsPerByte * own * columns / numbers_per_entry(problem_.dtype)) +
@@ -180,12 +187,12 @@ Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware)
   return Model(problem, team, hardware).cost();
 }
 
-bool fine_copy_pays(const Problem& problem, Index right_hand_sides, const Team& team,
-                    const Hardware& hardware) {
-  return Model(problem, team, hardware).fine_copy_pays(std::max<Index>(1, right_hand_sides));
+double fine_tolerance_for(const Problem& problem, Index right_hand_sides, const Team& team,
+                          const Hardware& hardware) {
+  return Model(problem, team, hardware).best_way(std::max<Index>(1, right_hand_sides)).fine_tolerance;
 }
 
-// The gathered rows are gone before the team begins.
+// At worst every tile comes whole. Those rows are gone before the team begins, and the fine copy gives way.
 Bytes memory_of(const Problem& problem, Index workers) {
   const double gathered =
       double(problem.n * problem.n * numbers_per_entry(problem.dtype)) * kPackedNumberBytes;

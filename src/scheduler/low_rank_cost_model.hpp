@@ -11,9 +11,9 @@ inline constexpr Index kUsualPasses = 6;
 inline constexpr Index kRoundsPayFrom = 30'000;
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
-// Whether refining on a fine copy of A would save more time than making it takes, and the workers have room.
-bool fine_copy_pays(const Problem& problem, Index right_hand_sides, const Team& team,
-                    const Hardware& hardware);
+// Of the fine copy of A that saves most time, and that the workers have room for. Zero if none does.
+double fine_tolerance_for(const Problem& problem, Index right_hand_sides, const Team& team,
+                          const Hardware& hardware);
 Bytes memory_of(const Problem& problem, Index workers);
 
 }  // namespace farsolve::scheduler::low_rank

@@ -380,8 +380,8 @@ pb::LowRankAllocation Reservations::low_rank_allocation_of(const Reservation& re
   assign(allocation.mutable_workers(), names_of(reservation.workers));
   assign(allocation.mutable_team(), names_of(reservation.ring_holders));
   const pb::Job& job = reservation.place->outline;
-  allocation.set_fine_copy(low_rank::fine_copy_pays({job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK},
-                                                    job.rhs_count(), reservation.team, hardware_));
+  allocation.set_fine_tolerance(low_rank::fine_tolerance_for(
+      {job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK}, job.rhs_count(), reservation.team, hardware_));
   allocation.mutable_expected()->set_slowdown(slowdown);
   allocation.mutable_expected()->set_load_s(slowdown * reservation.cost.loading.count());
   allocation.mutable_expected()->set_factor_s(slowdown * reservation.cost.factoring.count());

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "scheduler/low_rank_cost_model.hpp"
+
 namespace farsolve::scheduler {
 namespace {
 
@@ -62,6 +64,27 @@ TEST(Cost, AFewJobsTeachItToPredictAnotherOnSlowLinks) {
     learn(believed, {n, pb::FP32}, team, cost_of({n, pb::FP32}, team, truth), 0.4);
   }
   EXPECT_NEAR(error_at(56'000), 1, 0.2);
+}
+
+TEST(CostModel, AFineCopyIsKeptOnlyWhereItPays) {
+  const auto tolerance_for = [](Index n, Index right_hand_sides, const auto& change) {
+    Hardware hardware{.speed = {65e9, 130e9},
+                      .worker_bytes_per_s = 120e6,
+                      .link_bytes_per_s = 5e9,
+                      .workers = 256,
+                      .sites = 4,
+                      .memory = 4 * kGiB * 5 / 6};
+    change(hardware);
+    return low_rank::fine_tolerance_for(
+        {n, pb::FP32, pb::FLOAT64, pb::LOW_RANK}, right_hand_sides,
+        {.workers = 256, .sites = 4, .panel_width = std::max<Index>(512, n / 245)}, hardware);
+  };
+  const auto usual = [](Hardware&) {};
+  EXPECT_GT(tolerance_for(250'000, 1, usual), 0);
+  EXPECT_EQ(tolerance_for(64'000, 1, usual), 0);
+  EXPECT_EQ(tolerance_for(250'000, 1, [](Hardware& slow) { slow.link_bytes_per_s = 25e6; }), 0);
+  EXPECT_EQ(tolerance_for(250'000, 1, [](Hardware& small) { small.memory = 500 * kMiB; }), 0);
+  EXPECT_LT(tolerance_for(250'000, 500, usual), tolerance_for(250'000, 1, usual));
 }
 
 }  // namespace

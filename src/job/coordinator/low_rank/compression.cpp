@@ -16,10 +16,12 @@ namespace {
 constexpr double kMostEntries = 0.6;
 // A few strips may be dense in any matrix, as those of constraints are. They do not wait for a verdict.
 constexpr Index kStripsPerDenseOne = 8;
-// Once all but one in so many strips are made, the others may take so many times as long, and a little more.
-constexpr Index kStripsPerLateOne = 8;
+// Once all but one in so many compressors are done, those may take so many times as long, and a little more.
+constexpr Index kCompressorsPerLateOne = 8;
 constexpr double kLateFactor = 1.3;
-constexpr Seconds kLateMargin{1};
+constexpr Seconds kLateMargin{1}, kBetweenLooks{0.1};
+// If there are workers to spare, the coordinator is the first of them.
+constexpr double kCoordinatorsShare = 0.6;
 // For a worker whose call has failed.
 constexpr Seconds kTimeToGiveUp{0.5};
 // With so many workers there are so many patches that both holders of one are often paused.
@@ -58,10 +60,9 @@ Compression::Compression(const Services& services, JobJournal& job_journal, Work
 
 void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt) {
   if (attempt.tolerance() == 0) return;
-  const bool fine =
-      settings.fine_copy > 1 || (settings.fine_copy == 1 && job.low_rank_allocation().fine_copy());
-  if (fine) attempt.set_fine_tolerance(kFineTolerance);
-  if (job.n() >= settings.sketch_from_n) attempt.set_samples(fine ? kFineSamples : kRoughSamples);
+  if (settings.fine_copy == 1) attempt.set_fine_tolerance(job.low_rank_allocation().fine_tolerance());
+  if (settings.fine_copy > 1) attempt.set_fine_tolerance(settings.fine_copy == 2 ? kNineDigits : kSixDigits);
+  if (job.n() >= settings.sketch_from_n) attempt.set_samples(samples_for(attempt.fine_tolerance()));
 }
 
 std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffer& encoded_analysis,
@@ -127,7 +128,8 @@ void Compression::share_analysis(const Buffer& encoded_analysis) {
 // Those that have a strip come first, and then one that has begun it.
 Holders Compression::deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const {
   const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
-  const std::vector<double> shares = shares_of(worker_slots, matrix_.parts());
+  std::vector<double> shares = shares_of(worker_slots, matrix_.parts());
+  if (worker_group_.size() > tiling.blocks()) shares[worker_group_.self()] *= kCoordinatorsShare;
   std::vector<WorkerId> workers(worker_group_.size());
   std::iota(workers.begin(), workers.end(), 0);
   std::vector<Index> dealt(worker_group_.size());
@@ -196,8 +198,19 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder,
 // A compressor may be slow, and yet answer pings. Then its twin starts too, and each copies from the other.
 void Compression::hedge_late_strips(const Tiling& tiling) {
   const Instant began = now();
-  const Index fresh = tiling.blocks() - std::ssize(recovered_.strip_holders);
-  changed_.wait([&] { return (tiling.blocks() - std::ssize(made_)) * kStripsPerLateOne <= fresh; });
+  const auto are_few_left = [&] {
+    std::set<WorkerId> all, late;
+    for (Index strip = 0; strip < tiling.blocks(); ++strip) {
+      if (recovered_.strip_holders.contains(strip)) continue;
+      all.insert(holders_[strip][0]);
+      if (!made_.contains(strip)) late.insert(holders_[strip][0]);
+    }
+    return late.size() < all.size() && std::ssize(late) <= ceil_div(std::ssize(all), kCompressorsPerLateOne);
+  };
+  while (!are_few_left()) {
+    if (made_.size() == holders_.size()) return;
+    sleep_for(kBetweenLooks);
+  }
   sleep_for((kLateFactor - 1) * (now() - began) + kLateMargin);
   for (Index strip = 0; strip < tiling.blocks(); ++strip) {
     if (made_.contains(strip) || able_[strip].size() < 2) continue;
@@ -269,9 +282,14 @@ void Compression::place_fine_copy(const Tiling& tiling) {
     for (const Index strip : fine_layout_->strips_of(patch))
       assign(request.add_sources()->mutable_workers(), sources[strip]);
     for (const WorkerId holder : fine_layout_->holders[patch])
-      scope_.spawn([=, this] { std::ignore = worker_group_.call<wire::Done>(holder, request); });
+      scope_.spawn([=, this] {
+        changed_.wait([this] { return fills_patches_; });
+        std::ignore = worker_group_.call<wire::Done>(holder, request);
+      });
   }
 }
+
+void Compression::fill_patches() { fills_patches_ = true, changed_.notify(); }
 
 std::vector<std::vector<Index>> Compression::ranks() const {
   std::vector<std::vector<Index>> ranks(holders_.size());

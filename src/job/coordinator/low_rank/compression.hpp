@@ -19,8 +19,11 @@ class Compression {
   static void plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt);
 
   // Gives every worker the analysis. If the strips are `needed`, returns once each has a holder. The twins'
-  // copies and the fine copy's patches follow in the background.
+  // copies follow in the background.
   std::optional<AttemptFailure> run(const Tiling& tiling, const Buffer& encoded_analysis, bool needed);
+  // Lets the fine copy's tiles move to their patches, in the background. That keeps every worker busy, so it
+  // is best done while the factorisation needs only a few. It may be called again.
+  void fill_patches();
   // Throws once a strip that is needed cannot be had, and never returns.
   [[noreturn]] void await_failure();
 
@@ -51,6 +54,7 @@ class Compression {
   std::map<Index, wire::MadeStrip> made_;  // by strip
   Index entries_ = 0, given_up_ = 0;       // of those
   bool judged_ = false;                    // to compress well enough
+  bool fills_patches_ = false;
   std::optional<Error> failure_;
   std::optional<FineLayout> fine_layout_;
   Signal changed_;

@@ -135,6 +135,7 @@ EpochRun::Ending Run::factor_with_rounds() {
 }
 
 EpochRun::Ending Run::factor_on_team() {
+  compression_.fill_patches();
   const PanelDigest origin = rounds_ ? plan()->digest() : origin_of(tiling());
   if (history_.origin() != origin) history_ = History(origin);
   job_journal_.job().mutable_progress()->set_steps(ring_tiling().blocks());

@@ -15,7 +15,7 @@ constexpr double kMostEntries = 0.8;
 // The fine digits may add this share of a strip's entries to those that are fetched, or so many tiles. If
 // they add more, the entries are noisy or the ranks high, and a digit is given up. The copy is of no use with
 // fewer.
-constexpr double kMostAddedShare = 0.25, kMostAddedTiles = 12, kRoughestFineTolerance = 3e-6;
+constexpr double kMostAddedShare = 0.25, kMostAddedTiles = 12, kRoughestFineTolerance = 4e-6;
 // A sketch of a tile at hand has so many samples for each term that is foreseen, and so many more.
 constexpr double kSamplesPerTerm = 1.2;
 constexpr Index kSpareSamples = 24;

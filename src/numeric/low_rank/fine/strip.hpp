@@ -7,9 +7,12 @@
 
 namespace farsolve::numeric::low_rank {
 
-// In a sketch for the rough tiles alone, and for fine ones too. About nine in ten tiles need no more.
-inline constexpr Index kRoughSamples = 40, kFineSamples = 96;
-inline constexpr double kFineTolerance = 1e-9;
+// The tolerances of a fine copy with which refinement usually needs three exact passes, and two.
+inline constexpr double kSixDigits = 3e-7, kNineDigits = 1e-9;
+// The width of a sketch that makes the bytes of both rounds least: nine in ten tiles then need no more.
+inline constexpr Index samples_for(double fine_tolerance) {
+  return fine_tolerance == 0 ? 40 : fine_tolerance < kSixDigits ? 96 : 56;
+}
 // A row's error in a product with the fine copy, to which all of its tiles add.
 inline constexpr double kErrorPerTolerance = 10;
 

@@ -8,7 +8,7 @@
 namespace farsolve::numeric::low_rank {
 namespace {
 
-constexpr Accuracy kFine{.samples = kFineSamples, .fine_tolerance = kFineTolerance};
+constexpr Accuracy kFine{.samples = samples_for(kNineDigits), .fine_tolerance = kNineDigits};
 
 struct Written {
   Written(std::vector<double> numbers, digits::Allowance allowance) : read(numbers.size()) {
@@ -145,9 +145,9 @@ ProblemOf<E> boundary_elements(Index n) {
 TYPED_TEST(Fine, TheCopyHasNineDigitsWithOrWithoutSketches) {
   using E = TypeParam;
   const ProblemOf<E> problem = boundary_elements<E>(1500);
-  for (const Index samples : {Index(0), kFineSamples}) {
-    const Copied<E> copied(problem, 250, {.samples = samples, .fine_tolerance = kFineTolerance});
-    EXPECT_EQ(copied.copy.fine()->accuracy, kErrorPerTolerance * kFineTolerance);
+  for (const Index samples : {Index(0), samples_for(kNineDigits)}) {
+    const Copied<E> copied(problem, 250, {.samples = samples, .fine_tolerance = kNineDigits});
+    EXPECT_EQ(copied.copy.fine()->accuracy, kErrorPerTolerance * kNineDigits);
     EXPECT_LT(copied.copy.fine_size(), 0.6 * double(problem.stored.buffer().size()));
     for (const Op op : {Op::plain, Op::adjoint})
       EXPECT_LT(max_abs<E>(copied.difference(op, samples > 0 ? 1 : 60)), 1e-8);
@@ -210,7 +210,7 @@ TEST(FineCopy, NoisyEntriesGetOnlyTheDigitsThatTheyHave) {
     EXPECT_LT(copied.copy.fine_size(), 0.25 * double(problem.stored.buffer().size()));
     return copied.copy.fine()->accuracy;
   };
-  EXPECT_EQ(accuracy_with(0), kErrorPerTolerance * kFineTolerance);
+  EXPECT_EQ(accuracy_with(0), kErrorPerTolerance * kNineDigits);
   EXPECT_GT(accuracy_with(3e-7), 5e-8);
   EXPECT_LT(accuracy_with(3e-7), 2e-5);
   EXPECT_EQ(accuracy_with(1e-4), 1);
@@ -219,7 +219,7 @@ TEST(FineCopy, NoisyEntriesGetOnlyTheDigitsThatTheyHave) {
 TEST(FineCopy, TheSketchesShowThatAMatrixDoesNotCompress) {
   const auto foreseen_share = [](const ProblemOf<double>& problem) {
     const Analysis analysis = analyse(LocalMatrix<double>::of(problem.rows()), 200);
-    StripCompressor<double> compressor(analysis, 1, {.samples = kRoughSamples});
+    StripCompressor<double> compressor(analysis, 1, {.samples = samples_for(0)});
     const RowPacker packer(analysis, 1);
     const RowPacker::Prepared order(compressor.order());
     std::vector<Buffer> rows;
