@@ -14,6 +14,7 @@ namespace {
 constexpr Index kPartsPerBuffer = 3;
 // Of what lies by columns, so many rows are a page of each column.
 constexpr Index kRowsWorthReading = 512;
+constexpr Bytes kLeastReadTogether = 512 * kKiB;
 
 bool is_of_matrix(const Part& part) { return part.kind == "matrix"; }
 bool comes_in_order(const Part& part) { return part.source->access() != RowSource::Access::any_order; }
@@ -51,7 +52,7 @@ void PartReader::form_batches(Bytes memory) {
   for (Index first = 0, end; first < std::ssize(parts_); first = end) {
     const Part& leader = *parts_[first];
     Index length = leader.is_piece ? 1 : hashed_together(leader.size(), fitting);
-    if (length > 1 && leader.source->lies_by_columns()) {
+    if (leader.size() >= kLeastReadTogether && !leader.is_piece && leader.source->lies_by_columns()) {
       const Index worth_it = round_up(ceil_div(kRowsWorthReading, height_of(leader)), length);
       length = std::max(length, std::min(worth_it, fitting / 2) / length * length);
     }
@@ -74,10 +75,8 @@ void PartReader::watch_matrix(std::span<const Part> all) {
   }
   if (!any) return;
   watch_ = any->source->watch(rows, [top = any->first_row](Index row, Index col, const ArrayView& block) {
-    block
-        .check_finite(StridedRange::consecutive(top + row, block.rows),
-                      StridedRange::consecutive(col, block.cols))
-        .value();
+    if (const auto bad = block.first_not_finite())
+      throw Failure(not_finite("A", bad->number, top + row + bad->row, col + bad->col));
   });
 }
 
@@ -127,22 +126,10 @@ void PartReader::prepare(Index number) {
     while (read_ < std::ssize(batches_) && batches_[read_].is_read) ++read_;
   });
 
-  // The first thread hashes, and the others see to the rest.
-  std::vector<std::string> digests;
-  const Index count = std::ssize(parts), threads = count == 1 ? 1 : reader_count();
-  in_parallel(count + 1, threads, [&](Index task) {
-    if (task == 0)
-      return void(digests = hex_digests_of(parts.front()->is_piece ? std::span<const Buffer>() : numbers));
-    Part& part = *parts[task - 1];
-    const auto entries = numbers[task - 1].as<const double>();
-    const Index cols = part.source->cols();
-    check_finite(is_of_matrix(part) ? "A" : "b", cols, part.first, entries, part.dtype).value();
-    if (fingerprint_ && is_of_matrix(part))
-      part.terms = fingerprint_->sum_of(
-          {part.first / cols, part.count / cols, StridedRange::consecutive(0, cols)}, entries);
-  });
+  examine(parts, numbers, parts.front()->source->cols(), fingerprint_);
+  const Index count = std::ssize(parts);
   std::vector<Body> bodies(count);
-  in_parallel(count, threads, [&](Index i) {
+  in_parallel(count, reader_count(), [&](Index i) {
     const bool may_be_compact = is_of_matrix(*parts[i]) && !parts[i]->is_piece;
     bodies[i] = may_be_compact ? Body::in_place_of(numbers[i]) : Body{numbers[i]};
   });
@@ -150,7 +137,6 @@ void PartReader::prepare(Index number) {
     await([&] { return read_ > number; });
     watch_->confirm();
   }
-  for (std::size_t i = 0; i < digests.size(); ++i) parts[i]->sha256 = std::move(digests[i]);
   announce([&] {
     if (!failure_) std::ranges::move(bodies, bodies_.begin() + batch.first);
     batch.is_ready = true;
