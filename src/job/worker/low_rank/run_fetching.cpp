@@ -1,4 +1,4 @@
-#include "job/worker/low_rank/runs.hpp"
+#include "job/worker/low_rank/run_fetching.hpp"
 
 #include "core/probe.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
@@ -11,6 +11,8 @@ constexpr Bytes kUsualReply = 2 * kMiB;
 constexpr Index kCallsInFlight = 40;
 // Every worker asks every other at once, so pings must be few.
 constexpr Seconds kQuiet{0.2};
+// A reader that answers pings is late after so many times the mean of the calls so far, and a little more.
+constexpr double kLateFactor = 3;
 
 bool may_pass(const Error& failure) {
   return failure.code == Code::unavailable || failure.code == Code::fenced;
@@ -32,16 +34,22 @@ class Fetching {
     const bool has_copies =
         std::ranges::all_of(parts, [](const Part& part) { return part.placed->readers_size() > 1; });
     bool failed = false;
+    const Instant began = now();
+    const auto is_late = [&] {
+      const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + 2 * kQuiet;
+      return has_copies && (is_slow || peers_.silence(reader) >= kQuiet);
+    };
     Signal changed;
     const auto ask_reader = [&] {
       const Status status = capture([&] { from(reader, parts); });
+      if (status) ++answers_, waited_ += now() - began;
       if (status || !may_pass(status.error())) return status.value();
       failed = true, changed.notify();
       changed.wait([] { return false; });
     };
     const auto ask_others = [&] {
       while (!changed.wait_for(has_copies ? kQuiet : kUntilDone,
-                               [&] { return failed || (has_copies && peers_.silence(reader) >= kQuiet); }))
+                               [&] { return failed || is_late(); }))
         peers_.probe(reader, kQuiet);
       if (!failed) probe("low_rank.asked_other_copy_for_runs");
       const Status status =
@@ -94,48 +102,11 @@ class Fetching {
   Peers& peers_;
   const WantedRuns& wanted_;
   const std::function<void(Index, Buffer)>& take_;
+  Index answers_ = 0;
+  Seconds waited_{};
 };
 
-Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
-  validate(is_sketch_width(request.samples()) && request.whole_size() <= tiling.blocks() &&
-               all_below(request.whole(), tiling.blocks()),
-           "an order is for tiles of the matrix");
-  return {request.samples(),
-          {request.whole().begin(), request.whole().end()},
-          request.tolerance(),
-          request.least_norm()};
-}
-
 }  // namespace
-
-Buffer RunReader::read(const Analysis& analysis, const wire::ReadRuns& request) {
-  const Tiling& tiling = analysis.tiling;
-  const matrix::Shape& shape = rows_.shape();
-  if (const auto turn = preparing_.acquire(); !packer_)
-    offload(Lane::compute, [&] { packer_.emplace(analysis, numbers_per_entry(shape.dtype)); });
-  const auto turn = reading_.acquire();
-  const RowPacker::Prepared order(order_in(request, tiling));
-  std::vector<Buffer> packed;
-  for (const wire::ReadRuns::Part& part : request.parts()) {
-    std::vector<Index> rows;
-    for (const wire::ReadRuns::Row& row : part.rows()) {
-      validate(is_below(row.position(), tiling.n()) && row.own_tiles_size() <= tiling.blocks() &&
-                   all_below(row.own_tiles(), tiling.blocks()),
-               "a run is in the matrix");
-      rows.push_back(tiling.rows[row.position()]);
-    }
-    packed.resize(packed.size() + rows.size());
-    const std::span own = std::span(packed).last(rows.size());
-    rows_.scan_rows(decode(part.block()), rows, [&](Index i, const Buffer& entries) {
-      const wire::ReadRuns::Row& row = part.rows(int(i));
-      const std::vector<Index> tiles(row.own_tiles().begin(), row.own_tiles().end());
-      own[i] = with_entry(shape.dtype, [&]<class E>(E) {
-        return packer_->pack<E>(order, row.position(), tiles, entries.as<const E>());
-      });
-    });
-  }
-  return join_buffers(packed);
-}
 
 void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
                 const wire::PlacedParts& parts, const WantedRuns& wanted,
