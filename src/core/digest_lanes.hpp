@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -7,11 +8,17 @@
 
 namespace farsolve {
 
-// So many buffers of one size cost the least for each byte. Fewer gain less, and one gains nothing.
+// No processor hashes more buffers side by side than this.
 inline constexpr std::size_t kDigestLanes = 16;
+// On this one, so many of one size cost the least for each byte. More only take longer.
+std::size_t digests_at_once();
 
 // The sha256() of each. One digest is a chain in which every step waits for the last, so several are computed
 // side by side, in the lanes of a vector, where the processor can (journal/1200).
-std::vector<Digest> sha256_of_each(std::span<const std::string_view> buffers);
+//
+// Whatever else must read the bytes can do so while they are in the cache: `on_hashed` sees each buffer once,
+// in consecutive pieces that begin at multiples of 64.
+using OnHashed = std::function<void(std::size_t buffer, std::string_view piece)>;
+std::vector<Digest> sha256_of_each(std::span<const std::string_view> buffers, const OnHashed& on_hashed = {});
 
 }  // namespace farsolve
