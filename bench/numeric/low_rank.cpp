@@ -26,7 +26,7 @@ void print_cases(const Cases& cases, const std::string& family, const System<E>&
   const Index n = system.a.n;
   bool promising = false;
   system.a.with_rows(n / 2, std::min(n - n / 2, low_rank::kSampleRows),
-                     [&](RowBlock<E> rows) { promising = low_rank::looks_compressible(rows); });
+                     [&](RowBlock<E> rows) { promising = low_rank::tolerance_for(rows).has_value(); });
   for (const Index d : cases.widths) {
     auto clock = std::chrono::steady_clock::now();
     const low_rank::Analysis analysis = low_rank::analyse(system.a, d);

@@ -60,7 +60,7 @@ bool looks_dense(const RowSource& a) {
     std::vector<E> rows(kSampleRows * n);
     return std::ranges::none_of(std::array{Index(0), n / 2}, [&](Index first_row) {
       client::read_together(a, std::array{client::RowsTo{first_row, numeric::as_reals(std::span(rows))}});
-      return numeric::low_rank::looks_compressible<E>({rows.data(), kSampleRows, n});
+      return numeric::low_rank::tolerance_for<E>({rows.data(), kSampleRows, n}).has_value();
     });
   });
 }

@@ -185,7 +185,9 @@ Equilibration::Column Equilibration::column(Index j) const {
 void Equilibration::add(const Equilibration& other) {
   require(other.n_ == n_, "the equilibrations are of one matrix");
   rows_.insert(rows_.end(), other.rows_.begin(), other.rows_.end());
-  for (Index j = 0; j < n_; ++j) add_to_column(j, other.column(j));
+  for (Index j = 0; j < n_; ++j)
+    col_max_[j] = std::max(col_max_[j], other.col_max_[j]), col_sum_[j] += other.col_sum_[j];
+  for (Index j = 0; const Column& faint : other.faint_) add_to_column(j++, faint);
   norm_inf_ = std::max(norm_inf_, other.norm_inf_);
   zero_row_ = first_of(zero_row_, other.zero_row_);
   nonfinite_row_ = first_of(nonfinite_row_, other.nonfinite_row_);
@@ -223,11 +225,14 @@ Buffer Equilibration::encode() const {
     message.add_rows(row.index);
     message.add_row_exponents(row.exponent);
   }
+  message.mutable_col_exponents()->Reserve(int(n_)), message.mutable_col_sums()->Reserve(int(n_));
   for (Index j = 0; j < n_; ++j) {
-    const auto [max, sum] = column(j);
-    const int exponent = exponent_of(max);
+    const bool is_plain = faint_.empty() && col_max_[j] > 0;  // and needs no slow Wide arithmetic
+    const int exponent =
+        is_plain ? int(magnitude_bits(col_max_[j]) >> 52) - 1023 : exponent_of(column(j).max);
     message.add_col_exponents(exponent);
-    message.add_col_sums(float(sum * wide_power_of_two(-exponent)));
+    message.add_col_sums(is_plain ? float(col_sum_[j] * power_of_two(-exponent))
+                                  : float(column(j).sum * wide_power_of_two(-exponent)));
   }
   message.set_norm_inf_exponent(exponent_of(norm_inf_));
   message.set_norm_inf(double(norm_inf_ * wide_power_of_two(-message.norm_inf_exponent())));
@@ -250,8 +255,15 @@ Equilibration Equilibration::decode(Index n, const Buffer& bytes) {
   for (int k = 0; k < message.rows_size(); ++k)
     equilibration.rows_.push_back({message.rows(k), message.row_exponents(k)});
   for (int j = 0; j < n; ++j) {
-    const Wide unit = wide_power_of_two(message.col_exponents(j));
-    if (message.col_sums(j) > 0) equilibration.add_to_column(j, {unit, unit * message.col_sums(j)});
+    const int exponent = message.col_exponents(j);
+    if (!(message.col_sums(j) > 0)) continue;
+    if (is_ordinary(exponent) && power_of_two(exponent) >= kFaint) {
+      equilibration.col_max_[j] = power_of_two(exponent);
+      equilibration.col_sum_[j] = power_of_two(exponent) * message.col_sums(j);
+    } else {
+      equilibration.add_to_column(
+          j, {wide_power_of_two(exponent), wide_power_of_two(exponent) * message.col_sums(j)});
+    }
   }
   equilibration.norm_inf_ = message.norm_inf() * wide_power_of_two(message.norm_inf_exponent());
   equilibration.zero_row_ = message.zero_row();

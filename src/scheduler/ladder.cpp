@@ -27,6 +27,11 @@ constexpr Index kNarrowestRetry = 8;
 constexpr Index kNarrowestCompressed = 64;
 // Where only the low-rank method is allowed, the last leaves the tiles as exact as FP32 can have them.
 constexpr std::array<numeric::low_rank::Accuracy, 3> kAccuracies{{{}, {3e-5, 32}, {0, 32}}};
+// From this order on, a rung that seldom helps is worth its time.
+constexpr Index kDenseIsDearFrom = 100'000;
+// Tiles that do not compress, although the sample did, mostly have noise that it missed.
+constexpr numeric::low_rank::Accuracy kLoose{3e-2};
+constexpr Index kLooseIsWorthItFrom = 10'000;
 
 Index first_panel_width(const pb::Job& job) {
   const Index asked = job.options().panel_width();
@@ -92,15 +97,22 @@ bool only_low_rank(const pb::Job& job) {
 }
 
 // Growth calls for narrower tiles, and anything else for more digits. Where the dense method is allowed, it
-// is the better remedy for all but factors that were only a little too rough.
+// is the better remedy for all but factors that were only a little too rough, unless the matrix is very
+// large.
 std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt& last) {
   const numeric::low_rank::Accuracy same{last.tolerance(), last.bits()};
   if (last.outcome() == "checkpoint_lost") return low_rank_rung(job, last.panel_width(), same);
   const auto tighter =
       std::ranges::find_if(kAccuracies, [&](const auto& each) { return each.tolerance < last.tolerance(); });
   if (may_go_dense(job)) {
-    if (last.outcome() != "too_rough" || tighter != kAccuracies.begin() + 1) return std::nullopt;
-    return low_rank_rung(job, last.panel_width(), *tighter);
+    if (last.tolerance() != kAccuracies[0].tolerance) return std::nullopt;
+    const bool dense_is_dear = job.n() >= kDenseIsDearFrom;
+    if (last.outcome() == "too_rough" || (dense_is_dear && last.outcome() == "inaccurate"))
+      return low_rank_rung(job, last.panel_width(), *tighter);
+    const bool too_dense = last.outcome() == "incompressible" || last.outcome() == "out_of_memory";
+    if (too_dense && job.n() >= (last.compressed_bytes() == 0 ? kLooseIsWorthItFrom : kDenseIsDearFrom))
+      return low_rank_rung(job, last.panel_width(), kLoose);
+    return std::nullopt;
   }
   if (last.outcome() == "out_of_memory") {
     // A fault leaves the shares uneven, even once the workers are back.
@@ -126,10 +138,10 @@ std::optional<pb::Attempt> low_rank_in_best_scales(const pb::Job& job, const pb:
   return next;
 }
 
-std::optional<pb::Attempt> next_rung(const pb::Job& job, bool compressible) {
+std::optional<pb::Attempt> next_rung(const pb::Job& job, std::optional<double> sampled) {
   const auto low_rank = climbed(job, pb::LOW_RANK), dense = climbed(job, pb::DENSE);
-  if (low_rank.empty() && (compressible || only_low_rank(job)))
-    return low_rank_rung(job, first_tile(job), kAccuracies[0]);
+  if (low_rank.empty() && (sampled || only_low_rank(job)))
+    return low_rank_rung(job, first_tile(job), {sampled.value_or(kAccuracies[0].tolerance)});
   if (!low_rank.empty() && dense.empty()) {
     // Whatever went wrong after the compression, the rounds may be to blame.
     if (const pb::Attempt& last = *low_rank.back(); last.skeleton_levels() > 0 && last.compressed_bytes() > 0)
@@ -158,9 +170,10 @@ bool is_worth_sampling(const pb::Job& job, const Settings& settings) {
          climbed(job, pb::LOW_RANK).empty() && climbed(job, pb::DENSE).empty();
 }
 
-Index skeleton_levels(const pb::Job& job, const Settings& settings) {
+Index skeleton_levels(const pb::Job& job, const pb::Attempt& attempt, const Settings& settings) {
   const Index from_n = settings.skeleton_from_n > 0 ? settings.skeleton_from_n : low_rank::kRoundsPayFrom;
-  return job.n() >= from_n && climbed(job, pb::LOW_RANK).empty() ? settings.skeleton_levels : 0;
+  const bool is_noisy = attempt.tolerance() > kAccuracies[0].tolerance;  // they would take that for rank
+  return job.n() >= from_n && !is_noisy && climbed(job, pb::LOW_RANK).empty() ? settings.skeleton_levels : 0;
 }
 
 bool may_be_low_rank(const pb::Job& job, const Settings& settings) {
@@ -168,8 +181,8 @@ bool may_be_low_rank(const pb::Job& job, const Settings& settings) {
 }
 
 // Factors in the scales that were stated for the transpose's unknowns serve no other system.
-std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible) {
-  auto next = next_rung(job, compressible);
+std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double> sampled) {
+  auto next = next_rung(job, sampled);
   if (next && job.has_scales()) next->set_scaled_for_transpose(job.options().transpose());
   return next;
 }

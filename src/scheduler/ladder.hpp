@@ -20,10 +20,10 @@ bool may_be_low_rank(const pb::Job& job, const Settings& settings);
 bool may_go_dense(const pb::Job& job);
 
 // Of skeleton rounds, for a low-rank attempt that is about to start. Only a job's first has any.
-Index skeleton_levels(const pb::Job& job, const Settings& settings);
+Index skeleton_levels(const pb::Job& job, const pb::Attempt& attempt, const Settings& settings);
 
-// What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
-std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);
+// What to try next, unless the ladder is exhausted. `sampled` is the tolerance that the sample found, if any.
+std::optional<pb::Attempt> next_attempt(const pb::Job& job, std::optional<double> sampled = {});
 
 // What a job reserves room for while it waits: low rank, unless that is ruled out or has been given up.
 pb::Method first_method(const pb::Job& job, const Settings& settings);

@@ -67,13 +67,29 @@ def test_a_random_matrix_goes_dense_at_once(cluster: Cluster, example: Example) 
     cluster.ask("delete", job["id"])
 
 
-def test_a_model_with_noise_in_its_entries_goes_dense_at_once(cluster: Cluster, example: Example,
-                                                              scratch: Path) -> None:
+@pytest.mark.parametrize("noise, method", [(5e-3, "low-rank"), (1e-1, "dense")])
+def test_noise_in_the_entries_loosens_the_tolerance_or_sends_a_model_dense_at_once(
+        cluster: Cluster, example: Example, scratch: Path, noise: float, method: str) -> None:
     model = example("conductors", LARGE)
-    a = np.load(model.a) * np.random.default_rng(1).normal(1, 1e-2, (LARGE, LARGE))
-    job = cluster.solve(System.of(scratch / "noisy", a, np.load(model.b)))
+    a = np.load(model.a) * np.random.default_rng(1).normal(1, noise, (LARGE, LARGE))
+    noisy = System.of(scratch / "noisy", a, np.load(model.b))
+    job = cluster.solve(noisy)
     cluster.ask("delete", job["id"])
-    assert rungs(job) == [("dense", "fp32", "solved")]
+    assert rungs(job) == [(method, "fp32", "solved")] and noisy.check()
+
+
+@pytest.mark.parametrize("name", ["footings", "penalty-ties", "contact-springs"])
+def test_a_model_with_constraints_stays_compressed_and_serves_more_loads(
+        eager: Cluster, example: Example, scratch: Path, name: str) -> None:
+    model = example(name, SMALL)
+    first = eager.solve(model, method="low-rank")
+    assert rungs(first) == [("low-rank", "fp32", "solved")] and model.check().componentwise < 1e-14
+    again = eager.ask("solve", model.b, matrix_of=first["id"], output=model.x)
+    assert only_attempt(again)["reused_factors"] and model.check().componentwise < 1e-14
+    case = System.of(scratch / "transposed", np.load(model.a).T, np.load(model.b))
+    turned = eager.ask("solve", case.b, matrix_of=first["id"], output=case.x, transpose=True)
+    # The transpose is judged in its own equilibration, in which the footings' condition calls for FP64.
+    assert case.check() and (name == "footings" or only_attempt(turned)["reused_factors"])
 
 
 @pytest.mark.parametrize("name", ["dam", "helmholtz"])
@@ -139,11 +155,11 @@ def test_narrower_tiles_solve_what_grew_in_wide_ones(eager: Cluster, scratch: Pa
         ("low-rank", order, "growth"), ("low-rank", order // 4, "solved")]
 
 
-def smooth_kernel(folder: Path, diagonal: float) -> System:
+def smooth_kernel(folder: Path, *diagonal: float) -> System:
     """It compresses well, and its inverse hangs on just what is dropped."""
     random = np.random.default_rng(1)
     points = random.random((SMALL, 2)) @ [1, 1j]
-    a = np.exp(-20 * np.abs(points[:, None] - points) ** 2) + diagonal * np.eye(SMALL)
+    a = np.exp(-20 * np.abs(points[:, None] - points) ** 2) + np.diag(np.resize(diagonal, SMALL))
     return System.of(folder, a, random.standard_normal(SMALL))
 
 
@@ -155,7 +171,7 @@ def test_pivots_under_the_tolerance_end_the_attempt_before_any_pass(eager: Clust
 
 def test_a_matrix_that_compresses_and_does_not_converge_goes_dense_by_itself(
         eager: Cluster, scratch: Path) -> None:
-    job = eager.solve(smooth_kernel(scratch, 1e-2))
+    job = eager.solve(smooth_kernel(scratch, 1, 1e-4))  # enough of the pivots are sound
     *rough, dense = job["attempts"]
     assert rough and all(each["method"] == "low-rank" and each["passes"] > 0 for each in rough)
     assert (dense["method"], dense["precision"], dense["outcome"]) == ("dense", "fp32", "solved")

@@ -172,10 +172,11 @@ class Coordinator {
   pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
     const bool sampled = scheduler::first_method(job, services_.settings) == pb::LOW_RANK &&
                          scheduler::is_worth_sampling(job, services_.settings);
-    const bool compressible = sampled && low_rank::looks_compressible(services_, input, matrix_shape(job));
-    if (sampled && !compressible)
+    const auto tolerance =
+        sampled ? low_rank::sample_tolerance(services_, input, matrix_shape(job)) : std::nullopt;
+    if (sampled && !tolerance)
       JobLog{job_id_, job.epoch()}.info("A sample of the rows does not compress, so the method is dense");
-    pb::Attempt attempt = scheduler::next_attempt(job, compressible).value();
+    pb::Attempt attempt = scheduler::next_attempt(job, tolerance).value();
     attempt.set_outcome("running");
     attempt.set_scales(scales_checksum());
     attempt.set_factors(services_.runtime.random());

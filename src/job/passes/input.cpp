@@ -93,13 +93,14 @@ std::vector<std::vector<wire::StoredBlock>> Input::readers() const {
   });
 }
 
-std::vector<matrix::Part> Input::sample(Index count) const {
+std::vector<matrix::Part> Input::sample(Index count, double place) const {
   count = std::min(count, std::ssize(parts_));
   const Index last_first = std::ssize(parts_) - count;
-  Index first = last_first / 2;
+  const auto wanted = Index(place * double(last_first));
+  Index first = wanted;
   while (first < last_first && std::ranges::count(holders_of(parts_[first]), worker_group_.self()) == 0)
     ++first;
-  if (first == last_first) first = last_first / 2;
+  if (first == last_first) first = wanted;
   std::vector<matrix::Part> parts;
   for (const wire::StoredBlock& part : std::span(parts_).subspan(first, count)) parts.push_back(decode(part));
   return parts;

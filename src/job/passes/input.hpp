@@ -31,8 +31,8 @@ class Input {
                                                       const lu::Placement& placement) const;
   // The same for a method whose tiles are not near their rows: the home copies, if it can be.
   std::vector<std::vector<wire::StoredBlock>> readers() const;
-  // So many consecutive parts from the middle of the matrix, beginning with one of this worker's if it can.
-  std::vector<matrix::Part> sample(Index count) const;
+  // So many consecutive parts from a place between 0 and 1, beginning with one of this worker's if it can.
+  std::vector<matrix::Part> sample(Index count, double place) const;
 
  private:
   // Evenly over so many workers. `is_near` says which holders of a part are best.

@@ -17,6 +17,7 @@ constexpr double kDoubtfulCondition = 1e11, kDoubtfulDespiteTies = 1e14;
 constexpr double kSuspectSize = 1e11;
 // From this order on, a dense solve takes longer than thirty passes.
 constexpr Index kWorthPatience = 10'000;
+constexpr double kTightTies = 1e4;
 // That a correction aims at, if it iterates on the stored matrix.
 constexpr double kAccuracyWithoutCopy = 1e-9;
 constexpr std::string_view kAdviceOnUnits =
@@ -408,10 +409,13 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
     if (system.before_pass) system.before_pass([&] { return search->iterates(); });
     return ++passes, system.multiply(x, summation);
   };
-  // Only that iteration copes with ties, and finds the soft motions of which rough factors know nothing.
-  if (system.ties && !system.fine) counted.fine = stored_as_copy(counted);
+  // Only that iteration copes with tight ties, and finds the soft motions of which rough factors know
+  // nothing.
+  if (system.ties && system.ties->magnification >= kTightTies && !system.fine)
+    counted.fine = stored_as_copy(counted);
   Answer<E> answer = search.emplace(counted, b).run();
-  const bool deserves_patience = system.rough && !counted.fine && system.n() >= kWorthPatience;
+  const bool deserves_patience =
+      system.rough && !counted.fine && (system.ties || system.n() >= kWorthPatience);
   if ((system.fine || deserves_patience) && copy_may_be_to_blame(answer)) {
     if (system.fine) probe("numeric.searched_again_without_the_copy");
     counted.fine = system.ties || deserves_patience ? std::optional(stored_as_copy(counted)) : std::nullopt;

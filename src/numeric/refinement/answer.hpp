@@ -44,7 +44,8 @@ struct Answer : Findings {
 //   Beside the first pass, by `system.both`, run one more plain solve and the only adjoint one.
 // - With a fine copy, an iteration on it takes the place of that solve, and two passes are usually enough.
 //   If the factors are then found wanting, they are tried once more without the copy.
-// - Without one, that iteration runs on the stored A: at once if there are ties, and else as a second try.
+// - Without one, that iteration runs on the stored A: at once if there are tight ties, and else as a second
+// try.
 // - The condition and the forward error come from refined solves, and may be handed on as a Certificate.
 // - `singular` is proven by a product with the stored A, and final. With `ill_conditioned`, the reason
 //   states the suspicion, for the job's status.

@@ -81,13 +81,14 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
                              : rescaled<E>(system, multiply, equations, unknowns, y);
     };
   }
+  // Mixed residuals are in the scales of the factors.
   if (system.ties) {
     adjoint.ties->mix = [mix = system.ties->mix, equations = quotients(cols, scaling.row_exponents),
                          unknowns = quotients(rows, scaling.col_exponents)](Op op, bool undo, View<E> r) {
       const std::vector<Wide>& factors = op == Op::plain ? equations : unknowns;
-      change_each(r, [&](Index i, E entry) { return E(widened(entry) * factors[i]); });
+      if (!undo) change_each(r, [&](Index i, E entry) { return E(widened(entry) * factors[i]); });
       mix(other(op), undo, r);
-      change_each(r, [&](Index i, E entry) { return E(widened(entry) / factors[i]); });
+      if (undo) change_each(r, [&](Index i, E entry) { return E(widened(entry) / factors[i]); });
     };
   }
   // R'·Aᴴ·x = T·(C'⁻¹·x)

@@ -46,14 +46,15 @@ pb::Job only_low_rank(pb::Job job) {
 }
 
 // The first rungs of a compressible matrix, whose attempts end with these outcomes.
-std::vector<std::string> climb(pb::Job job, const std::vector<std::string>& outcomes) {
+std::vector<std::string> climb(pb::Job job, const std::vector<std::string>& outcomes, Bytes compressed = 1) {
   std::vector<std::string> rungs;
-  for (auto next = scheduler::next_attempt(job, true); next; next = scheduler::next_attempt(job)) {
+  for (auto next = scheduler::next_attempt(job, 3e-4); next; next = scheduler::next_attempt(job)) {
     rungs.push_back(next->method() == pb::LOW_RANK
                         ? fmt::format("{} {}", next->tolerance(), next->panel_width())
                         : pb::Precision_Name(next->precision()));
     if (rungs.size() > outcomes.size()) break;
     next->set_outcome(outcomes[rungs.size() - 1]);
+    next->set_compressed_bytes(compressed);
     *job.add_attempts() = *next;
   }
   return rungs;
@@ -191,14 +192,37 @@ TEST(LowRankLadder, GoesDenseAtOnceWhenMoreDigitsWouldNotHelp) {
     EXPECT_THAT(climb(job_of(50'000, 512), {outcome}), ElementsAre("0.0003 512", "FP32")) << outcome;
 }
 
+TEST(LowRankLadder, LoosensTheToleranceOnceIfTheTilesThemselvesDoNotCompress) {
+  EXPECT_THAT(climb(job_of(10'000, 512), {"incompressible", "incompressible"}, 0),
+              ElementsAre("0.0003 512", "0.03 512", "FP32"));
+  EXPECT_THAT(climb(job_of(9'999, 512), {"incompressible"}, 0), ElementsAre("0.0003 512", "FP32"));
+}
+
+TEST(LowRankLadder, GivesAVeryLargeMatrixOneOtherToleranceFirst) {
+  EXPECT_THAT(climb(job_of(100'000, 512), {"incompressible", "too_rough"}),
+              ElementsAre("0.0003 512", "0.03 512", "FP32"));
+  EXPECT_THAT(climb(job_of(100'000, 512), {"inaccurate", "out_of_memory"}),
+              ElementsAre("0.0003 512", "3e-05 512", "FP32"));
+}
+
+TEST(LowRankLadder, StartsANoisyMatrixAtItsSamplesToleranceWithoutRoundsAndNeverTightensIt) {
+  pb::Job job = job_of(250'000);
+  pb::Attempt first = scheduler::next_attempt(job, 1e-2).value();
+  EXPECT_EQ(first.tolerance(), 1e-2);
+  EXPECT_EQ(scheduler::skeleton_levels(job, first, Settings()), 0);
+  first.set_outcome("too_rough");
+  *job.add_attempts() = first;
+  EXPECT_EQ(scheduler::next_attempt(job)->method(), pb::DENSE);
+}
+
 TEST(LowRankLadder, SkipsSinglePrecisionForASuspectMatrix) {
   EXPECT_THAT(climb(job_of(50'000, 512), {"ill_conditioned", "inaccurate"}),
               ElementsAre("0.0003 512", "FP64", "FP64"));
 }
 
 TEST(LowRankLadder, GivesOnlyAVeryLargeMatrixWiderTiles) {
-  EXPECT_EQ(scheduler::next_attempt(job_of(120'000), true)->panel_width(), 512);
-  EXPECT_EQ(scheduler::next_attempt(job_of(250'000), true)->panel_width(), 1024);
+  EXPECT_EQ(scheduler::next_attempt(job_of(120'000), 3e-4)->panel_width(), 512);
+  EXPECT_EQ(scheduler::next_attempt(job_of(250'000), 3e-4)->panel_width(), 1024);
 }
 
 TEST(LowRankLadder, RepeatsTheRungWhoseCheckpointWasLost) {
@@ -263,7 +287,7 @@ TEST(LowRankLadder, SamplesOnlyALargeJobThatLeavesTheMethodOpenAndHasNotBegun) {
 }
 
 TEST(LowRankLadder, ReusesFactorsOnlyOfAMethodThatTheJobAllows) {
-  const pb::Attempt low_rank = scheduler::next_attempt(job_of(50'000), true).value();
+  const pb::Attempt low_rank = scheduler::next_attempt(job_of(50'000), 3e-4).value();
   pb::Job dense = job_of(50'000);
   dense.mutable_options()->set_method(pb::DENSE);
   EXPECT_TRUE(scheduler::may_reuse(job_of(50'000), low_rank));

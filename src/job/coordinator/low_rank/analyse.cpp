@@ -22,22 +22,45 @@ Surveyor surveyor_of(DistributedMatrix& matrix) {
           [](const std::function<void()>& work) { offload(Lane::compute, work); }};
 }
 
-}  // namespace
+// From this order on a whole sample takes seconds to fetch, and the ladder finds any noise soon enough.
+constexpr Index kGlanceFrom = 64'000;
 
-bool looks_compressible(const Services& services, const Input& input, const matrix::Shape& shape) {
-  const std::vector<matrix::Part> parts = input.sample(ceil_div(kSampleRows, shape.rows_per_part));
+struct Sampled {
+  std::optional<double> tolerance;
+  bool scattered = false;
+};
+
+Sampled sample(const Services& services, const Input& input, const matrix::Shape& shape, Index count,
+               double place) {
+  const std::vector<matrix::Part> parts = input.sample(ceil_div(count, shape.rows_per_part), place);
   const matrix::Rows rows(matrix::stored_source(services.store, shape), parts, std::ssize(parts));
   std::vector<Buffer> pieces(parts.size());
   rows.for_each_part(
       [&](const matrix::Part& part) { pieces[part.index - parts[0].index] = rows.read(part); });
-  bool promising = false;
+  Sampled sampled;
   offload(Lane::compute, [&] {
-    const Buffer sample = concatenate(pieces);
-    promising = with_entry(shape.dtype, [&]<class E>(E) {
-      return numeric::low_rank::looks_compressible(rows.rows_in<E>(sample));
+    const Buffer all = pieces.size() == 1 ? pieces[0] : concatenate(pieces);
+    with_entry(shape.dtype, [&]<class E>(E) {
+      sampled.tolerance = tolerance_for(rows.rows_in<E>(all));
+      sampled.scattered = !sampled.tolerance && is_scattered(rows.rows_in<E>(all));
     });
   });
-  return promising;
+  return sampled;
+}
+
+}  // namespace
+
+std::optional<double> sample_tolerance(const Services& services, const Input& input,
+                                       const matrix::Shape& shape) {
+  if (shape.n >= kGlanceFrom) {
+    if (const Sampled glance = sample(services, input, shape, kGlanceRows, 0.5); glance.tolerance)
+      return glance.tolerance;
+  }
+  for (const double place : {0.5, 0.1, 0.9}) {
+    if (const Sampled whole = sample(services, input, shape, kSampleRows, place); !whole.scattered)
+      return whole.tolerance;
+  }
+  return std::nullopt;
 }
 
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width) {

@@ -10,10 +10,12 @@
 // What the coordinator finds out about a stored matrix before it is compressed. All throw Failure.
 namespace farsolve::job::low_rank {
 
-// From a few rows: see numeric/low_rank/compression/sample.hpp.
-bool looks_compressible(const Services& services, const Input& input, const matrix::Shape& shape);
+// The tolerance at which it seems to compress, from a few rows: see numeric/low_rank/compression/sample.hpp.
+// If those are sparse and scattered it tries others, since they may be a model's few finite elements.
+std::optional<double> sample_tolerance(const Services& services, const Input& input,
+                                       const matrix::Shape& shape);
 
-// In two passes: one for the scales, and one for each row's largest entries.
+// See numeric/low_rank/ordering/ordering.hpp.
 std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width);
 // In one pass.
 std::optional<AttemptFailure> find_flaw(DistributedMatrix& matrix);

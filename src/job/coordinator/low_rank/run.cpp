@@ -27,7 +27,7 @@ std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::opt
     pb::Attempt attempt = *fresh;
     Compression::plan(context.services.settings, context.job_journal.job(), attempt);
     attempt.set_skeleton_levels(
-        scheduler::skeleton_levels(context.job_journal.job(), context.services.settings));
+        scheduler::skeleton_levels(context.job_journal.job(), attempt, context.services.settings));
     context.job_journal.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
                                       kOrdering);
   }
@@ -96,6 +96,8 @@ EpochRun::Ending Run::work() {
 EpochRun::Ending Run::solve() {
   pass_hold_point("loading");
   if (auto attempt_failure = obtain_analysis()) return *attempt_failure;  // P·A·Q
+  if (carried_.analysis->has_strays && scheduler::may_go_dense(job_journal_.job()))
+    return AttemptFailure{"incompressible", "the rows have large entries in columns all over the model"};
   if (job_journal_.attempt().skeleton_levels() > 0) {
     const Status taken_up = capture(
         [&] { rounds_.emplace(services_, job_journal_, worker_group_, checkpoint_, recovered_, tiling()); });

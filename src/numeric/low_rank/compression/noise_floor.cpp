@@ -8,14 +8,12 @@ namespace farsolve::numeric::low_rank {
 namespace {
 
 constexpr Index kFewestRows = 48, kMostColumns = 16'384;
-// So many clusters of columns are looked at, and three quarters must show the floor.
+// So many clusters of columns are looked at.
 constexpr Index kClusters = 8, kClusterWidth = 256;
 // Entries under this share of their row's largest lie in faint tiles: see Accuracy::least_norm.
 constexpr double kFaint = 1.0 / 512;
-// Times the tolerance. So much noise leaves a tile dense.
-constexpr double kHarmfulNoise = 2;
-// From the first pivot to the middle one, the least fall; and from there to the last, the most.
-constexpr double kLeastFall = 10, kLevel = 2;
+// From the first pivot to the middle one, the least fall; and from there to the third quarter, the most.
+constexpr double kLeastFall = 5, kLevel = 1.3;
 
 // Evenly spaced columns, with each row divided by its largest entry.
 template <Entry E>
@@ -71,27 +69,50 @@ std::vector<double> pivots_of(View<E> a) {
   return pivots;
 }
 
-// The last few are left out, since some rows may be exact, such as those of supports.
-bool end_in_a_floor(const std::vector<double>& pivots) {
-  const double middle = pivots[pivots.size() / 2], last = pivots[pivots.size() * 15 / 16];
-  return last > kHarmfulNoise * Accuracy().tolerance && middle < kLevel * last &&
-         kLeastFall * middle < pivots[0];
+// Gives the rows, and then the columns, one norm. Relative noise is then about even.
+template <Entry E>
+Matrix<E> evened(View<const E> cluster) {
+  Matrix<E> even = Matrix<E>::copy_of(cluster);
+  for (int turn = 0; turn < 4; ++turn) {
+    even = transposed<E>(even);
+    for (Index j = 0; j < even.cols; ++j) {
+      const double norm = std::sqrt(square_of<E>(even, j));
+      for (Index i = 0; i < even.rows && norm > 0; ++i) even(i, j) /= norm;
+    }
+  }
+  return even;
+}
+
+// The last are left out, since some rows may be exact, such as those of supports. In faint rows, whose norms
+// are under 1, the noise may be all that there is.
+double floor_of(const std::vector<double>& pivots) {
+  const double middle = pivots[pivots.size() / 2], late = pivots[pivots.size() * 3 / 4];
+  return middle < kLevel * late && (kLeastFall * middle < pivots[0] || pivots[0] < 0.99) ? middle : 0;
+}
+
+// The level that most of the clusters reach.
+double usual(std::vector<double> floors) {
+  std::ranges::sort(floors);
+  return floors[(kClusters - 1) / 2];
 }
 
 }  // namespace
 
 template <Entry E>
-bool has_noise_floor(RowBlock<E> sample) {
-  if (sample.rows < kFewestRows || sample.n < kClusters * kClusterWidth) return false;
+NoiseFloors find_noise_floors(RowBlock<E> sample) {
+  if (sample.rows < kFewestRows || sample.n < kClusters * kClusterWidth) return {};
   const Matrix<E> columns = scaled_columns_of(sample);
-  if (!std::isfinite(max_abs<E>(columns))) return false;
-  Index floors = 0;
-  for (Index k = 0; k < kClusters; ++k)
-    floors += end_in_a_floor(pivots_of<E>(cluster_around<E>(columns, k * columns.cols / kClusters)));
-  return 4 * floors >= 3 * kClusters;
+  if (!std::isfinite(max_abs<E>(columns))) return {};
+  std::vector<double> relative, absolute;
+  for (Index k = 0; k < kClusters; ++k) {
+    const Matrix<E> cluster = cluster_around<E>(columns, k * columns.cols / kClusters);
+    relative.push_back(floor_of(pivots_of<E>(evened<E>(cluster))));
+    absolute.push_back(kFaint * floor_of(pivots_of<E>(cluster)));
+  }
+  return {usual(relative), usual(absolute)};
 }
 
-#define INSTANTIATE(E) template bool has_noise_floor<E>(RowBlock<E>);
+#define INSTANTIATE(E) template NoiseFloors find_noise_floors<E>(RowBlock<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -4,10 +4,15 @@
 
 namespace farsolve::numeric::low_rank {
 
-// Whether these rows of a matrix, in any order, are a smooth kernel plus more noise than a tile may leave
-// out. A slow decay of the singular values, as of short waves, is no evidence: they must fall and then stay
-// level.
+// Of a matrix that is a smooth kernel plus noise. Zero, if no floor shows.
+struct NoiseFloors {
+  double relative = 0;  // to each entry
+  double absolute = 0;  // to the largest entry of each row
+};
+
+// From rows in any order. A slow decay of the singular values, as of short waves, is no evidence: they must
+// fall and then stay level.
 template <Entry E>
-bool has_noise_floor(RowBlock<E> sample);
+NoiseFloors find_noise_floors(RowBlock<E> sample);
 
 }  // namespace farsolve::numeric::low_rank

@@ -14,6 +14,10 @@ constexpr double kCorrelated = 0.06;
 // Logarithms that vary less than this may show only rounding, or one stray entry.
 constexpr double kLeastSpread = 0.015;
 
+// With the last, refinement takes about twenty steps (journal/1262).
+constexpr std::array kTolerances{Accuracy().tolerance, 1e-3, 3e-3, 1e-2, 3e-2};
+constexpr double kOverRelativeNoise = 1.5, kOverAbsoluteNoise = 1500, kFullShareUpTo = 32'768;
+
 // The sample's rows as columns, with evenly spaced runs of their entries.
 template <Entry E>
 Matrix<E> some_entries(RowBlock<E> sample) {
@@ -101,8 +105,16 @@ bool has_no_peaks(RowBlock<E> sample) {
   return true;
 }
 
-// Whether the rows are sparse, and no two have a quarter of their columns in common, as neighbours would.
-// Then each elimination fills in more tiles.
+// The tolerance that leaves the noise out of the tiles. A faint tile's share of it falls as n grows. Where
+// the entries are of one size, either kind of noise passes for the other, and the milder is believed.
+double tolerance_above(NoiseFloors noise, Index n) {
+  const double relative = kOverRelativeNoise * noise.relative,
+               absolute = kOverAbsoluteNoise * noise.absolute * std::max(1.0, double(n) / kFullShareUpTo);
+  return relative > 0 && absolute > 0 ? std::min(relative, absolute) : relative + absolute;
+}
+
+}  // namespace
+
 template <Entry E>
 bool is_scattered(RowBlock<E> sample) {
   constexpr Index kFewest = 12, kMost = 256;  // of a row's entries
@@ -121,17 +133,20 @@ bool is_scattered(RowBlock<E> sample) {
   return true;
 }
 
-}  // namespace
-
 template <Entry E>
-bool looks_compressible(RowBlock<E> sample) {
-  if (sample.n < kWidth || has_no_peaks(sample) || is_scattered(sample)) return false;
+std::optional<double> tolerance_for(RowBlock<E> sample) {
+  if (sample.n < kWidth || has_no_peaks(sample) || is_scattered(sample)) return std::nullopt;
   const Matrix<E> entries = some_entries(sample);
   const Matrix<double> logarithms = centred_logarithms<E>(entries);
-  return (are_correlated(logarithms) || has_low_rank<E>(entries, logarithms)) && !has_noise_floor(sample);
+  if (!are_correlated(logarithms) && !has_low_rank<E>(entries, logarithms)) return std::nullopt;
+  const auto tolerance =
+      std::ranges::lower_bound(kTolerances, tolerance_above(find_noise_floors(sample), sample.n));
+  return tolerance == kTolerances.end() ? std::nullopt : std::optional(*tolerance);
 }
 
-#define INSTANTIATE(E) template bool looks_compressible<E>(RowBlock<E>);
+#define INSTANTIATE(E)                        \
+  template bool is_scattered<E>(RowBlock<E>); \
+  template std::optional<double> tolerance_for<E>(RowBlock<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

@@ -42,14 +42,14 @@ Matrix<E> Patch::multiply(const Tiling& tiling, Op op, View<const E> x) const {
   return z;
 }
 
-// But for the permutations, S = (R/R')·W⁻¹·T·(C/C').
+// But for the permutations, S = (R/R')·W⁻¹·T·Q⁻ᴴ·(C/C').
 TiledProduct::TiledProduct(const Analysis& analysis) : tiling_(analysis.tiling) {
   const Scaling &of_s = analysis.scaling, &of_t = analysis.balancing;
   for (const Index i : tiling_.rows)
     row_factors_.push_back(std::ldexp(1.0, of_s.row_exponents[i] - of_t.row_exponents[i]));
   for (const Index j : tiling_.columns)
     column_factors_.push_back(std::ldexp(1.0, of_s.col_exponents[j] - of_t.col_exponents[j]));
-  tying_ = analysis.untying.inverse();
+  tying_ = analysis.untying.inverse(), column_tying_ = analysis.column_untying.inverse();
 }
 
 template <Entry E>
@@ -60,13 +60,13 @@ Matrix<E> TiledProduct::before(Op op, View<const E> y) const {
   for (Index j = 0; j < y.cols; ++j) {
     for (Index i = 0; i < y.rows; ++i) x(i, j) = y(order[i], j) * factors[i];
   }
-  if (op == Op::adjoint) tying_.apply<E>(op, 0, x);
+  (op == Op::plain ? column_tying_ : tying_).apply<E>(Op::adjoint, 0, x);
   return x;
 }
 
 template <Entry E>
 Matrix<E> TiledProduct::after(Op op, Matrix<E> z) const {
-  if (op == Op::plain) tying_.apply<E>(op, 0, z);
+  (op == Op::plain ? tying_ : column_tying_).apply<E>(Op::plain, 0, z);
   const std::vector<Index>& order = op == Op::plain ? tiling_.rows : tiling_.columns;
   const std::vector<double>& factors = op == Op::plain ? row_factors_ : column_factors_;
   const Matrix<E> y(z.rows, z.cols);

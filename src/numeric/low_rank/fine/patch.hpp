@@ -35,7 +35,7 @@ class TiledProduct {
  private:
   const Tiling& tiling_;
   std::vector<double> row_factors_, column_factors_;  // by position
-  Untying tying_;                                     // W⁻¹
+  Untying tying_, column_tying_;                      // W⁻¹ and Q⁻¹
 };
 
 }  // namespace farsolve::numeric::low_rank

@@ -39,7 +39,8 @@ RowPacker::Prepared::Prepared(Order given) : order(std::move(given)) {
   if (order.samples > 0) sketcher.emplace(order.samples);
 }
 
-RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry) : analysis_(analysis) {
+RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry)
+    : analysis_(analysis), column_mixing_(analysis.column_untying.conjugate()) {
   const Tiling& tiling = analysis.tiling;
   const std::vector<int>& exponents = analysis.balancing.col_exponents;
   has_extreme_columns_ =
@@ -48,6 +49,8 @@ RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry) : analysis
     by_position_.columns.push_back(std::int32_t(column));
     by_position_.factors.push_back(has_extreme_columns_ ? 1 : float(power_of_two(exponents[column])));
   }
+  if (!column_mixing_.ties.empty())
+    mixing_factors_.assign(by_position_.factors.begin(), by_position_.factors.end());
   const Index together = Sketcher::kLanes / reals_per_entry;
   for (Index first = 0; first < tiling.blocks(); first += together) {
     const auto width_of = [&](Index lane) {
@@ -107,7 +110,12 @@ Buffer RowPacker::pack(const Prepared& prepared, Index position, std::span<const
       number = std::ldexp(number, exponent + (has_extreme_columns_ ? of_column : 0));
     }
   }
-  const E* const row = is_extreme ? scaled.data() : of_a.data();
+  if (!column_mixing_.ties.empty()) {
+    if (!is_extreme) scaled.assign(of_a.begin(), of_a.end());
+    column_mixing_.apply_scattered<E>(tiling.columns, mixing_factors_,
+                                      {scaled.data(), tiling.n(), 1, tiling.n()});
+  }
+  const E* const row = scaled.empty() ? of_a.data() : scaled.data();
   const double row_factor = is_extreme ? 1 : power_of_two(exponent);
 
   // What is left of tied rows is far smaller than they are, so their own norms say nothing.

@@ -34,7 +34,7 @@ class RowPacker {
     std::optional<Sketcher> sketcher;
   };
 
-  // The runs of the row at this position: balanced and permuted, but not yet untied.
+  // The runs of the row at this position: balanced and permuted, with its columns untied but not yet itself.
   template <Entry E>
   Buffer pack(const Prepared& prepared, Index position, std::span<const Index> own_tiles,
               std::span<const E> of_a) const;
@@ -51,6 +51,8 @@ class RowPacker {
                            std::byte* to) const;
 
   const Analysis& analysis_;
+  const Untying column_mixing_;  // turns a row a into a·Qᴴ
+  std::vector<double> mixing_factors_;
   bool has_extreme_columns_ = false;  // their factors are then 1
   Places by_position_;
   // For a few tiles at a time, entry after entry, so that each tile has its lanes of a vector.

@@ -60,18 +60,7 @@ std::optional<Ties<E>> Analysis::ties() const {
   }
   const auto mix = [mixers](Op op, bool undo, View<E> residuals) {
     const auto& [side, forth, back] = mixers[op != Op::plain];
-    const Matrix<E> tied(kMostTiedRows, residuals.cols);
-    for (const Tie& tie : forth.ties) {
-      for (Index j = 0; j < tied.cols; ++j) {
-        for (Index at = tie.first; at < tie.end(); ++at)
-          tied(at - tie.first, j) = residuals(side.order[at], j) * side.factors[at];
-      }
-      (undo ? back : forth).template apply<E>(Op::plain, tie.first, tied.row_range(0, tie.count));
-      for (Index j = 0; j < tied.cols; ++j) {
-        for (Index at = tie.first; at < tie.end(); ++at)
-          residuals(side.order[at], j) = tied(at - tie.first, j) / side.factors[at];
-      }
-    }
+    (undo ? back : forth).template apply_scattered<E>(side.order, side.factors, residuals);
   };
   return Ties<E>{mix, magnification};
 }

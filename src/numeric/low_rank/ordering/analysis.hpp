@@ -15,6 +15,8 @@ struct Analysis {
   Tiling tiling;
   Untying untying = {};         // W
   Untying column_untying = {};  // Q
+  // Large entries lie far from the diagonal, so many that the factors would fill in. It is not encoded.
+  bool has_strays = false;
 
   // The tiling and both untyings. Decoding throws Failure.
   Buffer encode_order() const;

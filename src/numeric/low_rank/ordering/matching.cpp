@@ -27,20 +27,20 @@ class Columns {
   Columns(Index n, const auto& each) : starts_(n + 2) {
     each([&](Index, Index column, int) { ++starts_[column + 2]; });
     std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
-    entries_.resize(starts_.back());
+    entries_ = Matrix<Entry>(starts_.back(), 1);
     each([&](Index row, Index column, int exponent) {
-      entries_[starts_[column + 1]++] = {std::int32_t(row), exponent};
+      entries_.data[starts_[column + 1]++] = {std::int32_t(row), exponent};
     });
   }
 
-  Index size() const { return std::ssize(entries_); }
+  Index size() const { return entries_.rows; }
   std::span<const Entry> operator[](Index column) const {
-    return {entries_.data() + starts_[column], entries_.data() + starts_[column + 1]};
+    return {entries_.data + starts_[column], entries_.data + starts_[column + 1]};
   }
 
  private:
   std::vector<Index> starts_;
-  std::vector<Entry> entries_;
+  Matrix<Entry> entries_;
 };
 
 void each_entry(const Neighbours& neighbours, const auto& add) {

@@ -12,7 +12,7 @@ namespace {
 constexpr Index kLanes = 16, kRun = 128 * kLanes;
 // A column is dense if its entries' mean is so near its largest, and it is so much heavier than the median
 // one.
-constexpr double kDenseMean = 1.0 / 16, kDenseOverMedian = 8;
+constexpr double kDenseMean = 1.0 / 8, kDenseOverMedian = 8;
 
 // The product of two such powers of two is a normal number.
 bool is_moderate(int exponent) { return std::abs(exponent) <= 500; }
@@ -74,26 +74,26 @@ std::vector<Candidate> largest_entries(std::span<const E> row, const double* fac
 }  // namespace
 
 Neighbours::Neighbours(Index n, Index reals_per_entry)
-    : reals_(reals_per_entry), counts_(n), columns_(n * kNeighbours), numbers_(n * kNeighbours * reals_) {}
+    : reals_(reals_per_entry), counts_(n), columns_(kNeighbours, n), numbers_(kNeighbours * reals_, n) {}
 
 void Neighbours::set(Index first_row, std::span<const std::byte> records) {
   const Bytes size = record_size(reals_), of_numbers = kNeighbours * reals_ * Bytes(sizeof(double));
   validate(std::ssize(records) % size == 0 && first_row + std::ssize(records) / size <= n(),
            "a row has one record");
   for (Index row = first_row; !records.empty(); ++row, records = records.subspan(size)) {
-    std::memcpy(&numbers_[row * kNeighbours * reals_], records.data(), of_numbers);
-    std::memcpy(&columns_[row * kNeighbours], records.data() + of_numbers, size - of_numbers);
+    std::memcpy(numbers_.column(row), records.data(), of_numbers);
+    std::memcpy(columns_.column(row), records.data() + of_numbers, size - of_numbers);
     std::uint8_t& count = counts_[row] = 0;
     for (; count < kNeighbours && value(row, count) != 0.0; ++count) {
-      validate(is_below(columns_[row * kNeighbours + count], n()) && std::isfinite(this->size(row, count)),
+      validate(is_below(columns_(count, row), n()) && std::isfinite(this->size(row, count)),
                "a neighbour is an entry of the matrix");
     }
   }
 }
 
 void Neighbours::put(Index row, Index k, Index column, Complex value) {
-  columns_[row * kNeighbours + k] = std::int32_t(column);
-  std::memcpy(&numbers_[(row * kNeighbours + k) * reals_], &value, reals_ * sizeof(double));
+  columns_(k, row) = std::int32_t(column);
+  std::memcpy(&numbers_(k * reals_, row), &value, reals_ * sizeof(double));
 }
 
 void Neighbours::offer(Index row, Index column, Complex entry) {

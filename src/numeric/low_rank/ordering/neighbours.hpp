@@ -10,7 +10,8 @@ namespace farsolve::numeric::low_rank {
 // They are all that the analysis looks at.
 inline constexpr Index kNeighbours = 20;
 
-// The largest entries of every row of a scaled matrix, the largest first, with all their digits.
+// The largest entries of every row of a scaled matrix, the largest first, with all their digits. Copies share
+// them.
 class Neighbours {
  public:
   // A row's record: its entries, with zeros for those that it lacks, and then their columns.
@@ -25,11 +26,9 @@ class Neighbours {
 
   Index n() const { return std::ssize(counts_); }
   Index reals_per_entry() const { return reals_; }
-  std::span<const std::int32_t> columns(Index row) const {
-    return {&columns_[row * kNeighbours], counts_[row]};
-  }
+  std::span<const std::int32_t> columns(Index row) const { return {columns_.column(row), counts_[row]}; }
   Complex value(Index row, Index k) const {
-    const double* const number = &numbers_[(row * kNeighbours + k) * reals_];
+    const double* const number = &numbers_(k * reals_, row);
     return {number[0], reals_ == 2 ? number[1] : 0};
   }
   // Within a factor √2 of the modulus.
@@ -42,8 +41,8 @@ class Neighbours {
 
   Index reals_;
   std::vector<std::uint8_t> counts_;
-  std::vector<std::int32_t> columns_;
-  std::vector<double> numbers_;
+  Matrix<std::int32_t> columns_;  // a column for each row. They are not cleared, since fresh memory is dear.
+  Matrix<double> numbers_;
 };
 
 // Those of constraints' multipliers, say. They would be every row's neighbours, although they have no place.

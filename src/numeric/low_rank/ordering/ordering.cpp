@@ -1,5 +1,7 @@
 #include "numeric/low_rank/ordering/ordering.hpp"
 
+#include <numeric>
+
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/ordering/clusters.hpp"
 
@@ -8,9 +10,11 @@ namespace {
 
 // Narrower tiles do not compress in any order.
 constexpr Index kNarrowestCluster = 8;
-// Off until the compression applies the untyings.
-constexpr bool kUnties = false;
 constexpr double kNearlyAsCompact = 1.1;
+// A *stray* is an entry of at least this share of its row's largest, outside the blocks that its own has most
+// to do with. Each adds to the ranks of all the tiles that elimination fills in.
+constexpr double kLeastStray = 1.0 / 32;
+constexpr Index kNearBlocks = 16, kRowsPerHarmfulStray = 3;
 // Powers of two that take a column out of every row's neighbours, or put it in.
 constexpr int kHiding = -40, kShowing = 80;
 // Refinement makes up for so many columns of the wrong scale.
@@ -75,13 +79,34 @@ std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::s
   return 2 * latest->misscaled <= first.misscaled ? std::move(latest) : std::nullopt;
 }
 
-// The entries that lie outside the diagonal tiles, among each row's largest.
-Index cut_of(const Tiling& tiling, const Neighbours& neighbours) {
+// By column.
+std::vector<int> blocks_of(const Tiling& tiling) {
   std::vector<int> block_of(tiling.n());
   for (Index block = 0; block < tiling.blocks(); ++block) {
     for (Index position = tiling.starts[block]; position < tiling.starts[block + 1]; ++position)
       block_of[tiling.columns[position]] = int(block);
   }
+  return block_of;
+}
+
+bool has_strays(const Tiling& tiling, const Neighbours& neighbours) {
+  const std::vector<int> block_of = blocks_of(tiling);
+  Index strays = 0;
+  for (Index block = 0; block < tiling.blocks() && tiling.blocks() > kNearBlocks; ++block) {
+    std::vector<Index> counts(tiling.blocks());
+    for (const Index row : std::span(tiling.rows).subspan(tiling.starts[block], tiling.width(block))) {
+      for (Index k = 0; const Index other : neighbours.columns(row))
+        counts[block_of[other]] += neighbours.size(row, k++) >= kLeastStray * neighbours.size(row, 0);
+    }
+    std::ranges::sort(counts, std::greater{});
+    strays = std::accumulate(counts.begin() + kNearBlocks, counts.end(), strays);
+  }
+  return strays * kRowsPerHarmfulStray > tiling.n();
+}
+
+// The entries that lie outside the diagonal tiles, among each row's largest.
+Index cut_of(const Tiling& tiling, const Neighbours& neighbours) {
+  const std::vector<int> block_of = blocks_of(tiling);
   Index cut = 0;
   for (Index position = 0; position < tiling.n(); ++position) {
     for (const Index other : neighbours.columns(tiling.rows[position]))
@@ -143,7 +168,7 @@ Analysis order(const Neighbours& neighbours, const Matching& matching, Index wid
   const Analysis natural{.tiling = Tiling::natural(n, width)};
   // The large entries then crowd into a few columns, and say nothing of places: log r is largest far away.
   if (2 * matched < n) return natural;
-  Layout layout{matching.row_of, kUnties ? find_ties(neighbours, matching) : std::vector<LooseTie>{}};
+  Layout layout{matching.row_of, find_ties(neighbours, matching)};
   layout.clusters = find_clusters(neighbours, matching, layout.ties, int(ceil_div(matched, width)));
   if (layout.clusters.empty()) return natural;
   add_unmatched(layout, matching);
@@ -158,7 +183,10 @@ bool is_worth_ordering(Index n, Index width) { return n > width && width >= kNar
 
 Analysis analysis_of(const Surveyor& surveyor, Scaling scaling, Survey survey, Index width) {
   Analysis analysis;
-  surveyor.compute([&] { analysis = order(survey.neighbours, survey.matching, width); });
+  surveyor.compute([&] {
+    analysis = order(survey.neighbours, survey.matching, width);
+    analysis.has_strays = has_strays(analysis.tiling, survey.neighbours);
+  });
   analysis.scaling = std::move(scaling), analysis.balancing = std::move(survey.balancing);
   return analysis;
 }

@@ -7,13 +7,15 @@ namespace farsolve::numeric::low_rank {
 namespace {
 
 // Two rows are suspects if they share a heavy entry and are about parallel, or if they share a spike.
-constexpr double kHeavy = 0.4;  // of the row's largest
+constexpr double kHeavy = 0.2;  // of the row's largest
 constexpr double kLeastCosine = 0.95;
 constexpr double kSpike = 300;  // times the row's least known entry
+// A row whose least known entry is over this share of its largest has too many others that are as large.
+constexpr double kFlat = 0.6;
 // Rows are tied if so little of one is left by the others. Much less than that is rounding: A is singular.
 constexpr double kMostLeft = 0.02, kLeastLeft = 1e-13;
 // Rows that have so many known columns in common are compared in those alone.
-constexpr Index kAmpleOverlap = 8;
+constexpr Index kAmpleOverlap = 8, kLeastOverlap = 3;
 
 using Vector = std::vector<Complex>;
 
@@ -55,6 +57,11 @@ std::vector<Complex> weights_for(std::vector<Vector> rows) {
   return left < kMostLeft ? weights : std::vector<Complex>{};
 }
 
+bool is_flat(const Neighbours& lists, Index row) {
+  return std::ssize(lists.columns(row)) == kNeighbours &&
+         lists.size(row, kNeighbours - 1) > kFlat * lists.size(row, 0);
+}
+
 bool is_heavy(const Neighbours& lists, Index row, Index k) {
   return lists.size(row, k) >= kHeavy * lists.size(row, 0);
 }
@@ -66,9 +73,14 @@ bool is_spike(const Neighbours& lists, Index row, Index k) {
 // Of the rows of A, or of those of its adjoint.
 class Finder {
  public:
-  // Unless `complete`, a row may have entries that are larger than those in its list.
-  Finder(const Neighbours& lists, const std::vector<Index>& row_of, bool complete)
-      : lists_(lists), row_of_(row_of), complete_(complete), leader_(lists.n()), scattered_(lists.n()) {
+  // The lists are A's own, which are *complete*, or else made from those. Such a list may lack large entries.
+  Finder(const Neighbours& of_a, const Neighbours& lists, const std::vector<Index>& row_of)
+      : of_a_(of_a),
+        lists_(lists),
+        row_of_(row_of),
+        complete_(&lists == &of_a),
+        leader_(lists.n()),
+        scattered_(lists.n()) {
     std::iota(leader_.begin(), leader_.end(), 0);
   }
 
@@ -107,21 +119,35 @@ class Finder {
   bool is_heavy(Index row, Index k) const { return low_rank::is_heavy(lists_, row, k); }
   bool is_spike(Index row, Index k) const { return complete_ && low_rank::is_spike(lists_, row, k); }
 
+  // Whether a list of the adjoint would lack an entry of this size.
+  bool may_be_hidden(Index row_of_a, double size) const {
+    return !complete_ && std::ssize(of_a_.columns(row_of_a)) == kNeighbours &&
+           size < of_a_.size(row_of_a, kNeighbours - 1);
+  }
+
   bool are_suspects(Index row, Index k, Index other) {
     const auto ours = lists_.columns(row), theirs = lists_.columns(other);
     const Index place = std::ranges::find(theirs, ours[k]) - theirs.begin();
-    if (place == std::ssize(theirs)) return false;
+    if (place == std::ssize(theirs) || is_flat(lists_, row) || is_flat(lists_, other)) return false;
     if (is_spike(row, k) && is_spike(other, place)) return true;
+    const double ratio = std::abs(lists_.value(other, place) / lists_.value(row, k));
+    Index common = 0;
     Complex product = 0;
     double our_square = 0, their_square = 0;
-    for (Index j = 0; const Index column : ours)
-      our_square += std::norm(scattered_[column] = lists_.value(row, j++));
+    for (Index j = 0; const Index column : ours) scattered_[column] = lists_.value(row, j++);
     for (Index j = 0; const Index column : theirs) {
-      product += std::conj(scattered_[column]) * lists_.value(other, j);
-      their_square += std::norm(lists_.value(other, j++));
+      const Complex our = std::exchange(scattered_[column], 0), their = lists_.value(other, j++);
+      if (our == 0.0 && may_be_hidden(column, std::abs(their) / ratio)) continue;
+      product += std::conj(our) * their, our_square += std::norm(our), their_square += std::norm(their);
+      common += our != 0.0;
     }
-    for (const Index column : ours) scattered_[column] = 0;
-    return std::norm(product) > kLeastCosine * kLeastCosine * our_square * their_square;
+    for (const Index column : ours) {
+      if (const Complex our = std::exchange(scattered_[column], 0);
+          !may_be_hidden(column, std::abs(our) * ratio))
+        our_square += std::norm(our);
+    }
+    return (complete_ || common >= kLeastOverlap) &&
+           std::norm(product) > kLeastCosine * kLeastCosine * our_square * their_square;
   }
 
   // The lists of nearly equal rows end differently, and an entry that only one has must not pass for a
@@ -145,7 +171,7 @@ class Finder {
     return overlap >= std::max(kAmpleOverlap, 2 * count) ? common : any;
   }
 
-  const Neighbours& lists_;
+  const Neighbours &of_a_, &lists_;
   const std::vector<Index>& row_of_;
   const bool complete_;
   std::vector<Index> leader_;
@@ -157,6 +183,7 @@ class Finder {
 Neighbours suspect_columns(const Neighbours& neighbours) {
   std::vector<bool> suspect(neighbours.n());
   for (Index row = 0; row < neighbours.n(); ++row) {
+    if (is_flat(neighbours, row)) continue;
     const auto columns = neighbours.columns(row);
     for (Index k = 1;
          k < std::ssize(columns) && is_heavy(neighbours, row, k) && !is_spike(neighbours, row, k); ++k)
@@ -176,14 +203,14 @@ Neighbours suspect_columns(const Neighbours& neighbours) {
 
 std::vector<LooseTie> find_ties(const Neighbours& neighbours, const Matching& matching) {
   std::vector<LooseTie> ties =
-      Finder(suspect_columns(neighbours), matching.column_of, false).find(matching.row_of);
+      Finder(neighbours, suspect_columns(neighbours), matching.column_of).find(matching.row_of);
   Matching rest = matching;
   for (LooseTie& tie : ties) {
     tie.of_columns = true;
     for (const Index column : tie.members)
       rest.column_of[std::exchange(rest.row_of[column], kUnmatched)] = kUnmatched;
   }
-  for (LooseTie& tie : Finder(neighbours, rest.row_of, true).find(rest.column_of)) {
+  for (LooseTie& tie : Finder(neighbours, neighbours, rest.row_of).find(rest.column_of)) {
     for (Index& member : tie.members) member = matching.column_of[member];
     ties.push_back(std::move(tie));
   }

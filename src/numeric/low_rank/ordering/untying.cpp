@@ -55,6 +55,27 @@ void Untying::apply_to_stored(Index first, View<E> rows) const {
   }
 }
 
+template <Entry E>
+void Untying::apply_scattered(std::span<const Index> order, std::span<const double> factors,
+                              View<E> y) const {
+  std::array<E, kMostTiedRows> tied;
+  for (Index j = 0; j < y.cols; ++j) {
+    for (const Tie& tie : ties) {
+      for (Index at = tie.first; at < tie.end(); ++at) tied[at - tie.first] = y(order[at], j) * factors[at];
+      mix<E>(tie, Op::plain, 1, [&](Index i, Index) -> E& { return tied[i]; });
+      for (Index at = tie.first; at < tie.end(); ++at) y(order[at], j) = tied[at - tie.first] / factors[at];
+    }
+  }
+}
+
+Untying Untying::conjugate() const {
+  Untying conjugate = *this;
+  for (Tie& tie : conjugate.ties) {
+    for (Complex& weight : tie.weights) weight = std::conj(weight);
+  }
+  return conjugate;
+}
+
 Untying Untying::inverse() const {
   Untying inverse = *this;
   for (Tie& tie : inverse.ties) {
@@ -108,8 +129,9 @@ Untying Untying::decode(const Tiling& tiling, const Buffer& bytes) {
   return untying;
 }
 
-#define INSTANTIATE(E)                                       \
-  template void Untying::apply<E>(Op, Index, View<E>) const; \
+#define INSTANTIATE(E)                                                                                       \
+  template void Untying::apply_scattered<E>(std::span<const Index>, std::span<const double>, View<E>) const; \
+  template void Untying::apply<E>(Op, Index, View<E>) const;                                                 \
   template void Untying::apply_to_stored<E>(Index, View<E>) const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -33,7 +33,12 @@ struct Untying {
   template <Entry E>
   void apply_to_stored(Index first, View<E> rows) const;
 
+  // Y ← W·Y, where position p stands for row order[p] of Y times factors[p].
+  template <Entry E>
+  void apply_scattered(std::span<const Index> order, std::span<const double> factors, View<E> y) const;
+
   Untying inverse() const;
+  Untying conjugate() const;
 
   Buffer encode() const;
   // Throws Failure unless each tie lies in one block.

@@ -15,11 +15,14 @@ enum class Order { chosen, given };
 template <Entry E>
 struct Factored {
   Factored(const ProblemOf<E>& problem, Index width, Order order = Order::chosen, Accuracy accuracy = {})
-      : problem(problem), lu(LocalMatrix<E>::of(problem.rows()), analysis_of(width, order), accuracy) {}
+      : problem(problem),
+        analysis(analysis_of(width, order)),
+        lu(LocalMatrix<E>::of(problem.rows()), analysis, accuracy) {}
 
   Analysis analysis_of(Index width, Order order) const {
     Analysis analysis = analyse(LocalMatrix<E>::of(problem.rows()), width);
-    if (order == Order::given) analysis.tiling = Tiling::natural(problem.n, width);
+    if (order == Order::given)
+      return {analysis.scaling, analysis.balancing, Tiling::natural(problem.n, width)};
     return analysis;
   }
 
@@ -34,9 +37,9 @@ struct Factored {
   // max|P·S·Q − L·U| over the largest entry, for the balanced matrix that was factored.
   double factor_residual() const {
     const Tiling& tiling = lu.tiling();
-    Matrix<E> rest = gather_rows<E>(
-        scaled_matrix<E>(scaling_of(problem.rows(), RowNorm::sum), problem.rows()), tiling.rows);
+    Matrix<E> rest = gather_rows<E>(scaled_matrix<E>(analysis.balancing, problem.rows()), tiling.rows);
     rest = transposed<E>(gather_rows<E>(transposed<E>(rest), tiling.columns));
+    analysis.untying.apply<E>(Op::plain, 0, rest);
     for (const Panel& panel : lu.panels()) subtract_step(rest, panel);
     return max_abs<E>(rest) / 2;
   }
@@ -98,6 +101,7 @@ struct Factored {
   }
 
   const ProblemOf<E> problem;
+  const Analysis analysis;
   const ReferenceLu<E> lu;
 };
 
@@ -208,7 +212,8 @@ template <Entry E>
 void expect_sound_factors(const ProblemOf<E>& problem, double most_entries, Index most_passes,
                           double most_growth = 10) {
   const Factored factored(shuffled(problem), 64);
-  EXPECT_TRUE(looks_compressible<E>({factored.problem.stored.column(problem.n / 2), kSampleRows, problem.n}));
+  EXPECT_TRUE(
+      tolerance_for<E>({factored.problem.stored.column(problem.n / 2), kSampleRows, problem.n}).has_value());
   EXPECT_LT(factored.factor_residual(), 3 * Accuracy().tolerance);
   EXPECT_LT(factored.largest(&Pivots::max_multiplier), most_growth);
   EXPECT_LT(factored.largest(&Pivots::max_u), most_growth);

@@ -118,6 +118,14 @@ TEST(Ordering, CutsALargeGraphIntoCompactBlocks) {
   EXPECT_LT(cut, 1.3 * 2 * 7 * kSide * 2 * 10.5);  // squares would have seven cuts each way
 }
 
+// An entry in each row that belongs to no place.
+TEST(Ordering, NoticesStrayEntries) {
+  const Problem problem = charged_spheres(1, 2000);
+  EXPECT_FALSE(analyse(LocalMatrix<double>::of(problem.rows()), 50).has_strays);
+  for (Index i = 0; i < problem.n; ++i) problem.a(i, examples::Noise(1).below(i, problem.n)) += 20;
+  EXPECT_TRUE(analyse(LocalMatrix<double>::of(problem.rows()), 50).has_strays);
+}
+
 TEST(Ordering, FindsTheDiagonalAndTheBodiesOfAShuffledMatrix) {
   const Problem problem = shuffled(charged_spheres(6, 100));
   const Tiling tiling = tiling_of(problem, 100);
@@ -167,12 +175,22 @@ TEST(Ordering, ADamagedTilingIsRefused) {
 }
 
 template <Entry E>
-bool sample_says_yes(const char* family, Index n, Index first_row) {
-  const Matrix<E> rows(n, kSampleRows), b(kSampleRows, 1);
+bool sample_says_yes(const char* family, Index n, Index first_row, Index count = kSampleRows) {
+  const Matrix<E> rows(n, count), b(count, 1);
   examples::make_example(family, n, 1)
       .value()
       ->fill(first_row, rows.buffer().template as<double>(), b.buffer().template as<double>());
-  return looks_compressible<E>({rows.data, kSampleRows, n});
+  return tolerance_for<E>({rows.data, count, n}).has_value();
+}
+
+TEST(Sample, AGlanceTellsALargeModelFromARandomMatrix) {
+  for (const Index first : {1000, 30001, 50002}) {
+    for (const char* family : {"dam", "bridge", "hollow-section", "cracks", "layers"})
+      EXPECT_TRUE(sample_says_yes<double>(family, 64000, first, kGlanceRows)) << family;
+    EXPECT_TRUE(sample_says_yes<Complex>("valley-top", 64000, first, kGlanceRows));
+    for (const char* family : {"random", "dominant", "large-condition-1e6", "scaled-both", "signs"})
+      EXPECT_FALSE(sample_says_yes<double>(family, 64000, first, kGlanceRows)) << family;
+  }
 }
 
 TEST(Sample, TellsModelsFromNoise) {
@@ -199,13 +217,13 @@ TEST(Sample, RefusesATransformAndScatteredSparseRows) {
     for (Index k = 0; k < 30; ++k)
       scattered(noise.branch(i).below(k, n), i) = banded(i + k, i) = 1.0 / double(k + 1);
   }
-  EXPECT_FALSE(looks_compressible<double>({scattered.data, kSampleRows, n}));
-  EXPECT_TRUE(looks_compressible<double>({banded.data, kSampleRows, n}));
+  EXPECT_FALSE(tolerance_for<double>({scattered.data, kSampleRows, n}).has_value());
+  EXPECT_TRUE(tolerance_for<double>({banded.data, kSampleRows, n}).has_value());
 }
 
 // Rows of a kernel on a sphere of 8,000 points, consecutive or from all over it, with relative noise.
 template <Entry E>
-bool kernel_sample_says_yes(const auto& kernel, Index row_stride, double noise) {
+std::optional<double> kernel_tolerance(const auto& kernel, Index row_stride, double noise) {
   const std::vector<Point> points = sphere_points(8000);
   const Index n = std::ssize(points);
   const Matrix<E> rows = gaussian<E>(n, kSampleRows, 1);
@@ -216,16 +234,20 @@ bool kernel_sample_says_yes(const auto& kernel, Index row_stride, double noise) 
       rows(j, i) = kernel(r) * (1.0 + noise * rows(j, i)), ++j;
     }
   }
-  return looks_compressible<E>({rows.data, kSampleRows, n});
+  return tolerance_for<E>({rows.data, kSampleRows, n});
 }
 
-TEST(Sample, RefusesOnlyNoiseThatIsAboveTheTolerance) {
+TEST(Sample, LoosensTheToleranceAboveTheNoiseAndRefusesOnlyTooMuch) {
   const auto laplace = [](double r) { return 1 / r; };
   const auto wave = [](double r) { return std::polar(1 / r, 4 * r); };
   for (const Index stride : {1, 1237}) {
-    for (const double noise : {0.0, 1e-6, 3e-4, 3e-3, 1e-2}) {
-      EXPECT_EQ(kernel_sample_says_yes<double>(laplace, stride, noise), noise < 1e-3) << noise;
-      EXPECT_EQ(kernel_sample_says_yes<Complex>(wave, stride, noise), noise < 1e-3) << noise;
+    for (const double noise : {0.0, 1e-6, 1e-4, 3e-3, 1e-2, 5e-2}) {
+      for (const auto found : {kernel_tolerance<double>(laplace, stride, noise),
+                               kernel_tolerance<Complex>(wave, stride, noise)}) {
+        ASSERT_EQ(found.has_value(), noise < 5e-2) << noise << " " << stride;
+        EXPECT_TRUE(!found || (noise <= *found && *found <= std::max(3e-4, 10 * noise)))
+            << noise << " " << *found;
+      }
     }
   }
 }
@@ -234,7 +256,7 @@ TEST(Sample, TakesNoWavelengthForNoise) {
   for (const Index stride : {1, 1237}) {
     for (double k = 5; k < 80; k *= 1.3) {  // down to 2.3 points to a wavelength
       const auto wave = [k](double r) { return std::polar(1 / r, k * r); };
-      EXPECT_TRUE(kernel_sample_says_yes<Complex>(wave, stride, 0)) << k;
+      EXPECT_EQ(kernel_tolerance<Complex>(wave, stride, 0), 3e-4) << k;
     }
   }
 }
@@ -245,7 +267,7 @@ TEST(Sample, KnowsAShortWaveInAnyOrder) {
       kernel_problem<Complex>(sphere_points(1500), 0.03, [](double r) { return std::polar(1 / r, 15 * r); });
   for (const ComplexProblem& ordered : {problem, shuffled(problem)}) {
     for (Index first = 0; first < 1400; first += 350)
-      EXPECT_TRUE(looks_compressible<Complex>({ordered.stored.column(first), kSampleRows, ordered.n}));
+      EXPECT_TRUE(tolerance_for<Complex>({ordered.stored.column(first), kSampleRows, ordered.n}).has_value());
   }
 }
 
