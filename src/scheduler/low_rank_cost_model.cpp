@@ -16,6 +16,11 @@ constexpr double kFittedOrder = 64'000, kFittedTile = 512;
 constexpr double kFactorBytes = 420e6, kFactorGrowth = 1.27;  // at that order, and as a power of it
 constexpr double kUpdateFlops = 10e12, kUpdateGrowth = 1.9;
 constexpr double kChainFlops = 2e9;  // of a step
+// Of skeleton rounds, fitted in journal/1320: all their work, a level's longest chain at that tile, and the
+// root.
+constexpr double kRoundsFlopsPerRow = 30e6, kRoundsBytesPerRow = 16e3, kRoundsFactorShare = 0.5;
+constexpr double kLevelChainFlops = 70e9, kLevelChainGrowth = 1.5, kRoundTripsPerLevel = 6;
+constexpr double kRootSteps = 10, kRootStepFlops = 10e9, kShelves = 12, kRoundTripsPerSolve = 3;
 constexpr double kOrderingFlopsPerRow = 2.2e6;
 constexpr double kScannedBytesPerS = 1.6e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
 constexpr double kEquilibrations = 2, kPackedNumberBytes = 2;
@@ -80,16 +85,20 @@ class Model {
     const Compressing& how = best_way(1);
     const Seconds reading = kEquilibrations * input_pass();
     const Seconds loading = kRoundTripsToStart * hardware_.round_trip + reading + ordering() + gathering(how);
-    const Seconds sweeps(factor_bytes(problem_) / kSweptBytesPerS);
+    const bool with_rounds = problem_.n >= kRoundsPayFrom;
+    const Seconds sweeps =
+        with_rounds ? Seconds(shelf_bytes() / kSweptBytesPerS) + kRoundTripsPerSolve * hardware_.round_trip
+                    : Seconds(factor_bytes(problem_) / kSweptBytesPerS);
     const Seconds refining = passes(how) * input_pass() +
                              iterations_ * (sweeps + kRoundTripsPerPass * hardware_.round_trip) +
                              iterations_ * fine_product(how, 1) + kRoundTripsToPublish * hardware_.round_trip;
     const double in_rings = std::min(1.0, 2 * ring_of(team_.workers) / team_.workers);
     return {.loading = loading * correction(Hardware::compressing),
-            .factoring = overlapped({chain(), holder_work()}) * correction(Hardware::ring),
+            .factoring = (with_rounds ? rounds_and_root() : overlapped({chain(), holder_work()})) *
+                         correction(Hardware::ring),
             .refining = refining * correction(Hardware::passes),
             .busy = (reading + compressing(how)) * correction(Hardware::compressing) +
-                    in_rings * holder_work() * correction(Hardware::ring) +
+                    (with_rounds ? rounds_work() : in_rings * holder_work()) * correction(Hardware::ring) +
                     passes(how) * input_pass() * correction(Hardware::passes)};
   }
 
@@ -155,6 +164,27 @@ class Model {
   Seconds over_links(double bytes) const {
     return Seconds(hardware_.sites > 1 ? bytes / (hardware_.sites * team_.sites) / hardware_.link_bytes_per_s
                                        : 0);
+  }
+
+  // Of each worker.
+  Seconds rounds_work() const {
+    const double rows = n_ / double(team_.workers);
+    return arithmetic(kRoundsFlopsPerRow * rows) / team_.threads +
+           transfer(kRoundsBytesPerRow * rows * numbers_per_entry(problem_.dtype));
+  }
+
+  double shelf_bytes() const {
+    const double holders = std::clamp(double(team_.workers) / double(team_.sites), 1.0, kShelves);
+    return kRoundsFactorShare * factor_bytes(problem_) / holders;
+  }
+
+  // Two levels. The shelves are filled while the root is factored.
+  Seconds rounds_and_root() const {
+    const Seconds level =
+        arithmetic(kLevelChainFlops * std::pow(team_.panel_width / kFittedTile, kLevelChainGrowth)) +
+        kRoundTripsPerLevel * hardware_.round_trip;
+    const Seconds root = kRootSteps * (arithmetic(kRootStepFlops) + kHandoff + hardware_.round_trip / 2);
+    return overlapped({2 * level, rounds_work()}) + overlapped({root, transfer(shelf_bytes())});
   }
 
   // Half of the factors are multipliers, and each holder receives them all and passes them on.
