@@ -48,6 +48,25 @@ Index fine_copies(const Settings& settings, const WorkerGroup& worker_group) {
   return paused >= settings.least_paused_share && worker_group.size() >= kWorkersForThirdHolder ? 3 : 2;
 }
 
+// What the rounds of the strips that were just compressed took: the median, and the most.
+std::string describe_rounds(const std::map<Index, wire::MadeStrip>& strips) {
+  std::vector<std::string> rounds;
+  for (int number = 0;; ++number) {
+    const auto figures = [&](auto figure, double unit) {
+      std::vector<double> all;
+      for (const auto& [strip, made] : strips) {
+        if (number < made.rounds_size()) all.push_back(double((made.rounds(number).*figure)()) / unit);
+      }
+      std::ranges::sort(all);
+      return all.empty() ? "" : fmt::format("{:.2f} ({:.2f})", all[all.size() / 2], all.back());
+    };
+    using Round = wire::MadeStrip::Round;
+    if (figures(&Round::bytes, 1).empty()) return fmt::format("{}", fmt::join(rounds, ", and then "));
+    rounds.push_back(fmt::format("fetched {} MB in {} s and worked for {} s", figures(&Round::bytes, 1e6),
+                                 figures(&Round::fetching_s, 1), figures(&Round::working_s, 1)));
+  }
+}
+
 }  // namespace
 
 Compression::Compression(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group,
@@ -104,6 +123,8 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
     for (const auto& [strip, made] : made_)
       attempt.set_compressed_bytes(attempt.compressed_bytes() + made.bytes());
   }
+  if (const std::string rounds = describe_rounds(made_); !rounds.empty())
+    JobLog{job_journal_.job().id(), job_journal_.epoch()}.info("The median strip (and the worst) {}", rounds);
   place_fine_copy(tiling);
   return std::nullopt;
 }

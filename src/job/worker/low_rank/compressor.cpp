@@ -88,6 +88,7 @@ wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {
   if (has_it()) {
     wire::MadeStrip made = factors_.made.at(strip);
     if (task->second.maker) made.set_maker(*task->second.maker);
+    assign(made.mutable_rounds(), task->second.rounds);
     return made;
   }
   wire::MadeStrip given_up;
@@ -157,6 +158,8 @@ template <numeric::Entry E>
 void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>& compressor) {
   const Tiling& tiling = factors_.tiling();
   const Index first = tiling.starts[strip], height = tiling.width(strip);
+  wire::MadeStrip::Round round;
+  const Instant began = now();
   if (gathering.worked.empty()) {
     gathering.rows.resize(height);
     WantedRuns wanted{epoch_,
@@ -171,6 +174,8 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
     fetch_runs(peers_, tiling, rows_.shape(), tasks_.at(strip).parts, wanted,
                [&](Index position, Buffer runs) { gathering.rows[position - first] = std::move(runs); });
   }
+  round.set_fetching_s((now() - began).count());
+  for (const Buffer& row : gathering.rows) round.set_bytes(round.bytes() + row.size());
   const auto turn = working_.acquire();
   if (gathering.worked.empty()) {
     offload(Lane::compute, [&] {
@@ -183,6 +188,8 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
       offload(Lane::compute, [&] { compressor.work(column), gathering.worked[column] = true; });
   }).value();
   offload(Lane::compute, [&] { compressor.end_round(), gathering.worked.clear(); });
+  round.set_working_s((now() - began).count() - round.fetching_s());
+  tasks_.at(strip).rounds.push_back(round);
 }
 
 void Compressor::keep(Index strip, Strip made) {

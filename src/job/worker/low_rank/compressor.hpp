@@ -32,6 +32,7 @@ class Compressor {
     wire::PlacedParts parts;
     bool failed = false;
     std::optional<WorkerId> maker;
+    std::vector<wire::MadeStrip::Round> rounds;
     Semaphore compressing{1};
   };
 
