@@ -41,6 +41,7 @@ class Sink(ForkingTCPServer):
 class Request(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     server: Sink
+    rfile: Any  # it is buffered
 
     def do_PUT(self) -> None:
         path, left = self.path.partition("?")[0], int(self.headers.get("Content-Length", 0))

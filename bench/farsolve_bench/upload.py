@@ -157,7 +157,7 @@ def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: 
     where = "a sink, over TLS" if alone else f"a cluster: {case}"
     table = Table(f"{case.matrix_bytes / 1e9:.3g} GB from the page cache or memory to {where}; "
                   f"the median and the range of {repeats} runs")
-    versions = {"": None, **({"before: ": baseline} if baseline else {})}
+    versions: dict[str, Path | None] = {"": None, "before: ": baseline} if baseline else {"": None}
     size, converted = case.matrix_bytes / 1e9, None
     with case.system(seed=1) as system:
         for name, interface in INTERFACES.items():

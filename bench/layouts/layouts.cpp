@@ -1,8 +1,8 @@
 // layouts_bench ID N LAYOUT GRID_ROWS GRID_COLUMNS
 //
 // Processes that each hold their share of a matrix, column after column, hand it over through the C library.
-// Prints the seconds from then to the acknowledgement, and the most MB that the library took in any process.
-// Fails unless the answer is right.
+// Prints the seconds from then to the acknowledgement, the most MB that the library took in any process, and
+// the processor's seconds in all of them. They stay, as those of pdgesv do. Fails unless the answer is right.
 #include <farsolve.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -15,6 +15,7 @@
 #include <chrono>
 #include <cmath>
 #include <cstdio>
+#include <ctime>
 #include <numeric>
 #include <string>
 #include <vector>
@@ -25,7 +26,7 @@ constexpr int64_t kTile = 64;
 
 struct Shared {
   pthread_barrier_t assembled;
-  std::atomic<long> most_kb = 0;
+  std::atomic<long> most_kb = 0, ticks = 0;
 };
 
 void check(int code) {
@@ -83,8 +84,10 @@ struct Run {
     const long before = peak_kb();
     pthread_barrier_wait(&shared.assembled);
 
+    const std::clock_t began = std::clock();
     farsolve_job job;
     check(farsolve_open(id, n, FARSOLVE_REAL, &job));
+    check(farsolve_set(job, "stays", "yes"));
     check(farsolve_set(job, "run", "benchmark"));
     if (!cyclic) check(farsolve_put(job, rows[0], cols[0], block(0, 0, n)));
     if (layout == "cyclic")
@@ -93,6 +96,7 @@ struct Run {
       for (int64_t i = 0; i < m; i += kTile) check(farsolve_put(job, rows[i], cols[j], block(i, j, kTile)));
     }
     check(farsolve_close(job));
+    shared.ticks += std::clock() - began;
     for (long most = shared.most_kb;
          !shared.most_kb.compare_exchange_weak(most, std::max(most, peak_kb() - before));) {
     }
@@ -129,6 +133,7 @@ int main(int count, char** words) {
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
   check(farsolve_result(job, farsolve_vector(FARSOLVE_REAL, b.data(), run.n)));
   check(farsolve_delete(job));
-  std::printf("%.3f %ld\n", took.count(), shared.most_kb * 1024 / 1000000);
+  std::printf("%.3f %ld %.3f\n", took.count(), shared.most_kb * 1024 / 1000000,
+              double(shared.ticks) / CLOCKS_PER_SEC);
   return std::ranges::all_of(b, [](double x) { return std::abs(x - 1) < 1e-10; }) ? 0 : 1;
 }
