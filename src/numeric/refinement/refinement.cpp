@@ -14,12 +14,12 @@ constexpr Index kPatienceForZeros = 4;
 // Above this, a further step may decide whether the gate is passed, however small the backward error is.
 constexpr double kAmpleResidual = 1e-3;
 
-// With a fine copy, the first correction stops at this many times the copy's accuracy, so that the digits of
-// its last step are not wasted. Later ones go on until each row's residual is this part of its terms, but
-// never far beyond that accuracy.
-constexpr double kShortOfCopy = 30, kRowTarget = 2 * kEpsilon, kBeyondCopy = 0.1;
-// The copy's error on FP32's roundings must be below FP64's.
-constexpr double kAccuracyForNarrowing = 2e-9;
+// With a fine copy, the first correction stops at about FP32's digits: then those of its last step are not
+// wasted on the copy's errors, and a second correction is enough. That goes on until each row's residual is this
+// part of its terms.
+constexpr double kFirstResidual = 3e-8, kRowTarget = 2 * kEpsilon;
+// None goes further than this part of the copy's stated accuracy, which is that of its worst strip.
+constexpr double kBeyondCopy = 0.03;
 // Of ‖y‖∞. A row with smaller terms than this is faint: noise in y is much to it.
 constexpr double kFaintRow = 1e-3;
 // Of a correction's largest entry.
@@ -129,7 +129,7 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
   const bool fine = corrector.was_fine();
   std::vector<Trial<E>*> trials;
   system.compute([&] {
-    const bool narrows = accuracy <= kAccuracyForNarrowing && std::ssize(active) > kFewColumns &&
+    const bool narrows = !system.ties && std::ssize(active) > kFewColumns &&
                          std::ranges::all_of(active, &Refinement::is_rhs);
     for (Index k = 0; k < residuals.cols; ++k) {
       const E* const correction = corrections.column(k);
@@ -193,8 +193,9 @@ auto Refinement<E>::demand(double accuracy) const -> decltype(Corrector<E>::Requ
     };
   }
   if (row_targets_.empty())
-    return [=](Column left, Column) { return largest(left) <= kShortOfCopy * accuracy; };
-  return [=, this, least = kBeyondCopy * accuracy](Column left, Column) {
+    return [=](Column left, Column) { return largest(left) <= std::max(kFirstResidual, kBeyondCopy * accuracy); };
+  // The first pass has shown how good the copy is.
+  return [=, this, least = std::min(kBeyondCopy * accuracy, steps_[0].errors.scaled_normwise)](Column left, Column) {
     for (std::size_t i = 0; i < left.size(); ++i) {
       if (modulus(left[i]) > std::max(least, row_targets_[i] / unit)) return false;
     }
