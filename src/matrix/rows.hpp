@@ -35,6 +35,9 @@ class Rows {
   // Several at a time, so that one is read or sent while each thread works on another.
   void for_each_part(const std::function<void(const Part&)>& visit) const;
   Buffer read(const Part& part) const;
+  void read_ahead() const {
+    for_each_part([this](const Part& part) { source_->read_ahead(part); });
+  }
   // Calls visit(i, entries) for row rows[i] of the matrix, off the loop and perhaps twice. The rows ascend.
   void scan_rows(const Part& part, std::vector<Index> rows,
                  const std::function<void(Index i, const Buffer& entries)>& visit) const;

@@ -195,6 +195,8 @@ Status Store::scan(const BlockId& id, const std::vector<std::string>& holders, B
   return {};
 }
 
+void Store::read_ahead(const BlockId& id) { parts_->local_store.read_ahead(id); }
+
 bool Store::scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
                       std::vector<std::uint64_t>& sums, const Scanner& scanner) {
   return parts_->local_store.scan_some(id, stride, wanted, sums, scanner);

@@ -49,6 +49,8 @@ class Store {
   // checked, and if they were damaged it is shown all of the block once more.
   Status scan(const BlockId& id, const std::vector<std::string>& holders, Bytes stride,
               const Scanner& scanner);
+  // If this disk has the block: see Disk::read_ahead().
+  void read_ahead(const BlockId& id);
   // Only from this disk: see LocalStore::scan_some().
   bool scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
                  std::vector<std::uint64_t>& sums, const Scanner& scanner);

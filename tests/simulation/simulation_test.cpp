@@ -259,7 +259,8 @@ TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {
   if (findings.traces.size() < kManyRhsSeeds || campaign.workers != 0) return;
   for (const char* path :
        {"audit.x_met_every_row", "matrix.shared_a_read", "solve.helper_failed", "solve.helper_refined_batch",
-        "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job"}) {
+        "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job",
+        "solve.certified_a_batch_under_way", "solve.helper_fetched_its_columns", "solve.workers_stored_x"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
 }

@@ -28,6 +28,9 @@ class DiskMonitor final : public Disk {
   Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
               const Scanner& scanner) override;
   void add_to_set(const std::string& path, const std::string& set) override { disk_.add_to_set(path, set); }
+  Status read_ahead(const std::string& path, Bytes offset, Bytes size) override {
+    return disk_.read_ahead(path, offset, size);
+  }
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& path) override;
   Result<std::vector<Entry>> list(const std::string& folder) override;

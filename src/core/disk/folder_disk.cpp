@@ -173,6 +173,15 @@ Status FolderDisk::scan(const std::string& path, Bytes offset, Bytes size, Bytes
   });
 }
 
+Status FolderDisk::read_ahead(const std::string& path, Bytes offset, Bytes size) {
+  bool is_wanted = false;
+  const Status seen = on_io_lane([&] {
+    const fs::path file = locate(path);
+    is_wanted = way_to_read(PosixFile(file, O_RDONLY), file, offset, size) == Way::copied;
+  });
+  return is_wanted ? scan(path, offset, size, kMiB, [](Bytes, const Buffer&) {}) : seen;
+}
+
 Status FolderDisk::rename(const std::string& from, const std::string& to) {
   return on_io_lane([&] {
     const fs::path source = locate(from), target = locate(to);

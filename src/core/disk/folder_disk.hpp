@@ -27,6 +27,7 @@ class FolderDisk final : public Disk {
   Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
               const Scanner& scanner) override;
   void add_to_set(const std::string& path, const std::string& set) override;
+  Status read_ahead(const std::string& path, Bytes offset, Bytes size) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& path) override;
   Result<std::vector<Entry>> list(const std::string& folder) override;

@@ -283,9 +283,13 @@ class Coordinator {
       do sleep_for(kTimeToFindFactors);
       while (std::ranges::none_of(found, are_whole));
     };
-    race({[&] { for_each_index(std::ssize(workers), std::ssize(workers), ask).value(); }, until_enough})
-        .value();
-    add_saved_factors(job_journal.job(), found);
+    const auto ask_all = [&] { for_each_index(std::ssize(workers), std::ssize(workers), ask).value(); };
+    side_by_side(
+        [&] {
+          race({ask_all, until_enough}).value();
+        },
+        [&] { carried_.read_owner(services_, job_journal.job()); });
+    add_saved_factors(found);
 
     for (auto& [id, factors] : found) {
       factors.mutable_attempt()->set_reused_factors(true);
@@ -300,10 +304,9 @@ class Coordinator {
     }
   }
 
-  void add_saved_factors(const pb::Job& job, std::map<std::uint64_t, wire::FoundFactors>& found) const {
-    const auto owner = services_.jobs.get(job.matrix_of());
-    if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job)) return;
-    if (owner->attempts().empty() || !owner->attempts().rbegin()->has_saved_factors()) return;
+  void add_saved_factors(std::map<std::uint64_t, wire::FoundFactors>& found) const {
+    const std::optional<pb::Job>& owner = carried_.owner;
+    if (!owner || !owner->attempts().rbegin()->has_saved_factors()) return;
     wire::FoundFactors& factors = found[owner->attempts().rbegin()->factors()];
     *factors.mutable_attempt() = *owner->attempts().rbegin();
     factors.mutable_attempt()->set_outcome("running");

@@ -33,12 +33,13 @@ bool have_one_width(const Products<E>& one, const Products<E>& other) {
 }  // namespace
 
 template <numeric::Entry E>
-Products<E> gather_sums(Peers& peers, Epoch epoch, Index pass, std::vector<WorkerId> readers,
+Products<E> gather_sums(Peers& peers, Stream stream, Index pass, std::vector<WorkerId> readers,
                         numeric::In<E> y, Summation summation) {
   std::ranges::stable_sort(readers, {}, [&](WorkerId worker) { return peers[worker].site(); });
   const Index width = std::max<Index>(kLeastGroup, std::ceil(std::sqrt(readers.size())));
   wire::FetchSums common;
-  common.set_epoch(epoch);
+  common.set_epoch(stream.epoch);
+  common.set_stream(stream.number);
   common.set_pass(pass);
   for (Index i = 0; i < std::ssize(readers); ++i) {
     if (i % width == 0) common.add_groups();
@@ -51,9 +52,9 @@ Products<E> gather_sums(Peers& peers, Epoch epoch, Index pass, std::vector<Worke
   for_each_index(slices, slices, [&](Index turn) {
     wire::FetchSums request = common;
     const Index first = y.rows * turn / slices, end = y.rows * (turn + 1) / slices;
-    request.set_first_row(first), request.set_end_row(end), request.set_turn(turn);
-    const auto& group = common.groups(int(turn % common.groups_size())).workers();
-    const Products<E> slice = fetch<E>(peers, group[int(turn % group.size())], request);
+    request.set_first_row(first), request.set_end_row(end), request.set_turn(turn + stream.number);
+    const auto& group = common.groups(int(request.turn() % common.groups_size())).workers();
+    const Products<E> slice = fetch<E>(peers, group[int(request.turn() % group.size())], request);
     validate(have_one_width(slice, sums), "the sums have the shape of y");
     place_rows<E>(slice, sums, first);
   }).value();
@@ -75,12 +76,14 @@ With<wire::SumsShape> AdjointSums::serve(const wire::FetchSums& request) {
 
 template <numeric::Entry E>
 Products<E> AdjointSums::own_rows(const wire::FetchSums& request) {
-  kept_.wait([&] { return pass_ >= request.pass(); });
-  if (pass_ > request.pass() || rows_left_ <= 0)
+  validate(is_below(request.stream(), peers_.size() + 1), "a stream is a peer's");
+  Kept& kept = latest_[request.stream()];
+  kept_.wait([&] { return kept.pass >= request.pass(); });
+  if (kept.pass > request.pass() || kept.rows_left <= 0)
     throw Failure(error(Code::unavailable, "the sums of pass {} are gone", request.pass()));
-  const Products<E> all = std::get<Products<E>>(sums_);
+  const Products<E> all = std::get<Products<E>>(kept.sums);
   const Index first = request.first_row(), end = request.end_row();
-  if ((rows_left_ -= end - first) <= 0) sums_ = {};
+  if ((kept.rows_left -= end - first) <= 0) kept.sums = {};
   return {Matrix<E>::copy_of(all.signed_sum.row_range(first, end)),
           Matrix<double>::copy_of(all.absolute_sum.row_range(first, end)),
           all.remainder.cols > 0 ? Matrix<E>::copy_of(all.remainder.row_range(first, end)) : Matrix<E>()};
@@ -108,8 +111,9 @@ Products<E> AdjointSums::add_up(const wire::FetchSums& request) {
   return total;
 }
 
-#define INSTANTIATE(E) \
-  template Products<E> gather_sums<E>(Peers&, Epoch, Index, std::vector<WorkerId>, numeric::In<E>, Summation);
+#define INSTANTIATE(E)                                                                              \
+  template Products<E> gather_sums<E>(Peers&, Stream, Index, std::vector<WorkerId>, numeric::In<E>, \
+                                      Summation);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -2,8 +2,8 @@
 
 #include <variant>
 
+#include "job/passes/broadcast.hpp"
 #include "job/protocol/packed_products.hpp"
-#include "job/protocol/peers.hpp"
 
 // In a product with the adjoint, every reader has sums for all n rows. They are added up in slices: first
 // within groups of √W readers, and then across the groups. So a worker moves about as many bytes as one
@@ -12,7 +12,7 @@ namespace farsolve::job {
 
 // The root's side. It waits for the readers to finish.
 template <numeric::Entry E>
-numeric::Products<E> gather_sums(Peers& peers, Epoch epoch, Index pass, std::vector<WorkerId> readers,
+numeric::Products<E> gather_sums(Peers& peers, Stream stream, Index pass, std::vector<WorkerId> readers,
                                  numeric::In<E> y, numeric::Summation summation);
 
 // A reader's side.
@@ -21,16 +21,21 @@ class AdjointSums {
   // Both must outlive it.
   AdjointSums(Peers& peers, const matrix::Shape& shape) : peers_(peers), shape_(shape) {}
 
-  // Until all their rows have been fetched, or a later pass has some.
+  // Until all their rows have been fetched, or a later pass of the stream has some.
   template <numeric::Entry E>
-  void keep(Index pass, numeric::Products<E> sums) {
-    if (pass <= pass_) return;
-    pass_ = pass, rows_left_ = shape_.n, sums_ = std::move(sums);
+  void keep(const wire::Shared& pass, numeric::Products<E> sums) {
+    if (pass.pass() > latest_[pass.stream()].pass)
+      latest_[pass.stream()] = {pass.pass(), shape_.n, std::move(sums)};
     kept_.notify();
   }
   With<wire::SumsShape> serve(const wire::FetchSums& request);
 
  private:
+  struct Kept {
+    Index pass = 0, rows_left = 0;
+    std::variant<numeric::Products<double>, numeric::Products<numeric::Complex>> sums;
+  };
+
   template <numeric::Entry E>
   numeric::Products<E> own_rows(const wire::FetchSums& request);
   template <numeric::Entry E>
@@ -38,8 +43,7 @@ class AdjointSums {
 
   Peers& peers_;
   const matrix::Shape& shape_;
-  Index pass_ = 0, rows_left_ = 0;
-  std::variant<numeric::Products<double>, numeric::Products<numeric::Complex>> sums_;
+  std::map<Index, Kept> latest_;  // by stream
   Signal kept_;
 };
 

@@ -142,6 +142,7 @@ void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& ru
 template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling& scaling, View<const E> y,
                                                          Summation summation) {
+  validate(std::ssize(parts_) == shape_.parts(), "the parts have readers");
   const auto turn = reading_.acquire();
   Buffer shared;
   offload(Lane::io, [&] {
@@ -164,7 +165,7 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
       peers_.call<wire::Done>(readers[i], request, payload).value();
     };
     side_by_side([&] { for_each_index(std::ssize(readers), std::ssize(readers), read).value(); },
-                 [&] { sums = gather_sums<E>(peers_, stream_.epoch, tree.pass(), readers, y, summation); });
+                 [&] { sums = gather_sums<E>(peers_, stream_, tree.pass(), readers, y, summation); });
   });
   return sums;
 }

@@ -56,6 +56,10 @@ InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, ma
       scaling_(scaling),
       load_(std::move(load)) {}
 
+void InputReader::read_ahead() {
+  reading_ahead_.spawn([this] { rows_.read_ahead(); });
+}
+
 With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
   validate(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
   validate(all_below(request.workers(), peers_.size()), "a pass goes to peers");
@@ -101,6 +105,7 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
 Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
   validate(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
   const matrix::Rows rows = rows_.others(decode(request.parts()));
+  reading_ahead_.cancel();
   const bool is_adjoint = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ||
                           request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED;
   Results results;
@@ -232,7 +237,7 @@ void InputReader::multiply_adjoint(const matrix::Rows& rows, const wire::ReadPar
       });
     }).value();
   });
-  adjoint_sums_.keep(request.shared().pass(), sums->sums());
+  adjoint_sums_.keep(request.shared(), sums->sums());
 }
 
 }  // namespace farsolve::job

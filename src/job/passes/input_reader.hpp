@@ -28,6 +28,8 @@ class InputReader {
               const std::optional<numeric::Scaling>& scaling, Load load);
 
   const matrix::Rows& rows() const { return rows_; }
+  // Brings this worker's parts into the page cache, until the first product is asked for.
+  void read_ahead();
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
   AdjointSums& adjoint_sums() { return adjoint_sums_; }
   Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
@@ -61,6 +63,7 @@ class InputReader {
   Broadcast broadcast_{peers_};
   matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};
   AdjointSums adjoint_sums_{peers_, rows_.shape()};
+  Scope reading_ahead_{services_.runtime};
 };
 
 }  // namespace farsolve::job

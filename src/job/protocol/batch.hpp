@@ -3,6 +3,7 @@
 #include "core/runtime/fiber.hpp"
 #include "job/protocol/wire.hpp"
 #include "numeric/refinement/answer.hpp"
+#include "numeric/refinement/transposed_system.hpp"
 
 // Some of a job's right-hand sides, which one worker refines together.
 namespace farsolve::job {
@@ -41,6 +42,10 @@ template <numeric::Entry E>
 void run_in_fibers(numeric::RemoteSystem<E>& system) {
   system.both = side_by_side;
   system.compute = [](const std::function<void()>& work) { offload(Lane::compute, work); };
+}
+
+inline numeric::Transposition transposition_of(const pb::Job& job) {
+  return job.options().conjugate() ? numeric::Transposition::conjugate : numeric::Transposition::plain;
 }
 
 // `b` is column after column. Throws Failure.

@@ -44,6 +44,8 @@ class Source {
   virtual void scan(const Part& part, Bytes stride, const Scanner& scanner) const = 0;
   // Likewise for some of its rows, one at a time. They ascend, and are counted from the part's first.
   virtual void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const = 0;
+  // It will be read soon.
+  virtual void read_ahead(const Part& part) const = 0;
 };
 
 }  // namespace farsolve::matrix

@@ -21,6 +21,7 @@ class StoredSource final : public Source {
   void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
     store_.scan(id_of(part), part.holders, stride, scanner).value();
   }
+  void read_ahead(const Part& part) const override { store_.read_ahead(id_of(part)); }
   void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
     const Bytes size = shape_.row_size();
     if (store_.scan_some(id_of(part), size, rows, sums_[part.digest], scanner)) return;

@@ -15,8 +15,8 @@ constexpr Index kPatienceForZeros = 4;
 constexpr double kAmpleResidual = 1e-3;
 
 // With a fine copy, the first correction stops at about FP32's digits: then those of its last step are not
-// wasted on the copy's errors, and a second correction is enough. That goes on until each row's residual is this
-// part of its terms.
+// wasted on the copy's errors, and a second correction is enough. That goes on until each row's residual is
+// this part of its terms.
 constexpr double kFirstResidual = 3e-8, kRowTarget = 2 * kEpsilon;
 // None goes further than this part of the copy's stated accuracy, which is that of its worst strip.
 constexpr double kBeyondCopy = 0.03;
@@ -129,8 +129,8 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
   const bool fine = corrector.was_fine();
   std::vector<Trial<E>*> trials;
   system.compute([&] {
-    const bool narrows = !system.ties && std::ssize(active) > kFewColumns &&
-                         std::ranges::all_of(active, &Refinement::is_rhs);
+    const bool narrows =
+        !system.ties && std::ssize(active) > kFewColumns && std::ranges::all_of(active, &Refinement::is_rhs);
     for (Index k = 0; k < residuals.cols; ++k) {
       const E* const correction = corrections.column(k);
       fine ? active[k]->correct_finely(correction, narrows) : active[k]->correct(correction);  // y += δy
@@ -193,9 +193,12 @@ auto Refinement<E>::demand(double accuracy) const -> decltype(Corrector<E>::Requ
     };
   }
   if (row_targets_.empty())
-    return [=](Column left, Column) { return largest(left) <= std::max(kFirstResidual, kBeyondCopy * accuracy); };
+    return [=](Column left, Column) {
+      return largest(left) <= std::max(kFirstResidual, kBeyondCopy * accuracy);
+    };
   // The first pass has shown how good the copy is.
-  return [=, this, least = std::min(kBeyondCopy * accuracy, steps_[0].errors.scaled_normwise)](Column left, Column) {
+  return [=, this, least = std::min(kBeyondCopy * accuracy, steps_[0].errors.scaled_normwise)](Column left,
+                                                                                               Column) {
     for (std::size_t i = 0; i < left.size(); ++i) {
       if (modulus(left[i]) > std::max(least, row_targets_[i] / unit)) return false;
     }

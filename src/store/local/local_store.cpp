@@ -258,6 +258,13 @@ bool LocalStore::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
   return false;
 }
 
+void LocalStore::read_ahead(const BlockId& id) {
+  const Slot* const found = find(id, Shape{});
+  if (!found) return;
+  const Slot slot = *found;
+  std::ignore = disk_.read_ahead(slot.segment->name.data_path(), slot.offset, slot.label.size);
+}
+
 bool LocalStore::scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
                            std::vector<std::uint64_t>& sums, const Scanner& scanner) {
   const Slot* found = find(id, Shape{});

@@ -57,6 +57,7 @@ class LocalStore {
   // running checksum after each in `sums`. With those, it can check any stretch alone.
   bool scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
                  std::vector<std::uint64_t>& sums, const Scanner& scanner);
+  void read_ahead(const BlockId& id);  // a hint, which waits
   void erase(const BlockId& id);
 
   // Fails if the disk does. Forgets the pieces whose files have gone or shrunk, as if they were damaged.

@@ -56,5 +56,33 @@ TEST_F(Relay, WhoseRequestWasLostTellsItsChild) {
   EXPECT_EQ(outcome.code, Code::unavailable) << outcome.message;
 }
 
+TEST(BroadcastTree, ReachesEveryWorkerAndHasNoneSendMuchMoreThanItReceives) {
+  world::World world(1);
+  for (const Index count : {2, 3, 17, 256}) {
+    std::vector<wire::GroupMember> members(count);
+    std::vector<WorkerId> workers;
+    for (WorkerId worker = 0; worker < count; ++worker)
+      members[worker].set_site(worker % 4), workers.push_back(worker);
+    const Peers peers(world.add_node(std::to_string(count), "a").rpc(), members, 1);
+    const BroadcastTree tree(peers, {1, 5, 64}, 1, Buffer::allocate(kMiB), workers);
+    std::vector<Index> halves_sent(count);
+    for (const bool odd : {false, true}) {
+      const auto parent_of = [&](WorkerId worker) {
+        wire::Shared shared;
+        tree.address(worker, shared);
+        return odd ? shared.odd_sources(0) : shared.sources(0);
+      };
+      for (const WorkerId worker : workers) {
+        if (worker != peers.self()) ++halves_sent[parent_of(worker)];
+        Index depth = 0;
+        for (WorkerId at = worker; at != peers.self() && depth < count; at = parent_of(at)) ++depth;
+        EXPECT_LE(depth, std::bit_width(std::uint64_t(count)));
+      }
+    }
+    EXPECT_EQ(halves_sent[peers.self()], 2);
+    EXPECT_LE(std::ranges::max(halves_sent), count < 256 ? 4 : 3);
+  }
+}
+
 }  // namespace
 }  // namespace farsolve::job

@@ -88,8 +88,10 @@ class RightHandSides : public testing::Test {
     std::vector<double> r(b.begin(), b.end());
     const Index width = std::ssize(r) / kOrder;
     for (Index i = 0; i < kOrder * kOrder; ++i) {
+      const bool transposed = cases.submission.options.transpose();
+      const Index row = transposed ? i % kOrder : i / kOrder, col = transposed ? i / kOrder : i % kOrder;
       for (Index k = 0; k < width; ++k)
-        r[i / kOrder * width + k] -= a.as<double>()[i] * x.as<double>()[i % kOrder * width + k];
+        r[row * width + k] -= a.as<double>()[i] * x.as<double>()[col * width + k];
     }
     return std::abs(std::ranges::max(r, {}, [](double number) { return std::abs(number); }));
   }
@@ -116,6 +118,27 @@ TEST_F(RightHandSides, BatchesThatAreSolvedStaySolvedWhenAWorkerCrashes) {
     EXPECT_LT(residual(cases), 1e-11);
   });
   EXPECT_EQ(probe_counts()["solve.spilled_right_hand_sides"], spilled + 1);
+}
+
+// b and x have two blocks, which cut a row. The transpose has no certificate to begin with.
+TEST_F(RightHandSides, ThatHelpersRefineAreReadAndStoredByManyWorkers) {
+  owner = System("owner", kOrder, 1, "dominant");
+  owner.submission.options.set_method(pb::LOW_RANK);
+  cluster.settings.batch_bytes = kMiB;
+  run([&] {
+    for (const bool transpose : {false, true}) {
+      LoadCases cases(transpose ? "transposed" : "plain", 8300, pb::COMPLEX128);
+      cases.submission.options.set_transpose(transpose);
+      auto before = probe_counts();
+      submit(cases).value();
+      EXPECT_LT(residual(cases), 1e-13);
+      const auto times = [&](const std::string& path) { return probe_counts()[path] - before[path]; };
+      EXPECT_EQ(job(cases.rhs.job_id).epoch(), job(cases.rhs.job_id).first_epoch());
+      EXPECT_EQ(times("solve.helper_fetched_its_columns"), 9);
+      EXPECT_EQ(times("solve.certified_a_batch_under_way") > 0, transpose);
+      EXPECT_EQ(times("solve.workers_stored_x"), 1);
+    }
+  });
 }
 
 TEST_F(RightHandSides, BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorCrashes) {

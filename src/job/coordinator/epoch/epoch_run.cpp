@@ -4,7 +4,6 @@
 
 #include "core/probe.hpp"
 #include "job/protocol/hold_points.hpp"
-#include "numeric/refinement/transposed_system.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::job {
@@ -24,19 +23,25 @@ AttemptFailure attempt_failure_of(const numeric::Findings& answer) {
   return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
 }
 
-// Of the job whose matrix this one shares, if that one was solved. The transpose has other norms.
-std::optional<numeric::Certificate> certificate_from(const Services& services, const pb::Job& job) {
-  const auto owner = services.jobs.get(job.matrix_of());
-  if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job))
-    return std::nullopt;
+// The transpose has other norms.
+std::optional<numeric::Certificate> certificate_from(const std::optional<pb::Job>& owner,
+                                                     const pb::Job& job) {
+  if (!owner) return std::nullopt;
   if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
-  if (owner->attempts().empty() || owner->attempts().rbegin()->scales() != job.attempts().rbegin()->scales())
-    return std::nullopt;
+  if (owner->attempts().rbegin()->scales() != job.attempts().rbegin()->scales()) return std::nullopt;
   if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
   return numeric::Certificate{owner->accuracy().condition_estimate(), owner->accuracy().log2_inverse_norm()};
 }
 
 }  // namespace
+
+void Carried::read_owner(const Services& services, const pb::Job& job) {
+  if (owner) return;
+  const auto found = services.jobs.get(job.matrix_of());
+  if (found && found->state() == pb::SOLVED && !found->attempts().empty() &&
+      matrix_key(found.value()) == matrix_key(job))
+    owner = found.value();
+}
 
 EpochRun::EpochRun(const EpochContext& context)
     : services_(context.services),
@@ -142,7 +147,9 @@ void EpochRun::fetch_right_hand_sides() {
     if (!can_wait) carried_.rhs->load();
   };
   side_by_side(fetch, [&] {
-    if (attempt.reused_factors()) certificate_ = certificate_from(services_, job_journal_.job());
+    if (!attempt.reused_factors()) return;
+    carried_.read_owner(services_, job_journal_.job());
+    certificate_ = certificate_from(carried_.owner, job_journal_.job());
   });
 }
 
@@ -166,15 +173,13 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   carried_.reply_cache.keep_to(job_journal_.attempt().factors(), history);
   carried_.reply_cache.assist(remote);
   if (job.options().transpose()) {
-    using numeric::Transposition;
     const numeric::TransposedScaling& scaling = special_scales();
+    if (helpers) helpers->transpose(scaling);
     const auto multiply = [this, &scaling](numeric::View<const E> y, numeric::Summation summation) {
       return count_pass(), matrix_.multiply_adjoint(scaling.of_stored, y, summation);
     };
-    remote = numeric::transposed_system<E>(
-        remote, scaling.of_transpose,
-        job.options().conjugate() ? Transposition::conjugate : Transposition::plain,
-        carried_.reply_cache.assisted<E>("multiply adjoint", multiply));
+    remote = numeric::transposed_system<E>(remote, scaling.of_transpose, transposition_of(job),
+                                           carried_.reply_cache.assisted<E>("multiply adjoint", multiply));
   }
   remote.certificate = certificate_;
   remote.seed = job_journal_.attempt().factors();  // drawn after the commit, and the same in every epoch

@@ -18,6 +18,9 @@ namespace farsolve::job {
 
 // What a coordinator carries from one epoch of a job to the next. Losing it costs only time.
 struct Carried {
+  // Unless it is known, or there is none.
+  void read_owner(const Services& services, const pb::Job& job);
+
   AdaptiveTimeout adaptive_timeout;
   Instant job_started;
   Instant epoch_began;
@@ -34,6 +37,7 @@ struct Carried {
   Index analysis_width = 0;
   bool analysis_for_transpose = false;
   std::uint64_t analysis_scales = 0;
+  std::optional<pb::Job> owner;  // of the job's matrix, if that was solved
   ReplyCache reply_cache;
   std::optional<RightHandSides> rhs;
 };

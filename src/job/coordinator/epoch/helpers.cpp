@@ -8,6 +8,8 @@ namespace {
 
 // Of a worker's memory, for the x of all a job's helpers, and of all jobs'. Every reader holds them.
 constexpr Index kMemoryPerSharedX = 12, kMemoryPerAllSharedX = 3;
+// In a product with the transpose, a reader also has sums for all the rows.
+constexpr Index kCopiesOfTransposedX = 4;
 // So little always fits.
 constexpr Bytes kLeastSharedX = kMiB;
 // Helpers and slabs' holders are spared reading, unless they are more than this part of the worker group.
@@ -40,6 +42,13 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
     for (const wire::RhsRange& rhs_range : worker_group.surviving()[worker].iterates())
       backups_[decode(rhs_range)].push_back(worker);
   }
+}
+
+void Helpers::transpose(const numeric::TransposedScaling& scaling) {
+  common_.mutable_job()->mutable_options()->set_transpose(true);
+  common_.mutable_job()->mutable_options()->set_conjugate(job_.options().conjugate());
+  common_.set_scaling_of_transpose(std::string(encode(scaling.of_transpose).view()));
+  common_.set_scaling_of_stored(std::string(encode(scaling.of_stored).view()));
 }
 
 Buffer Helpers::earlier_iterates(RhsRange rhs_range) {
@@ -90,7 +99,7 @@ Bytes Helpers::room_for_x() const {
 }
 
 std::vector<Helpers::Pair> Helpers::form_pairs(const std::deque<RhsRange>& batches) const {
-  const Bytes room = room_for_x();
+  const Bytes room = room_for_x() / (job_.options().transpose() ? kCopiesOfTransposedX : 1);
   std::vector<WorkerId> free = candidates();
   const Bytes batch_size =
       std::ranges::max(batches, {}, &RhsRange::count).count * job_.n() * entry_bytes(job_.dtype());

@@ -18,6 +18,9 @@ class Helpers {
   Helpers(const Services& services, WorkerGroup& worker_group, const pb::Job& job,
           const DistributedMatrix& matrix, wire::RefineBatch common, std::set<WorkerId> slab_holders);
 
+  // For a transposed job, before they refine.
+  void transpose(const numeric::TransposedScaling& scaling);
+
   // For a batch that the coordinator refines itself.
   Buffer earlier_iterates(RhsRange rhs_range);
   template <numeric::Entry E>

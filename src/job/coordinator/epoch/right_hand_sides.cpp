@@ -17,6 +17,8 @@ using numeric::Verdict;
 constexpr Index kBlocksAtOnce = 4;
 // Side by side, all the later batches take about so many times as long as the first.
 constexpr double kBatchTimesForHelpers = 2;
+// A narrow batch passes its helper's link sooner, but every batch's products read the whole fine copy.
+constexpr Index kBatchesThatPay = 20;
 constexpr Index kNumbersPerBlock = store::kBlobBlockSize / kNumberBytes;
 
 }  // namespace
@@ -94,8 +96,7 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
 template <numeric::Entry E>
 void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
                                 Helpers* helpers) {
-  // Every worker adds to a product with the transpose, and could not do so for many helpers at once.
-  const Index width = helpers && !job.options().transpose() ? helpers_width(job, *helpers) : count_;
+  const Index width = helpers ? helpers_width(job, *helpers) : count_;
   for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
     if (solved_ > 0) probe("solve.later_batch"), system.certificate = certificate();
     if (count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
@@ -103,15 +104,16 @@ void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& 
     } else {
       refine_next(system, job, count_, helpers);
     }
+    // After the last, the result is stored.
+    if (solved_ < count_ && findings_.verdict == Verdict::solved) saved_.save_if_due(rows_);
     reply_cache.forget_replies();
   }
 }
 
-// Narrower batches put more workers to use, but each product reads the whole fine copy.
 Index RightHandSides::helpers_width(const pb::Job& job, const Helpers& helpers) const {
   const Index full = std::max<Index>(1, services_.settings.batch_bytes / (rows_.size() / count_));
-  const Index even = ceil_div(count_, std::max<Index>(1, helpers.count()));
-  return std::min(std::clamp(even, ceil_div(full, 2), full),
+  const Index even = ceil_div(count_, std::clamp<Index>(helpers.count(), 1, kBatchesThatPay));
+  return std::min(std::clamp(even, ceil_div(full, 3), full),
                   services_.refinement_memory.most_rhs(job, *job.attempts().rbegin()));
 }
 
@@ -150,7 +152,7 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
   if (!system.certificate && (++batches.front().first, --batches.front().count) == 0) batches.pop_front();
   if (!helpers.are_worth_asking(batches)) return;
   // Helpers hold their memory while they wait, and another job's may be on this worker.
-  bool may_begin = system.certificate.has_value();
+  bool may_begin = system.certificate.has_value(), is_taken = false;
   Signal changed;
   const auto refine_first = [&] {
     if (!system.certificate)
@@ -166,9 +168,19 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
         [&](RhsRange rhs_range) {
           return columns_of<E>(rhs_range, {0, job.n()}, job);
         },
-        [&](RhsRange rhs_range, const RefinedBatch& batch) { return take<E>(rhs_range, batch, job); });
+        [&](RhsRange rhs_range, const RefinedBatch& batch) {
+          const bool goes_on = take<E>(rhs_range, batch, job);
+          is_taken = true, changed.notify();
+          if (goes_on && solved_ < count_ && saved_.is_far_behind()) saved_.save_if_due(rows_, true);
+          return goes_on;
+        });
   };
-  race({[&] { side_by_side(refine_first, refine_others); },
+  const auto save_behind = [&] {
+    for (;;)
+      changed.wait([&] { return is_taken && solved_ < count_; }), is_taken = false,
+                                                                  saved_.save_if_due(rows_, true);
+  };
+  race({[&] { side_by_side(refine_first, refine_others); }, save_behind,
         [&] { changed.wait([this] { return findings_.verdict != Verdict::solved; }); }})
       .value();
 }
@@ -222,7 +234,6 @@ bool RightHandSides::take(RhsRange rhs_range, const RefinedBatch& batch, const p
     count_as_solved(rhs_range, batch.findings, batch.checksum_change);
     saved_.add(rhs_range, batch);
   }
-  if (solved_ < count_) saved_.save_if_due(rows_);  // or else the result is stored next
   return findings_.verdict == Verdict::solved;
 }
 

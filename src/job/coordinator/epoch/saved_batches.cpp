@@ -120,7 +120,11 @@ Seconds SavedBatches::unsaved_work() const {
   return work;
 }
 
-void SavedBatches::save_if_due(const Buffer& rows) {
+bool SavedBatches::is_far_behind() const {
+  return unsaved_work() >= Seconds(2 * kMostUnsaved * services_.settings.max_lost_work_s);
+}
+
+void SavedBatches::save_if_due(const Buffer& rows, bool work_goes_on) {
   const Seconds most(kMostUnsaved * services_.settings.max_lost_work_s);
   const auto turn = saving_.acquire();
   if (unsaved_work() < most || now() < next_try_) return;
@@ -142,7 +146,7 @@ void SavedBatches::save_if_due(const Buffer& rows) {
     unsaved_.erase(unsaved_.lower_bound(joined.rhs_range.first),
                    unsaved_.lower_bound(joined.rhs_range.end()));
   }
-  resume();
+  if (!work_goes_on) resume();
 }
 
 Status SavedBatches::save(const Solved& batch, const Buffer& rows) {

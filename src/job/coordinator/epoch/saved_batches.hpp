@@ -33,7 +33,9 @@ class SavedBatches {
   void note_work();
   void add(RhsRange rhs_range, const RefinedBatch& batch);
   // A job can end without them, so if the store refuses, they wait for a later call.
-  void save_if_due(const Buffer& rows);
+  void save_if_due(const Buffer& rows, bool work_goes_on = false);
+  // So much is unsaved that refinement should wait for the store.
+  bool is_far_behind() const;
   void add_to(pb::Progress& progress) const;
 
  private:

@@ -30,6 +30,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
   factors_->shortage = Factors::Shortage::none;
+  if (plan.attempt().reused_factors()) input().read_ahead();  // or else the compression reads them
 }
 
 Session::~Session() {
@@ -179,6 +180,12 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
     }
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
+    if (job.options().transpose()) {
+      system = numeric::transposed_system<E>(
+          system, decode_scaling(request.scaling_of_transpose(), job.n()), transposition_of(job),
+          std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_,
+                          decode_scaling(request.scaling_of_stored(), job.n())));
+    }
     use_backup(system, job, rhs_range, start, backup, services_.settings);
     RefinedBatch batch = refine_batch(system, job, rhs_range, b);
     batch.is_kept = !request.readers().empty() &&

@@ -55,6 +55,25 @@ TEST(FineCopy, LetsTheFirstPassOfManyLoadsCarrySinglePrecision) {
   EXPECT_EQ(narrow, std::vector({true, false}));
 }
 
+TEST(FineCopy, RefinesBeforeItNeedsTheCertificateAndTakesNoDoubtfulOne) {
+  const Problem problem("dam", 300), body("unsupported-balanced", 300);
+  RemoteSystem<double> system = with_copy(problem);
+  const Answer<double> first = find_answer(system, problem.b);
+  Index passes = 0;
+  system.before_pass = [&](const auto&) { ++passes; };
+  system.await_certificate = [&] {
+    EXPECT_EQ(passes, 2);
+    return Certificate{first.condition_estimate, first.log2_inverse_norm};
+  };
+  const Answer<double> later = find_answer(system, problem.b);
+  expect_right(problem, later, 2);
+  EXPECT_EQ(later.condition_estimate, first.condition_estimate);
+
+  system = with_copy(body);
+  system.await_certificate = [] { return Certificate{1e15, 50}; };
+  EXPECT_EQ(find_answer(system, body.b).verdict, Verdict::singular);
+}
+
 TEST(FineCopy, FindsExactZerosInTwoOrThreePasses) {
   Problem held("dam", 600);
   for (Index i = 0; i < held.n; i += 7) {
