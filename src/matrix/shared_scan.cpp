@@ -8,6 +8,8 @@ namespace {
 // With fewer, the time goes on bringing X from memory.
 constexpr Index kRowsPerGroup = 48;
 constexpr Index kMemoryPerScan = 20;
+// A product waits for others for as long as its parts would take at this rate, which is a third of a read's.
+constexpr double kBytesPerSecondOfWaiting = 600e6;
 
 Index parts_per_group(const Shape& shape, Bytes room) {
   return std::max<Index>(1, std::min(kRowsPerGroup, room / shape.row_size()) / shape.rows_per_part);
@@ -24,7 +26,8 @@ SharedScan::SharedScan(const Rows& rows, Index threads, Bytes memory)
 // Until its own product is complete, a caller works for whichever is next.
 template <numeric::Entry E>
 std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
-                                             const numeric::Matrix<E>& x) {
+                                             const numeric::Matrix<E>& x, Index company) {
+  await_company(company, std::ssize(parts) * rows_.shape().rows_per_part * rows_.shape().row_size());
   const auto own = std::make_shared<Product>(Product{x.buffer()});
   for (const Part& part : parts) own->unclaimed.emplace(part.index, part);
   const auto complete = [&, count = own->unclaimed.size()] { return own->results.size() == count; };
@@ -41,6 +44,21 @@ std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const 
     }
   }).value();
   return own->results;
+}
+
+// Products that came one by one would keep the scan going for ever, each with a few columns. Those that are
+// late for one departure leave together when the last of them comes.
+void SharedScan::await_company(Index company, Bytes size) {
+  if (company <= 1) return;
+  const Index before = departures_;
+  if (++arrivals_ >= company) {
+    arrivals_ = 0;
+  } else if (departed_.wait_for(Seconds(double(size) / kBytesPerSecondOfWaiting),
+                                [&] { return departures_ != before; })) {
+    return probe("matrix.waited_for_company");
+  }
+  ++departures_;
+  departed_.notify();
 }
 
 bool SharedScan::has_work() const {
@@ -106,7 +124,7 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
 
 #define INSTANTIATE(E)                                                                                     \
   template std::map<Index, Buffer> SharedScan::multiply<E>(std::span<const Part>, const numeric::Scaling&, \
-                                                           const numeric::Matrix<E>&);
+                                                           const numeric::Matrix<E>&, Index);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -16,10 +16,11 @@ class SharedScan {
   SharedScan(const Rows& rows, Index threads, Bytes memory);
 
   // By part: its rows of R·A·X, followed by those of R·|A|·|X|. All callers have one scaling. Waits in a
-  // fiber, and throws Failure.
+  // fiber, and throws Failure. For a few times as long as a read takes, it waits for its `company`: so many
+  // callers, itself included.
   template <numeric::Entry E>
   std::map<Index, Buffer> multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
-                                   const numeric::Matrix<E>& x);
+                                   const numeric::Matrix<E>& x, Index company = 1);
 
  private:
   struct Product {
@@ -33,6 +34,7 @@ class SharedScan {
     std::vector<std::shared_ptr<Product>> products;
   };
 
+  void await_company(Index company, Bytes size);
   bool has_work() const;
   Group claim();
   void release(const Group& group);
@@ -44,7 +46,8 @@ class SharedScan {
   std::list<std::shared_ptr<Product>> products_;
   Index groups_ = 0;  // under way
   Index next_part_ = 0;
-  Signal changed_;
+  Index arrivals_ = 0, departures_ = 0;  // of callers since the last whole company, and of groups of them
+  Signal changed_, departed_;
 };
 
 }  // namespace farsolve::matrix

@@ -23,6 +23,7 @@ namespace farsolve::job {
 namespace {
 
 constexpr Seconds kTimeToFindFactors{0.25}, kFindFactorsTimeout{2.5};
+constexpr Seconds kSlowStart{1};  // of an epoch, which the log then explains
 constexpr Seconds kLongestBackoff{5};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
@@ -94,8 +95,11 @@ class Coordinator {
     // Each of the two waits for whoever is paused, so they wait together.
     std::optional<WorkerGroup> responders;
     Result<std::vector<wire::StoredBlock>> parts = std::vector<wire::StoredBlock>();
-    side_by_side([&] { responders.emplace(form(job_journal)); },
+    const Instant began = now();
+    Seconds roll_call{};
+    side_by_side([&] { responders.emplace(form(job_journal)), roll_call = now() - began; },
                  [&] { parts = capture([&] { return locate_parts(services_, job, carried_.exclusions); }); });
+    const Instant located = now();
     WorkerGroup& worker_group = *responders;
     if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
         Wait::over)
@@ -103,6 +107,12 @@ class Coordinator {
     const Input input(std::move(parts).value(), worker_group);
     std::optional<pb::Attempt> fresh;
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
+    if (now() - carried_.epoch_began > kSlowStart) {
+      JobLog{job_id_, job_journal.epoch()}.info(
+          "The roll call took {:.2f} s, finding the parts beside it {:.2f} s, and choosing the method {:.2f} "
+          "s",
+          roll_call.count(), Seconds(located - began).count(), Seconds(now() - located).count());
+    }
     if (fresh && fresh->method() == pb::DENSE && job.too_large_for_dense())
       return end(job_journal, pb::FAILED, scheduler::too_large_reason(job));
     if (job.has_provisional() && fresh && fresh->method() == pb::DENSE &&

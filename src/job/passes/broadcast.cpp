@@ -69,7 +69,7 @@ Failure superseded(Index pass) { return Failure(error(Code::unavailable, "pass {
 
 BroadcastTree::BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes,
                              std::vector<WorkerId> workers, Bytes expanded_size)
-    : bytes_(std::move(bytes)) {
+    : bytes_(std::move(bytes)), company_(stream.company) {
   common_.set_epoch(stream.epoch);
   common_.set_stream(stream.number);
   common_.set_pass(pass);

@@ -15,6 +15,7 @@ struct Stream {
   Epoch epoch;
   Index number;
   Bytes chunk_size;
+  Index company = 1;  // the streams whose passes come at about the same times, this one too
 };
 inline constexpr Index kCoordinatorsStream = 0;
 
@@ -26,12 +27,14 @@ class BroadcastTree {
                 Bytes expanded_size = 0);
 
   Index pass() const { return common_.pass(); }
+  Index company() const { return company_; }
   // Tells `worker` where the bytes come from, and returns its request's payload.
   Buffer address(WorkerId worker, wire::Shared& shared) const;
 
  private:
   wire::Shared common_;
   Buffer bytes_;
+  Index company_;
   // In each tree. The others get the bytes with the request.
   std::array<std::map<WorkerId, std::vector<WorkerId>>, 2> sources_;
 };

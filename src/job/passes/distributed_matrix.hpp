@@ -23,6 +23,7 @@ class DistributedMatrix {
   // The same for a helper, in which the `busy` read only what no other worker can.
   wire::PlacedParts readers_sparing(const std::set<WorkerId>& busy) const;
   void set_readers(const wire::PlacedParts& parts);
+  void set_company(Index helpers) { stream_.company = helpers; }
   // One pass by the whole group.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
@@ -55,7 +56,7 @@ class DistributedMatrix {
   void check_all_read(const wire::InputRead& read) const;
 
   Peers& peers_;
-  const Stream stream_;
+  Stream stream_;
   const matrix::Shape shape_;
   std::vector<PlacedPart> parts_;
   Semaphore reading_{1};  // a worker keeps only what was shared last

@@ -23,7 +23,7 @@ class HedgedPass {
     const Instant began = now();
     Deal first = deal(false);
     first.try_emplace(peers_.self());  // it is the root of the tree
-    ask(first);
+    ask(first, tree_.company());
 
     for (std::optional<Instant> late_at;; news_ = false) {
       const bool early = late_at && now() < *late_at;
@@ -76,11 +76,11 @@ class HedgedPass {
     return dealt;
   }
 
-  void ask(const Deal& dealt) {
+  void ask(const Deal& dealt, Index company = 1) {
     for (const auto& [worker, parts] : dealt) {
       busy_[worker] = true;
-      calls_.spawn([this, worker = worker, parts = parts] {
-        const Status status = capture([&] { read(worker, parts); });
+      calls_.spawn([this, company, worker = worker, parts = parts] {
+        const Status status = capture([&] { read(worker, parts, company); });
         if (!status && status_) status_ = status;
         busy_[worker] = false;
         news_ = true;
@@ -89,8 +89,9 @@ class HedgedPass {
     }
   }
 
-  void read(WorkerId worker, const std::vector<Index>& parts) {
+  void read(WorkerId worker, const std::vector<Index>& parts, Index company) {
     wire::ReadParts request;
+    request.set_company(company);
     request.set_task(task_);
     for (const Index part : parts) *request.add_parts() = parts_[part].block;
     const Buffer payload = tree_.address(worker, *request.mutable_shared());

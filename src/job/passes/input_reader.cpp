@@ -115,9 +115,8 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
       if (is_adjoint) return multiply_adjoint<E>(rows, request, shared), Results();
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
       if (request.task() == wire::ReadParts::MULTIPLY_DOUBLED) return multiply_doubled<E>(rows, shared);
-      return request.task() == wire::ReadParts::MULTIPLY
-                 ? multiply<E>(rows, shared, request.shared().stream())
-                 : find_neighbours<E>(rows, shared);
+      return request.task() == wire::ReadParts::MULTIPLY ? multiply<E>(rows, shared, request)
+                                                         : find_neighbours<E>(rows, shared);
     });
   };
   race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
@@ -128,11 +127,12 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes, Index stream) {
+InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes,
+                                           const wire::ReadParts& request) {
   validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
-  if (x.cols > numeric::kFewColumns || stream != kCoordinatorsStream)
-    return scan_.multiply(rows.parts(), *scaling_, x);
+  if (x.cols > numeric::kFewColumns || request.shared().stream() != kCoordinatorsStream)
+    return scan_.multiply(rows.parts(), *scaling_, x, request.company());
   Results results;
   rows.for_each_part(
       [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, *scaling_, x); });

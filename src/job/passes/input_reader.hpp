@@ -38,7 +38,7 @@ class InputReader {
  private:
   using Results = std::map<Index, Buffer>;  // by part
   template <numeric::Entry E>
-  Results multiply(const matrix::Rows& rows, const Buffer& x_bytes, Index stream);
+  Results multiply(const matrix::Rows& rows, const Buffer& x_bytes, const wire::ReadParts& request);
   template <numeric::Entry E>
   Results multiply_doubled(const matrix::Rows& rows, const Buffer& x_bytes) const;
   template <numeric::Entry E>

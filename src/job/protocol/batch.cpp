@@ -1,5 +1,6 @@
 #include "job/protocol/batch.hpp"
 
+#include "core/runtime/log.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 
 namespace farsolve::job {
@@ -20,6 +21,26 @@ std::uint64_t checksum_of_columns(const Matrix<E>& batch, Index first, Index wid
   }
   return sum;
 }
+
+// The calls of one kind that a batch has made. Those that overlap all count.
+struct Calls {
+  template <class Result, class... Arguments>
+  void watch(std::function<Result(Arguments...)>& call) {
+    call = [this, call](Arguments... arguments) {
+      const std::shared_ptr<void> ended(nullptr,
+                                        [this, began = now()](void*) { ++count, time += now() - began; });
+      return call(arguments...);
+    };
+  }
+  std::string text(std::string_view name) const {
+    return fmt::format("{:.1f} s in {} {}", time.count(), count, name);
+  }
+
+  Index count = 0;
+  Seconds time{};
+};
+
+constexpr Seconds kWorthExplaining{1};
 
 }  // namespace
 
@@ -90,7 +111,17 @@ RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, R
   system.entry_errors = entry_errors_of(job);
   system.first_rhs = rhs_range.first;
   const Matrix<E> columns(b, system.n(), rhs_range.count * width);
+  Calls solves, products, passes, arithmetic;
+  solves.watch(system.solve), passes.watch(system.multiply), arithmetic.watch(system.compute);
+  if (system.fine) products.watch(system.fine->multiply);
+  const Instant began = now();
   const numeric::Answer<E> answer = numeric::find_answer(system, columns);
+  if (const Seconds time = now() - began; time > kWorthExplaining) {
+    JobLog{job.id()}.info(
+        "Right-hand sides {} to {} took {:.1f} s: {}, {}, {}, and {:.1f} s in arithmetic here",
+        rhs_range.first, rhs_range.end() - 1, time.count(), solves.text("solves"),
+        products.text("products with the fine copy"), passes.text("passes"), arithmetic.time.count());
+  }
   RefinedBatch batch{answer, answer.x.buffer()};
   if (answer.verdict != Verdict::solved) return batch;
   offload(Lane::io, [&, first = rhs_range.first * width, all = job.rhs_count() * width] {

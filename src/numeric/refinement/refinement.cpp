@@ -14,16 +14,15 @@ constexpr Index kPatienceForZeros = 4;
 // Above this, a further step may decide whether the gate is passed, however small the backward error is.
 constexpr double kAmpleResidual = 1e-3;
 
-// With a fine copy, the first correction stops at about FP32's digits: then those of its last step are not
-// wasted on the copy's errors, and a second correction is enough. That goes on until each row's residual is
-// this part of its terms.
-constexpr double kFirstResidual = 3e-8, kRowTarget = 2 * kEpsilon;
+// With a fine copy, the first correction stops at about half of FP64's digits, so that a second is enough.
+// That goes on until each row's residual is this part of its terms.
+constexpr double kFirstResidual = 5e-9, kRowTarget = 2 * kEpsilon;
 // None goes further than this part of the copy's stated accuracy, which is that of its worst strip.
 constexpr double kBeyondCopy = 0.03;
 // Of ‖y‖∞. A row with smaller terms than this is faint: noise in y is much to it.
 constexpr double kFaintRow = 1e-3;
 // Of a correction's largest entry.
-constexpr double kNoiseInFineCorrection = 1e-4, kNoiseInRoughCorrection = 0.05;
+constexpr double kNoiseInCorrection = 1e-4;
 constexpr double kZerosAreRight = 1e-11;
 
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
@@ -146,10 +145,10 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
       Refinement& one = *active[k];
       one.record(measurements[k], tools);
       const Index patience = paced && !one.is_homogeneous() ? kMaxSteps : patience_for(system);
-      if ((fine || one.has_faint_rows_) && one.has_arrived(gate)) {
+      if (fine && one.has_arrived(gate)) {
         one.settle_on_best();
       } else if (!one.finished(patience) || (!system.low_precision() && one.go_on_without_zeros(gate))) {
-        if (system.rough) one.note_terms(measurements[k]);
+        if (system.fine) one.note_terms(measurements[k]);
         // Earlier steps help only where the copy does not, and would bring back the noise that they had.
         const bool mixes =
             !fine || !(measurements[k].errors.scaled_normwise <= kLoadGoal.tolerable) || !one.is_rhs();
@@ -241,20 +240,20 @@ void Refinement<E>::correct_finely(const E* correction, bool narrows) {
   if (narrows && is_first && largest<E>(correction_) < std::numeric_limits<float>::max()) {
     for (double& number : as_reals(std::span(correction_))) number = float(number);
   }
-  if (has_faint_rows_)
-    drop_cancelled_entries(kNoiseInFineCorrection, steps_.back().errors.unguarded < kFaintRow);
+  if (has_faint_rows_) drop_cancelled_entries();
   add_multiple(trial_.y, 1, correction_);
 }
 
 // Where x is zero, one correction leaves noise, which is all that a faint row then sees. The next cancels it,
-// but for its own noise. So an entry that is nearly cancelled becomes zero. If it `keeps_zeros`, only a
-// correction that is well above that noise restores one.
+// but for its own noise. So an entry that is nearly cancelled becomes zero. Unless some row lacks its first
+// digits, only a correction that is well above that noise restores one.
 template <Entry E>
-void Refinement<E>::drop_cancelled_entries(double share, bool keeps_zeros) {
+void Refinement<E>::drop_cancelled_entries() {
+  const bool keeps_zeros = steps_.back().errors.unguarded < kFaintRow;
   // While every row has most of its digits and gains more, the zeros are right, whatever rounding suggests.
   const bool are_right = steps_.back().errors.unguarded <= kZerosAreRight && gaining(goal_.measure, 1);
-  const double noise =
-      std::max(share * largest<E>(correction_), are_right ? kZerosAreRight * largest<E>(trial_.y) : 0);
+  const double noise = std::max(kNoiseInCorrection * largest<E>(correction_),
+                                are_right ? kZerosAreRight * largest<E>(trial_.y) : 0);
   for (std::size_t j = 0; j < correction_.size(); ++j) {
     const double left = modulus(trial_.y[j] + correction_[j]), before = modulus(trial_.y[j]);
     if (left < noise && (before == 0 ? keeps_zeros : left < before / 4)) correction_[j] = -trial_.y[j];
@@ -273,11 +272,7 @@ template <Entry E>
 void Refinement<E>::correct(const E* correction) {
   correction_.assign(correction, correction + residual_.size());
   for (E& entry : correction_) entry *= residual_unit_;
-  if (needs_zeros_ && !gave_up_zeros_ && !noise_.empty()) {
-    round_to_zeros();
-  } else if (has_faint_rows_) {
-    drop_cancelled_entries(kNoiseInRoughCorrection, true);
-  }
+  if (needs_zeros_ && !gave_up_zeros_ && !noise_.empty()) round_to_zeros();
   add_multiple(trial_.y, 1, correction_);
 }
 
@@ -387,8 +382,11 @@ bool Refinement<E>::about_to_arrive() const {
 template <Entry E>
 void Refinement<E>::set_noise_aside(const std::vector<float>& row_errors) {
   // Among many rows, the noise of some is over the target at every step. If that stalls, they are left too.
-  const bool stalls = plain_from_ > 0 || has_faint_rows_ ||
-                      (steps_.back().errors.has_vanishing_rows && !gaining(goal_.measure, 1));
+  // So they are beside faint rows, once the others are good enough.
+  const Errors& errors = steps_.back().errors;
+  const bool stalls =
+      plain_from_ > 0 || (has_faint_rows_ ? errors.scaled_normwise <= goal_.target
+                                          : errors.has_vanishing_rows && !gaining(goal_.measure, 1));
   const double noise_level = stalls ? goal_.tolerable : goal_.target;
   const auto worst_row = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });
   if (!(row_errors[worst_row - residual_.begin()] <= noise_level)) return;

@@ -84,7 +84,7 @@ class Refinement {
   void correct(const E* correction);
   void correct_finely(const E* correction, bool narrows);
   void round_to_zeros();
-  void drop_cancelled_entries(double share, bool keeps_zeros);
+  void drop_cancelled_entries();
   void note_terms(const Measurement<E>& measurement);
   bool has_arrived(const Gate<E>& gate) const;
   bool go_on_without_zeros(const Gate<E>& gate);

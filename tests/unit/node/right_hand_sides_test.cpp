@@ -14,7 +14,7 @@ using testing::HasSubstr;
 
 constexpr Index kOrder = 64;
 
-// Random right-hand sides, in one part, for the matrix of the job "owner".
+// Random right-hand sides for the matrix of the job "owner".
 struct LoadCases {
   LoadCases(const std::string& id, Index count, Dtype dtype = pb::FLOAT64) {
     const Shape shape{kOrder, count, dtype, pb::FLOAT64};
@@ -22,10 +22,16 @@ struct LoadCases {
     std::mt19937_64 random(count);
     for (double& number : b.as<double>()) number = double(std::int64_t(random())) * 0x1p-63;
     rhs = {id, shape, 0, sha256(b.view()), b};
-    submission = {.job_id = id, .shape = shape, .matrix_of = "owner", .rhs_parts = {rhs.digest}};
+    submission = {.job_id = id, .shape = shape, .matrix_of = "owner"};
+    for (Bytes offset = 0; offset < b.size(); offset += store::kBlobBlockSize) {
+      const Buffer bytes = b.slice(offset, std::min(store::kBlobBlockSize, b.size() - offset));
+      parts.push_back({id, shape, std::ssize(parts), sha256(bytes.view()), bytes});
+      submission.rhs_parts.push_back(parts.back().digest);
+    }
   }
 
-  Part rhs;
+  Part rhs;  // all of it
+  std::vector<Part> parts;
   Submission submission;
 };
 
@@ -52,7 +58,7 @@ class RightHandSides : public testing::Test {
     if (const Status created = create(cases); !created) return created;
     return cluster.at("a1", [&](Worker& worker) {
       return capture([&] {
-        worker.uploads().put_rhs_part(cases.rhs).value();
+        for (const Part& part : cases.parts) worker.uploads().put_rhs_part(part).value();
         worker.uploads().commit(cases.submission).value();
       });
     });
@@ -125,10 +131,12 @@ TEST_F(RightHandSides, ThatHelpersRefineAreReadAndStoredByManyWorkers) {
   owner = System("owner", kOrder, 1, "dominant");
   owner.submission.options.set_method(pb::LOW_RANK);
   cluster.settings.batch_bytes = kMiB;
+  cluster.settings.ring_size = 4;
   run([&] {
     for (const bool transpose : {false, true}) {
       LoadCases cases(transpose ? "transposed" : "plain", 8300, pb::COMPLEX128);
       cases.submission.options.set_transpose(transpose);
+      cases.submission.options.set_method(pb::LOW_RANK);
       auto before = probe_counts();
       submit(cases).value();
       EXPECT_LT(residual(cases), 1e-13);

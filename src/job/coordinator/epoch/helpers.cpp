@@ -31,6 +31,7 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
       common_(std::move(common)),
       slab_holders_(std::move(slab_holders)) {
   pb::Job& shape = *common_.mutable_job();
+  shape.set_id(job.id());
   shape.set_n(job.n());
   shape.set_rhs_count(job.rhs_count());
   shape.set_dtype(job.dtype());
@@ -146,9 +147,13 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
   }
   Signal stopped;
   bool goes_on = true;
+  Index asked = 0;
   const auto work = [&](Index i) {
     for (Pair& pair = pairs[i]; goes_on && pair.helper && !batches.empty();) {
       const RhsRange rhs_range = batches.front();
+      // The last batches have fewer beside them.
+      const Index left = std::ssize(batches) + asked++ % std::ssize(pairs);
+      common_.set_company(std::min(std::ssize(pairs), left));
       batches.pop_front();
       if (const auto refined = ask(pair, rhs_range, get)) {
         goes_on &= take(rhs_range, *refined);
@@ -165,8 +170,8 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
 }
 
 std::optional<RefinedBatch> Helpers::ask(Pair& pair, RhsRange rhs_range, const GetRhs& get) {
-  const Buffer b = common_.readers().empty() ? get(rhs_range) : Buffer();
   wire::RefineBatch request = common_;
+  const Buffer b = request.readers().empty() ? get(rhs_range) : Buffer();
   if (!std::exchange(pair.knows_parts, true)) request.set_parts(parts_);
   if (certificate_) {
     request.set_condition(certificate_->condition);

@@ -153,6 +153,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, rhs_range.count);
   if (grant.rhs_count < rhs_range.count) throw Failure(error(Code::unavailable, "it is short of memory"));
   if (!parts.parts().empty()) matrix_.set_readers(parts);
+  matrix_.set_company(request.company());
   if (!request.readers().empty()) b = batches_.fetch_rhs(request);
   const History history(factors_->ring_origin,
                         {request.history().data(), std::size_t(request.history_size())});
