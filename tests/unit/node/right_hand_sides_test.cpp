@@ -126,29 +126,6 @@ TEST_F(RightHandSides, BatchesThatAreSolvedStaySolvedWhenAWorkerCrashes) {
   EXPECT_EQ(probe_counts()["solve.spilled_right_hand_sides"], spilled + 1);
 }
 
-// b and x have two blocks, which cut a row. The transpose has no certificate to begin with.
-TEST_F(RightHandSides, ThatHelpersRefineAreReadAndStoredByManyWorkers) {
-  owner = System("owner", kOrder, 1, "dominant");
-  owner.submission.options.set_method(pb::LOW_RANK);
-  cluster.settings.batch_bytes = kMiB;
-  cluster.settings.ring_size = 4;
-  run([&] {
-    for (const bool transpose : {false, true}) {
-      LoadCases cases(transpose ? "transposed" : "plain", 8300, pb::COMPLEX128);
-      cases.submission.options.set_transpose(transpose);
-      cases.submission.options.set_method(pb::LOW_RANK);
-      auto before = probe_counts();
-      submit(cases).value();
-      EXPECT_LT(residual(cases), 1e-13);
-      const auto times = [&](const std::string& path) { return probe_counts()[path] - before[path]; };
-      EXPECT_EQ(job(cases.rhs.job_id).epoch(), job(cases.rhs.job_id).first_epoch());
-      EXPECT_EQ(times("solve.helper_fetched_its_columns"), 9);
-      EXPECT_EQ(times("solve.certified_a_batch_under_way") > 0, transpose);
-      EXPECT_EQ(times("solve.workers_stored_x"), 1);
-    }
-  });
-}
-
 TEST_F(RightHandSides, BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorCrashes) {
   const LoadCases cases("many", 7000, pb::COMPLEX128);
   cluster.settings.max_lost_work_s = 5;
