@@ -98,10 +98,12 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "low_rank.tile_from_skeleton",
                                          "low_rank.asked_other_copy_for_runs",
                                          "low_rank.compressed_strip_of_lost_twin",
+                                         "low_rank.hedged_late_strip",
                                          "low_rank.made_fine_tiles_again",
                                          "low_rank.multiplied_adjoint_patch",
                                          "low_rank.multiplied_patch",
                                          "low_rank.replaced_lost_patch",
+                                         "low_rank.sketched_row_ahead",
                                          "low_rank.went_on_without_fine_copy",
                                          "low_rank.passed_by_a_source",
                                          "low_rank.replayed_column",
@@ -133,6 +135,7 @@ constexpr const char* kRoundsPaths[] = {"audit.adjoint_sweep_of_shelf",
                                         "rounds.took_up_some_links",
                                         "rounds.twin_shelf_was_first",
                                         "rounds.twin_was_first",
+                                        "rounds.twins_disagreed",
                                         "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
@@ -260,7 +263,8 @@ TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {
   if (findings.traces.size() < kManyRhsSeeds || campaign.workers != 0) return;
   for (const char* path :
        {"audit.x_met_every_row", "matrix.shared_a_read", "solve.helper_failed", "solve.helper_refined_batch",
-        "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job"}) {
+        "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job",
+        "solve.certified_a_batch_under_way", "solve.helper_fetched_its_columns", "solve.workers_stored_x"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
 }

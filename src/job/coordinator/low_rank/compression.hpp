@@ -8,8 +8,8 @@
 namespace farsolve::job::low_rank {
 
 // The coordinator's side of compressing A, in one epoch. Each strip has a compressor, and a twin at another
-// site that copies its rough tiles. If the compressor is lost, the twin compresses the strip by itself. All
-// arguments must outlive it.
+// site that copies its rough tiles. If the compressor is lost or late, the twin compresses the strip by
+// itself. All arguments must outlive it.
 class Compression {
  public:
   Compression(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group,
@@ -19,8 +19,11 @@ class Compression {
   static void plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt);
 
   // Gives every worker the analysis. If the strips are `needed`, returns once each has a holder. The twins'
-  // copies and the fine copy's patches follow in the background.
+  // copies follow in the background.
   std::optional<AttemptFailure> run(const Tiling& tiling, const Buffer& encoded_analysis, bool needed);
+  // Lets the fine copy's tiles move to their patches, in the background. That keeps every worker busy, so it
+  // is best done while the factorisation needs only a few. It may be called again.
+  void fill_patches();
   // Throws once a strip that is needed cannot be had, and never returns.
   [[noreturn]] void await_failure();
 
@@ -35,9 +38,9 @@ class Compression {
  private:
   void share_analysis(const Buffer& encoded_analysis);
   Holders deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const;
-  wire::MakeStrip request_for(const Tiling& tiling, const Holders& holders, Index strip,
-                              WorkerId holder) const;
-  void make_strip(const Tiling& tiling, Index strip, WorkerId holder);
+  wire::MakeStrip request_for(const Tiling& tiling, Index strip) const;
+  void make_strip(const Tiling& tiling, Index strip, WorkerId holder, WorkerId compressor);
+  void hedge_late_strips(const Tiling& tiling);
   void note(Index strip, const wire::MadeStrip& made);
   void place_fine_copy(const Tiling& tiling);
 
@@ -51,6 +54,7 @@ class Compression {
   std::map<Index, wire::MadeStrip> made_;  // by strip
   Index entries_ = 0, given_up_ = 0;       // of those
   bool judged_ = false;                    // to compress well enough
+  bool fills_patches_ = false;
   std::optional<Error> failure_;
   std::optional<FineLayout> fine_layout_;
   Signal changed_;
