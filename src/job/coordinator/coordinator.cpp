@@ -23,6 +23,7 @@ namespace farsolve::job {
 namespace {
 
 constexpr Seconds kTimeToFindFactors{0.25}, kFindFactorsTimeout{2.5};
+constexpr Seconds kSlowStart{1};  // of an epoch, which the log then explains
 constexpr Seconds kLongestBackoff{5};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
@@ -94,8 +95,11 @@ class Coordinator {
     // Each of the two waits for whoever is paused, so they wait together.
     std::optional<WorkerGroup> responders;
     Result<std::vector<wire::StoredBlock>> parts = std::vector<wire::StoredBlock>();
-    side_by_side([&] { responders.emplace(form(job_journal)); },
+    const Instant began = now();
+    Seconds roll_call{};
+    side_by_side([&] { responders.emplace(form(job_journal)), roll_call = now() - began; },
                  [&] { parts = capture([&] { return locate_parts(services_, job, carried_.exclusions); }); });
+    const Instant located = now();
     WorkerGroup& worker_group = *responders;
     if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
         Wait::over)
@@ -103,6 +107,12 @@ class Coordinator {
     const Input input(std::move(parts).value(), worker_group);
     std::optional<pb::Attempt> fresh;
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
+    if (now() - carried_.epoch_began > kSlowStart) {
+      JobLog{job_id_, job_journal.epoch()}.info(
+          "The roll call took {:.2f} s, finding the parts beside it {:.2f} s, and choosing the method {:.2f} "
+          "s",
+          roll_call.count(), Seconds(located - began).count(), Seconds(now() - located).count());
+    }
     if (fresh && fresh->method() == pb::DENSE && job.too_large_for_dense())
       return end(job_journal, pb::FAILED, scheduler::too_large_reason(job));
     if (job.has_provisional() && fresh && fresh->method() == pb::DENSE &&
@@ -283,9 +293,13 @@ class Coordinator {
       do sleep_for(kTimeToFindFactors);
       while (std::ranges::none_of(found, are_whole));
     };
-    race({[&] { for_each_index(std::ssize(workers), std::ssize(workers), ask).value(); }, until_enough})
-        .value();
-    add_saved_factors(job_journal.job(), found);
+    const auto ask_all = [&] { for_each_index(std::ssize(workers), std::ssize(workers), ask).value(); };
+    side_by_side(
+        [&] {
+          race({ask_all, until_enough}).value();
+        },
+        [&] { carried_.read_owner(services_, job_journal.job()); });
+    add_saved_factors(found);
 
     for (auto& [id, factors] : found) {
       factors.mutable_attempt()->set_reused_factors(true);
@@ -300,10 +314,9 @@ class Coordinator {
     }
   }
 
-  void add_saved_factors(const pb::Job& job, std::map<std::uint64_t, wire::FoundFactors>& found) const {
-    const auto owner = services_.jobs.get(job.matrix_of());
-    if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job)) return;
-    if (owner->attempts().empty() || !owner->attempts().rbegin()->has_saved_factors()) return;
+  void add_saved_factors(std::map<std::uint64_t, wire::FoundFactors>& found) const {
+    const std::optional<pb::Job>& owner = carried_.owner;
+    if (!owner || !owner->attempts().rbegin()->has_saved_factors()) return;
     wire::FoundFactors& factors = found[owner->attempts().rbegin()->factors()];
     *factors.mutable_attempt() = *owner->attempts().rbegin();
     factors.mutable_attempt()->set_outcome("running");
