@@ -56,6 +56,10 @@ InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, ma
       scaling_(scaling),
       load_(std::move(load)) {}
 
+void InputReader::read_ahead() {
+  reading_ahead_.spawn([this] { rows_.read_ahead(); });
+}
+
 With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
   validate(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
   validate(all_below(request.workers(), peers_.size()), "a pass goes to peers");
@@ -101,6 +105,7 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
 Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
   validate(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
   const matrix::Rows rows = rows_.others(decode(request.parts()));
+  reading_ahead_.cancel();
   const bool is_adjoint = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ||
                           request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED;
   Results results;
@@ -110,9 +115,8 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
       if (is_adjoint) return multiply_adjoint<E>(rows, request, shared), Results();
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
       if (request.task() == wire::ReadParts::MULTIPLY_DOUBLED) return multiply_doubled<E>(rows, shared);
-      return request.task() == wire::ReadParts::MULTIPLY
-                 ? multiply<E>(rows, shared, request.shared().stream())
-                 : find_neighbours<E>(rows, shared);
+      return request.task() == wire::ReadParts::MULTIPLY ? multiply<E>(rows, shared, request)
+                                                         : find_neighbours<E>(rows, shared);
     });
   };
   race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
@@ -123,11 +127,12 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes, Index stream) {
+InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes,
+                                           const wire::ReadParts& request) {
   validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
-  if (x.cols > numeric::kFewColumns || stream != kCoordinatorsStream)
-    return scan_.multiply(rows.parts(), *scaling_, x);
+  if (x.cols > numeric::kFewColumns || request.shared().stream() != kCoordinatorsStream)
+    return scan_.multiply(rows.parts(), *scaling_, x, request.company());
   Results results;
   rows.for_each_part(
       [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, *scaling_, x); });
@@ -232,7 +237,7 @@ void InputReader::multiply_adjoint(const matrix::Rows& rows, const wire::ReadPar
       });
     }).value();
   });
-  adjoint_sums_.keep(request.shared().pass(), sums->sums());
+  adjoint_sums_.keep(request.shared(), sums->sums());
 }
 
 }  // namespace farsolve::job
