@@ -1,7 +1,6 @@
-#include ""
-
 #include <gtest/gtest.h>
 
+#include "numeric/low_rank/fine/strip.hpp"
 #include "numeric/low_rank/reference.hpp"
 #include "tests/unit/numeric/kernels/kernel_matrices.hpp"
 
@@ -9,7 +8,7 @@ namespace farsolve::numeric::low_rank {
 namespace {
 
 constexpr Index kWidth = 150;
-constexpr Accuracy kWithCopy{.samples = kFineSamples, .fine_tolerance = kFineTolerance};
+constexpr Accuracy kWithCopy{.samples = samples_for(kNineDigits), .fine_tolerance = kNineDigits};
 
 // As a worker gets it.
 template <Entry E>
