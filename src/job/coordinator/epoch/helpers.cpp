@@ -8,6 +8,8 @@ namespace {
 
 // Of a worker's memory, for the x of all a job's helpers, and of all jobs'. Every reader holds them.
 constexpr Index kMemoryPerSharedX = 12, kMemoryPerAllSharedX = 3;
+// In a product with the transpose, a reader also has sums for all the rows.
+constexpr Index kCopiesOfTransposedX = 4;
 // So little always fits.
 constexpr Bytes kLeastSharedX = kMiB;
 // Helpers and slabs' holders are spared reading, unless they are more than this part of the worker group.
@@ -29,6 +31,7 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
       common_(std::move(common)),
       slab_holders_(std::move(slab_holders)) {
   pb::Job& shape = *common_.mutable_job();
+  shape.set_id(job.id());
   shape.set_n(job.n());
   shape.set_rhs_count(job.rhs_count());
   shape.set_dtype(job.dtype());
@@ -40,6 +43,13 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
     for (const wire::RhsRange& rhs_range : worker_group.surviving()[worker].iterates())
       backups_[decode(rhs_range)].push_back(worker);
   }
+}
+
+void Helpers::transpose(const numeric::TransposedScaling& scaling) {
+  common_.mutable_job()->mutable_options()->set_transpose(true);
+  common_.mutable_job()->mutable_options()->set_conjugate(job_.options().conjugate());
+  common_.set_scaling_of_transpose(std::string(encode(scaling.of_transpose).view()));
+  common_.set_scaling_of_stored(std::string(encode(scaling.of_stored).view()));
 }
 
 Buffer Helpers::earlier_iterates(RhsRange rhs_range) {
@@ -90,7 +100,7 @@ Bytes Helpers::room_for_x() const {
 }
 
 std::vector<Helpers::Pair> Helpers::form_pairs(const std::deque<RhsRange>& batches) const {
-  const Bytes room = room_for_x();
+  const Bytes room = room_for_x() / (job_.options().transpose() ? kCopiesOfTransposedX : 1);
   std::vector<WorkerId> free = candidates();
   const Bytes batch_size =
       std::ranges::max(batches, {}, &RhsRange::count).count * job_.n() * entry_bytes(job_.dtype());
@@ -137,9 +147,13 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
   }
   Signal stopped;
   bool goes_on = true;
+  Index asked = 0;
   const auto work = [&](Index i) {
     for (Pair& pair = pairs[i]; goes_on && pair.helper && !batches.empty();) {
       const RhsRange rhs_range = batches.front();
+      // The last batches have fewer beside them.
+      const Index left = std::ssize(batches) + asked++ % std::ssize(pairs);
+      common_.set_company(std::min(std::ssize(pairs), left));
       batches.pop_front();
       if (const auto refined = ask(pair, rhs_range, get)) {
         goes_on &= take(rhs_range, *refined);
@@ -156,8 +170,8 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
 }
 
 std::optional<RefinedBatch> Helpers::ask(Pair& pair, RhsRange rhs_range, const GetRhs& get) {
-  const Buffer b = common_.readers().empty() ? get(rhs_range) : Buffer();
   wire::RefineBatch request = common_;
+  const Buffer b = request.readers().empty() ? get(rhs_range) : Buffer();
   if (!std::exchange(pair.knows_parts, true)) request.set_parts(parts_);
   if (certificate_) {
     request.set_condition(certificate_->condition);

@@ -27,7 +27,7 @@ std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::opt
     pb::Attempt attempt = *fresh;
     Compression::plan(context.services.settings, context.job_journal.job(), attempt);
     attempt.set_skeleton_levels(
-        scheduler::skeleton_levels(context.job_journal.job(), context.services.settings));
+        scheduler::skeleton_levels(context.job_journal.job(), attempt, context.services.settings));
     context.job_journal.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
                                       kOrdering);
   }
@@ -96,6 +96,8 @@ EpochRun::Ending Run::work() {
 EpochRun::Ending Run::solve() {
   pass_hold_point("loading");
   if (auto attempt_failure = obtain_analysis()) return *attempt_failure;  // P·A·Q
+  if (carried_.analysis->has_strays && scheduler::may_go_dense(job_journal_.job()))
+    return AttemptFailure{"incompressible", "the rows have large entries in columns all over the model"};
   if (job_journal_.attempt().skeleton_levels() > 0) {
     const Status taken_up = capture(
         [&] { rounds_.emplace(services_, job_journal_, worker_group_, checkpoint_, recovered_, tiling()); });
@@ -112,7 +114,7 @@ EpochRun::Ending Run::solve() {
 // Workers hold their tasks' requests until they are told of the rounds, so nothing waits for all to be.
 EpochRun::Ending Run::factor_with_rounds() {
   const wire::StartRounds start = rounds_->start(compression_.holders());
-  const auto after_first_level = [this] { pass_hold_point("rounds"); };
+  const auto after_first_level = [this] { compression_.fill_patches(), pass_hold_point("rounds"); };
   const auto factor = [&]() -> Ending {
     const Result<bool> paid = capture([&] { return rounds_->run(compression_.ranks(), after_first_level); });
     if (!paid && paid.error().code == Code::conflict) return other_skeletons();
@@ -138,6 +140,7 @@ EpochRun::Ending Run::factor_with_rounds() {
 }
 
 EpochRun::Ending Run::factor_on_team() {
+  compression_.fill_patches();
   const PanelDigest origin = rounds_ ? plan()->digest() : origin_of(tiling());
   if (history_.origin() != origin) history_ = History(origin);
   job_journal_.job().mutable_progress()->set_steps(ring_tiling().blocks());
@@ -291,9 +294,19 @@ void Run::start_team() {
   });
 }
 
+void Run::await_panels() {
+  std::vector<double> ends_s;
+  for (Index step = first_step(); step < ring_tiling().blocks(); ++step) {
+    changed_.wait([&] { return history_.steps() > step; });
+    ends_s.push_back((now() - last_logged_).count());
+  }
+  if (rounds_ && !ends_s.empty())
+    log().info("The steps of a root of {} unknowns ended after {:.1f} s", ring_tiling().n(),
+               fmt::join(ends_s, ", "));
+}
+
 EpochRun::Ending Run::refine() {
-  side_by_side([this] { fetch_right_hand_sides(); },
-               [this] { changed_.wait([this] { return finished(); }); });
+  side_by_side([this] { fetch_right_hand_sides(); }, [this] { await_panels(); });
   if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
   log_time("The tournament LU", first_step() < history_.steps());
   enter_phase("refining");

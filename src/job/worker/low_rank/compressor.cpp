@@ -1,13 +1,16 @@
 #include "job/worker/low_rank/compressor.hpp"
 
 #include "core/probe.hpp"
+#include "job/worker/low_rank/run_fetching.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
 
-// Of a worker's memory, for the strips that are compressed at once.
-constexpr Bytes kMemoryPerGathering = 8;
+// Of a worker's memory, for the strips that are compressed at once, and for rows that are sketched ahead.
+constexpr Bytes kMemoryPerGathering = 8, kMemoryPerSketchesAhead = 32;
+// Enough to hide the waits. More would only touch more pages.
+constexpr Index kStripsAtOnce = 3;
 // Compressing a strip takes longer than a pause lasts.
 constexpr Seconds kPatienceWithTwin{3};
 // Of a strip's entries. Ranks are foreseen only roughly, and only for tiles that are much wider than their
@@ -24,8 +27,10 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
       epoch_(epoch),
       rows_(rows),
       factors_(factors),
-      reader_(rows, services.directory.self().threads),
-      memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)) {}
+      reader_(rows, services.directory.self().threads,
+              services.directory.self().memory / kMemoryPerSketchesAhead),
+      memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)),
+      strips_(kStripsAtOnce) {}
 
 void Compressor::adopt(const Buffer& encoded_analysis) {
   if (factors_.analysis) return;
@@ -40,6 +45,7 @@ void Compressor::adopt(const Buffer& encoded_analysis) {
 }
 
 void Compressor::drop_unwanted() {
+  reader_.drop_kept();
   std::erase_if(factors_.gathering, [this](const auto& entry) { return !tasks_.contains(entry.first); });
 }
 
@@ -70,15 +76,21 @@ wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {
                                                        : Purpose::rough);
     return Buffer();
   };
-  const Status status = capture([&] {
-    if (factors_.strips.contains(strip)) return;
+  const auto try_all = [&] {
     if (!request.has_twin()) return void(obtain(peers_.self()));
     peers_.ask_any(std::array{WorkerId(request.twin()), peers_.self()}, {kPatienceWithTwin}, obtain).value();
-  });
+  };
+  const auto has_it = [&] { return factors_.strips.contains(strip); };
+  const Status status = has_it() ? Status() : race({try_all, [&] { changed_.wait(has_it); }});
   task->second.failed = !status;
   changed_.notify();
   status.value();
-  if (factors_.strips.contains(strip)) return factors_.made.at(strip);
+  if (has_it()) {
+    wire::MadeStrip made = factors_.made.at(strip);
+    if (task->second.maker) made.set_maker(*task->second.maker);
+    assign(made.mutable_rounds(), task->second.rounds);
+    return made;
+  }
   wire::MadeStrip given_up;
   given_up.set_gave_up(true);
   given_up.set_entries(foreseen.value());
@@ -93,6 +105,7 @@ void Compressor::copy_from(WorkerId twin, Index strip) {
   const std::vector<Buffer> pieces = split_buffers(reply.payload, factors_.tiling().blocks());
   if (!factors_.strips.try_emplace(strip, pieces.begin(), pieces.end()).second) return;
   factors_.made[strip] = reply.message;
+  tasks_.at(strip).maker = twin;
   factors_.gathering.erase(strip);
   changed_.notify();
 }
@@ -115,7 +128,7 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
                                        accuracy);
   const std::shared_ptr<Gathering> gathering = kept;
   auto& compressor = std::get<StripCompressor<E>>(gathering->compressor);
-  const auto share = memory_.acquire(compressor.most_memory());
+  const auto turn = strips_.acquire(), share = memory_.acquire(compressor.most_memory());
   const bool may_give_up = purpose == Purpose::rough_if_it_compresses &&
                            tiling.blocks() >= kFewestTilesToJudge &&
                            tiling.width(strip) >= kWidthPerSample * accuracy.samples;
@@ -145,6 +158,8 @@ template <numeric::Entry E>
 void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>& compressor) {
   const Tiling& tiling = factors_.tiling();
   const Index first = tiling.starts[strip], height = tiling.width(strip);
+  wire::MadeStrip::Round round;
+  const Instant began = now();
   if (gathering.worked.empty()) {
     gathering.rows.resize(height);
     WantedRuns wanted{epoch_,
@@ -159,6 +174,8 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
     fetch_runs(peers_, tiling, rows_.shape(), tasks_.at(strip).parts, wanted,
                [&](Index position, Buffer runs) { gathering.rows[position - first] = std::move(runs); });
   }
+  round.set_fetching_s((now() - began).count());
+  for (const Buffer& row : gathering.rows) round.set_bytes(round.bytes() + row.size());
   const auto turn = working_.acquire();
   if (gathering.worked.empty()) {
     offload(Lane::compute, [&] {
@@ -171,6 +188,8 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
       offload(Lane::compute, [&] { compressor.work(column), gathering.worked[column] = true; });
   }).value();
   offload(Lane::compute, [&] { compressor.end_round(), gathering.worked.clear(); });
+  round.set_working_s((now() - began).count() - round.fetching_s());
+  tasks_.at(strip).rounds.push_back(round);
 }
 
 void Compressor::keep(Index strip, Strip made) {
@@ -183,6 +202,7 @@ void Compressor::keep(Index strip, Strip made) {
   summary.set_fine_tolerance(made.fine_tolerance);
   for (const FineTile& tile : made.fine) summary.set_fine_bytes(summary.fine_bytes() + tile.bytes().size());
   factors_.made[strip] = summary;
+  tasks_.at(strip).maker = peers_.self();
   factors_.strips.try_emplace(strip, std::move(made.rough));
   if (!made.fine.empty()) factors_.fine.strips[strip] = std::move(made.fine);
   changed_.notify();
