@@ -177,6 +177,19 @@ def test_a_matrix_that_compresses_and_does_not_converge_goes_dense_by_itself(
     assert (dense["method"], dense["precision"], dense["outcome"]) == ("dense", "fp32", "solved")
 
 
+def test_a_matrix_that_only_looks_compressible_is_given_up_after_its_sketches(
+        new_cluster: NewCluster, scratch: Path) -> None:
+    n = 7500
+    places = np.linspace(0, 1, n)
+    a = 1 / (1 + n * np.abs(places[:, None] - places))
+    noisy = (places < 0.49) | (places > 0.68)  # the sample begins at the middle, or soon after
+    a[noisy] += np.random.default_rng(1).standard_normal((noisy.sum(), n)) / n
+    cluster = new_cluster(workers=4, rtt_ms=0, settings={"sketch_from_n": 0})
+    job = cluster.solve(System.of(scratch, a, np.ones(n)), panel_width=310)
+    assert rungs(job) == [("low-rank", "fp32", "incompressible"), ("dense", "fp32", "solved")]
+    assert "sketches" in job["attempts"][0]["detail"]
+
+
 def with_growing_ranks(scratch: Path, rank: int) -> System:
     """Each tile has a low rank of its own, so every step adds to the ranks of all that remain."""
     tile, blocks, random = 64, 160, np.random.default_rng(1)

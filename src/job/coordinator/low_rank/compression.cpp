@@ -81,7 +81,8 @@ void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt
   if (attempt.tolerance() == 0) return;
   if (settings.fine_copy == 1) attempt.set_fine_tolerance(job.low_rank_allocation().fine_tolerance());
   if (settings.fine_copy > 1) attempt.set_fine_tolerance(settings.fine_copy == 2 ? kNineDigits : kSixDigits);
-  if (job.n() >= settings.sketch_from_n) attempt.set_samples(samples_for(attempt.fine_tolerance()));
+  if (job.n() >= settings.sketch_from_n)
+    attempt.set_samples(samples_for(attempt.fine_tolerance(), attempt.dtype() == pb::COMPLEX128));
 }
 
 std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffer& encoded_analysis,
@@ -116,7 +117,9 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
   race({await_strips, [this] { await_failure(); }}).value();
   if (is_too_large()) {
     return AttemptFailure{"incompressible",
-                          fmt::format("the compressed matrix has {}{:.0f}% of its entries",
+                          fmt::format("{} {}{:.0f}% of its entries",
+                                      given_up_ > 0 ? "by its sketches, the compressed matrix would have"
+                                                    : "the compressed matrix has",
                                       made_.size() < holders_.size() ? "over " : "", 100 * share())};
   }
   if (attempt.compressed_bytes() == 0) {

@@ -13,10 +13,9 @@ constexpr Bytes kMemoryPerGathering = 8, kMemoryPerSketchesAhead = 32;
 constexpr Index kStripsAtOnce = 3;
 // Compressing a strip takes longer than a pause lasts.
 constexpr Seconds kPatienceWithTwin{3};
-// Of a strip's entries. Ranks are foreseen only roughly, and only for tiles that are much wider than their
-// sketches, and of which most would lie far apart.
+// Of a strip's entries. Ranks are foreseen only roughly, so most of its tiles must lie far from the diagonal.
 constexpr double kHopelessShare = 0.85;
-constexpr Index kWidthPerSample = 4, kFewestTilesToJudge = 24;
+constexpr Index kFewestTilesToJudge = 24;
 
 }  // namespace
 
@@ -129,9 +128,8 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
   const std::shared_ptr<Gathering> gathering = kept;
   auto& compressor = std::get<StripCompressor<E>>(gathering->compressor);
   const auto turn = strips_.acquire(), share = memory_.acquire(compressor.most_memory());
-  const bool may_give_up = purpose == Purpose::rough_if_it_compresses &&
-                           tiling.blocks() >= kFewestTilesToJudge &&
-                           tiling.width(strip) >= kWidthPerSample * accuracy.samples;
+  const bool may_give_up =
+      purpose == Purpose::rough_if_it_compresses && tiling.blocks() >= kFewestTilesToJudge;
   while (!compressor.done()) {
     const auto foreseen = compressor.foreseen_entries();
     if (may_give_up &&
@@ -162,11 +160,8 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
   const Instant began = now();
   if (gathering.worked.empty()) {
     gathering.rows.resize(height);
-    WantedRuns wanted{epoch_,
-                      compressor.order(),
-                      {},
-                      compressor.fetched_bytes() / height,
-                      compressor.foreseen_entries().has_value()};
+    WantedRuns wanted{
+        epoch_, compressor.order(), {}, compressor.fetched_bytes() / height, compressor.order().samples == 0};
     for (Index row = 0; row < height; ++row) {
       if (compressor.wants(row) && gathering.rows[row].empty())
         wanted.own_tiles[first + row] = compressor.own_tiles(row);

@@ -48,8 +48,7 @@ class Fetching {
       changed.wait([] { return false; });
     };
     const auto ask_others = [&] {
-      while (!changed.wait_for(has_copies ? kQuiet : kUntilDone,
-                               [&] { return failed || is_late(); }))
+      while (!changed.wait_for(has_copies ? kQuiet : kUntilDone, [&] { return failed || is_late(); }))
         peers_.probe(reader, kQuiet);
       if (!failed) probe("low_rank.asked_other_copy_for_runs");
       const Status status =
@@ -82,6 +81,7 @@ class Fetching {
     request.set_epoch(wanted_.epoch);
     request.set_samples(wanted_.order.samples);
     assign(request.mutable_whole(), wanted_.order.whole);
+    assign(request.mutable_sketched(), wanted_.order.sketched);
     request.set_tolerance(wanted_.order.tolerance);
     request.set_least_norm(wanted_.order.least_norm);
     std::vector<Index> positions;

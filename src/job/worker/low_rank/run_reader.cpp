@@ -8,12 +8,13 @@ namespace {
 
 Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
   validate(is_sketch_width(request.samples()) && request.whole_size() <= tiling.blocks() &&
-               all_below(request.whole(), tiling.blocks()),
+               all_below(request.whole(), tiling.blocks()) && std::ranges::is_sorted(request.sketched()),
            "an order is for tiles of the matrix");
   return {request.samples(),
           {request.whole().begin(), request.whole().end()},
           request.tolerance(),
-          request.least_norm()};
+          request.least_norm(),
+          {request.sketched().begin(), request.sketched().end()}};
 }
 
 }  // namespace
@@ -56,7 +57,7 @@ auto RunReader::read_part(const Tiling& tiling, const RowPacker::Prepared& order
     }
   }
   const Index number = part.block().index();
-  if (unread_.erase(number) > 0 && order.order.samples > 0 && kept_bytes_ < most_kept_) {
+  if (unread_.erase(number) > 0 && order.order.is_first() && kept_bytes_ < most_kept_) {
     for (Index row = rows_.shape().first_row(number); row < rows_.shape().first_row(number + 1); ++row)
       rows.try_emplace(row, Row{.position = position_of_[row], .is_wanted = false});
   }

@@ -1,5 +1,7 @@
 #include "numeric/low_rank/fine/row_packer.hpp"
 
+#include <ranges>
+
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/fine/digits.hpp"
 #include "numeric/vectorize.hpp"
@@ -70,13 +72,20 @@ RowPacker::RowPacker(const Analysis& analysis, Index reals_per_entry)
 }
 
 template <Entry E>
-std::byte* RowPacker::pack_sketches(const Sketcher& sketcher, const E* row, double row_factor,
+std::byte* RowPacker::pack_sketches(const Prepared& prepared, const E* row, double row_factor,
                                     const auto& write, std::byte* to) const {
   constexpr Index kTogether = Sketcher::kLanes / kRealsIn<E>;
+  const Sketcher& sketcher = *prepared.sketcher;
   const Matrix<double> sums = sketcher.begin();
   const Matrix<E> entries(kTogether, kGatheredAtOnce), samples(kTogether, sketcher.samples());
   const Matrix<E> run(sketcher.samples(), 1);
   for (Index group = 0; group + 1 < std::ssize(lane_starts_); ++group) {
+    const auto is_wanted = [&](Index lane) {
+      const Index tile = group * kTogether + lane;
+      return tile < analysis_.tiling.blocks() && prepared.order.sketches(tile);
+    };
+    auto lanes = std::views::iota(Index(0), kTogether) | std::views::filter(is_wanted);
+    if (lanes.empty()) continue;
     const Index width = (lane_starts_[group + 1] - lane_starts_[group]) / kTogether;
     for (Index first = 0; first < width; first += kGatheredAtOnce) {
       const Index count = std::min(kGatheredAtOnce, width - first);
@@ -86,7 +95,7 @@ std::byte* RowPacker::pack_sketches(const Sketcher& sketcher, const E* row, doub
       sketcher.add(as_reals<E>(entries).col_range(0, count), first, sums);
     }
     sketcher.finish(sums, as_reals<E>(samples));
-    for (Index lane = 0; lane < std::min(kTogether, analysis_.tiling.blocks() - group * kTogether); ++lane) {
+    for (const Index lane : lanes) {
       for (Index k = 0; k < run.rows; ++k) run(k, 0) = samples(lane, k);
       to = write(as_reals(std::span(run.data, run.rows)), to);
     }
@@ -127,7 +136,7 @@ Buffer RowPacker::pack(const Prepared& prepared, Index position, std::span<const
                              magnification ? 0 : kRoundingShare * tolerance};
   };
 
-  const std::array<std::span<const Index>, 3> lists{std::span(&strip, order.samples > 0), order.whole,
+  const std::array<std::span<const Index>, 3> lists{std::span(&strip, order.is_first()), order.whole,
                                                     own_tiles};
   Bytes most = order.samples > 0 ? tiling.blocks() * digits::largest_size(order.samples * kRealsIn<E>) : 0;
   for (const auto& list : lists) {
@@ -138,7 +147,7 @@ Buffer RowPacker::pack(const Prepared& prepared, Index position, std::span<const
   if (prepared.sketcher) {
     const auto write = [allowance = allowance_for(order.tolerance, order.samples)](
                            auto numbers, std::byte* at) { return digits::write(numbers, allowance, at); };
-    to = pack_sketches<E>(*prepared.sketcher, row, row_factor, write, to);
+    to = pack_sketches<E>(prepared, row, row_factor, write, to);
   }
   const Matrix<E> entries(kWidestTile, 1);
   for (const auto& list : lists) {

@@ -8,14 +8,18 @@ namespace farsolve::numeric::low_rank {
 // What a strip's compressor wants of each of the strip's rows. A *run* is a row's part of one tile, or of
 // that tile's sketch. Tiles are named by their block columns.
 struct Order {
-  // Unless zero, the runs of all the tiles' sketches come first, and that of the diagonal tile.
+  // Unless zero, the runs of sketches come first.
   Index samples = 0;
   // Then come those of these tiles, and last those that are wanted of one row alone.
   std::vector<Index> whole;
   // The rounding errors of a tile are to be well within tolerance·max(its norm, least_norm).
   double tolerance = 0;
   double least_norm = 0;
+  // The tiles that are sketched, in ascending order. None stands for all, and for the diagonal tile whole.
+  std::vector<Index> sketched = {};
 
+  bool is_first() const { return samples > 0 && sketched.empty(); }
+  bool sketches(Index tile) const { return is_first() || std::ranges::binary_search(sketched, tile); }
   bool operator==(const Order&) const = default;
 };
 
@@ -47,7 +51,7 @@ class RowPacker {
   };
 
   template <Entry E>
-  std::byte* pack_sketches(const Sketcher& sketcher, const E* row, double row_factor, const auto& write,
+  std::byte* pack_sketches(const Prepared& prepared, const E* row, double row_factor, const auto& write,
                            std::byte* to) const;
 
   const Analysis& analysis_;

@@ -16,6 +16,10 @@ constexpr double kMostEntries = 0.8;
 // they add more, the entries are noisy or the ranks high, and a digit is given up. The copy is of no use with
 // fewer.
 constexpr double kMostAddedShare = 0.25, kMostAddedTiles = 12, kRoughestFineTolerance = 4e-6;
+// Wider sketches are worth a round if this share of the tiles needs them, and they are well under their
+// width.
+constexpr double kShareForWiderSketches = 1.0 / 3;
+constexpr Index kWidthPerSample = 3, kAddedSamples = 16;
 // A sketch of a tile at hand has so many samples for each term that is foreseen, and so many more.
 constexpr double kSamplesPerTerm = 1.2;
 constexpr Index kSpareSamples = 24;
@@ -75,9 +79,10 @@ Index StripCompressor<E>::most_terms(Index column) const {
 
 template <Entry E>
 Bytes StripCompressor<E>::fetched_bytes() const {
-  Index entries = order_.samples > 0 ? (order_.samples * tiling_.blocks() + height_) * height_ : 0;
+  Index entries = height_ * (order_.is_first() ? order_.samples * tiling_.blocks() + height_
+                                               : order_.samples * std::ssize(order_.sketched));
   for (const Index column : order_.whole) entries += height_ * tiling_.width(column);
-  for (Index column = 0; column < tiling_.blocks(); ++column)
+  for (Index column = 0; order_.samples == 0 && column < tiling_.blocks(); ++column)
     entries += tiles_[column].interpolation.rank() * tiling_.width(column);
   return entries * kRealsIn<E> * (order_.tolerance < 1e-6 ? 4 : order_.tolerance < 1e-4 ? 3 : 2);
 }
@@ -97,11 +102,13 @@ void StripCompressor<E>::begin_round(std::vector<Buffer> rows) {
   for (TileState& tile : tiles_) tile.sketch_runs.assign(order_.samples > 0 ? height_ : 0, nullptr);
   for (Index row = 0; row < height_; ++row) {
     const std::byte *at = rows_[row].data(), *const end = at + rows_[row].size();
-    for (Index column = 0; order_.samples > 0 && column < tiling_.blocks(); ++column)
-      tiles_[column].sketch_runs[row] =
-          std::exchange(at, digits::skip(at, order_.samples * kRealsIn<E>, end));
+    for (Index column = 0; order_.samples > 0 && column < tiling_.blocks(); ++column) {
+      if (order_.sketches(column))
+        tiles_[column].sketch_runs[row] =
+            std::exchange(at, digits::skip(at, order_.samples * kRealsIn<E>, end));
+    }
     for (const auto list :
-         {std::span(&strip_, order_.samples > 0), std::span<const Index>(order_.whole), own_tiles(row)}) {
+         {std::span(&strip_, order_.is_first()), std::span<const Index>(order_.whole), own_tiles(row)}) {
       for (const Index column : list) {
         tiles_[column].runs.resize(height_);
         tiles_[column].runs[row] =
@@ -168,7 +175,7 @@ template <Entry E>
 void StripCompressor<E>::work(Index column) {
   TileState& tile = tiles_[column];
   if (column == strip_) return;
-  if (round_ == Round::sketches) return read_sketch(column);
+  if (round_ == Round::sketches) return order_.sketches(column) ? read_sketch(column) : void();
   if (tile.from_skeleton) {
     const Matrix<E> skeleton = read_skeleton(column);
     tile.interpolation.solve(skeleton);
@@ -246,19 +253,36 @@ void StripCompressor<E>::choose_digits() {
 }
 
 template <Entry E>
+bool StripCompressor<E>::want_wider_sketches() {
+  const Index samples = 2 * order_.samples + kAddedSamples;
+  if (!order_.is_first() || kWidthPerSample * samples > height_) return false;
+  std::vector<Index> open;
+  for (Index column = 0; column < tiling_.blocks(); ++column) {
+    const Interpolation<E>& interpolation = tiles_[column].interpolation;
+    if (!interpolation.rank_for(allowed_error(interpolation.norm())) &&
+        kWidthPerSample * samples <= tiling_.width(column))
+      open.push_back(column);
+  }
+  if (double(open.size()) <= kShareForWiderSketches * double(tiling_.blocks())) return false;
+  order_.samples = samples;
+  order_.sketched = std::move(open);
+  return true;
+}
+
+template <Entry E>
 void StripCompressor<E>::want_rows() {
+  const bool has_seen_wider = !order_.is_first();
   choose_digits();
   const Accuracy& finest = fine_.tolerance > 0 ? fine_ : rough_;
   order_ = {0, {}, finest.tolerance, finest.least_norm};
-  foreseen_entries_ = height_ * height_;
+  Index foreseen = height_ * height_;
   for (Index column = 0; column < tiling_.blocks(); ++column) {
     if (column == strip_) continue;
     TileState& tile = tiles_[column];
     const Index width = tiling_.width(column);
     const double norm = tile.interpolation.norm();
-    *foreseen_entries_ +=
-        std::min(height_ * width,
-                 tile.interpolation.foreseen_rank_for(rough_.allowed_error(norm)) * (height_ + width));
+    foreseen += std::min(height_ * width, tile.interpolation.foreseen_rank_for(rough_.allowed_error(norm)) *
+                                              (height_ + width));
     tile.foreseen_rank = tile.interpolation.foreseen_rank_for(allowed_error(norm));
     const auto rank = tile.interpolation.rank_for(allowed_error(norm));
     tile.from_skeleton = rank.has_value();
@@ -274,11 +298,14 @@ void StripCompressor<E>::want_rows() {
       }
     }
   }
+  // The singular values of a wave's tile may stay level for as long as a narrow sketch can see.
+  if (has_seen_wider) foreseen_entries_ = foreseen;
 }
 
 template <Entry E>
 void StripCompressor<E>::end_round() {
   rows_.clear();
+  if (round_ == Round::sketches && want_wider_sketches()) return;
   if (round_ == Round::sketches) want_rows();
   round_ = round_ == Round::sketches ? Round::rows : Round::none;
 }

@@ -9,9 +9,10 @@ namespace farsolve::numeric::low_rank {
 
 // The tolerances of a fine copy with which refinement usually needs three exact passes, and two.
 inline constexpr double kSixDigits = 3e-7, kNineDigits = 1e-9;
-// The width of a sketch that makes the bytes of both rounds least: nine in ten tiles then need no more.
-inline constexpr Index samples_for(double fine_tolerance) {
-  return fine_tolerance == 0 ? 40 : fine_tolerance < kSixDigits ? 96 : 56;
+// The width of a sketch that makes the bytes of both rounds least: nine in ten tiles then need no more. A
+// complex matrix usually has waves, and so higher ranks.
+inline constexpr Index samples_for(double fine_tolerance, bool is_complex = false) {
+  return (fine_tolerance == 0 ? 40 : fine_tolerance < kSixDigits ? 96 : 56) + (is_complex ? 32 : 0);
 }
 // A row's error in a product with the fine copy, to which all of its tiles add.
 inline constexpr double kErrorPerTolerance = 10;
@@ -25,9 +26,9 @@ struct Strip {
 
 // Compresses a strip, in *rounds*. In each it says what it wants of the strip's rows, is given that, and
 // works on every tile. The first round brings the tiles' sketches, which show a skeleton of rows that spans
-// each. The second brings those rows, or all rows of a tile whose rank is too high for its sketch. Without
-// samples, there is only one round, with all of every tile. The result depends on nothing but the entries and
-// the arguments.
+// each. If that was too narrow for many tiles, another brings wider sketches of those. The last brings the
+// skeletons' rows, and all rows of a tile whose rank is still too high. Without samples there is only that
+// one, with all of every tile. The result depends on nothing but the entries and the arguments.
 template <Entry E>
 class StripCompressor {
  public:
@@ -45,7 +46,7 @@ class StripCompressor {
   Bytes fetched_bytes() const;
   Bytes memory() const;
   Bytes most_memory() const { return round_ == Round::sketches ? 2 * memory() : memory(); }
-  // Of the rough tiles, once the sketches have been seen.
+  // Of the rough tiles, if even the wider sketches have been seen.
   std::optional<Index> foreseen_entries() const { return foreseen_entries_; }
 
   // Given each row as RowPacker made it. Throws Failure if they are not what was wanted.
@@ -73,6 +74,7 @@ class StripCompressor {
   double allowed_error(double norm) const;
   double rough_error(double norm) const;
   Index most_terms(Index column) const;
+  bool want_wider_sketches();
   void want_rows();
   void choose_digits();
   void read_sketch(Index column);

@@ -150,7 +150,8 @@ TYPED_TEST(Fine, TheCopyHasNineDigitsWithOrWithoutSketches) {
     EXPECT_EQ(copied.copy.fine()->accuracy, kErrorPerTolerance * kNineDigits);
     EXPECT_LT(copied.copy.fine_size(), 0.6 * double(problem.stored.buffer().size()));
     for (const Op op : {Op::plain, Op::adjoint})
-      EXPECT_LT(max_abs<E>(copied.difference(op, samples > 0 ? 1 : 60)), 1e-8);
+      EXPECT_LT(max_abs<E>(copied.difference(op, samples > 0 ? 1 : 60)),
+                4 * copied.copy.fine()->accuracy);  // y reaches 4
   }
 }
 
@@ -216,24 +217,51 @@ TEST(FineCopy, NoisyEntriesGetOnlyTheDigitsThatTheyHave) {
   EXPECT_EQ(accuracy_with(1e-4), 1);
 }
 
-TEST(FineCopy, TheSketchesShowThatAMatrixDoesNotCompress) {
-  const auto foreseen_share = [](const ProblemOf<double>& problem) {
-    const Analysis analysis = analyse(LocalMatrix<double>::of(problem.rows()), 200);
-    StripCompressor<double> compressor(analysis, 1, {.samples = samples_for(0)});
+// The second strip of a matrix in which each tile has this rank, and level singular values.
+struct LevelStrip {
+  static constexpr Index kWidth = 300, kBlocks = 5;
+
+  explicit LevelStrip(Index rank) {
+    const Matrix<double> rows(kBlocks * kWidth, kWidth);
+    for (Index j = 0; j < kBlocks; ++j) {
+      multiply<double>(rows.row_range(j * kWidth, (j + 1) * kWidth), Accumulation::set,
+                       gaussian<double>(kWidth, rank, j), gaussian<double>(rank, kWidth, kBlocks + j));
+    }
+    const Scaling none{std::vector<int>(rows.rows), std::vector<int>(rows.rows)};
+    const Analysis analysis{none, none, Tiling::natural(rows.rows, kWidth)};
     const RowPacker packer(analysis, 1);
-    const RowPacker::Prepared order(compressor.order());
-    std::vector<Buffer> rows;
-    for (Index position = analysis.tiling.starts[1]; position < analysis.tiling.starts[2]; ++position)
-      rows.push_back(
-          packer.pack<double>(order, position, {}, problem.rows().row(analysis.tiling.rows[position])));
-    compressor.begin_round(rows);
-    for (Index column = 0; column < analysis.tiling.blocks(); ++column) compressor.work(column);
-    compressor.end_round();
-    EXPECT_THROW(compressor.begin_round(rows), Failure);
-    return double(compressor.foreseen_entries().value()) / double(problem.n * analysis.tiling.width(1));
-  };
-  EXPECT_GT(foreseen_share({"random", 1600}), 0.95);
-  EXPECT_LT(foreseen_share({"dam", 4800}), 0.7);
+    StripCompressor<double> compressor(analysis, 1, {.samples = samples_for(0)});
+    for (; !compressor.done(); compressor.end_round()) {
+      const RowPacker::Prepared order(compressor.order());
+      std::vector<Buffer> packed;
+      for (Index i = 0; i < kWidth; ++i)
+        packed.push_back(packer.pack<double>(order, kWidth + i, compressor.own_tiles(i),
+                                             {rows.column(i), std::size_t(rows.rows)}));
+      compressor.begin_round(packed);
+      for (Index column = 0; column < kBlocks; ++column) compressor.work(column);
+      orders.push_back(order.order);
+    }
+    foreseen_share = double(compressor.foreseen_entries().value_or(0)) / double(rows.rows * kWidth);
+    const Matrix<double> last =
+        converted<double, float>(expand(std::move(compressor).result().rough.back().unpack<float>(0)));
+    error =
+        distance<double>(last, numeric::transposed<double>(rows.row_range(rows.rows - kWidth, rows.rows))) /
+        max_abs<double>(last);
+  }
+
+  std::vector<Order> orders;
+  double foreseen_share, error;
+};
+
+TEST(Strip, SketchesGetWiderWhereTheRanksCallForIt) {
+  const LevelStrip low(15), high(60), full(300);
+  EXPECT_EQ(low.orders.size(), 2);
+  EXPECT_EQ(high.orders.size(), 3);
+  for (const LevelStrip& strip : {low, high}) EXPECT_TRUE(strip.orders.back().whole.empty());
+  EXPECT_EQ(full.orders.back().whole.size(), LevelStrip::kBlocks - 1);
+  for (const LevelStrip& strip : {low, high, full}) EXPECT_LT(strip.error, 1e-3);
+  EXPECT_LT(high.foreseen_share, 0.6);
+  EXPECT_GT(full.foreseen_share, 0.95);
 }
 
 }  // namespace
