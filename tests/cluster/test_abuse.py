@@ -4,6 +4,7 @@ import hashlib
 import secrets
 import socket
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -115,6 +116,16 @@ def test_slow_heads_and_slow_bodies_are_cut_off(attack: Attack) -> None:
     slow = [head, attack.send("PUT /v1/jobs/a", MIB), attack.send("PUT /v1/jobs/a", MIB, token="none")]
     attack.trickle(slow, b" ")
     wait_until(lambda: all(map(is_closed, slow)), "the worker to hang up", timeout_s=60, every_s=0.5)
+
+
+def test_a_slow_body_that_is_too_little_to_wake_the_worker_still_counts(attack: Attack) -> None:
+    """It keeps four times the least rate, past the worker's first look at it."""
+    slow = attack.send("PUT /v1/discard", 4 * MIB)
+    for _ in range(22):
+        slow.sendall(bytes(8192))
+        time.sleep(0.5)
+    slow.sendall(bytes(4 * MIB - 22 * 8192))
+    assert slow.recv(4096).startswith(b"HTTP/1.1 200")
 
 
 def test_a_head_is_bounded_however_its_reads_fall(cluster: Cluster) -> None:

@@ -8,7 +8,7 @@
 namespace farsolve::net::pacing {
 namespace {
 
-constexpr Seconds kPollEvery{0.002};
+constexpr Seconds kPollEvery{0.002}, kLongestPoll{0.01};
 constexpr Seconds kStalledPollEvery{0.02};
 constexpr Seconds kUntilWoken{1};
 // A window is granted in so many pieces, so that it is spread over several connections.
@@ -57,7 +57,9 @@ Flow::Turn Flow::ask(Bytes wanted, Instant now) {
   if (is_stalled()) return {.ask_again_after = kStalledPollEvery};
   if (!place_) place_ = link.line_.insert(link.line_.end(), this);
   if (link.line_.front() != this) return {.ask_again_after = kUntilWoken};
-  if (!link.has_room(now)) return {.ask_again_after = kPollEvery};
+  // On a virtual machine, a timer's ring costs as much as to send many kilobytes.
+  const Seconds between_grants = link.round_trip_ / kGrantsPerWindow;
+  if (!link.has_room(now)) return {.ask_again_after = std::clamp(between_grants, kPollEvery, kLongestPoll)};
 
   const Bytes usual = std::max(kLeastGrant, link.window() / kGrantsPerWindow);
   const Bytes size = ceil_div(wanted, ceil_div(wanted, usual));  // so that no scrap is left
