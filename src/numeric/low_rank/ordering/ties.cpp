@@ -12,6 +12,7 @@ constexpr double kLeastCosine = 0.95;
 constexpr double kSpike = 300;  // times the row's least known entry
 // A row whose least known entry is over this share of its largest has too many others that are as large.
 constexpr double kFlat = 0.6;
+constexpr double kSizeSlack = 1.1;
 // Rows are tied if so little of one is left by the others. Much less than that is rounding: A is singular.
 constexpr double kMostLeft = 0.02, kLeastLeft = 1e-13;
 // Rows that have so many known columns in common are compared in those alone.
@@ -57,9 +58,13 @@ std::vector<Complex> weights_for(std::vector<Vector> rows) {
   return left < kMostLeft ? weights : std::vector<Complex>{};
 }
 
+// A list that is not full shows all.
+double least_shown(const Neighbours& lists, Index row) {
+  return std::ssize(lists.columns(row)) == kNeighbours ? lists.size(row, kNeighbours - 1) : 0;
+}
+
 bool is_flat(const Neighbours& lists, Index row) {
-  return std::ssize(lists.columns(row)) == kNeighbours &&
-         lists.size(row, kNeighbours - 1) > kFlat * lists.size(row, 0);
+  return least_shown(lists, row) > kFlat * lists.size(row, 0);
 }
 
 bool is_heavy(const Neighbours& lists, Index row, Index k) {
@@ -119,10 +124,11 @@ class Finder {
   bool is_heavy(Index row, Index k) const { return low_rank::is_heavy(lists_, row, k); }
   bool is_spike(Index row, Index k) const { return complete_ && low_rank::is_spike(lists_, row, k); }
 
-  // Whether a list of the adjoint would lack an entry of this size.
-  bool may_be_hidden(Index row_of_a, double size) const {
-    return !complete_ && std::ssize(of_a_.columns(row_of_a)) == kNeighbours &&
-           size < of_a_.size(row_of_a, kNeighbours - 1);
+  // Whether a list of the adjoint may lack an entry of this size: it is too small for that list, or for its
+  // row.
+  bool may_be_hidden(Index list, Index row_of_a, double size) const {
+    return !complete_ &&
+           size < kSizeSlack * std::max(least_shown(lists_, list), least_shown(of_a_, row_of_a));
   }
 
   bool are_suspects(Index row, Index k, Index other) {
@@ -137,13 +143,13 @@ class Finder {
     for (Index j = 0; const Index column : ours) scattered_[column] = lists_.value(row, j++);
     for (Index j = 0; const Index column : theirs) {
       const Complex our = std::exchange(scattered_[column], 0), their = lists_.value(other, j++);
-      if (our == 0.0 && may_be_hidden(column, std::abs(their) / ratio)) continue;
+      if (our == 0.0 && may_be_hidden(row, column, std::abs(their) / ratio)) continue;
       product += std::conj(our) * their, our_square += std::norm(our), their_square += std::norm(their);
       common += our != 0.0;
     }
     for (const Index column : ours) {
       if (const Complex our = std::exchange(scattered_[column], 0);
-          !may_be_hidden(column, std::abs(our) * ratio))
+          !may_be_hidden(other, column, std::abs(our) * ratio))
         our_square += std::norm(our);
     }
     return (complete_ || common >= kLeastOverlap) &&
@@ -183,8 +189,8 @@ class Finder {
 Neighbours suspect_columns(const Neighbours& neighbours) {
   std::vector<bool> suspect(neighbours.n());
   for (Index row = 0; row < neighbours.n(); ++row) {
-    if (is_flat(neighbours, row)) continue;
     const auto columns = neighbours.columns(row);
+    if (columns.empty() || is_flat(neighbours, row)) continue;
     for (Index k = 1;
          k < std::ssize(columns) && is_heavy(neighbours, row, k) && !is_spike(neighbours, row, k); ++k)
       suspect[columns[0]] = suspect[columns[k]] = true;

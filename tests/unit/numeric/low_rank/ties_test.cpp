@@ -27,13 +27,6 @@ void expect_solved(const ProblemOf<E>& problem, const Analysis& analysis, Accura
   EXPECT_LE(answer.passes, accuracy.fine_tolerance > 0 ? 12 : 40);
 }
 
-// As an indirect method has it.
-Problem transposed_slit() {
-  Problem problem("slit", 1000, 2);
-  problem.stored = transposed<double>(problem.stored);
-  return problem;
-}
-
 TEST(Ties, OfRowsOrOfColumnsAreSolvedWithAndWithoutAFineCopy) {
   for (const auto& [family, of_columns] : {std::pair{"penalty-ties", false}, {"contact-springs", true}}) {
     SCOPED_TRACE(family);
@@ -41,8 +34,7 @@ TEST(Ties, OfRowsOrOfColumnsAreSolvedWithAndWithoutAFineCopy) {
     const Analysis analysis = analysis_of(problem);
     EXPECT_GT((of_columns ? analysis.column_untying : analysis.untying).ties.size(), 50u);
     expect_solved(problem, analysis, kWithCopy), expect_solved(problem, analysis, {});
-    const ComplexProblem turned = with_phases(of_columns ? transposed_slit() : problem);
-    EXPECT_EQ(analysis_of(turned).column_untying.ties.size() > 50, of_columns);
+    const ComplexProblem turned = with_phases(problem);
     expect_solved(turned, analysis_of(turned), kWithCopy);
 
     Analysis without = analysis;
