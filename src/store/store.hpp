@@ -49,6 +49,8 @@ class Store {
   // checked, and if they were damaged it is shown all of the block once more.
   Status scan(const BlockId& id, const std::vector<std::string>& holders, Bytes stride,
               const Scanner& scanner);
+  // If this disk has the block: see Disk::read_ahead().
+  void read_ahead(const BlockId& id);
   // Only from this disk: see LocalStore::scan_some().
   bool scan_some(const BlockId& id, Bytes stride, std::span<const Index> wanted,
                  std::vector<std::uint64_t>& sums, const Scanner& scanner);
@@ -88,11 +90,12 @@ class Store {
   // Best effort, for blocks that have been superseded.
   void erase(const BlockId& id);
 
-  // Bytes of any size, as blocks 0, 1, ... of a bucket. Adds what it sent between sites to `wan_bytes`. Their
-  // home copies are dealt to all sites.
+  // Bytes of any size, as consecutive blocks of a bucket. Adds what it sent between sites to `wan_bytes`.
+  // Their home copies are dealt to all sites, by their indices: so many blobs of one bucket should not all
+  // have the same `first_index`.
   Result<pb::Blob> put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes = nullptr,
                             Precedence precedence = Precedence::usual,
-                            Redundancy redundancy = Redundancy::full);
+                            Redundancy redundancy = Redundancy::full, Index first_index = 0);
   Result<Buffer> get_blob(const pb::Blob& blob);
   // Fills `bytes` with whole blocks of it, from number `first` on.
   Status read_blob(const pb::Blob& blob, Index first, const Buffer& bytes);

@@ -431,6 +431,7 @@ Scenario Scenario::draw_rounds(Seed seed, Index workers) {
     for (ClientTask& client_task : scenario.client_tasks) client_task.options.set_panel_width(8);
   }
   keep_jobs_admissible(scenario);
+  scenario.twins_differ |= scenario.fault_level == FaultLevel::storm && rng.happens(0.3);
   scenario.rounds = true, scenario.has_tiny_worker = false;
   scenario.settings.skeleton_from_n = 1;
   scenario.settings.skeleton_levels = rng.happens(0.8) ? 2 : 1;
@@ -451,6 +452,22 @@ Scenario Scenario::draw_deferred_parity(Seed seed, Index workers) {
     if (!alone || client_task.withdrawal != ClientTask::Withdrawal::none || !rng.happens(0.35)) continue;
     client_task.successor =
         std::make_shared<System>(client_task.system->with_other_rhs(client_task.system->rhs_count, rng));
+  }
+  return scenario;
+}
+
+Scenario Scenario::draw_one_copy(Seed seed, Index workers) {
+  Random rng(13 * seed);
+  Scenario scenario = draw_deferred_parity(seed + 1'000'000, workers);
+  scenario.fault_level = FaultLevel::storm;
+  scenario.strikes_only_copy = true;
+  scenario.has_busy_cores = rng.happens(0.8);
+  scenario.settings.defer_parity_s = 300;
+  for (ClientTask& client_task : scenario.client_tasks) {
+    if (rng.happens(0.4)) client_task.site = rng.pick(scenario.machines).site;
+    if (!client_task.stays || client_task.successor) continue;
+    rng.happens(0.25) ? client_task.options.set_keep_s(86400)
+                      : void(client_task.needs_only_answer = rng.happens(0.5));
   }
   return scenario;
 }

@@ -15,6 +15,7 @@ constexpr Seed kPausesExpectedSeeds = 200;
 constexpr Seed kComplexSeeds = 150;
 constexpr Seed kTransposedSeeds = 60;
 constexpr Seed kDeferredParitySeeds = 200;
+constexpr Seed kOneCopySeeds = 100;
 constexpr Seed kDamagedVoterSeeds = 60;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
@@ -98,10 +99,12 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "low_rank.tile_from_skeleton",
                                          "low_rank.asked_other_copy_for_runs",
                                          "low_rank.compressed_strip_of_lost_twin",
+                                         "low_rank.hedged_late_strip",
                                          "low_rank.made_fine_tiles_again",
                                          "low_rank.multiplied_adjoint_patch",
                                          "low_rank.multiplied_patch",
                                          "low_rank.replaced_lost_patch",
+                                         "low_rank.sketched_row_ahead",
                                          "low_rank.went_on_without_fine_copy",
                                          "low_rank.passed_by_a_source",
                                          "low_rank.replayed_column",
@@ -133,6 +136,7 @@ constexpr const char* kRoundsPaths[] = {"audit.adjoint_sweep_of_shelf",
                                         "rounds.took_up_some_links",
                                         "rounds.twin_shelf_was_first",
                                         "rounds.twin_was_first",
+                                        "rounds.twins_disagreed",
                                         "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
@@ -260,7 +264,8 @@ TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {
   if (findings.traces.size() < kManyRhsSeeds || campaign.workers != 0) return;
   for (const char* path :
        {"audit.x_met_every_row", "matrix.shared_a_read", "solve.helper_failed", "solve.helper_refined_batch",
-        "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job"}) {
+        "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job",
+        "solve.certified_a_batch_under_way", "solve.helper_fetched_its_columns", "solve.workers_stored_x"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
 }
@@ -276,6 +281,21 @@ TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {
        {"audit.acknowledged_input", "audit.acknowledged_outcome", "audit.unbound_input_was_out_of_reach",
         "client.submitted_again", "client.took_over_free_id", "fault.coordinator_lost_before_acknowledging",
         "node.acknowledged_by_parity", "node.id_unbound", "store.parity_sent_in_batch"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
+}
+
+TEST(Simulation, KeepsEveryPromiseForJobsThatStartOnOneCopy) {
+  Campaign campaign = chosen_campaign(kOneCopySeeds);
+  campaign.draw = Scenario::draw_one_copy;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kOneCopySeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"audit.acknowledged_outcome", "audit.acknowledged_pin_after_end", "client.left_with_answer",
+        "fault.only_copy_struck_after_answer", "fault.only_copy_struck_before_answer",
+        "solve.waited_for_senders", "store.second_copy_sent"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
 }

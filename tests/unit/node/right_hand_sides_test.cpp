@@ -14,7 +14,7 @@ using testing::HasSubstr;
 
 constexpr Index kOrder = 64;
 
-// Random right-hand sides, in one part, for the matrix of the job "owner".
+// Random right-hand sides for the matrix of the job "owner".
 struct LoadCases {
   LoadCases(const std::string& id, Index count, Dtype dtype = pb::FLOAT64) {
     const Shape shape{kOrder, count, dtype, pb::FLOAT64};
@@ -22,10 +22,16 @@ struct LoadCases {
     std::mt19937_64 random(count);
     for (double& number : b.as<double>()) number = double(std::int64_t(random())) * 0x1p-63;
     rhs = {id, shape, 0, sha256(b.view()), b};
-    submission = {.job_id = id, .shape = shape, .matrix_of = "owner", .rhs_parts = {rhs.digest}};
+    submission = {.job_id = id, .shape = shape, .matrix_of = "owner"};
+    for (Bytes offset = 0; offset < b.size(); offset += store::kBlobBlockSize) {
+      const Buffer bytes = b.slice(offset, std::min(store::kBlobBlockSize, b.size() - offset));
+      parts.push_back({id, shape, std::ssize(parts), sha256(bytes.view()), bytes});
+      submission.rhs_parts.push_back(parts.back().digest);
+    }
   }
 
-  Part rhs;
+  Part rhs;  // all of it
+  std::vector<Part> parts;
   Submission submission;
 };
 
@@ -52,7 +58,7 @@ class RightHandSides : public testing::Test {
     if (const Status created = create(cases); !created) return created;
     return cluster.at("a1", [&](Worker& worker) {
       return capture([&] {
-        worker.uploads().put_rhs_part(cases.rhs).value();
+        for (const Part& part : cases.parts) worker.uploads().put_rhs_part(part).value();
         worker.uploads().commit(cases.submission).value();
       });
     });
@@ -88,8 +94,10 @@ class RightHandSides : public testing::Test {
     std::vector<double> r(b.begin(), b.end());
     const Index width = std::ssize(r) / kOrder;
     for (Index i = 0; i < kOrder * kOrder; ++i) {
+      const bool transposed = cases.submission.options.transpose();
+      const Index row = transposed ? i % kOrder : i / kOrder, col = transposed ? i / kOrder : i % kOrder;
       for (Index k = 0; k < width; ++k)
-        r[i / kOrder * width + k] -= a.as<double>()[i] * x.as<double>()[i % kOrder * width + k];
+        r[row * width + k] -= a.as<double>()[i] * x.as<double>()[col * width + k];
     }
     return std::abs(std::ranges::max(r, {}, [](double number) { return std::abs(number); }));
   }

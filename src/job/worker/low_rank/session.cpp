@@ -1,5 +1,6 @@
 #include "job/worker/low_rank/session.hpp"
 
+#include "core/idle_buffers.hpp"
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
@@ -8,6 +9,12 @@
 #include "matrix/survey.hpp"
 
 namespace farsolve::job::low_rank {
+namespace {
+
+// Each phase frees what the next one needs, and a virtual machine may pay dearly for a fresh page.
+constexpr Bytes kMostIdleBuffers = 256 * kMiB, kMemoryPerIdleBuffers = 14;
+
+}  // namespace
 
 Session::Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
                  Timeline& timeline)
@@ -18,6 +25,8 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       job_id_(plan.job_id()),
       factors_(std::move(factors)),
       timeline_(timeline),
+      idle_buffers_(keep_idle_buffers(
+          std::min(kMostIdleBuffers, services.directory.self().memory / kMemoryPerIdleBuffers))),
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
       patches_(services, peers_, *factors_),
       matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
@@ -30,6 +39,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
   factors_->shortage = Factors::Shortage::none;
+  if (plan.attempt().reused_factors()) input().read_ahead();  // or else the compression reads them
 }
 
 Session::~Session() {
@@ -121,16 +131,20 @@ wire::SavedPanel Session::save(Index step) {
   offload(Lane::io, [&] { bytes = panel.encode(); });
   wire::SavedPanel saved;
   *saved.mutable_report() = report_of(*factors_->ring_tiling, panel);
-  *saved.mutable_blob() = save_blob(services_.store, job_id_, bytes, peers_);
+  *saved.mutable_blob() = save_blob(services_.store, job_id_, step, bytes, peers_);
   probe("low_rank.saved_panel");
   return saved;
 }
 
-pb::Blob Session::save_group(Index number) {
+Buffer Session::group_factors(Index number) {
   const Results items = host().obtain_factors(number);
   Buffer bytes;
   offload(Lane::io, [&] { bytes = join_buffers(items); });
-  const pb::Blob blob = save_blob(services_.store, job_id_, bytes, peers_);
+  return bytes;
+}
+
+pb::Blob Session::save_group(Index number) {
+  const pb::Blob blob = save_blob(services_.store, job_id_, number, group_factors(number), peers_);
   probe("rounds.saved_group");
   return blob;
 }
@@ -152,6 +166,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, rhs_range.count);
   if (grant.rhs_count < rhs_range.count) throw Failure(error(Code::unavailable, "it is short of memory"));
   if (!parts.parts().empty()) matrix_.set_readers(parts);
+  matrix_.set_company(request.company());
   if (!request.readers().empty()) b = batches_.fetch_rhs(request);
   const History history(factors_->ring_origin,
                         {request.history().data(), std::size_t(request.history_size())});
@@ -179,6 +194,12 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
     }
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
+    if (job.options().transpose()) {
+      system = numeric::transposed_system<E>(
+          system, decode_scaling(request.scaling_of_transpose(), job.n()), transposition_of(job),
+          std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_,
+                          decode_scaling(request.scaling_of_stored(), job.n())));
+    }
     use_backup(system, job, rhs_range, start, backup, services_.settings);
     RefinedBatch batch = refine_batch(system, job, rhs_range, b);
     batch.is_kept = !request.readers().empty() &&
@@ -194,6 +215,11 @@ With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer
 
 void Session::adopt(const wire::AdoptAnalysis& request, const Buffer& payload) {
   compressor_.adopt(input().broadcast().receive(request.shared(), payload));
+}
+
+Buffer Session::sum(const wire::SumPatches& request) {
+  compressor_.await_analysis();
+  return relay_.sum(factors_->tiling(), factors_->attempt.dtype(), request);
 }
 
 PatchHolder& Session::patches() {
@@ -215,12 +241,15 @@ wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   return poll_reply;
 }
 
-pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer& bytes, Peers& peers) {
+pb::Blob save_blob(store::Store& store, const std::string& job_id, Index number, const Buffer& bytes,
+                   Peers& peers) {
   pb::Blob blob;
   Bytes wan_bytes = 0;
   store
       .for_whole_cluster([&] {
-        blob = store.put_blob(bucket_name("panel", job_id), bytes, &wan_bytes, store::Precedence::yields)
+        blob = store
+                   .put_blob(bucket_name("panel", job_id), bytes, &wan_bytes, store::Precedence::yields,
+                             store::Redundancy::full, number)
                    .value();
       })
       .value();

@@ -4,6 +4,7 @@
 #include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
 #include "job/worker/low_rank/patch_holder.hpp"
+#include "job/worker/low_rank/product_relay.hpp"
 #include "job/worker/low_rank/shelf_holder.hpp"
 #include "job/worker/low_rank/team_member.hpp"
 #include "job/worker/session/epoch_session.hpp"
@@ -22,6 +23,8 @@ class Session final : public EpochSession {
   void adopt(const wire::AdoptAnalysis& request, const Buffer& payload);
   // Waits for the analysis.
   PatchHolder& patches();
+  ProductRelay& relay() { return relay_; }
+  Buffer sum(const wire::SumPatches& request);
   Buffer links() const;  // joined
   void start(const wire::StartRounds& start);
   void start(const wire::StartTeam& plan);
@@ -30,6 +33,7 @@ class Session final : public EpochSession {
   TeamMember& member();
   ShelfHolder& shelves();
   wire::SavedPanel save(Index step);
+  Buffer group_factors(Index number);  // joined
   pb::Blob save_group(Index number);
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
@@ -49,8 +53,10 @@ class Session final : public EpochSession {
   const std::string job_id_;
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
+  const std::shared_ptr<void> idle_buffers_;
   Compressor compressor_;
   PatchHolder patches_;
+  ProductRelay relay_{peers_};
   std::optional<TaskHost> host_;
   std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
@@ -61,7 +67,9 @@ class Session final : public EpochSession {
   bool solved_ = false;
 };
 
-// Puts a part of a checkpoint into the store, fully protected. Throws Failure.
-pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer& bytes, Peers& peers);
+// Puts a part of a checkpoint into the store, fully protected. Its `number` decides which workers get its
+// whole copies. Throws Failure.
+pb::Blob save_blob(store::Store& store, const std::string& job_id, Index number, const Buffer& bytes,
+                   Peers& peers);
 
 }  // namespace farsolve::job::low_rank

@@ -8,11 +8,15 @@ namespace farsolve::numeric::low_rank {
 // What a strip's compressor wants of each of the strip's rows. A *run* is a row's part of one tile, or of
 // that tile's sketch. Tiles are named by their block columns.
 struct Order {
-  Index samples = 0;         // unless zero, the runs of all the tiles' sketches come first
-  std::vector<Index> whole;  // then those of these tiles, and last those that are wanted of this row alone
+  // Unless zero, the runs of all the tiles' sketches come first, and that of the diagonal tile.
+  Index samples = 0;
+  // Then come those of these tiles, and last those that are wanted of one row alone.
+  std::vector<Index> whole;
   // The rounding errors of a tile are to be well within tolerance·max(its norm, least_norm).
   double tolerance = 0;
   double least_norm = 0;
+
+  bool operator==(const Order&) const = default;
 };
 
 // Makes runs from rows of A, where those are stored. A row's bytes depend on nothing but the row and the
@@ -30,7 +34,7 @@ class RowPacker {
     std::optional<Sketcher> sketcher;
   };
 
-  // The runs of the row at this position: balanced and permuted, but not yet untied.
+  // The runs of the row at this position: balanced and permuted, with its columns untied but not yet itself.
   template <Entry E>
   Buffer pack(const Prepared& prepared, Index position, std::span<const Index> own_tiles,
               std::span<const E> of_a) const;
@@ -47,6 +51,8 @@ class RowPacker {
                            std::byte* to) const;
 
   const Analysis& analysis_;
+  const Untying column_mixing_;  // turns a row a into a·Qᴴ
+  std::vector<double> mixing_factors_;
   bool has_extreme_columns_ = false;  // their factors are then 1
   Places by_position_;
   // For a few tiles at a time, entry after entry, so that each tile has its lanes of a vector.
