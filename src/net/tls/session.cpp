@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kRecordSize = 16 * kKiB;
 constexpr std::size_t kLargestWrite = 128 * kKiB;  // leaves the spool room for the records' headers and tags
 constexpr Bytes kLargestWakeMark = 512 * kKiB;
+constexpr int kWidestWindow = 32 * kMiB;
 // Ours takes 1 KiB, and a browser's 2. OpenSSL alone would keep 128 KiB for a stranger.
 constexpr Bytes kLargestHandshake = 16 * kKiB;
 // RFC 8446, 5.5, allows an AES-GCM key some 380 GB. OpenSSL does not count.
@@ -148,8 +149,11 @@ Session::Step Session::write_some(std::span<const std::string_view> pieces) {
 // OpenSSL may hold most of a record, which counts as expected but will not come again.
 void Session::set_wake_mark() {
   const int mark = int(std::clamp<Bytes>(expected_ - 2 * Bytes(kRecordSize), 1, kLargestWakeMark));
-  if (std::exchange(wake_mark_, mark) != mark)
-    setsockopt(socket_, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+  if (std::exchange(wake_mark_, mark) == mark) return;
+  // A mark keeps the kernel from tuning the window, but makes it as large as itself, up to net.ipv4.tcp_rmem.
+  if (!std::exchange(has_widened_window_, true))
+    setsockopt(socket_, SOL_SOCKET, SO_RCVLOWAT, &kWidestWindow, sizeof kWidestWindow);
+  setsockopt(socket_, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
 // Returns whether the socket may have more.

@@ -64,6 +64,7 @@ class Session {
   Bytes sealed_under_key_ = 0;
   std::size_t sealed_ = 0;  // of the write under way
   bool starved_ = false;    // OpenSSL asked for more than had come
+  bool has_widened_window_ = false;
   bool established_ = false;
 };
 
