@@ -6,7 +6,7 @@
 #include "core/config.hpp"
 #include "farsolve/job.pb.h"
 
-// The retry ladder: skeleton rounds, low rank without them, low rank with a tighter tolerance, dense in low
+// The retry ladder: skeleton rounds, low rank without them, low rank with another tolerance, dense in low
 // precision, FP64, a smaller d, shuffled columns, the smallest d that time allows. Rungs that the last
 // failure shows to be hopeless are skipped. It is a function of the job's record, so it is bounded across
 // restarts too.

@@ -42,6 +42,8 @@ class Kelvin {
   struct Integrals {
     Tensor g;
     Tensor h;
+
+    Integrals operator+(const Integrals& more) const { return {g + more.g, h + more.h}; }
   };
 
   // For a source off the quadrilateral, however near.
@@ -51,8 +53,6 @@ class Kelvin {
   Tensor integrate_around(Vec source, const Quad& quad) const;
 
  private:
-  Tensor integrate_along(Vec from, Vec to) const;
-
   double nu_;
   double traction_scale_;
   double displacement_scale_;

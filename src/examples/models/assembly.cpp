@@ -2,8 +2,8 @@
 // is then replaced by its integral, and what is left of a harmonic kernel is smooth.
 #include <algorithm>
 
+#include "examples/bem/quadrature.hpp"
 #include "examples/models/model.hpp"
-#include "examples/models/quadrature.hpp"
 #include "numeric/vectorize.hpp"
 
 namespace farsolve::examples::bem {

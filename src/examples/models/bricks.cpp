@@ -1,6 +1,6 @@
 #include "examples/models/bricks.hpp"
 
-#include "examples/models/quadrature.hpp"
+#include "examples/bem/quadrature.hpp"
 
 namespace farsolve::examples::bem {
 namespace {

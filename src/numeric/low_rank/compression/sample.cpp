@@ -14,7 +14,7 @@ constexpr double kCorrelated = 0.06;
 // Logarithms that vary less than this may show only rounding, or one stray entry.
 constexpr double kLeastSpread = 0.015;
 
-// With the last, refinement takes about twenty steps (journal/1262).
+// With the last, refinement takes about twenty steps (journal/1263).
 constexpr std::array kTolerances{Accuracy().tolerance, 1e-3, 3e-3, 1e-2, 3e-2};
 constexpr double kOverRelativeNoise = 1.5, kOverAbsoluteNoise = 1500, kFullShareUpTo = 32'768;
 

@@ -30,15 +30,20 @@ Sum integrate_by(std::span<const GaussNode> rule, Vec source, const Quad& quad, 
   return sum;
 }
 
-// For a source off the element, however near.
-template <class F, class Sum = std::invoke_result_t<F, Vec, double>>
-Sum integrate_near(Vec source, const Quad& quad, const F& f) {
+// Halves the element until each piece is far enough for a rule, and sums over(rule, piece).
+template <class F, class Sum = std::invoke_result_t<F, std::span<const GaussNode>, Quad>>
+Sum sum_over_pieces(Vec source, const Quad& quad, const F& over) {
   const double diameters = norm(quad.at(0.5, 0.5) - source) / quad.diameter();
-  if (diameters >= kGauss2From) return integrate_by(kGauss2, source, quad, f);
-  if (diameters >= kGauss3From) return integrate_by(kGauss3, source, quad, f);
+  if (diameters >= kGauss2From) return over(kGauss2, quad);
+  if (diameters >= kGauss3From) return over(kGauss3, quad);
   const bool wide = quad.width() > quad.length();
-  return integrate_near(source, wide ? quad.part(0, 0.5, 0, 1) : quad.part(0, 1, 0, 0.5), f) +
-         integrate_near(source, wide ? quad.part(0.5, 1, 0, 1) : quad.part(0, 1, 0.5, 1), f);
+  return sum_over_pieces(source, wide ? quad.part(0, 0.5, 0, 1) : quad.part(0, 1, 0, 0.5), over) +
+         sum_over_pieces(source, wide ? quad.part(0.5, 1, 0, 1) : quad.part(0, 1, 0.5, 1), over);
+}
+
+// For a source off the element, however near.
+auto integrate_near(Vec source, const Quad& quad, const auto& f) {
+  return sum_over_pieces(source, quad, [&](std::span<const GaussNode> rule, const Quad& piece) { return integrate_by(rule, source, piece, f); });
 }
 
 // Along a segment, for a source at the origin.
