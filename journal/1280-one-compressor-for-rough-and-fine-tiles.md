@@ -11,7 +11,7 @@ Unless a line says otherwise, figures are CPU times and bytes for one strip of `
 - **Pivoted Gram-Schmidt on the sketch, in FP64.** The probes are carried along and choose nothing, so they give the true error after every term, with all the magnification of interpolating.
   A tile whose probes stay above the tolerance comes whole. So a collision in the sparse sketch costs bytes, and never digits.
 - **Terms in the order of their weight.** The rough tile is cut from the first few. The rough strip has the same size whatever the route: 10.9 MB at every width and tolerance below.
-- **Runs of whole bytes.** Each run of a row, and each vector of a term, gets the 0 to 6 bytes that its allowed error needs. A fine tile's numbers average 2.7 bytes. Tied rows get as many more as their weights magnify.
+- **Runs of whole bytes.** Each run of a row, and each vector of a term, gets the 0 to 6 bytes that its allowed error needs. A fine tile's numbers average under 3 bytes. Tied rows get as many more as their weights magnify.
   Nothing chooses between FP32 and FP64.
 
 | fine tolerance | samples | tiles that come whole | MB fetched: sketches + rows | CPU s | the copy, MB | a row's largest error in a product |
@@ -26,8 +26,8 @@ Unless a line says otherwise, figures are CPU times and bytes for one strip of `
 | 1e-9 | **96** | 17 | 107 + 124 | 1.2 | 85 | 1e-8 |
 | 1e-9 | 128 | 13 | 141 + 107 | 1.4 | 85 | 1e-8 |
 
-At 1e-9 the median rank is 41, nine tiles in ten are under 72, and six stay dense. The whole copy took 17.6 GB, 3.5% of A. At n = 48,000 a strip (495 rows, 94 tiles) fetches 11, about 30 and about 45 MB,
-and takes 0.07, 0.15 and 0.2 s; the middle figures are interpolated. The cost model is fitted to these two orders.
+At 1e-9 the median rank is 41, nine tiles in ten are under 72, and six stay dense. The whole copy took 17.6 GB, 3.5% of A. At n = 48,000 a strip (495 rows, 94 tiles) fetches 11, 30 and 52 MB
+at the three bold settings, takes 0.1, 0.2 and 0.25 s, and keeps a copy of 12 or 21 MB. The cost model is fitted to these two orders.
 
 **Widths that adapt.** One width cannot serve every matrix. In `valley-top`, at six elements a wavelength, 41 of 47 tiles were too wide for 40 samples even at the rough tolerance, and came whole: 51 MB a strip at n = 24,000.
 Now a strip of which a third of the tiles are open asks for sketches of twice the width and 16 more, of only those: 32 MB. That is a third read of A and two more waits, so `dam` must not need it, and complex matrices begin with 32 more samples.
