@@ -10,7 +10,8 @@ namespace farsolve::matrix {
 namespace {
 
 using Fetched = std::pair<Digest, Buffer>;
-constexpr std::size_t kFetchedKept = 2;
+// Enough for one worker's share of a lost worker's parts.
+constexpr Bytes kFetchedKept = 96 * kMiB;
 
 class StoredSource final : public Source {
  public:
@@ -38,7 +39,7 @@ class StoredSource final : public Source {
     const auto turn = fetching_.acquire();
     const auto kept = std::ranges::find(fetched_, part.digest, &Fetched::first);
     if (kept != fetched_.end()) return kept->second;
-    if (fetched_.size() == kFetchedKept) fetched_.pop_front();
+    if (std::ssize(fetched_) * shape_.rows_per_part * shape_.row_size() >= kFetchedKept) fetched_.pop_front();
     const Buffer bytes = read(part);
     return fetched_.emplace_back(part.digest, bytes).second;
   }
