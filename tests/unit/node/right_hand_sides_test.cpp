@@ -16,8 +16,8 @@ constexpr Index kOrder = 64;
 
 // Random right-hand sides for the matrix of the job "owner".
 struct LoadCases {
-  LoadCases(const std::string& id, Index count, Dtype dtype = pb::FLOAT64) {
-    const Shape shape{kOrder, count, dtype, pb::FLOAT64};
+  LoadCases(const std::string& id, Index count, Dtype dtype = pb::FLOAT64, Index n = kOrder) {
+    const Shape shape{n, count, dtype, pb::FLOAT64};
     const Buffer b = Buffer::allocate(shape.rhs_size());
     std::mt19937_64 random(count);
     for (double& number : b.as<double>()) number = double(std::int64_t(random())) * 0x1p-63;
@@ -92,10 +92,10 @@ class RightHandSides : public testing::Test {
     const Buffer a = concatenate(rows);
     const auto b = cases.rhs.bytes.as<const double>();
     std::vector<double> r(b.begin(), b.end());
-    const Index width = std::ssize(r) / kOrder;
-    for (Index i = 0; i < kOrder * kOrder; ++i) {
+    const Index n = cases.rhs.shape.n, width = std::ssize(r) / n;
+    for (Index i = 0; i < n * n; ++i) {
       const bool transposed = cases.submission.options.transpose();
-      const Index row = transposed ? i % kOrder : i / kOrder, col = transposed ? i / kOrder : i % kOrder;
+      const Index row = transposed ? i % n : i / n, col = transposed ? i / n : i % n;
       for (Index k = 0; k < width; ++k)
         r[row * width + k] -= a.as<double>()[i] * x.as<double>()[col * width + k];
     }
@@ -124,6 +124,29 @@ TEST_F(RightHandSides, BatchesThatAreSolvedStaySolvedWhenAWorkerCrashes) {
     EXPECT_LT(residual(cases), 1e-11);
   });
   EXPECT_EQ(probe_counts()["solve.spilled_right_hand_sides"], spilled + 1);
+}
+
+// b and x have two blocks, which cut a row. The transpose has no certificate to begin with.
+TEST_F(RightHandSides, ThatHelpersRefineAreReadAndStoredByManyWorkers) {
+  constexpr Index n = 640;
+  owner = System("owner", n, 1, "dominant");
+  owner.submission.options.set_method(pb::LOW_RANK);
+  cluster.settings.batch_bytes = kMiB;
+  run([&] {
+    for (const bool transpose : {false, true}) {
+      LoadCases cases(transpose ? "transposed" : "plain", 830, pb::COMPLEX128, n);
+      cases.submission.options.set_transpose(transpose);
+      cases.submission.options.set_method(pb::LOW_RANK);
+      auto before = probe_counts();
+      submit(cases).value();
+      EXPECT_LT(residual(cases), 1e-13);
+      const auto times = [&](const std::string& path) { return probe_counts()[path] - before[path]; };
+      EXPECT_EQ(job(cases.rhs.job_id).epoch(), job(cases.rhs.job_id).first_epoch());
+      EXPECT_GE(times("solve.helper_fetched_its_columns"), 9);
+      EXPECT_EQ(times("solve.certified_a_batch_under_way") > 0, transpose);
+      EXPECT_EQ(times("solve.workers_stored_x"), 1);
+    }
+  });
 }
 
 TEST_F(RightHandSides, BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorCrashes) {
