@@ -6,7 +6,7 @@ namespace farsolve::matrix {
 namespace {
 
 // With fewer, the time goes on bringing X from memory.
-constexpr Index kRowsPerGroup = 48;
+constexpr Index kRowsPerGroup = 96;
 constexpr Index kMemoryPerScan = 20;
 // A product waits for others for as long as its parts would take at this rate, which is a third of a read's.
 constexpr double kBytesPerSecondOfWaiting = 600e6;

@@ -71,6 +71,7 @@ With<wire::InputRead> DistributedMatrix::pass(const wire::InputPass& request, Bu
 }
 
 BroadcastTree DistributedMatrix::share(Buffer bytes, std::vector<WorkerId> workers, Bytes expanded_size) {
+  if (passes_ >= last_in_company_) stream_.company = 1;
   return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers), expanded_size};
 }
 

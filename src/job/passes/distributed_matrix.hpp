@@ -23,7 +23,8 @@ class DistributedMatrix {
   // The same for a helper, in which the `busy` read only what no other worker can.
   wire::PlacedParts readers_sparing(const std::set<WorkerId>& busy) const;
   void set_readers(const wire::PlacedParts& parts);
-  void set_company(Index helpers) { stream_.company = helpers; }
+  // For the next two passes, which every batch makes. Those that make more are in step by then.
+  void set_company(Index helpers) { stream_.company = helpers, last_in_company_ = passes_ + 2; }
   // One pass by the whole group.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
@@ -60,7 +61,7 @@ class DistributedMatrix {
   const matrix::Shape shape_;
   std::vector<PlacedPart> parts_;
   Semaphore reading_{1};  // a worker keeps only what was shared last
-  Index passes_ = 0;
+  Index passes_ = 0, last_in_company_ = 0;
 };
 
 }  // namespace farsolve::job

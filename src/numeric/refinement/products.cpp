@@ -20,7 +20,7 @@ struct Sums {
 };
 
 // The wide kernel packs so many rows at a time, which then stay in the cache.
-constexpr Index kWideRows = 96;
+constexpr Index kWideRows = 128;
 
 FARSOLVE_VECTORIZED std::pair<int, int> range_of(std::span<const int> exponents) {
   int least = 0, most = 0;
@@ -202,8 +202,10 @@ class Product {
     }
     fill(extreme, all, std::bind_front(multiply_extremes<E>, n_));
     fill(ordinary, few, std::bind_front(multiply_by_few<E>, n_));
-    for (Index first = 0; first < std::ssize(ordinary); first += kWideRows)
-      fill_wide(std::span(ordinary).subspan(first, std::min(kWideRows, std::ssize(ordinary) - first)), many);
+    for (Index k = 0, groups = ceil_div(std::ssize(ordinary), kWideRows); k < groups; ++k)
+      fill_wide({ordinary.begin() + ordinary.size() * k / groups,
+                 ordinary.begin() + ordinary.size() * (k + 1) / groups},
+                many);
   }
 
  private:
