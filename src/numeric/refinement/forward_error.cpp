@@ -26,6 +26,9 @@ constexpr double kLeastResidual = 1e-14;
 // The standard deviation of a rounding error is less than this share of ε.
 constexpr double kRoundingDeviation = 0.25;
 
+// Of the change for which a row was picked.
+constexpr double kLeastBorneOut = 0.1;
+
 enum Norm { kScaled, kWeighted };
 using Norms = std::array<Wide, 2>;
 
@@ -92,6 +95,12 @@ class Inquiry {
     Vector<E> correction = {}, best_y = {};
     double error = 0, last_error = kInfinity, best_error = kInfinity;
     bool is_settled = false;
+  };
+
+  // The row that seems to feel g most, and how far random shares of g seemed to move it.
+  struct Pick {
+    Index row = 0;
+    double by_chance = 0;
   };
 
   // Solve for this load, and show the refinement to `take`.
@@ -184,18 +193,20 @@ class Inquiry {
       }
     }
     if (open.empty()) return;
-    const Matrix<E> rows = most_sensitive_rows(open, norm);
+    std::vector<Pick> picks(open.size());
+    const Matrix<E> rows = most_sensitive_rows(open, norm, picks);
     system_.compute([&] {
-      for (Index k = 0; k < rows.cols; ++k) ask_for_change(*open[k], norm, rows.column(k));
+      for (Index k = 0; k < rows.cols; ++k) ask_for_change(*open[k], norm, rows.column(k), picks[k]);
     });
   }
 
   // Of S⁻¹, conjugated: the one in which g moves y most, as it is or in random shares.
   // Random signs alone would often cancel in two rows that are nearly alike.
-  Matrix<E> most_sensitive_rows(std::span<Doubt* const> open, Norm norm) const {
+  Matrix<E> most_sensitive_rows(std::span<Doubt* const> open, Norm norm, std::span<Pick> picks) const {
     constexpr Index kTries = 3;
     const Index n = system_.n(), count = std::ssize(open);
     const Matrix<E> loads(n, count), moved = Matrix<E>::zeros(n, count), units = Matrix<E>::zeros(n, count);
+    const Matrix<double> by_chance = Matrix<double>::zeros(n, count);
     const auto solve = tools_.corrector.sharpened().solve;
     for (Index attempt = 0; attempt < kTries; ++attempt) {
       system_.compute([&] {
@@ -209,18 +220,21 @@ class Inquiry {
       system_.compute([&] {
         for (Index k = 0; k < count; ++k) {
           for (Index j = 0; j < n; ++j) moved(j, k) += modulus(y(j, k));
+          for (Index j = 0; attempt > 0 && j < n; ++j) by_chance(j, k) += modulus(y(j, k)) / (kTries - 1);
         }
       });
     }
     system_.compute([&] {
       const Scaling* const weights = norm == kWeighted ? &system_.scaling : nullptr;
-      for (Index k = 0; k < count; ++k)
-        units(heaviest_rows<E>(moved.col_range(k, k + 1), 1, weights)[0], k) = 1;
+      for (Index k = 0; k < count; ++k) {
+        const Index row = heaviest_rows<E>(moved.col_range(k, k + 1), 1, weights)[0];
+        units(row, k) = 1, picks[k] = {row, by_chance(row, k)};
+      }
     });
     return solve(Op::adjoint, units);
   }
 
-  void ask_for_change(Doubt& doubt, Norm norm, const E* row) {
+  void ask_for_change(Doubt& doubt, Norm norm, const E* row, Pick pick) {
     Trial<E> slack = load_of(slack_of(doubt));
     Wide squares = 0;
     for (Index i = 0; i < system_.n(); ++i) squares += std::norm(widened(row[i]) * widened(slack.c[i]));
@@ -231,7 +245,26 @@ class Inquiry {
                         ? E(widened(row[i]) * widened(slack.c[i]) * (kRoundingDeviation / std::sqrt(squares)))
                         : sign(row[i]);
     }
-    const auto take = [this, &doubt, norm](Refinement<E>& refined) {
+    ask_for_change(doubt, norm, std::move(slack), pick);
+  }
+
+  // Rough solves have noise in every entry, and a huge weight may have made that the pick. Its signs then
+  // mean nothing, and may even cancel in the row that matters. Random shares show roughly what any row feels.
+  void ask_for_random_change(Doubt& doubt, Norm norm) {
+    probe("numeric.picked_a_row_by_its_noise");
+    Trial<E> slack = load_of(slack_of(doubt));
+    const Vector<E> shares = random_vector<E>(system_.n(), system_.seed + 1);
+    // The largest of many random changes is several times the typical one.
+    const double factor = (takes_typical(norm) ? kRoundingDeviation / 2 : 1) / std::sqrt(kRealsIn<E>);
+    for (Index i = 0; i < system_.n(); ++i) slack.c[i] *= factor * shares[i];
+    ask_for_change(doubt, norm, std::move(slack), {});
+  }
+
+  void ask_for_change(Doubt& doubt, Norm norm, Trial<E> slack, Pick pick) {
+    const Wide unit = slack.unit * coarsest(system_.entry_errors);
+    const auto take = [this, &doubt, norm, pick, unit](Refinement<E>& refined) {
+      const Wide moved = modulus(refined.trial().y[pick.row]) * refined.trial().unit;
+      if (system_.rough && moved < kLeastBorneOut * pick.by_chance * unit) ask_for_random_change(doubt, norm);
       const double change = narrowed(change_by(doubt, refined.trial())[norm]);
       ForwardError& found = *doubt.found;
       found.is_measured &= is_best_possible(refined) ||
@@ -241,7 +274,7 @@ class Inquiry {
       found.change = std::max(found.change, change);
       if (!takes_typical(norm)) found.estimate = std::max(found.estimate, change);
     };
-    questions_.push_back({&doubt, load_of(std::move(slack.c), slack.unit * coarsest(system_.entry_errors)),
+    questions_.push_back({&doubt, load_of(std::move(slack.c), unit),
                           level_of_interest(norm) / 10 / narrowed(doubt.bound[norm]), take});
   }
 
@@ -276,14 +309,14 @@ class Inquiry {
     return {.c = std::move(c), .unit = unit * scale};
   }
 
-  // No more at a time than the memory of the batch holds.
+  // No more at a time than the memory of the batch holds. An answer may raise another question.
   void answer_questions() {
-    const std::size_t width = candidates_.size() + 2;
-    for (std::span<Question> left(questions_); !left.empty();
-         left = left.subspan(std::min(width, left.size()))) {
+    while (!questions_.empty()) {
+      std::vector<Question> asked;
       std::vector<Refinement<E>> batch;
       system_.compute([&] {
-        for (Question& question : left.first(std::min(width, left.size()))) {
+        for (; !questions_.empty() && asked.size() < candidates_.size() + 2; questions_.pop_front()) {
+          Question& question = asked.emplace_back(std::move(questions_.front()));
           const Goal normwise{&Errors::relative_residual, std::min(question.residual, kMostResidual),
                               std::min(10 * question.residual, kMostResidual)};
           question.load.y.resize(system_.n());
@@ -295,13 +328,12 @@ class Inquiry {
       system_.compute([&] {
         for (std::size_t k = 0; k < batch.size(); ++k) {
           const double residual = batch[k].best().errors.relative_residual;
-          left[k].doubt->found->is_measured &=
+          asked[k].doubt->found->is_measured &=
               system_.low_precision() ? residual <= kMostResidual : residual < kInfinity;
-          left[k].take(batch[k]);
+          asked[k].take(batch[k]);
         }
       });
     }
-    questions_.clear();
   }
 
   // Returns whether y has changed, and is to be measured again.
@@ -342,7 +374,7 @@ class Inquiry {
   const double level_ = warning_level(system_.entry_errors);
   std::vector<ForwardError> found_;
   std::vector<Doubt> doubts_;
-  std::vector<Question> questions_;
+  std::deque<Question> questions_;
   bool has_changed_a_size_ = false;
 };
 

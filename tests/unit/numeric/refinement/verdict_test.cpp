@@ -149,6 +149,13 @@ TEST(Verdict, ReturnsNoWrongXAndSolvesWhatLapackTrusts) {
   EXPECT_GT(2 * campaign.counts["jobs solved"], 3 * campaign.counts["systems"]);
 }
 
+// The solves' noise pointed at an unknown that nothing moves, and so hid one that the rounding of b swamps.
+TEST(Verdict, IsNotMisledByNoiseInAnUnknownWithAHugeWeight) {
+  Campaign campaign;
+  campaign.check(1004752);
+  EXPECT_EQ(campaign.counts["jobs refused: is not determined"], 3);
+}
+
 std::vector<JobOptions> every_way(EntryErrors entry_errors = {}) {
   std::vector<JobOptions> ways;
   for (const int way : {0, 1, 2, 3})
