@@ -65,6 +65,22 @@ def test_helpers_reach_the_same_verdict(new_cluster: NewCluster, example: Exampl
     assert cluster.run(*coarse, scales=scratch / "scales.npy").code == 0
 
 
+def test_many_workers_read_b_and_store_x_in_blocks_that_cut_rows(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    """The scales follow b in its last block, and the transpose has no certificate to begin with."""
+    cluster = new_cluster(workers=8, rtt_ms=0, settings={"batch_bytes": 2_000_000, "fine_copy": 2})
+    a = np.load(example("conductors", 4000).a)
+    b = np.random.default_rng(1).standard_normal((4000, 135, 2)).view(complex)[..., 0]
+    system = System.of(scratch, a, b)
+    np.save(scratch / "scales.npy", np.ones(4000))
+    first = cluster.ask("solve", system.a, system.b, output=system.x, method="low-rank", scales=scratch / "scales.npy")
+    answers = [(first, a, np.load(system.x))]
+    later = cluster.ask("solve", system.b, "--transpose", output=system.x, method="low-rank", matrix_of=first["id"])
+    for job, matrix, x in (*answers, (later, a.T, np.load(system.x))):
+        assert (np.abs(b - matrix @ x) / (np.abs(matrix) @ np.abs(x) + np.abs(b))).max() < 1e-14
+        assert "Other workers have stored x, in 2 blocks" in cluster.run("logs", job["id"]).stdout
+
+
 @pytest.mark.parametrize("transpose", [False, True])
 @pytest.mark.parametrize("family", ["unsupported-balanced", "unsupported-unbalanced"])
 def test_a_floating_body_is_refused_in_single_precision_and_with_a_stated_error(

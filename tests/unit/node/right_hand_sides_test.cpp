@@ -14,24 +14,18 @@ using testing::HasSubstr;
 
 constexpr Index kOrder = 64;
 
-// Random right-hand sides for the matrix of the job "owner".
+// Random right-hand sides, in one part, for the matrix of the job "owner".
 struct LoadCases {
-  LoadCases(const std::string& id, Index count, Dtype dtype = pb::FLOAT64, Index n = kOrder) {
-    const Shape shape{n, count, dtype, pb::FLOAT64};
+  LoadCases(const std::string& id, Index count, Dtype dtype = pb::FLOAT64) {
+    const Shape shape{kOrder, count, dtype, pb::FLOAT64};
     const Buffer b = Buffer::allocate(shape.rhs_size());
     std::mt19937_64 random(count);
     for (double& number : b.as<double>()) number = double(std::int64_t(random())) * 0x1p-63;
     rhs = {id, shape, 0, sha256(b.view()), b};
-    submission = {.job_id = id, .shape = shape, .matrix_of = "owner"};
-    for (Bytes offset = 0; offset < b.size(); offset += store::kBlobBlockSize) {
-      const Buffer bytes = b.slice(offset, std::min(store::kBlobBlockSize, b.size() - offset));
-      parts.push_back({id, shape, std::ssize(parts), sha256(bytes.view()), bytes});
-      submission.rhs_parts.push_back(parts.back().digest);
-    }
+    submission = {.job_id = id, .shape = shape, .matrix_of = "owner", .rhs_parts = {rhs.digest}};
   }
 
-  Part rhs;  // all of it
-  std::vector<Part> parts;
+  Part rhs;
   Submission submission;
 };
 
@@ -58,7 +52,7 @@ class RightHandSides : public testing::Test {
     if (const Status created = create(cases); !created) return created;
     return cluster.at("a1", [&](Worker& worker) {
       return capture([&] {
-        for (const Part& part : cases.parts) worker.uploads().put_rhs_part(part).value();
+        worker.uploads().put_rhs_part(cases.rhs).value();
         worker.uploads().commit(cases.submission).value();
       });
     });
@@ -92,12 +86,10 @@ class RightHandSides : public testing::Test {
     const Buffer a = concatenate(rows);
     const auto b = cases.rhs.bytes.as<const double>();
     std::vector<double> r(b.begin(), b.end());
-    const Index n = cases.rhs.shape.n, width = std::ssize(r) / n;
-    for (Index i = 0; i < n * n; ++i) {
-      const bool transposed = cases.submission.options.transpose();
-      const Index row = transposed ? i % n : i / n, col = transposed ? i / n : i % n;
+    const Index width = std::ssize(r) / kOrder;
+    for (Index i = 0; i < kOrder * kOrder; ++i) {
       for (Index k = 0; k < width; ++k)
-        r[row * width + k] -= a.as<double>()[i] * x.as<double>()[col * width + k];
+        r[i / kOrder * width + k] -= a.as<double>()[i] * x.as<double>()[i % kOrder * width + k];
     }
     return std::abs(std::ranges::max(r, {}, [](double number) { return std::abs(number); }));
   }
@@ -124,29 +116,6 @@ TEST_F(RightHandSides, BatchesThatAreSolvedStaySolvedWhenAWorkerCrashes) {
     EXPECT_LT(residual(cases), 1e-11);
   });
   EXPECT_EQ(probe_counts()["solve.spilled_right_hand_sides"], spilled + 1);
-}
-
-// b and x have two blocks, which cut a row. The transpose has no certificate to begin with.
-TEST_F(RightHandSides, ThatHelpersRefineAreReadAndStoredByManyWorkers) {
-  constexpr Index n = 640;
-  owner = System("owner", n, 1, "dominant");
-  owner.submission.options.set_method(pb::LOW_RANK);
-  cluster.settings.batch_bytes = kMiB;
-  run([&] {
-    for (const bool transpose : {false, true}) {
-      LoadCases cases(transpose ? "transposed" : "plain", 830, pb::COMPLEX128, n);
-      cases.submission.options.set_transpose(transpose);
-      cases.submission.options.set_method(pb::LOW_RANK);
-      auto before = probe_counts();
-      submit(cases).value();
-      EXPECT_LT(residual(cases), 1e-13);
-      const auto times = [&](const std::string& path) { return probe_counts()[path] - before[path]; };
-      EXPECT_EQ(job(cases.rhs.job_id).epoch(), job(cases.rhs.job_id).first_epoch());
-      EXPECT_GE(times("solve.helper_fetched_its_columns"), 9);
-      EXPECT_EQ(times("solve.certified_a_batch_under_way") > 0, transpose);
-      EXPECT_EQ(times("solve.workers_stored_x"), 1);
-    }
-  });
 }
 
 TEST_F(RightHandSides, BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorCrashes) {

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "core/probe.hpp"
+#include "core/runtime/log.hpp"
 #include "core/validation.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/dense/factors.hpp"
@@ -201,6 +202,7 @@ void RightHandSides::store_through(Helpers& helpers, const pb::Job& job) {
       });
   if (!blob || !std::ranges::equal(blob->digests(), digests)) return probe("solve.workers_did_not_store_x");
   probe("solve.workers_stored_x");
+  JobLog{job.id(), job.epoch()}.info("Other workers have stored x, in {} blocks", digests.size());
   stored_ = blob, digest_ = whole.finish();
 }
 
