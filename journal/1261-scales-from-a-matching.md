@@ -15,7 +15,7 @@ singular matrix. A rigid footing's equilibrium does the same. The conditions aft
 
 Raising only what competes with the unmatched columns matters. From the rows' side, one raises nearly everything, and the pass shows nothing new.
 
-**Cost.** Nothing for a matrix in sound scales. Three more passes as a rule, and seven at most. A kernel such as log r, whose entries are all alike, wastes one and is left alone.
+**Cost.** Nothing for a matrix in sound scales. Three more passes as a rule, and ten at most. A kernel such as log r, whose entries are all alike, wastes one and is left alone.
 
 **The price.** Whether a model is held is then judged in the better scales, so the low-rank method may solve what the dense one refuses. Noise in place of zeros could be raised like a unit. We count on
 raised noise not compressing, and have no test of that.

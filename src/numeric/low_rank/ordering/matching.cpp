@@ -212,6 +212,7 @@ Rescaling Rescaler::propose(Index few) const {
         if (!augmenter.has_reached(entry.row)) step = std::min(step, slack(column, entry) + kTight);
       }
     }
+    if (step == INT_MAX) rescaling.stuck = augmenter.reached_columns();
     if (step > kMostRaise - total) break;
     total += step;
     for (const Index column : augmenter.reached_columns()) rescaling.columns[column] += step;

@@ -21,6 +21,7 @@ struct Matching {
 // Powers of two by which to multiply rows and columns further.
 struct Rescaling {
   std::vector<int> rows, columns;
+  std::vector<Index> stuck = {};  // columns that are still crowded, and have no known entry elsewhere
 };
 
 // An equilibration leaves many scalings open. If an equation t₁ + t₂ = 0 sets the scales of two tractions,

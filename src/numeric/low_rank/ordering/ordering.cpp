@@ -19,7 +19,7 @@ constexpr Index kNearBlocks = 16, kRowsPerHarmfulStray = 3;
 constexpr int kHiding = -40, kShowing = 80;
 // Refinement makes up for so many columns of the wrong scale.
 constexpr Index kFewColumns = 8;
-constexpr int kMostRescalings = 3;
+constexpr int kMostRescalings = 3, kMostLooks = 2;
 // Where less would do, no scale was wrong: the entries are all alike, as those of log r are.
 constexpr int kLeastRaise = 4;
 
@@ -61,13 +61,20 @@ std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::s
   Rescaling rescaling{std::vector<int>(n), std::vector<int>(n)};
   std::optional<Survey> latest;
   for (int round = 0; round < kMostRescalings; ++round) {
-    if (const Survey& last = latest ? *latest : first; last.misscaled > kFewColumns) {
-      for (const Index column : last.matching.crowded) rescaling.columns[column] += kShowing;
-      const Neighbours shown =
-          surveyor.find_neighbours(shifted(rescaled(first.balancing, rescaling), dense, kHiding));
-      surveyor.compute([&] { rescaler->learn(shown, rescaling); });
+    const Survey& last = latest ? *latest : first;
+    // Crowded columns may be of two units, and then those of the larger hide the others.
+    std::vector<Index> unseen = last.misscaled > kFewColumns ? last.matching.crowded : std::vector<Index>{};
+    for (int look = 0; look < kMostLooks; ++look) {
+      for (const Index column : unseen) rescaling.columns[column] += kShowing;
+      if (!unseen.empty()) {
+        const Neighbours shown =
+            surveyor.find_neighbours(shifted(rescaled(first.balancing, rescaling), dense, kHiding));
+        surveyor.compute([&] { rescaler->learn(shown, rescaling); });
+      }
+      surveyor.compute([&] { rescaling = rescaler->propose(kFewColumns); });
+      if (rescaling.stuck.empty() || rescaling.stuck.size() >= unseen.size()) break;
+      unseen = rescaling.stuck;
     }
-    surveyor.compute([&] { rescaling = rescaler->propose(kFewColumns); });
     if (2 * std::ranges::count_if(rescaling.columns, [](int by) { return by >= kLeastRaise; }) <
         first.misscaled)
       return std::nullopt;

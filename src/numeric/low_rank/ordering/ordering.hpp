@@ -19,7 +19,7 @@ struct Surveyor {
 
 // Chooses blocks of about `width` unknowns that lie close together, so that most tiles have low rank. The
 // given order is kept if its blocks are nearly as compact. That takes one pass. If the equilibration by sums
-// leaves many columns of the wrong scale, three to seven more find scales that take the place of both.
+// leaves many columns of the wrong scale, three to ten more find scales that take the place of both.
 Analysis analyse(const Surveyor& surveyor, Scaling by_largest, const Equilibration& by_sums, Index width);
 // In scales that must stay.
 Analysis analyse(const Surveyor& surveyor, const TransposedScaling& scaling, Index width);

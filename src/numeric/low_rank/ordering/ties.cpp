@@ -17,6 +17,8 @@ constexpr double kSizeSlack = 1.1;
 constexpr double kMostLeft = 0.02, kLeastLeft = 1e-13;
 // Rows that have so many known columns in common are compared in those alone.
 constexpr Index kAmpleOverlap = 8, kLeastOverlap = 3;
+// So few ties of columns are more likely chance than springs, and refinement makes up for true ones.
+constexpr Index kFewColumnTies = 4;
 
 using Vector = std::vector<Complex>;
 
@@ -210,6 +212,7 @@ Neighbours suspect_columns(const Neighbours& neighbours) {
 std::vector<LooseTie> find_ties(const Neighbours& neighbours, const Matching& matching) {
   std::vector<LooseTie> ties =
       Finder(neighbours, suspect_columns(neighbours), matching.column_of).find(matching.row_of);
+  if (std::ssize(ties) <= kFewColumnTies) ties.clear();
   Matching rest = matching;
   for (LooseTie& tie : ties) {
     tie.of_columns = true;
