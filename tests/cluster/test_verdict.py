@@ -73,9 +73,11 @@ def test_many_workers_read_b_and_store_x_in_blocks_that_cut_rows(
     b = np.random.default_rng(1).standard_normal((4000, 135, 2)).view(complex)[..., 0]
     system = System.of(scratch, a, b)
     np.save(scratch / "scales.npy", np.ones(4000))
-    first = cluster.ask("solve", system.a, system.b, output=system.x, method="low-rank", scales=scratch / "scales.npy")
+    first = cluster.ask("solve", system.a, system.b, output=system.x, method="low-rank",
+                        scales=scratch / "scales.npy")
     answers = [(first, a, np.load(system.x))]
-    later = cluster.ask("solve", system.b, "--transpose", output=system.x, method="low-rank", matrix_of=first["id"])
+    later = cluster.ask("solve", system.b, "--transpose", output=system.x, method="low-rank",
+                        matrix_of=first["id"])
     for job, matrix, x in (*answers, (later, a.T, np.load(system.x))):
         assert (np.abs(b - matrix @ x) / (np.abs(matrix) @ np.abs(x) + np.abs(b))).max() < 1e-14
         assert "Other workers have stored x, in 2 blocks" in cluster.run("logs", job["id"]).stdout
