@@ -1,6 +1,6 @@
 # A ping tells a paused worker from a busy one
 
-**Problem.** With 256 workers that each pause 2 s in 30, 17 are paused at any moment. A skeleton task has up to twelve neighbours, and a triangular solve asks 24 shelves in each
+**Problem.** With 256 workers that each pause 2 s in 30, 17 are paused at any moment. A skeleton task has up to twelve neighbours, and a triangular solve asks a dozen or two shelves in each
 of some twenty rounds, so nearly every step meets a paused worker. Each of the three hedges that we had (panels, slabs, passes) guessed from a clock: ask the twin after 1.5 times the usual time.
 That needs a usual time. A task's includes the wait for its neighbours, and a helper's sweep queues behind those of 31 others, so the slabs' hedge already had a second margin of 1 s for queues.
 

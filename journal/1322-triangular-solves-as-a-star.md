@@ -13,7 +13,7 @@ but a solve has two sweeps of eight to ten rounds, each an exchange.
 | with the caller; two holders of each shelf in the caller's site | 20 short round trips | 0.2 s | 50 ms, once |
 
 **Decision.** The caller keeps y, and sends each *shelf* the rows of its groups, round by round. Holders keep no state, so any round can go to the twin. It costs the caller's link about 6 to 10 MB a column.
-Groups are dealt round the shelves in the order of their rounds, so all shelves work in each round. A shelf has about 64 MB.
+Groups are dealt round the shelves in the order of their rounds, so all shelves work in each round. A shelf has 64 MB or more, and there are at most twelve: we began with 24, and the messages cost more than the arithmetic ([1320](1320-skeleton-rounds-on-the-workers.md)).
 
 Every site gets two holders of each shelf and of each slab of the root, if that takes under an eighth of their memory. Only the coordinator's site is filled at once. The others are filled when a helper first asks, so a job with one
 right-hand side pays nothing for them, and many spread over four times the cores. The groups' own workers keep their factors too, so the loss of the coordinator's site loses none.

@@ -8,7 +8,7 @@ namespace farsolve::scheduler::low_rank {
 
 inline constexpr Index kUsualPasses = 6;
 // The order from which skeleton rounds save more time than their rougher factors cost (journal/1320).
-inline constexpr Index kRoundsPayFrom = 30'000;
+inline constexpr Index kRoundsPayFrom = 20'000;
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 // Of the fine copy of A that saves most time, and that the workers have room for. Zero if none does.

@@ -205,6 +205,21 @@ TEST(LowRankLadder, GivesAVeryLargeMatrixOneOtherToleranceFirst) {
               ElementsAre("0.0003 512", "3e-05 512", "FP32"));
 }
 
+TEST(LowRankLadder, FollowsRoundsWithTheSameTilesWithoutThem) {
+  pb::Job job = job_of(250'000);
+  pb::Attempt first = scheduler::first_attempt(job, pb::LOW_RANK);
+  EXPECT_EQ(scheduler::skeleton_levels(job_of(10'000), first, Settings()), 0);
+  first.set_skeleton_levels(scheduler::skeleton_levels(job, first, Settings()));
+  EXPECT_EQ(first.skeleton_levels(), 2);
+  first.set_compressed_bytes(kGiB);
+  first.set_outcome("too_rough");
+  *job.add_attempts() = first;
+  const pb::Attempt second = scheduler::next_attempt(job).value();
+  EXPECT_EQ(std::tuple(second.method(), second.tolerance(), second.panel_width()),
+            std::tuple(pb::LOW_RANK, first.tolerance(), first.panel_width()));
+  EXPECT_EQ(scheduler::skeleton_levels(job, second, Settings()), 0);
+}
+
 TEST(LowRankLadder, StartsANoisyMatrixAtItsSamplesToleranceWithoutRoundsAndNeverTightensIt) {
   pb::Job job = job_of(250'000);
   pb::Attempt first = scheduler::next_attempt(job, 1e-2).value();

@@ -41,11 +41,11 @@ double share_of_dense_time(Index n, Index unfactored, Dtype dtype, double densit
 
 std::optional<AttemptFailure> poor_prospects(const pb::Attempt& attempt, const Tiling& tiling,
                                              const std::map<Index, wire::PanelReport>& panels,
-                                             Resources resources) {
+                                             Resources resources, std::optional<Index> root_of) {
   // The errors of earlier steps pass for pivots in all but the first panel.
   const auto first = panels.find(0);
   const bool shows_pivots =
-      first != panels.end() && first->second.has_usual_pivot() && tiling.width(0) >= kManyPivots;
+      !root_of && first != panels.end() && first->second.has_usual_pivot() && tiling.width(0) >= kManyPivots;
   const double pivot = shows_pivots ? first->second.usual_pivot() : 1;
   if (pivot < kDrownedPivot * attempt.tolerance())
     return AttemptFailure{"inaccurate",
@@ -58,8 +58,8 @@ std::optional<AttemptFailure> poor_prospects(const pb::Attempt& attempt, const T
   const Index steps = panels.rbegin()->first + 1, n = tiling.n();
   // What is spent is spent. But until half the steps are done, a doubtful attempt answers for all of them.
   const bool doubtful = pivot < kDoubtfulPivot && 2 * steps < tiling.blocks();
-  const double share =
-      share_of_dense_time(n, doubtful ? n : n - tiling.starts[steps], attempt.dtype(), density, resources);
+  const double share = share_of_dense_time(root_of.value_or(n), doubtful ? n : n - tiling.starts[steps],
+                                           attempt.dtype(), density, resources);
   if (share <= (doubtful ? kShareIfDoubtful : 1)) return std::nullopt;
   return AttemptFailure{
       "incompressible",

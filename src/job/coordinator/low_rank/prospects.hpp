@@ -16,9 +16,10 @@ struct Resources {
 };
 
 // Why the dense method should take this attempt's place now, given the panels so far, by step. No clock has a
-// say, so no pause or fault can make a good attempt look bad.
+// say, so no pause or fault can make a good attempt look bad. The tiling may be that of the root that
+// skeleton rounds have left of a matrix of this order.
 std::optional<AttemptFailure> poor_prospects(const pb::Attempt& attempt, const Tiling& tiling,
                                              const std::map<Index, wire::PanelReport>& panels,
-                                             Resources resources);
+                                             Resources resources, std::optional<Index> root_of = {});
 
 }  // namespace farsolve::job::low_rank

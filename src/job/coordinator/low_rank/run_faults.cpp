@@ -89,10 +89,11 @@ void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
     history_.record(id_of(report)) ? record(report) : void(disagreement_at_ = report.step());
   }
   const pb::Attempt& attempt = job_journal_.attempt();
-  if (scheduler::may_go_dense(job_journal_.job()) && !attempt.reused_factors() && !rounds_ &&
+  if (scheduler::may_go_dense(job_journal_.job()) && !attempt.reused_factors() &&
       !poll_reply.panels().empty() && !attempt_failure_)
-    attempt_failure_ =
-        poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, worker_group_, attempt));
+    attempt_failure_ = poor_prospects(attempt, ring_tiling(), reports_,
+                                      resources_of(services_.settings, worker_group_, attempt),
+                                      rounds_ ? std::optional(tiling().n()) : std::nullopt);
   if (poll_reply.has_disagreement_at()) disagreement_at_ = poll_reply.disagreement_at();
   if (poll_reply.out_of_memory()) note_shortage(name, poll_reply.crowded());
   if (poll_reply.rounds_differ() && rounds_) attempt_failure_ = other_skeletons();

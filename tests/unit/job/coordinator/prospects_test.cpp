@@ -49,6 +49,15 @@ TEST(Prospects, MindNeitherAFewDensePanelsNorADenseEnd) {
   EXPECT_FALSE(given_up_after(250'000, kFullSize, kFirm, [](double done) { return done > 0.8 ? 1 : 0.03; }));
 }
 
+TEST(Prospects, LetADenseRootRunUnlessItIsMuchOfTheMatrix) {
+  std::map<Index, wire::PanelReport> panels;
+  for (Index step = 0; step < 3; ++step) panels[step].set_usual_pivot(kDrowned), panels[step].set_density(1);
+  pb::Attempt attempt;
+  attempt.set_tolerance(3e-4);
+  EXPECT_FALSE(poor_prospects(attempt, Tiling::natural(40'000, 512), panels, kFullSize, 250'000));
+  EXPECT_TRUE(poor_prospects(attempt, Tiling::natural(170'000, 1024), panels, kFullSize, 250'000));
+}
+
 TEST(Prospects, EndAnAttemptWithDrownedPivotsAtItsFirstPanel) {
   EXPECT_EQ(given_up_after(32'000, kSixteen, kDrowned, steady(0.05)), 1);
 }
