@@ -71,7 +71,21 @@ FineTile FineTile::of_rows(View<const E> y, double error) {
 }
 
 template <Entry E>
-void FineTile::subtract_product(View<E> z, bool transposed, In<E> x_transposed) const {
+Matrix<E> FineTile::spread(Matrix<E> x) {
+  if constexpr (std::floating_point<E>) {
+    return x;
+  } else {
+    const Matrix<E> wider(x.rows, 2 * x.cols);
+    for (Index k = 0; k < x.cols; ++k) {
+      for (Index j = 0; j < x.rows; ++j)
+        wider(j, 2 * k) = x(j, k), wider(j, 2 * k + 1) = {-x(j, k).imag(), x(j, k).real()};
+    }
+    return wider;
+  }
+}
+
+template <Entry E>
+void FineTile::subtract_product(View<E> z, bool transposed, In<E> spread_x) const {
   const bool is_dense = terms_in(bytes_) == kDense;
   const Index terms = is_dense ? rows_ : terms_in(bytes_);
   const Matrix<E> xs(rows_, is_dense ? 0 : kTermsAtOnce), ys(cols_, kTermsAtOnce);
@@ -84,9 +98,14 @@ void FineTile::subtract_product(View<E> z, bool transposed, In<E> x_transposed) 
     }
     const View<E> near = (transposed ? xs : ys).col_range(0, count);
     const View<E> far = (transposed ? ys : xs).col_range(0, count);
-    const Matrix<E> weights = is_dense && transposed
-                                  ? transpose_of<E>(x_transposed.col_range(first, first + count))
-                                  : transpose_of<E>(product<E>(x_transposed, near));
+    const Matrix<E> sums(z.cols, count);
+    if (is_dense && transposed) {
+      for (Index k = 0; k < count; ++k)
+        std::copy_n(spread_x.column((first + k) * kRealsIn<E>), z.cols, sums.column(k));
+    } else {
+      multiply<double>(as_reals<E>(sums), Accumulation::set, as_reals(spread_x), as_reals(near));
+    }
+    const Matrix<E> weights = transpose_of<E>(sums);
     if (!is_dense || transposed) {
       multiply<E>(z, Accumulation::subtract, far, weights);
       continue;
@@ -100,6 +119,7 @@ void FineTile::subtract_product(View<E> z, bool transposed, In<E> x_transposed) 
 #define INSTANTIATE(E)                                                   \
   template FineTile FineTile::of_terms<E>(View<const E>, In<E>, double); \
   template FineTile FineTile::of_rows<E>(View<const E>, double);         \
+  template Matrix<E> FineTile::spread<E>(Matrix<E>);                     \
   template void FineTile::subtract_product<E>(View<E>, bool, In<E>) const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -19,9 +19,13 @@ class FineTile {
 
   const Buffer& bytes() const { return bytes_; }
 
-  // Z −= A·X or Z −= Aᵀ·X, given Xᵀ.
+  // Xᵀ, in which each complex column x is followed by i·x. Its product with a complex matrix is then a real
+  // one.
   template <Entry E>
-  void subtract_product(View<E> z, bool transposed, In<E> x_transposed) const;
+  static Matrix<E> spread(Matrix<E> x_transposed);
+  // Z −= A·X or Z −= Aᵀ·X, given Xᵀ spread.
+  template <Entry E>
+  void subtract_product(View<E> z, bool transposed, In<E> spread_x) const;
 
  private:
   FineTile(Buffer bytes, Index rows, Index cols) : bytes_(std::move(bytes)), rows_(rows), cols_(cols) {}

@@ -30,13 +30,13 @@ Matrix<E> Patch::multiply(const Tiling& tiling, Op op, View<const E> x) const {
   const std::vector<Index> of_x = offsets_of(tiling, transposed ? strips : columns),
                            of_z = offsets_of(tiling, transposed ? columns : strips);
   require(x.rows == of_x.back() && tiles.size() == strips.size() * columns.size(), "a patch fits its factor");
-  const Matrix<E> x_transposed = transposed ? adjoint<E>(x) : transpose_of<E>(x);
+  const Matrix<E> spread_x = FineTile::spread<E>(transposed ? adjoint<E>(x) : transpose_of<E>(x));
   const auto z = Matrix<E>::zeros(of_z.back(), x.cols);
   for (std::size_t t = 0; t < tiles.size(); ++t) {
     std::size_t to = t / columns.size(), from = t % columns.size();
     if (transposed) std::swap(to, from);
     tiles[t].subtract_product<E>(z.row_range(of_z[to], of_z[to + 1]), transposed,
-                                 x_transposed.col_range(of_x[from], of_x[from + 1]));
+                                 spread_x.col_range(of_x[from] * kRealsIn<E>, of_x[from + 1] * kRealsIn<E>));
   }
   for (E& entry : z.buffer().template as<E>()) entry = transposed ? -conjugate(entry) : -entry;
   return z;
