@@ -398,10 +398,12 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
       probe("client.saw_out_of_memory");
       continue;
     }
-    if (outcome == "incompressible") {
+    if (outcome == "incompressible" || outcome == "scattered") {
       const double share = LowRankReplay(system, attempt).share_of_entries();
-      expect(!job.options().has_method() && share > kMostEntriesIfCompressible,
-             "{} gave up low rank, though its tiles keep {:.0f}% of the entries", job.id(), 100 * share);
+      expect(
+          !job.options().has_method() && (outcome == "scattered" ? LowRankReplay(system, attempt).has_strays()
+                                                                 : share > kMostEntriesIfCompressible),
+          "{} gave up low rank, though its tiles keep {:.0f}% of the entries", job.id(), 100 * share);
       probe("client.saw_incompressible");
       continue;
     }

@@ -17,6 +17,7 @@ LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, b
     const auto scales = special_scales(attempt, rows);
     const Analysis analysis =
         scales ? analyse(a, attempt.panel_width(), *scales) : analyse(a, attempt.panel_width());
+    has_strays_ = analysis.has_strays;
     tiling_ = std::make_shared<Tiling>(analysis.tiling);
     columns_ = compress_all(a, analysis, accuracy_);
   });

@@ -23,6 +23,7 @@ class LowRankReplay {
   void check_link(Index number, const Buffer& link, std::string_view whose);
   const job::low_rank::Tiling& tiling() const { return *tiling_; }
   // Of A's entries, how many its compressed tiles keep.
+  bool has_strays() const { return has_strays_; }
   double share_of_entries() const;
 
   // Some worker got other tiles for this column, so its panels cannot be judged.
@@ -42,6 +43,7 @@ class LowRankReplay {
   bool conflict(PanelDigest one, PanelDigest other) const;
 
  private:
+  bool has_strays_ = false;
   template <numeric::Scalar T>
   Panel panel_after(const std::vector<const job::low_rank::Multipliers*>& chain) const;
   std::optional<std::vector<const job::low_rank::Multipliers*>> chain_to(PanelDigest last) const;

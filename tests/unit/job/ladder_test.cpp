@@ -195,6 +195,7 @@ TEST(LowRankLadder, GoesDenseAtOnceWhenMoreDigitsWouldNotHelp) {
 TEST(LowRankLadder, LoosensTheToleranceOnceIfTheTilesThemselvesDoNotCompress) {
   EXPECT_THAT(climb(job_of(10'000, 512), {"incompressible", "incompressible"}, 0),
               ElementsAre("0.0003 512", "0.03 512", "FP32"));
+  EXPECT_THAT(climb(job_of(250'000, 512), {"scattered"}, 0), ElementsAre("0.0003 512", "FP32"));
   EXPECT_THAT(climb(job_of(9'999, 512), {"incompressible"}, 0), ElementsAre("0.0003 512", "FP32"));
 }
 

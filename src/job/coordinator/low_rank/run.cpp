@@ -97,7 +97,7 @@ EpochRun::Ending Run::solve() {
   pass_hold_point("loading");
   if (auto attempt_failure = obtain_analysis()) return *attempt_failure;  // P·A·Q
   if (carried_.analysis->has_strays && scheduler::may_go_dense(job_journal_.job()))
-    return AttemptFailure{"incompressible", "the rows have large entries in columns all over the model"};
+    return AttemptFailure{"scattered", "the rows have large entries in columns all over the model"};
   if (job_journal_.attempt().skeleton_levels() > 0) {
     const Status taken_up = capture(
         [&] { rounds_.emplace(services_, job_journal_, worker_group_, checkpoint_, recovered_, tiling()); });
