@@ -22,8 +22,8 @@ class LowRankReplay {
   // Of the rounds. The last is the origin of the panels.
   void check_link(Index number, const Buffer& link, std::string_view whose);
   const job::low_rank::Tiling& tiling() const { return *tiling_; }
-  // Of A's entries, how many its compressed tiles keep.
   bool has_strays() const { return has_strays_; }
+  // Of A's entries, how many its compressed tiles keep.
   double share_of_entries() const;
 
   // Some worker got other tiles for this column, so its panels cannot be judged.
@@ -43,7 +43,6 @@ class LowRankReplay {
   bool conflict(PanelDigest one, PanelDigest other) const;
 
  private:
-  bool has_strays_ = false;
   template <numeric::Scalar T>
   Panel panel_after(const std::vector<const job::low_rank::Multipliers*>& chain) const;
   std::optional<std::vector<const job::low_rank::Multipliers*>> chain_to(PanelDigest last) const;
@@ -59,6 +58,7 @@ class LowRankReplay {
   std::map<PanelDigest, job::low_rank::Multipliers> multipliers_;
   std::map<PanelDigest, Panel> panels_;
   std::map<PanelDigest, std::pair<PanelId, std::string>> waiting_;  // with who has it
+  bool has_strays_ = false;
 };
 
 // Whether the sequential reference's factors, with the attempt's skeleton rounds, leave some error nearly as
