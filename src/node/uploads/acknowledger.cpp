@@ -35,17 +35,15 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
                                Records& records, const pb::Job& job, Bytes& wan_bytes) {
   if (control::has_given_up_room(job)) throw Failure({Code::no_space, job.reason()});
   const bool ended = control::has_ended(job.state());
-  const auto secure_outcome = [&] {
-    if (ended) records.secure(job).value();
-    if (job.state() != pb::SOLVED) return;
+  // First, since the answer waits for this, and the copies fill the links.
+  if (ended) records.secure(job).value();
+  if (job.state() == pb::SOLVED) {
     const std::vector<Digest> digests(job.result().digests().begin(), job.result().digests().end());
     store.for_whole_cluster([&] { store.protect(job.result().bucket(), digests).value(); }).value();
-  };
+  }
   const pb::Durability durability = control::durability_to_be_saved(job);
   const auto redundancy = durability == pb::PARITY ? store::Redundancy::full : store::Redundancy::two_copies;
-  StoredInput input;
-  side_by_side(secure_outcome,
-               [&] { input = secure_again(store, directory, job, {}, redundancy, &wan_bytes).value(); });
+  const StoredInput input = secure_again(store, directory, job, {}, redundancy, &wan_bytes).value();
   require(input.uncopied_size == 0, "an acknowledged matrix is at two sites");
   if (!ended) check_room_to_end(shape_of(job), directory, store).value();
 
