@@ -2,8 +2,10 @@
 
 #include "core/api/compact.hpp"
 #include "core/api/parts.hpp"
+#include "farsolve/compression.pb.h"
 #include "job/passes/broadcast.hpp"
 #include "job/protocol/packed_products.hpp"
+#include "numeric/low_rank/compression/joined_buffers.hpp"
 #include "numeric/refinement/doubled_products.hpp"
 #include "numeric/refinement/local_system.hpp"
 #include "tests/simulation/expect.hpp"
@@ -15,6 +17,12 @@ namespace wire = job::wire;
 
 std::array<Index, 3> name_of(const wire::Shared& shared) {
   return {shared.epoch(), shared.stream(), shared.pass()};
+}
+
+// Only the request to the root of a broadcast is sure to have the bytes.
+std::optional<Buffer> given_out(const wire::Shared& shared, const Buffer& bytes) {
+  if (bytes.empty()) return std::nullopt;
+  return shared.expanded_size() > 0 ? expand(bytes.view(), shared.expanded_size()).value() : bytes;
 }
 
 // Of the real or the imaginary parts of a column, whatever their signs and powers of two.
@@ -44,11 +52,13 @@ void PassAuditor::on_record(const pb::Job& job) {
 }
 
 void PassAuditor::on_event(const Event& event) {
-  if (const auto asked = message_in<wire::ReadParts>(event); asked && !event.packet->payload.empty()) {
-    const Buffer& bytes = event.packet->payload;
-    const Bytes expanded = asked->shared().expanded_size();
-    shared_.try_emplace(name_of(asked->shared()),
-                        expanded > 0 ? expand(bytes.view(), expanded).value() : bytes);
+  if (const auto asked = message_in<wire::ReadParts>(event)) {
+    if (const auto bytes = given_out(asked->shared(), event.packet->payload))
+      shared_.try_emplace(name_of(asked->shared()), *bytes);
+  }
+  if (const auto asked = message_in<wire::AdoptAnalysis>(event)) {
+    if (const auto bytes = given_out(asked->shared(), event.packet->payload))
+      scalings_.emplace(numeric::low_rank::split_buffers(*bytes, 3)[0].view());
   }
   const auto asked = readings_.answered_by(event);
   if (!asked) return;
@@ -71,14 +81,27 @@ void PassAuditor::keep(Epoch epoch, const Address& receiver, bool is_helper, Pro
   if ((is_helper || receiver == coordinator) && !job.has_ended) job.products.push_back(std::move(product));
 }
 
-// Sums of the adjoint are added up on their way, so there the list of parts is believed.
+// Sums of the adjoint are added up on their way, so there the list of parts is believed. The others are in
+// the matrix's own scales, unless an analysis has mended those, maybe that of an earlier job.
 template <numeric::Entry E>
-std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product) {
-  std::vector<Index> listed = product.parts;
-  if (!product.sums) return listed;
-  const MatrixParts parts{system.n, system.matrix_dtype};
+std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product) const {
+  if (!product.sums) return product.parts;
   const numeric::RowBlock<E> a{system.a.as<const E>().data(), system.n, system.n};
-  const numeric::Scaling scaling = numeric::scaling_of(a);
+  std::vector<Index> right = parts_that_are_right<E>(system, product, numeric::scaling_of(a));
+  for (const std::string& encoded : scalings_) {
+    if (right == product.parts) break;
+    const auto scaling = capture([&] { return job::decode_scaling(encoded, system.n); });
+    if (scaling && parts_that_are_right<E>(system, product, scaling.value()) == product.parts)
+      right = product.parts, probe("audit.scales_mended");
+  }
+  return right;
+}
+
+template <numeric::Entry E>
+std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product,
+                                                     const numeric::Scaling& scaling) {
+  std::vector<Index> listed = product.parts;
+  const MatrixParts parts{system.n, system.matrix_dtype};
   const numeric::Matrix<E> x(product.x, system.n, product.x.size() / parts.row_size());
   std::string_view sums = product.sums->view();
   std::erase_if(listed, [&](Index part) {

@@ -29,11 +29,15 @@ class PassAuditor {
 
   void keep(Epoch epoch, const Address& receiver, bool is_helper, Product product);
   template <numeric::Entry E>
-  static std::vector<Index> parts_that_are_right(const System& system, const Product& product);
+  std::vector<Index> parts_that_are_right(const System& system, const Product& product) const;
+  template <numeric::Entry E>
+  static std::vector<Index> parts_that_are_right(const System& system, const Product& product,
+                                                 const numeric::Scaling& scaling);
 
   std::map<std::string, Job> jobs_;
   std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator
   std::map<std::array<Index, 3>, Buffer> shared_;  // by epoch, stream and pass, as its root gave it out
+  std::set<std::string> scalings_;                 // of all analyses, encoded
   Calls<job::wire::ReadParts> readings_;
 };
 
