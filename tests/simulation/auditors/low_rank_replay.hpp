@@ -22,6 +22,7 @@ class LowRankReplay {
   // Of the rounds. The last is the origin of the panels.
   void check_link(Index number, const Buffer& link, std::string_view whose);
   const job::low_rank::Tiling& tiling() const { return *tiling_; }
+  bool has_strays() const { return has_strays_; }
   // Of A's entries, how many its compressed tiles keep.
   double share_of_entries() const;
 
@@ -57,6 +58,7 @@ class LowRankReplay {
   std::map<PanelDigest, job::low_rank::Multipliers> multipliers_;
   std::map<PanelDigest, Panel> panels_;
   std::map<PanelDigest, std::pair<PanelId, std::string>> waiting_;  // with who has it
+  bool has_strays_ = false;
 };
 
 // Whether the sequential reference's factors, with the attempt's skeleton rounds, leave some error nearly as
