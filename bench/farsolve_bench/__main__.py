@@ -10,7 +10,7 @@ from typing import Any
 
 from farsolve_machines.day.schedule import Day
 
-from . import burst, compare, dashboard, day, formats, gallery, layouts, model, solve, upkeep, upload
+from . import answer, burst, compare, dashboard, day, formats, gallery, layouts, model, solve, upkeep, upload
 from .case import ROOT, Case
 from .disturbances import KINDS
 from .table import Table
@@ -71,6 +71,16 @@ def add_single_jobs(commands: Commands) -> None:
     alone.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT",
                        help="after the healthy run, a job of so many new right-hand sides on its matrix")
     alone.add_argument("--timelines", type=Path, metavar="FOLDER", help="keep each run's, for Perfetto")
+
+    waited = command(commands, "answer", "by the client's clock, under several settings",
+                     repeated_job_options,
+                     lambda asked: answer.benchmark(Case.of(asked), asked.repeats, asked.variants, asked.site,
+                                                    asked.load_cases, asked.only_answer))
+    waited.add_argument("--variants", nargs="+", default=["auto"], metavar="METHOD|KEY=VALUE,...",
+                        help="they take turns on each matrix")
+    waited.add_argument("--site", help="in which the client runs; by default it is outside them all")
+    waited.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT")
+    waited.add_argument("--only-answer", action="store_true", help="do not wait for the acknowledgement")
 
     beside = command(commands, "peers", "beside HPL and ScaLAPACK", repeated_job_options,
                      lambda asked: compare.benchmark(Case.of(asked), asked.repeats, asked.only, asked.xhpl,

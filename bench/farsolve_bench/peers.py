@@ -1,5 +1,6 @@
 """The peers and the arithmetic limit, on the cores and links that farsolve gets, in seconds."""
 
+import functools
 import itertools
 import math
 import os
@@ -97,8 +98,14 @@ def hpl(case: Case, xhpl: Path, one_site: bool = False) -> float:
         return hpl_on(case, cluster, xhpl, case.n, ranks)
 
 
+@functools.cache
+def pdgesv_program() -> Path:
+    install_mpi()
+    return _compile("pdgesv", "mpicxx.mpich", "-lscalapack-mpich", "-lopenblas")
+
+
 def scalapack(case: Case) -> float:
-    program = _compile("pdgesv", "mpicxx.mpich", "-lscalapack-mpich", "-lopenblas")
+    program = pdgesv_program()
     command = [program, case.n, BLOCK, *grid(case.workers, case.workers // case.sites)]
     with case.cluster(wan_only=True) as cluster:
         printed = _run_on(case, cluster, range(case.workers), command, program.parent)

@@ -1,11 +1,13 @@
 """The same matrix, uploaded through each interface by one client with eight cores."""
 
+import math
 import os
 import shlex
 import signal
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -14,10 +16,11 @@ from pathlib import Path
 
 import h5py
 import numpy as np
-from farsolve_lab import System, program
+from farsolve_lab import Cluster, System, program
+from farsolve_lab.processes import processor_seconds
 from farsolve_lab.system import Array
 
-from . import sink
+from . import peers, sink
 from .case import ROOT, Case
 from .table import Table
 
@@ -59,6 +62,7 @@ class Interface:
     command: str  # for the shell, with $F, $A, $B, $ID, $N and $BIN
     convert: Converter | None = None
     is_exact: bool = True  # it sends the system's own numbers, and commits them
+    checks_itself: bool = False  # it solves a system of its own, as a job that it names
 
 
 def _command(items: str = "", convert: Converter | None = None, is_exact: bool = True) -> Interface:
@@ -72,6 +76,13 @@ def _python(matrix: str, convert: Converter | None = None, is_exact: bool = True
 
 def _library(way: str) -> Interface:
     return Interface(f'"$BIN/blocks_bench" {way} "$A" "$B" $N $ID')
+
+
+def _scalapack(rows: int, columns: int) -> Interface:
+    """Ranks spin while they wait, so their processor time says nothing."""
+    return Interface(f'mpiexec.mpich -n {rows * columns} env UCX_TLS=self,sm FARSOLVE_KEEP=none '
+                     f'LD_PRELOAD=libfarsolve_scalapack.so.0 "$PDGESV" $N {peers.BLOCK} {rows} {columns} '
+                     '| grep -q PASSED && echo nan nan', is_exact=False, checks_itself=True)
 
 
 BY_COLUMNS, SINGLES = _npy(np.asfortranarray), _npy(lambda a: a.astype("f4"))
@@ -94,6 +105,8 @@ INTERFACES = {
     "C, put 64 columns at a time": _library("columns"),
     "C, put tiles of 256": _library("tiles"),
     "Fortran, farsolve_solve": Interface('"$BIN/fortran_bench" "$A" "$B" $N $ID'),
+    "ScaLAPACK, 8 x 1": _scalapack(8, 1),
+    "ScaLAPACK, 2 x 4": _scalapack(2, 4),
     ".npy, Fortran order": _command("", BY_COLUMNS),
     "Python, Fortran order": _python("numpy.load(a)", BY_COLUMNS),
     ".npy, float32": _command("", SINGLES, False),
@@ -116,6 +129,26 @@ def _sink(case: Case, cores: set[int]) -> Iterator[Path]:
             os.killpg(process.pid, signal.SIGKILL)
 
 
+@contextmanager
+def _metering(cluster: Cluster) -> Iterator[list[tuple[float, float]]]:
+    """Samples of the Unix time, and of the workers' processor seconds until then."""
+    workers = [node.pid for node in cluster.nodes("worker") if node.pid]
+    samples: list[tuple[float, float]] = []
+    over = threading.Event()
+
+    def sample() -> None:
+        while not over.wait(0.02):
+            samples.append((time.time(), processor_seconds(workers)))
+
+    meter = threading.Thread(target=sample)
+    meter.start()
+    try:
+        yield samples
+    finally:
+        over.set()
+        meter.join()
+
+
 def _run(interface: Interface, names: dict[str, object], cores: set[int]) -> tuple[float, float, str]:
     """The seconds of the clock and of the processor, and what it complained of."""
     began = time.monotonic()
@@ -127,30 +160,36 @@ def _run(interface: Interface, names: dict[str, object], cores: set[int]) -> tup
     complaint, own = process.stderr.read(), process.stdout.read().split()
     _, process.returncode, usage = os.wait4(process.pid, 0)
     took, used = map(float, own or (time.monotonic() - began, usage.ru_utime + usage.ru_stime))
-    return took, used, complaint if process.returncode else ""
+    return took, used, (complaint or "it failed") if process.returncode else ""
 
 
 def _measure(case: Case, system: System, file: Path, interface: Interface, alone: bool,
-             checkout: Path | None) -> tuple[float, float] | None:
-    """Nothing if an older checkout lacks the interface."""
+             checkout: Path | None) -> tuple[float, float, float] | None:
+    """Seconds of the clock, the client and the workers. Nothing if an older checkout lacks the interface."""
     binaries = checkout / "build/bin" if checkout else program().parent
     names = {"F": binaries / "farsolve", "A": file, "B": system.b, "ID": "upload", "N": case.n,
              "BIN": program().parent, "LD_LIBRARY_PATH": binaries.parent / "lib",
-             "PYTHONPATH": (checkout or ROOT) / "clients/python"}
+             "PYTHONPATH": (checkout or ROOT) / "clients/python",
+             "PDGESV": peers.pdgesv_program() if interface.checks_itself else ""}
     with ExitStack() as running:
         cluster = None if alone else running.enter_context(case.cluster())
         spare = sorted(os.sched_getaffinity(0))
         cores = set(spare[-CORES:])
         others = set(spare[:-CORES]) or cores
         config = cluster.config if cluster else running.enter_context(_sink(case, others))
+        samples = running.enter_context(_metering(cluster)) if cluster else []
         took, used, complaint = _run(interface, names | {"FARSOLVE_CONFIG": config}, cores)
         if complaint and sink.REFUSAL not in complaint:
             if checkout:
                 return None
             raise RuntimeError(complaint)
-        if cluster and interface.is_exact:
-            took = cluster.finish("upload", system)["seconds"]["upload"]
-    return took, used
+        if not cluster or not (interface.is_exact or interface.checks_itself):
+            return took, used, math.nan
+        job = (cluster.finish("upload", system) if interface.is_exact
+               else cluster.status(cluster.ask("list")["jobs"][0]["id"]))
+    began, took = job["created_at_s"], job["seconds"]["upload"]
+    before, after = np.interp([began, began + took], *zip(*samples))
+    return took, used, after - before
 
 
 def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: Path | None) -> list[Table]:
@@ -161,7 +200,7 @@ def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: 
     size, converted = case.matrix_bytes / 1e9, None
     with case.system(seed=1) as system:
         for name, interface in INTERFACES.items():
-            if only and not any(word in name for word in only):
+            if (only and not any(word in name for word in only)) or (alone and interface.checks_itself):
                 continue
             file = system.folder / "converted" if interface.convert else system.a
             if interface.convert and interface.convert is not converted:
@@ -172,12 +211,16 @@ def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: 
             row = {"interface": name}
             for prefix, of_version in zip(versions, zip(*runs)):
                 if all(of_version):
-                    row[prefix + "GB/s"] = _spread([size / took for took, _ in of_version])
-                    row[prefix + "CPU s a GB"] = _spread([used / size for _, used in of_version])
+                    took, client_s, workers_s = np.array(of_version).T / size
+                    row[prefix + "GB/s"] = _spread(1 / took)
+                    row[prefix + "CPU s a GB"] = _spread(client_s)
+                    row[prefix + "the workers'"] = _spread(workers_s)
             table.add(row)
     return [table]
 
 
-def _spread(values: list[float]) -> str:
+def _spread(values: Array) -> str:
+    if np.isnan(values).any():
+        return ""
     extremes = f" ({min(values):.2f} to {max(values):.2f})" if len(values) > 1 else ""
     return f"{statistics.median(values):.2f}{extremes}"

@@ -1,6 +1,8 @@
 """What the kernel says about processes."""
 
+import os
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,6 +31,12 @@ def peak_resident_bytes(pid: int | None) -> int:
         if found := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text()):
             return int(found[1]) * 1024
     return 0
+
+
+def processor_seconds(pids: Iterable[int]) -> float:
+    """Their sum so far, with the threads that have ended."""
+    fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
+    return sum(int(each[11]) + int(each[12]) for each in fields) / os.sysconf("SC_CLK_TCK")
 
 
 @dataclass(frozen=True)
