@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "core/buffer.hpp"
@@ -16,9 +17,17 @@ class PartBuffers {
 
   // Waits for up to `least`. Each comes back when its last copy is gone, which this must outlive.
   std::vector<Buffer> borrow(Index count);
+  // For a request that is under way. Whoever holds the others may be waiting for its end, so there is a
+  // spare.
+  Buffer borrow_out_of_turn();
 
  private:
-  void give_back(Buffer buffer);
+  using Loan = std::shared_ptr<std::optional<Buffer>>;
+
+  Loan new_loan(bool is_out_of_turn);
+  Buffer buffer_of(const Loan& loan) const;
+  void give_back(Buffer buffer, bool was_out_of_turn);
+  bool has_room_for(Index count) const;
   Index allowed() const;
 
   const Bytes size_;
@@ -26,8 +35,8 @@ class PartBuffers {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Buffer> free_;        // empty ones have yet to be allocated
-  std::vector<Instant> came_back_;  // a ring of the latest times, one for each buffer
-  Index returns_ = 0, asked_ = 0, served_ = 0;
+  std::vector<Instant> came_back_;  // a ring of the latest times, one for each but the spare
+  Index returns_ = 0, asked_ = 0, served_ = 0, out_of_turn_ = 0;
 };
 
 }  // namespace farsolve::client

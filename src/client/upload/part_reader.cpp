@@ -157,7 +157,7 @@ std::vector<Buffer> PartReader::read(std::span<const Part* const> parts, std::ve
 
 Body PartReader::read_again(const Part& part) {
   const Part* const one = &part;
-  const Buffer numbers = read({&one, 1}, buffers_->borrow(1)).front();
+  const Buffer numbers = read({&one, 1}, {buffers_->borrow_out_of_turn()}).front();
   return is_of_matrix(part) ? Body::in_place_of(numbers) : Body{numbers};
 }
 

@@ -32,7 +32,7 @@ class PartReader {
   Index takers() const { return takers_; }
   // Each once, and none before the earlier ones have been asked for. A piece is never compact.
   Body take(Index i);
-  // For a source that can be read in any order.
+  // For a source that can be read in any order. It waits for no body that take() has given out.
   Body read_again(const Part& part);
   // After the last take().
   void finish();

@@ -122,6 +122,18 @@ TEST(PartReader, RowsThatDidNotHoldStillLeaveAGap) {
   EXPECT_LT(given, MatrixParts{kOrder}.count());
 }
 
+// The parts that hold the buffers wait for a place in a window, which only the retries can free.
+TEST(PartReader, ARetryIsReadWhileOtherPartsHoldAllBuffersAndWaitForMore) {
+  const Ones a;
+  std::vector<Part> parts = parts_of(a);
+  PartReader reader({parts, 2 * parts[0].size(), always});
+  const std::string first = numbers_in(reader.take(0));
+  std::jthread next;
+  const std::array held = {reader.take(1), reader.take(2)};
+  next = std::jthread([&] { reader.take(3); });
+  in_parallel(8, 4, [&](Index) { EXPECT_TRUE(numbers_in(reader.read_again(parts[0])) == first); });
+}
+
 TEST(SilentHomes, APartLetsGoOfItsBufferOnlyForAHomeThatKeepsAnotherWaiting) {
   SilentHomes homes;
   std::shared_ptr<void> waiting = homes.note_waiting("paused");
