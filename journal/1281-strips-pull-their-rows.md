@@ -32,3 +32,9 @@ And a quarter of each core went on other work, and up to half of some on their h
 **So the default has six digits, not the nine that we set out for.** An exact pass took a worker only 0.8 s there, since A stayed in the page cache. Six digits halve the bytes of compressing, of filling and of every product.
 In the reference at n = 12,000, `dam` and `bridge` take 2 passes at 1e-9, and 3 at every tolerance from 1e-7 to 1e-6. At the full size even nine digits took 3, and 2 for a later load case.
 The cost model chooses nine where passes are dear, as with hundreds of right-hand sides.
+
+**With six digits,** and no cap on the links, compressing took 13.2 s of a solve of 48.8 (one run). A worker's memory peaked at 0.6 GB. The median strip fetched 51 MB of sketches in 7.5 s, and then 82 MB of rows in 1.8 s; its own work took 0.3 and 0.6 s.
+So the first round is not bound by bytes. The median reader was done after 4.5 s, and ten slow machines, for which nearly every strip waits, after 8. Of the median reader's time, a profile gave 1.3 s to reading and sketching,
+and about 0.5 s to the TLS handshakes of its 980 connections. Workers now open those while the coordinator orders the unknowns. That has not been timed on the machines.
+
+The cost model had promised a third of that solve. It now multiplies by 1 + 0.3·log₂(workers / 16), for the slowest worker. That is fitted to this one run, with 200 Gflop/s and 120 MB/s from other runs.

@@ -46,6 +46,8 @@ constexpr double kWays = 2;
 // Rows are read from the page cache while they take less than this part of a worker's memory.
 constexpr double kCachedShare = 0.6;
 constexpr double kRoundTripsToStart = 12, kRoundTripsPerPass = 3, kRoundTripsToPublish = 6;
+// Fitted to one run on 256 machines, in journal/1281.
+constexpr double kFewWorkers = 16, kWaitPerDoubling = 0.3;
 constexpr Seconds kHandoff{0.003};
 // Of the usual size of the factors, what a team has room for: its columns, and then the slabs.
 constexpr double kRoomForFactors = 5;
@@ -93,13 +95,15 @@ class Model {
                              iterations_ * (sweeps + kRoundTripsPerPass * hardware_.round_trip) +
                              iterations_ * fine_product(how, 1) + kRoundTripsToPublish * hardware_.round_trip;
     const double in_rings = std::min(1.0, 2 * ring_of(team_.workers) / team_.workers);
-    return {.loading = loading * correction(Hardware::compressing),
-            .factoring = (with_rounds ? rounds_and_root() : overlapped({chain(), holder_work()})) *
-                         correction(Hardware::ring),
-            .refining = refining * correction(Hardware::passes),
-            .busy = (reading + compressing(how)) * correction(Hardware::compressing) +
-                    (with_rounds ? rounds_work() : in_rings * holder_work()) * correction(Hardware::ring) +
-                    passes(how) * input_pass() * correction(Hardware::passes)};
+    return {
+        .loading = stragglers() * loading * correction(Hardware::compressing),
+        .factoring = (with_rounds ? stragglers() * rounds_and_root() : overlapped({chain(), holder_work()})) *
+                     correction(Hardware::ring),
+        .refining = stragglers() * refining * correction(Hardware::passes),
+        .busy = stragglers() *
+                ((reading + compressing(how)) * correction(Hardware::compressing) +
+                 (with_rounds ? rounds_work() : in_rings * holder_work()) * correction(Hardware::ring) +
+                 passes(how) * input_pass() * correction(Hardware::passes))};
   }
 
  private:
@@ -108,6 +112,10 @@ class Model {
     return Seconds(flops * products_per_entry(problem_.dtype) / hardware_.speed.fp32);
   }
   Seconds transfer(double bytes) const { return Seconds(kWays * bytes / hardware_.worker_bytes_per_s); }
+  // Most steps wait for the slowest of all the workers, which is busy for as long.
+  double stragglers() const {
+    return 1 + kWaitPerDoubling * std::log2(std::max(1.0, double(hardware_.workers) / kFewWorkers));
+  }
   Seconds ordering() const { return Seconds(kOrderingFlopsPerRow * n_ / hardware_.speed.fp32); }
 
   Seconds input_pass() const {

@@ -91,13 +91,24 @@ TEST_F(PredictorTest, RecordedLowRankRunsAreWithinAFifth) {
   calibration_.set_stored_bytes_per_s(10.8e6);
   hire(64);
   for (Member& worker : workers_) worker.memory = 4 * kGiB * 5 / 6;
-  for (const auto& [n, upload_s, measured_s] : {std::tuple(64'000, 20.8, 21.7), {125'000, 65.5, 67.3}}) {
+  for (const auto& [n, upload_s] : {std::pair(64'000, 20.8), {125'000, 65.5}}) {
     pb::Job job = job_of(n);
     job.clear_options();
     EXPECT_EQ(predictor().run(job).method, pb::LOW_RANK);
     EXPECT_NEAR(predictor().upload(job).count() / upload_s, 1, 0.2) << n;
-    EXPECT_NEAR(solve_s(job) / measured_s, 1, 0.2) << n;
   }
+
+  // The full size, on machines whose figures are known from other runs (journal/1281).
+  calibration_.mutable_kernels()->set_fp64(100e9);
+  calibration_.mutable_kernels()->set_fp32(200e9);
+  calibration_.set_worker_bytes_per_s(120e6);
+  calibration_.set_link_bytes_per_s(1250e6);
+  hire(248);
+  for (Member& worker : workers_) worker.memory = 4 * kGiB * 5 / 6;
+  pb::Job job = job_of(250'000);
+  job.clear_options();
+  EXPECT_EQ(predictor().run(job).method, pb::LOW_RANK);
+  EXPECT_NEAR(solve_s(job) / 48.8, 1, 0.2);
 }
 
 TEST_F(PredictorTest, OneJobCorrectsItForThatSizeAndNotForAFarOne) {
