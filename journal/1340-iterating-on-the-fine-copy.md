@@ -18,6 +18,8 @@ Passes, and solves in brackets, with the sequential reference at n = 4,000, a to
 
 A patch test usually passes the gate at the second pass. The others measure its forward error in doubled precision, since in SI units the bound from the norms is useless.
 
+On 256 machines, one load case of `dam` 250,000 refined for 9.8 s, with a copy of 3e-7: 2.7 s in 13 solves, 2.8 in 13 products, 3.9 in 3 passes, and 0.4 in the coordinator's arithmetic. It had been 11. That is one run, and the aim of 5 s for the whole job is missed.
+
 ## Each choice by itself
 
 | choice | gain, in solves at n = 6,000 and a tolerance of 1e-2 |

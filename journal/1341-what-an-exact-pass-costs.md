@@ -8,7 +8,7 @@
 | the signed sums | 0.005 | 0.02 | 0.45 |
 | x, once through the link | 0.02 | 0.07 | 1.7 |
 
-On the machines, the median worker took 0.6 s for one column and 0.9 for four, and a pass 1.4 and 2.3 s. The difference is the slowest machine, and the sums' way through the coordinator's one core.
+On the machines, the median worker took 0.4 s for one column and 0.65 for four, and a pass 1.3 to 1.5 s. The difference is the slowest machine, and the sums' way through the coordinator's one core.
 With one copy of a part, nothing can stand in for a paused worker, so under pauses each pass takes up to 2 s more.
 
 **Many columns.** The old kernel formed dot products, and reduced their lanes in extended precision after every 1,024 terms. The new one turns 16 rows so that a register holds one entry of each, as a matrix product does.

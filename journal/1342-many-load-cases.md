@@ -14,6 +14,8 @@ It compares the stored digests with those of its own x. What is left in a row is
 **Helpers no longer wait for the probe.** They need the certificate only to judge, so they refine first. They begin once the coordinator has its memory, or two jobs' helpers could each hold what the other's coordinator waits for.
 Transposed jobs have helpers too, a quarter as many, since each reader holds sums for all rows.
 
+A hundred load cases of `dam` 16,000 on eight local workers, with no fine copy, refined for 2.8 to 3.3 s, against 4.9 and 6.0. The workers' CPU fell only from 20 s to 18, so most of that is four helpers in place of two. These were a few runs on a busy machine.
+
 ## Passes that came one by one
 
 With the fine copy, a hundred load cases on 256 machines refined for **109 s**, where 80 had been usual. We had guessed that [shared reads](0550-helpers-and-shared-reads.md) would gather the passes, as they did when every step had one.
