@@ -40,9 +40,16 @@ What the timelines showed, and what we changed. These changes were made together
 | seen | our wrong guess | change |
 |---|---|---|
 | tasks took two to three times their CPU time, and some ten machines ran at half speed | a worker is either well or paused | a task's inputs come from whichever twin has them first |
-| the fine copy's patches doubled level 1 | background traffic is free | they are filled once level 1 has ended, when most workers idle |
+| the fine copy's patches doubled level 1 | background traffic is free | they are filled later, when most workers idle |
 | two machines were busy from the root to the end, and one wrote 2.4 GB | they held a slab | every saved panel was block 0 of one bucket, so the same two got both copies of all. The ring had that fault too. Blobs now start at their own index |
 | the root's first two steps took 2.3 s, and ring holders sent up to 140 MB | | the rings stay out of the site that fills the shelves; a shelf enters a site once; saving begins at the root's middle |
 | a shelf answered in 2 ms, and a round took 14 | a solve is bound by memory | 12 shelves for 24, and 3 slabs for 6: the coordinator pays for each message |
 | the first touch of a page cost more than its use | | a worker keeps up to 256 MB of freed buffers during an attempt |
 | getting the strips' ranks took 1.2 s | | they come with the compression's replies |
+
+**With those changes and the smaller root of [1301](1301-the-halo-the-colours-and-the-levels.md),** calm and with a fine copy, one run: level 1 took 3.6 s, level 2 5.4 s, and a root of 7,159 unknowns 2.4 s.
+That is 11.5 s for the ring's 53, and for the 7 that we aimed at. A warm solve took 0.2 s, and the saving 3 s.
+
+- Level 1's first round ended after 2.6 s, and the other four took 1.0 s together. Each host must first fetch its block column from all 245 strips, the slowest included. Fetching during the compression's tail would hide most of that, and is not built.
+- Level 2's first round ended after 3.0 s. The patches were then filled from the end of level 1, while every worker still had its rows of the next matrix to make. They now wait for that round. This was not timed again.
+- Level 2's other rounds took 0.6 s each, which is one task on those machines. Only a shorter task would shorten them.

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
+#include "job/protocol/hold_points.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -80,9 +81,8 @@ wire::StartRounds Rounds::start(const Holders& strips) {
 }
 
 bool Rounds::run(const std::vector<std::vector<Index>>& ranks,
-                 const std::function<void()>& after_first_level) {
+                 const std::function<void()>& once_most_are_idle) {
   for (Index number = 0; number < std::ssize(plan_.links()); ++number) publish(number);
-  if (plan_.is_closed(0)) after_first_level();
   if (plan_.root()) return true;
   Contacts contacts(plan_.blocks(0));
   for (Index strip = 0; strip < contacts.groups(); ++strip) contacts.add_strip(strip, ranks.at(strip));
@@ -101,9 +101,12 @@ bool Rounds::run(const std::vector<std::vector<Index>>& ranks,
     job_journal_.begin_activity(fmt::format("running the skeleton rounds of level {}", level + 1));
     Reports reports(plan_.blocks(level));
     std::vector<double> ends_s;
-    const bool pays = eliminate(level, reports, ends_s);
-    if (level == 0) after_first_level();
-    if (!pays) return false;
+    const auto round_ended = [&] {
+      ends_s.push_back((now() - began).count());
+      if (level > 0) once_most_are_idle();
+    };
+    if (!eliminate(level, reports, round_ended)) return false;
+    if (level == 0) wait_while_held(job_journal_.job().id(), "rounds", services_.directory.self().name);
     close(level, reports, contacts);
     JobLog{job_journal_.job().id(), job_journal_.epoch()}.info(
         "{} rounds of {} groups left {} of {} unknowns, in {:.2f} s. The rounds ended after {:.2f} s",
@@ -142,8 +145,7 @@ void Rounds::publish(Index number) {
   worker_group_.peers().call<wire::Done>(worker_group_.self(), request, plan_.links()[number]).value();
 }
 
-bool Rounds::eliminate(Index number, Reports& reports, std::vector<double>& ends_s) {
-  const Instant began = now();
+bool Rounds::eliminate(Index number, Reports& reports, const std::function<void()>& round_ended) {
   const Level& level = plan_.level(number);
   const std::vector<std::vector<Index>> rounds = plan_.rounds_of(number);
   Signal reported;
@@ -167,7 +169,7 @@ bool Rounds::eliminate(Index number, Reports& reports, std::vector<double>& ends
         reported.wait([&] { return reports[group].has_value(); });
         survivors.push_back(reports[group]->survivors);
       }
-      ends_s.push_back((now() - began).count());
+      round_ended();
       pays = number > 0 || round > 0 || numerics::pays(level, survivors);
       attempt.set_skeleton_rounds(
           std::max(attempt.skeleton_rounds(), plan_.rounds_before(number) + round + 1));

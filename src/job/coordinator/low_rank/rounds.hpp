@@ -21,8 +21,8 @@ class Rounds {
   wire::StartRounds start(const Holders& strips);
   // Until the root is known, from the `ranks` of each strip's tiles. Returns false as soon as it is clear
   // that the first level eliminates too little. Throws conflict if a task has given two different results.
-  // After the first level, most workers are idle.
-  bool run(const std::vector<std::vector<Index>>& ranks, const std::function<void()>& after_first_level);
+  // Most workers are idle once a later level has its matrix, and has run a round.
+  bool run(const std::vector<std::vector<Index>>& ranks, const std::function<void()>& once_most_are_idle);
   // Whether every task can still be run, given the strips.
   bool survive() { return !hosts_ || hosts_->survive(); }
 
@@ -39,7 +39,7 @@ class Rounds {
   lu::skeleton::Report report_of(GroupId id);
   void add_link(const Buffer& link);
   void publish(Index number);
-  bool eliminate(Index level, Reports& reports, std::vector<double>& ends_s);
+  bool eliminate(Index level, Reports& reports, const std::function<void()>& round_ended);
   void close(Index level, const Reports& reports, Contacts& contacts);
 
   const Services& services_;

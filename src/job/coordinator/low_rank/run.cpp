@@ -114,9 +114,9 @@ EpochRun::Ending Run::solve() {
 // Workers hold their tasks' requests until they are told of the rounds, so nothing waits for all to be.
 EpochRun::Ending Run::factor_with_rounds() {
   const wire::StartRounds start = rounds_->start(compression_.holders());
-  const auto after_first_level = [this] { compression_.fill_patches(), pass_hold_point("rounds"); };
   const auto factor = [&]() -> Ending {
-    const Result<bool> paid = capture([&] { return rounds_->run(compression_.ranks(), after_first_level); });
+    const Result<bool> paid =
+        capture([&] { return rounds_->run(compression_.ranks(), [this] { compression_.fill_patches(); }); });
     if (!paid && paid.error().code == Code::conflict) return other_skeletons();
     pb::Attempt& attempt = job_journal_.attempt();
     job_journal_.job().mutable_progress()->clear_activity();
