@@ -274,6 +274,40 @@ The numbers are names, and only roughly an order.
 - 1141 [Past runs of the simulation and the fuzzers](1141-past-seeds-and-fuzzing.md)
 - 1142 [Past runs on separate machines, and past estimates](1142-past-runs-on-machines.md)
 
+## The upload and the solve at full speed
+
+- 1200 [SHA-256 of several parts side by side](1200-digests-side-by-side.md)
+- 1202 [Input that changes is found by a reading beside the upload](1202-a-second-reading-beside-the-upload.md)
+- 1203 [Zeros and float32 entries travel at their own size](1203-zeros-and-singles-on-the-wire.md)
+- 1204 [A C or Fortran program that keeps its matrix](1204-callers-that-stay.md)
+- 1220 [A byte's way through a worker](1220-a-bytes-way-through-a-worker.md)
+- 1221 [The page cache's cliff](1221-the-page-caches-cliff.md)
+- 1222 [A queue or a distance](1222-a-queue-or-a-distance.md)
+- 1240 [The solve starts on one copy](1240-the-solve-starts-on-one-copy.md)
+- 1241 [Rows stay near their sender if the links are slow](1241-rows-stay-near-a-slow-link.md)
+- 1242 [What spoils an upload is on the disks](1242-what-spoils-an-upload-is-on-the-disks.md)
+- 1260 [Examples with real meshes, since imitations failed in other ways](1260-real-meshes.md)
+- 1261 [Where an equilibration hides columns, a matching finds the scales](1261-scales-from-a-matching.md)
+- 1262 [Nearly dependent rows and columns are mixed before they are compressed](1262-ties.md)
+- 1263 [Noise loosens the tolerance, and stray entries end the attempt early](1263-noise-and-strays.md)
+- 1264 [The ordering at n = 250,000](1264-ordering-at-the-full-size.md)
+- 1265 [Ten families that nothing was tuned on](1265-unseen-models.md)
+- 1280 [One compressor for the rough tiles and the fine copy](1280-one-compressor-for-rough-and-fine-tiles.md)
+- 1281 [A strip's compressor pulls its rows](1281-strips-pull-their-rows.md)
+- 1282 [The fine copy lies on a grid of patches](1282-the-fine-copy-lies-on-a-grid.md)
+- 1300 [Skeleton rounds from the tiles alone](1300-skeleton-rounds-from-tiles.md)
+- 1301 [The halo, the colours and the levels](1301-the-halo-the-colours-and-the-levels.md)
+- 1302 [Rounds on ill-conditioned models](1302-rounds-on-ill-conditioned-models.md)
+- 1320 [Skeleton rounds on the workers: tasks that run when they are asked for](1320-skeleton-rounds-on-the-workers.md)
+- 1321 [A ping tells a paused worker from a busy one](1321-a-ping-tells-paused-from-busy.md)
+- 1322 [Triangular solves through the rounds: a star within one site](1322-triangular-solves-as-a-star.md)
+- 1340 [Two exact passes, with an iteration on the fine copy before each](1340-iterating-on-the-fine-copy.md)
+- 1341 [What an exact pass costs](1341-what-an-exact-pass-costs.md)
+- 1342 [Many load cases: who carries b and x, and when the workers read](1342-many-load-cases.md)
+- 1360 [Text and packed integers are judged by the digits that they have](1360-the-rounding-of-text.md)
+- 1361 [The scales are found as parts arrive, and the neighbours are not](1361-scales-as-parts-arrive.md)
+- 1362 [The new upload and solve on 256 machines](1362-the-new-solve-on-256-machines.md)
+
 ## The review of 0cc5034, bug by bug
 
 Up to 0663, an entry's last two digits are the bug's number. The later entries are about what was found on the way.

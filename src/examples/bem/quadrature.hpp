@@ -43,7 +43,9 @@ Sum sum_over_pieces(Vec source, const Quad& quad, const F& over) {
 
 // For a source off the element, however near.
 auto integrate_near(Vec source, const Quad& quad, const auto& f) {
-  return sum_over_pieces(source, quad, [&](std::span<const GaussNode> rule, const Quad& piece) { return integrate_by(rule, source, piece, f); });
+  return sum_over_pieces(source, quad, [&](std::span<const GaussNode> rule, const Quad& piece) {
+    return integrate_by(rule, source, piece, f);
+  });
 }
 
 // Along a segment, for a source at the origin.
