@@ -97,7 +97,7 @@ EpochRun::Ending Run::solve() {
   pass_hold_point("loading");
   if (auto attempt_failure = obtain_analysis()) return *attempt_failure;  // P·A·Q
   if (carried_.analysis->has_strays && scheduler::may_go_dense(job_journal_.job()))
-    return AttemptFailure{"incompressible", "the rows have large entries in columns all over the model"};
+    return AttemptFailure{"scattered", "the rows have large entries in columns all over the model"};
   if (job_journal_.attempt().skeleton_levels() > 0) {
     const Status taken_up = capture(
         [&] { rounds_.emplace(services_, job_journal_, worker_group_, checkpoint_, recovered_, tiling()); });
@@ -114,9 +114,9 @@ EpochRun::Ending Run::solve() {
 // Workers hold their tasks' requests until they are told of the rounds, so nothing waits for all to be.
 EpochRun::Ending Run::factor_with_rounds() {
   const wire::StartRounds start = rounds_->start(compression_.holders());
-  const auto after_first_level = [this] { compression_.fill_patches(), pass_hold_point("rounds"); };
   const auto factor = [&]() -> Ending {
-    const Result<bool> paid = capture([&] { return rounds_->run(compression_.ranks(), after_first_level); });
+    const Result<bool> paid =
+        capture([&] { return rounds_->run(compression_.ranks(), [this] { compression_.fill_patches(); }); });
     if (!paid && paid.error().code == Code::conflict) return other_skeletons();
     pb::Attempt& attempt = job_journal_.attempt();
     job_journal_.job().mutable_progress()->clear_activity();
