@@ -186,7 +186,7 @@ def _measure(case: Case, system: System, file: Path, interface: Interface, alone
         if not cluster or not (interface.is_exact or interface.checks_itself):
             return took, used, math.nan
         job = (cluster.finish("upload", system) if interface.is_exact
-               else cluster.status(cluster.ask("list")["jobs"][0]["id"]))
+               else cluster.status(cluster.run("list", json=True).checked().json[0]["id"]))
     began, took = job["created_at_s"], job["seconds"]["upload"]
     before, after = np.interp([began, began + took], *zip(*samples))
     return took, used, after - before
