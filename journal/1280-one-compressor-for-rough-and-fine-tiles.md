@@ -30,7 +30,7 @@ At 1e-9 the median rank is 41, nine tiles in ten are under 72, and six stay dens
 at the three bold settings, takes 0.1, 0.2 and 0.25 s, and keeps a copy of 12 or 21 MB. The cost model is fitted to these two orders.
 
 **Widths that adapt.** One width cannot serve every matrix. In `valley-top`, at six elements a wavelength, 41 of 47 tiles were too wide for 40 samples even at the rough tolerance, and came whole: 51 MB a strip at n = 24,000.
-Now a strip of which a third of the tiles are open asks for sketches of twice the width and 16 more, of only those: 32 MB. That is a third read of A and two more waits, so `dam` must not need it, and complex matrices begin with 32 more samples.
+Now a strip with over a quarter of its tiles open, beside twelve near ones, asks for sketches of twice the width and 16 more, of only those: 32 MB. That is a third read of A and two more waits, so `dam` must not need it, and complex matrices begin with 32 more samples.
 We did not adapt each tile's width in a first round. A reader sees only its own rows, and cannot know a tile's rank. By the table's ranks, perfect widths would save a tenth of the bytes: the ten nearest tiles dominate.
 
 **Noise.** A strip gives up a digit at a time while the fine digits would add over a quarter of its entries to what it fetches, and past 4e-6 it gives up the copy. That one rule serves noisy entries, float32 and high ranks.

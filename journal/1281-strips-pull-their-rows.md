@@ -38,3 +38,6 @@ So the first round is not bound by bytes. The median reader was done after 4.5 s
 and about 0.5 s to the TLS handshakes of its 980 connections. Workers now open those while the coordinator orders the unknowns. That has not been timed on the machines.
 
 The cost model had promised a third of that solve. It now multiplies by 1 + 0.3·log₂(workers / 16), for the slowest worker. That is fitted to this one run, with 200 Gflop/s and 120 MB/s from other runs.
+
+**Small matrices gained nothing.** `dam` at 16,000 on four local workers, both with sketches, took 0.72, 3.2 and 1.3 s to compress, where the old code took 0.60, 2.6 and 1.2 in turn with it. The machine was overloaded, so these say little.
+The new code also copies each strip to a twin, and probably made a third round there, since a third of so few tiles are near ones. The rule for that round now leaves those out. It was not timed again.

@@ -16,9 +16,9 @@ constexpr double kMostEntries = 0.8;
 // they add more, the entries are noisy or the ranks high, and a digit is given up. The copy is of no use with
 // fewer.
 constexpr double kMostAddedShare = 0.25, kMostAddedTiles = 12, kRoughestFineTolerance = 4e-6;
-// Wider sketches are worth a round if this share of the tiles needs them, and they are well under their
-// width.
-constexpr double kShareForWiderSketches = 1.0 / 3;
+// Wider sketches are worth a round if they are well under their tiles' width, and most tiles need them, or a
+// good share beside the few near ones that any strip has.
+constexpr double kMostTiles = 0.7, kGoodShare = 0.25, kNearTiles = 12;
 constexpr Index kWidthPerSample = 3, kAddedSamples = 16;
 // A sketch of a tile at hand has so many samples for each term that is foreseen, and so many more.
 constexpr double kSamplesPerTerm = 1.2;
@@ -263,7 +263,8 @@ bool StripCompressor<E>::want_wider_sketches() {
         kWidthPerSample * samples <= tiling_.width(column))
       open.push_back(column);
   }
-  if (double(open.size()) <= kShareForWiderSketches * double(tiling_.blocks())) return false;
+  const auto tiles = double(tiling_.blocks());
+  if (double(open.size()) <= std::min(kMostTiles * tiles, kNearTiles + kGoodShare * tiles)) return false;
   order_.samples = samples;
   order_.sketched = std::move(open);
   return true;
