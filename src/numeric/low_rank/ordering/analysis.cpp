@@ -51,7 +51,7 @@ std::optional<Ties<E>> Analysis::ties() const {
     Untying forth, back = forth.inverse();
   };
   const std::shared_ptr<const Mixer[]> mixers(
-      new Mixer[]{{{*this, true}, untying}, {{*this, false}, column_untying}});
+      new Mixer[2]{{Side(*this, true), untying}, {Side(*this, false), column_untying}});
   double magnification = 1;
   for (const Untying* each : {&untying, &column_untying}) {
     for (const Tie& tie : each->ties) {
