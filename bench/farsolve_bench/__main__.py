@@ -93,7 +93,7 @@ def add_single_jobs(commands: Commands) -> None:
                    lambda asked: upload.benchmark(Case.of(asked), asked.repeats, asked.alone, asked.only,
                                                   asked.baseline))
     sent.add_argument("--alone", action="store_true", help="send to a sink in place of a cluster")
-    sent.add_argument("--only", nargs="+", default=[], metavar="WORD", help="interfaces whose names have one")
+    sent.add_argument("--only", nargs="+", default=[], metavar="WORD", help="names of interfaces, or parts")
     sent.add_argument("--baseline", type=Path, metavar="CHECKOUT", help="an older one, built, to alternate")
     spread = command(commands, "layouts", "a matrix from many processes, in each layout", cluster_options,
                      lambda asked: layouts.benchmark(Case.of(asked), asked.repeats, asked.grid))

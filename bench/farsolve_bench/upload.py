@@ -192,6 +192,10 @@ def _measure(case: Case, system: System, file: Path, interface: Interface, alone
     return took, used, after - before
 
 
+def _names(word: str, name: str) -> bool:
+    return word == name if word in INTERFACES else word in name
+
+
 def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: Path | None) -> list[Table]:
     where = "a sink, over TLS" if alone else f"a cluster: {case}"
     table = Table(f"{case.matrix_bytes / 1e9:.3g} GB from the page cache or memory to {where}; "
@@ -200,7 +204,7 @@ def benchmark(case: Case, repeats: int, alone: bool, only: list[str], baseline: 
     size, converted = case.matrix_bytes / 1e9, None
     with case.system(seed=1) as system:
         for name, interface in INTERFACES.items():
-            if (only and not any(word in name for word in only)) or (alone and interface.checks_itself):
+            if (only and not any(_names(word, name) for word in only)) or (alone and interface.checks_itself):
                 continue
             file = system.folder / "converted" if interface.convert else system.a
             if interface.convert and interface.convert is not converted:

@@ -60,22 +60,23 @@ def measure_errors(slabs: Iterable[tuple[slice, Array]], b: Array, x: Array, rea
     residual, terms = np.empty(b.shape, np.longdouble), np.empty(b.shape, np.longdouble)
     row_sums, largest, column_sizes = (np.zeros((n, 1), np.longdouble) for _ in range(3))
     with np.errstate(all="ignore"):
+        sizes = np.abs(x)
         for rows, stored in slabs:
             slab = np.asarray(stored, np.result_type(stored, real))
             magnitudes = np.abs(slab)
             residual[rows] = np.abs(b[rows] - slab @ x)
-            terms[rows] = magnitudes @ np.abs(x) + np.abs(b[rows])
+            terms[rows] = magnitudes @ sizes + np.abs(b[rows])
             row_sums[rows, 0] = magnitudes.sum(axis=1)
             largest[rows] = row_largest = magnitudes.max(axis=1, keepdims=True)
             magnitudes /= row_largest
             column_sizes[:, 0] = np.maximum(column_sizes[:, 0], magnitudes.max(axis=0))
         if not (np.isfinite(terms).all() and np.isfinite(row_sums).all()):
             residual[:] = np.nan
-        norms = row_sums.max() * np.abs(x).max(axis=0) + np.abs(b).max(axis=0)
+        norms = row_sums.max() * sizes.max(axis=0) + np.abs(b).max(axis=0)
         r, c = residual / largest, np.abs(b) / largest
         # Beside the scaled unknowns, or one in small units would excuse every row. The service's scales are
         # powers of two, which may put its limits of ε and 1000·n·ε up to four times higher.
-        noise = 4 * EPSILON * (column_sizes * np.abs(x)).max(axis=0)
+        noise = 4 * EPSILON * (column_sizes * sizes).max(axis=0)
         excused = (r <= noise) & (terms / largest <= 1000 * n * noise)
         return Errors(_worst_ratio(residual.max(axis=0), norms), _worst_ratio(residual, terms),
                       100 * n * EPSILON, _worst_ratio(np.where(excused, 0, residual), terms),
