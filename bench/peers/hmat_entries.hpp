@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "core/vectorize.hpp"
 #include "examples/bem/collocation.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::bench {
 

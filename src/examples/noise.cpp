@@ -1,6 +1,6 @@
 #include "examples/noise.hpp"
 
-#include "numeric/vectorize.hpp"
+#include "core/vectorize.hpp"
 
 namespace farsolve::examples {
 

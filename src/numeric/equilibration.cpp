@@ -4,9 +4,9 @@
 #include <numeric>
 
 #include "core/validation.hpp"
+#include "core/vectorize.hpp"
 #include "farsolve/numeric.pb.h"
 #include "numeric/scaling.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "core/vectorised.hpp"
+#include "core/vectorize.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -23,7 +23,7 @@ void pack_strided(const ArrayView& view, double* out, Index row_length) {
 }
 
 // Of real columns, in squares of four by four. Both counts are multiples of that.
-FARSOLVE_VECTORISED void transpose(const double* from, Index column_length, Index rows, Index cols,
+FARSOLVE_VECTORIZED void transpose(const double* from, Index column_length, Index rows, Index cols,
                                    double* to, Index row_length) {
   using Four = std::uint64_t __attribute__((vector_size(32), aligned(8), may_alias));
   for (Index first = 0; first < cols; first += kSquaresAcross * 4) {

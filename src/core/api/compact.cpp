@@ -5,7 +5,7 @@
 #include <cstring>
 #include <vector>
 
-#include "core/vectorised.hpp"
+#include "core/vectorize.hpp"
 
 // It works on bits, so that a caller's flushing of subnormal numbers, or its traps, change nothing.
 namespace farsolve {
@@ -57,7 +57,7 @@ void store(char* numbers, Index i, T bits) {
   return (size == 0) | ((exponent - 1 < 254) & (size << (64 - kFurtherDigits) == 0));
 }
 
-FARSOLVE_VECTORISED Kind kind_of(const char* numbers, Index count) {
+FARSOLVE_VECTORIZED Kind kind_of(const char* numbers, Index count) {
   Double any = 0, all = ~Double(0), all_single = 1;
   for (Index i = 0; i < count; ++i) {
     const Double bits = load<Double>(numbers, i);
@@ -66,11 +66,11 @@ FARSOLVE_VECTORISED Kind kind_of(const char* numbers, Index count) {
   return any == 0 ? zeros : any == kSign && all == kSign ? negative_zeros : all_single ? singles : doubles;
 }
 
-FARSOLVE_VECTORISED void narrow(const char* __restrict from, Index count, char* __restrict to) {
+FARSOLVE_VECTORIZED void narrow(const char* __restrict from, Index count, char* __restrict to) {
   for (Index i = 0; i < count; ++i) store(to, i, narrowed(load<Double>(from, i)));
 }
 
-FARSOLVE_VECTORISED void widen(const char* __restrict from, Index count, char* __restrict to) {
+FARSOLVE_VECTORIZED void widen(const char* __restrict from, Index count, char* __restrict to) {
   for (Index i = 0; i < count; ++i) store(to, i, widened(load<Single>(from, i)));
 }
 

@@ -3,13 +3,13 @@
 #include <bit>
 #include <cstdint>
 
-#include "core/vectorised.hpp"
+#include "core/vectorize.hpp"
 
 namespace farsolve {
 namespace {
 
 // Only an exponent of all ones carries into the sign when one is added. Without a branch, this vectorises.
-FARSOLVE_VECTORISED bool are_finite(std::span<const double> numbers) {
+FARSOLVE_VECTORIZED bool are_finite(std::span<const double> numbers) {
   constexpr std::uint64_t kExponent = 0x7ffULL << 52, kExponentOne = 1ULL << 52;
   std::uint64_t carries = 0;
   for (const double number : numbers)

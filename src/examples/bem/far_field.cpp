@@ -1,6 +1,6 @@
 #include "examples/bem/far_field.hpp"
 
-#include "core/vectorised.hpp"
+#include "core/vectorize.hpp"
 
 namespace farsolve::examples::bem {
 namespace {
@@ -8,7 +8,7 @@ namespace {
 // From this many diameters away, an element is integrated by its centre alone.
 constexpr double kFarDiameters = 6;
 
-FARSOLVE_VECTORISED void compute_run(Kelvin kelvin, Vec source, const FarField::Elements& __restrict elements,
+FARSOLVE_VECTORIZED void compute_run(Kelvin kelvin, Vec source, const FarField::Elements& __restrict elements,
                                      FarField::Influences& __restrict out) {
   for (Index k = 0; k < FarField::kRun; ++k) {
     const Vec r = elements.centre[k] - source;

@@ -2,9 +2,9 @@
 // is then replaced by its integral, and what is left of a harmonic kernel is smooth.
 #include <algorithm>
 
+#include "core/vectorize.hpp"
 #include "examples/bem/quadrature.hpp"
 #include "examples/models/model.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::examples::bem {
 namespace {

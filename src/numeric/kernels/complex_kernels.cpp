@@ -3,9 +3,9 @@
 
 #include <cstring>
 
+#include "core/vectorize.hpp"
 #include "numeric/entry.hpp"
 #include "numeric/kernels/cache.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -3,13 +3,13 @@
 #include <numeric>
 #include <span>
 
+#include "core/vectorize.hpp"
 #include "numeric/kernels/blas.hpp"
 #include "numeric/kernels/cache.hpp"
 #include "numeric/kernels/complex_kernels.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/range.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <cstring>
 
+#include "core/vectorize.hpp"
 #include "numeric/entry.hpp"
 #include "numeric/kernels/blas.hpp"
 #include "numeric/kernels/complex_kernels.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
 #include "numeric/kernels/split_product.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

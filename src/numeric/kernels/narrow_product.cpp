@@ -2,9 +2,9 @@
 
 #include <numeric>
 
+#include "core/vectorize.hpp"
 #include "numeric/entry.hpp"
 #include "numeric/kernels/subnormals.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "core/probe.hpp"
+#include "core/vectorize.hpp"
 #include "numeric/kernels/narrow_product.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -1,6 +1,6 @@
 #include "numeric/refinement/patch.hpp"
 
-#include "numeric/vectorize.hpp"
+#include "core/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -3,9 +3,9 @@
 #include <cstring>
 #include <numeric>
 
+#include "core/vectorize.hpp"
 #include "numeric/kernels/own_kernels.hpp"
 #include "numeric/refinement/wide_products.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

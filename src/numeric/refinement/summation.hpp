@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/vectorize.hpp"
 #include "numeric/entry.hpp"
-#include "numeric/vectorize.hpp"
 
 // What the products with the stored input share.
 namespace farsolve::numeric {

@@ -4,8 +4,8 @@
 
 #include <cstring>
 
+#include "core/vectorize.hpp"
 #include "numeric/kernels/own_kernels.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {

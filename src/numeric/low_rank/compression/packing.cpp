@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "core/api/parts.hpp"
+#include "core/vectorize.hpp"
 #include "farsolve/numeric.pb.h"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

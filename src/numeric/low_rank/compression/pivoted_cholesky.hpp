@@ -2,9 +2,9 @@
 
 #include <numeric>
 
+#include "core/vectorize.hpp"
 #include "numeric/kernels/complex_kernels.hpp"
 #include "numeric/low_rank/compression/products.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 

@@ -2,8 +2,8 @@
 
 #include <cstring>
 
+#include "core/vectorize.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

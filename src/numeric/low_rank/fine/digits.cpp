@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "core/validation.hpp"
+#include "core/vectorize.hpp"
 #include "numeric/range.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank::digits {
 namespace {

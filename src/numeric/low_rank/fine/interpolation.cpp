@@ -1,9 +1,9 @@
 #include "numeric/low_rank/fine/interpolation.hpp"
 
+#include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/products.hpp"
 #include "numeric/low_rank/fine/digits.hpp"
 #include "numeric/low_rank/fine/sketch.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

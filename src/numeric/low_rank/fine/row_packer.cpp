@@ -2,9 +2,9 @@
 
 #include <ranges>
 
+#include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/fine/digits.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

@@ -3,8 +3,8 @@
 #include <cstring>
 #include <random>
 
+#include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

@@ -1,7 +1,7 @@
 #include "numeric/low_rank/fine/strip.hpp"
 
+#include "core/vectorize.hpp"
 #include "numeric/low_rank/fine/digits.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

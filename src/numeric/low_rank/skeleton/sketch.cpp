@@ -1,8 +1,8 @@
 // Halko, Martinsson and Tropp, "Finding structure with randomness", SIAM Review 53 (2011), section 4.
 #include "numeric/low_rank/skeleton/sketch.hpp"
 
+#include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
-#include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank::skeleton {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "numeric/vectorize.hpp"
+#include "core/vectorize.hpp"
 
 namespace farsolve::numeric::low_rank::skeleton {
 namespace {
