@@ -17,9 +17,9 @@ CPU-seconds a GB on one core of a Zen 5 that others shared, for buffers of 8 and
 `sha256_of_each` uses the lanes from ten buffers on, three in turns below that, and OpenSSL on other processors. Its constants are computed from the primes when it is compiled.
 
 **Wrong guesses.**
-- That the library would do. The first figure, 0.20, had been taken with a library's lanes, and nobody had asked how long their messages may be.
+- That the library would do. Nobody had asked how long its messages may be.
 - That every machine has the lanes. The quiet machine for benchmarks turned out to be a Zen 3. There a batch of sixteen parts gained nothing over three, and kept one thread busy
-  five times as long, which held a client near 2 GB/s. `digests_at_once()` now tells a caller what this processor can use.
+  five times as long, and a client sent 1.8 GB/s. With `digests_at_once()`, which tells a caller what this processor can use, and the loops below, it sends 2.8.
 
 **What else reads the bytes.** The hash is bound by arithmetic, and leaves memory idle. The check for NaNs and the fingerprint each made a pass of their own, at 0.03 and 0.18 s a GB.
 They now see each 16 KiB just after it was hashed, and cost 0.014 and 0.036, by `perf`. The fingerprint also multiplies halves of words in vectors now; its value is unchanged, and a test pins it.

@@ -2,6 +2,7 @@
 //
 // One process loads a real system, and hands it over through the C library in that way. Prints the seconds of
 // the clock and of the processor from then until it is acknowledged, or with farsolve_solve, answered.
+#include <dlfcn.h>
 #include <farsolve.h>
 
 #include <algorithm>
@@ -11,8 +12,6 @@
 #include <fstream>
 #include <string>
 #include <vector>
-
-#pragma weak farsolve_solve  // so that the other ways can be timed with an older library
 
 namespace {
 
@@ -56,7 +55,9 @@ int hand_over(const std::string& way, const char* id, const farsolve_array& a, c
   const int64_t n = a.rows;
   farsolve_job job;
   if (const int code = farsolve_open(id, n, FARSOLVE_REAL, &job)) return code;
-  if (way.starts_with("solve")) return farsolve_solve ? farsolve_solve(job, a, b, b) : FARSOLVE_INVALID;
+  // Looked up, so that the other ways can be timed with an older library.
+  const auto solve = reinterpret_cast<decltype(&farsolve_solve)>(dlsym(RTLD_DEFAULT, "farsolve_solve"));
+  if (way.starts_with("solve")) return solve ? solve(job, a, b, b) : FARSOLVE_INVALID;
   farsolve_set(job, "stays", "yes");
   const int code = way == "callback"  ? farsolve_fill(job, 0, 0, n, n, FARSOLVE_ROW_MAJOR, copy_rows, a.data)
                    : way == "rows"    ? put_blocks(job, a, 1, n)
