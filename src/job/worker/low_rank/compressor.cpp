@@ -11,12 +11,14 @@ namespace {
 constexpr Bytes kMemoryPerGathering = 8, kMemoryPerSketchesAhead = 32;
 // Enough to hide the waits. More would only touch more pages.
 constexpr Index kStripsAtOnce = 3;
+// With more workers than that, many compress nothing, and most pairs never meet.
+constexpr Index kManyPeers = 32, kMostGreeted = 320;
+constexpr Seconds kBetweenGreetings{0.012};
 // Compressing a strip takes longer than a pause lasts.
 constexpr Seconds kPatienceWithTwin{3};
-// Of a strip's entries. Ranks are foreseen only roughly, and only for tiles that are much wider than their
-// sketches, and of which most would lie far apart.
+// Of a strip's entries. Ranks are foreseen only roughly, so most of its tiles must lie far from the diagonal.
 constexpr double kHopelessShare = 0.85;
-constexpr Index kWidthPerSample = 4, kFewestTilesToJudge = 24;
+constexpr Index kFewestTilesToJudge = 24;
 
 }  // namespace
 
@@ -31,6 +33,22 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
               services.directory.self().memory / kMemoryPerSketchesAhead),
       memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)),
       strips_(kStripsAtOnce) {}
+
+// Every worker is about to ask every other. Their handshakes take a core half a second if there are 256, and
+// cores are idle while the coordinator orders the unknowns.
+void Compressor::open_connections() {
+  if (peers_.size() < kManyPeers || peers_.size() > kMostGreeted || factors_.attempt.samples() == 0) return;
+  greeting_.spawn([this] {
+    for (Index i = 1; i < peers_.size(); ++i) {
+      sleep_for(kBetweenGreetings);
+      const WorkerId peer = (peers_.self() + i) % peers_.size();
+      if (factors_.analysis) return;
+      if (peers_.is_lost(peer)) continue;
+      for (const Priority priority : {Priority::urgent, Priority::bulk})
+        peers_.tell(peer, wire::Greeting(), {}, priority);
+    }
+  });
+}
 
 void Compressor::adopt(const Buffer& encoded_analysis) {
   if (factors_.analysis) return;
@@ -88,6 +106,7 @@ wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {
   if (has_it()) {
     wire::MadeStrip made = factors_.made.at(strip);
     if (task->second.maker) made.set_maker(*task->second.maker);
+    assign(made.mutable_rounds(), task->second.rounds);
     return made;
   }
   wire::MadeStrip given_up;
@@ -128,9 +147,8 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
   const std::shared_ptr<Gathering> gathering = kept;
   auto& compressor = std::get<StripCompressor<E>>(gathering->compressor);
   const auto turn = strips_.acquire(), share = memory_.acquire(compressor.most_memory());
-  const bool may_give_up = purpose == Purpose::rough_if_it_compresses &&
-                           tiling.blocks() >= kFewestTilesToJudge &&
-                           tiling.width(strip) >= kWidthPerSample * accuracy.samples;
+  const bool may_give_up =
+      purpose == Purpose::rough_if_it_compresses && tiling.blocks() >= kFewestTilesToJudge;
   while (!compressor.done()) {
     const auto foreseen = compressor.foreseen_entries();
     if (may_give_up &&
@@ -157,13 +175,12 @@ template <numeric::Entry E>
 void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>& compressor) {
   const Tiling& tiling = factors_.tiling();
   const Index first = tiling.starts[strip], height = tiling.width(strip);
+  wire::MadeStrip::Round round;
+  const Instant began = now();
   if (gathering.worked.empty()) {
     gathering.rows.resize(height);
-    WantedRuns wanted{epoch_,
-                      compressor.order(),
-                      {},
-                      compressor.fetched_bytes() / height,
-                      compressor.foreseen_entries().has_value()};
+    WantedRuns wanted{
+        epoch_, compressor.order(), {}, compressor.fetched_bytes() / height, compressor.order().samples == 0};
     for (Index row = 0; row < height; ++row) {
       if (compressor.wants(row) && gathering.rows[row].empty())
         wanted.own_tiles[first + row] = compressor.own_tiles(row);
@@ -171,6 +188,8 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
     fetch_runs(peers_, tiling, rows_.shape(), tasks_.at(strip).parts, wanted,
                [&](Index position, Buffer runs) { gathering.rows[position - first] = std::move(runs); });
   }
+  round.set_fetching_s((now() - began).count());
+  for (const Buffer& row : gathering.rows) round.set_bytes(round.bytes() + row.size());
   const auto turn = working_.acquire();
   if (gathering.worked.empty()) {
     offload(Lane::compute, [&] {
@@ -183,6 +202,8 @@ void Compressor::run_round(Index strip, Gathering& gathering, StripCompressor<E>
       offload(Lane::compute, [&] { compressor.work(column), gathering.worked[column] = true; });
   }).value();
   offload(Lane::compute, [&] { compressor.end_round(), gathering.worked.clear(); });
+  round.set_working_s((now() - began).count() - round.fetching_s());
+  tasks_.at(strip).rounds.push_back(round);
 }
 
 void Compressor::keep(Index strip, Strip made) {

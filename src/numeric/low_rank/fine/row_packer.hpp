@@ -8,14 +8,18 @@ namespace farsolve::numeric::low_rank {
 // What a strip's compressor wants of each of the strip's rows. A *run* is a row's part of one tile, or of
 // that tile's sketch. Tiles are named by their block columns.
 struct Order {
-  // Unless zero, the runs of all the tiles' sketches come first, and that of the diagonal tile.
+  // Unless zero, the runs of sketches come first.
   Index samples = 0;
   // Then come those of these tiles, and last those that are wanted of one row alone.
   std::vector<Index> whole;
   // The rounding errors of a tile are to be well within tolerance·max(its norm, least_norm).
   double tolerance = 0;
   double least_norm = 0;
+  // The tiles that are sketched, in ascending order. None stands for all, and for the diagonal tile whole.
+  std::vector<Index> sketched = {};
 
+  bool is_first() const { return samples > 0 && sketched.empty(); }
+  bool sketches(Index tile) const { return is_first() || std::ranges::binary_search(sketched, tile); }
   bool operator==(const Order&) const = default;
 };
 
@@ -34,7 +38,7 @@ class RowPacker {
     std::optional<Sketcher> sketcher;
   };
 
-  // The runs of the row at this position: balanced and permuted, but not yet untied.
+  // The runs of the row at this position: balanced and permuted, with its columns untied but not yet itself.
   template <Entry E>
   Buffer pack(const Prepared& prepared, Index position, std::span<const Index> own_tiles,
               std::span<const E> of_a) const;
@@ -47,10 +51,12 @@ class RowPacker {
   };
 
   template <Entry E>
-  std::byte* pack_sketches(const Sketcher& sketcher, const E* row, double row_factor, const auto& write,
+  std::byte* pack_sketches(const Prepared& prepared, const E* row, double row_factor, const auto& write,
                            std::byte* to) const;
 
   const Analysis& analysis_;
+  const Untying column_mixing_;  // turns a row a into a·Qᴴ
+  std::vector<double> mixing_factors_;
   bool has_extreme_columns_ = false;  // their factors are then 1
   Places by_position_;
   // For a few tiles at a time, entry after entry, so that each tile has its lanes of a vector.
