@@ -32,6 +32,9 @@ struct Scaling {
   Index nonfinite_row = -1;  // the first with a NaN or an infinity
   // Of the unknowns' typical sizes, if the user has stated them. The error of x is measured in those.
   std::vector<int> size_exponents = {};
+  // Those that the rows had by their largest entries, if they were mended since. The gate's promise is in
+  // these.
+  std::vector<int> unmended_row_exponents = {};
 
   void set_norm_inf(Wide norm) {
     norm_inf_exponent = std::isnormal(norm) ? std::ilogb(norm) : 0;

@@ -39,13 +39,26 @@ lu::Growth decode(const wire::Growth& growth) {
   return {growth.max_u(), growth.max_multiplier(), growth.zero_pivot()};
 }
 
+namespace {
+
+std::string encode_exponents(const std::vector<int>& exponents) {
+  const std::vector<std::int16_t> narrow(exponents.begin(), exponents.end());
+  return {reinterpret_cast<const char*>(narrow.data()), std::span(narrow).size_bytes()};
+}
+
+std::vector<int> decode_exponents(std::string_view bytes) {
+  const Buffer aligned = Buffer::copy_of(bytes);
+  const auto exponents = aligned.as<const std::int16_t>();
+  return {exponents.begin(), exponents.end()};
+}
+
+}  // namespace
+
 Buffer encode(const numeric::Scaling& scaling) {
-  std::vector<std::int16_t> exponents(scaling.row_exponents.begin(), scaling.row_exponents.end());
-  exponents.insert(exponents.end(), scaling.col_exponents.begin(), scaling.col_exponents.end());
   wire::Scaling message;
-  message.set_exponents(exponents.data(), std::span(exponents).size_bytes());
-  exponents.assign(scaling.size_exponents.begin(), scaling.size_exponents.end());
-  if (!exponents.empty()) message.set_size_exponents(exponents.data(), std::span(exponents).size_bytes());
+  message.set_exponents(encode_exponents(scaling.row_exponents) + encode_exponents(scaling.col_exponents));
+  message.set_size_exponents(encode_exponents(scaling.size_exponents));
+  message.set_unmended_row_exponents(encode_exponents(scaling.unmended_row_exponents));
   message.set_norm1(scaling.norm1);
   message.set_norm_inf(scaling.norm_inf);
   message.set_norm_inf_exponent(scaling.norm_inf_exponent);
@@ -55,18 +68,20 @@ Buffer encode(const numeric::Scaling& scaling) {
 numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
   wire::Scaling message;
   const Bytes size = n * Bytes(sizeof(std::int16_t));
+  const auto is_all_or_none = [size](const std::string& some) {
+    return some.empty() || std::ssize(some) == size;
+  };
   if (!parse_bounded(bytes, message) || std::ssize(message.exponents()) != 2 * size ||
-      (!message.size_exponents().empty() && std::ssize(message.size_exponents()) != size))
+      !is_all_or_none(message.size_exponents()) || !is_all_or_none(message.unmended_row_exponents()))
     throw Failure(error(Code::corrupt, "the matrix's scaling arrived damaged"));
-  const Buffer aligned = Buffer::copy_of(message.exponents() + message.size_exponents());
-  const auto exponents = aligned.as<const std::int16_t>();
-  const auto middle = exponents.begin() + n, end = middle + n;
-  return {.row_exponents = {exponents.begin(), middle},
-          .col_exponents = {middle, end},
+  const std::string_view exponents = message.exponents();
+  return {.row_exponents = decode_exponents(exponents.substr(0, size)),
+          .col_exponents = decode_exponents(exponents.substr(size)),
           .norm1 = message.norm1(),
           .norm_inf = message.norm_inf(),
           .norm_inf_exponent = message.norm_inf_exponent(),
-          .size_exponents = {end, exponents.end()}};
+          .size_exponents = decode_exponents(message.size_exponents()),
+          .unmended_row_exponents = decode_exponents(message.unmended_row_exponents())};
 }
 
 lu::Placement decode_placement(const wire::Prepare& plan) {

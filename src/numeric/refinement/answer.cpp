@@ -283,7 +283,7 @@ class Search {
     const std::string finding = fmt::format(
         "x is so large beside the load that its rounding can leave a residual of {:.1f}% of right-hand "
         "side {}, and the rule of 1% refuses it.",
-        100 * errors.relative_residual, rhs);
+        100 * errors.promised_residual, rhs);
     refuse(system_.low_precision() ? Verdict::inaccurate : Verdict::undetermined,
            with_advice(finding, null_vector_));
   }

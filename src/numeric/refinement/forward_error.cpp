@@ -23,6 +23,9 @@ constexpr double kErrorPerCorrection = 2;
 constexpr double kMostResidual = 1e-3;
 // A smaller one cannot be measured normwise, so then each row is made as right as it can be.
 constexpr double kLeastResidual = 1e-14;
+// In its unmended scale, t₁ + t₂ = 0 can miss the rule of 1% by the last bit of a traction. After so good a
+// correction, both round alike.
+constexpr double kResidualForLastBits = 1e-8;
 // The standard deviation of a rounding error is less than this share of ε.
 constexpr double kRoundingDeviation = 0.25;
 
@@ -289,7 +292,10 @@ class Inquiry {
     const double residual = doubt.measurement.errors.largest_residual;
     doubt.error = larger(most_change(doubt.size, residual));
     doubt.correction.clear();
-    if (doubt.error <= kAmpleAccuracy || residual == kInfinity) return;
+    const Errors& errors = doubt.measurement.errors;
+    const bool needs_last_bits =
+        errors.relative_residual <= gate_.most_residual() && errors.promised_residual > gate_.most_residual();
+    if ((doubt.error <= kAmpleAccuracy && !needs_last_bits) || residual == kInfinity) return;
     const auto take = [this, &doubt](Refinement<E>& refined) {
       const double unseen = std::min(larger(unsolved(doubt, refined)),
                                      is_best_possible(refined) ? kAmpleAccuracy / 2 : kInfinity);
@@ -297,8 +303,9 @@ class Inquiry {
       doubt.correction = std::move(refined.trial().y);
       for (E& entry : doubt.correction) entry = E(widened(entry) * refined.trial().unit);
     };
-    questions_.push_back(
-        {&doubt, load_of(std::move(doubt.measurement.residual)), kAmpleAccuracy / 4 / doubt.error, take});
+    const double enough =
+        std::min(kAmpleAccuracy / 4 / doubt.error, needs_last_bits ? kResidualForLastBits : kInfinity);
+    questions_.push_back({&doubt, load_of(std::move(doubt.measurement.residual)), enough, take});
   }
 
   // Near 1, for the sake of FP32.

@@ -31,7 +31,8 @@ Gate<E>::Gate(const RemoteSystem<E>& system)
       row_scale_(powers_of_two(system.scaling.row_exponents, 1)),
       row_unscale_(powers_of_two(system.scaling.row_exponents, -1)),
       col_scale_(powers_of_two(system.scaling.col_exponents, 1)),
-      col_unscale_(powers_of_two(system.scaling.col_exponents, -1)) {}
+      col_unscale_(powers_of_two(system.scaling.col_exponents, -1)),
+      unmended_row_scale_(powers_of_two(system.scaling.unmended_row_exponents, 1)) {}
 
 template <Entry E>
 Trial<E> Gate<E>::scale(std::span<const E> b) const {
@@ -99,7 +100,7 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
                                 Wide unit) const {
   const E* const product = products.signed_sum.column(column);
   const double* const magnitude = products.absolute_sum.column(column);
-  Norms y, x, c, b, r, unscaled_r, sizes;
+  Norms y, x, c, b, r, unscaled_r, sizes, unmended_r, unmended_c;
   for (Index i = 0; i < n_; ++i) {
     const Wide unknown = modulus(widened(trial.y[i])), rhs = modulus(widened(trial.c[i]));
     y.add(unknown), x.add(unknown * col_scale_[i]);
@@ -123,6 +124,11 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
     result.residual[i] = E(residual);
     if (trial.c[i] != E(0) || products.remainder.cols == 0) rounded_size = std::max(rounded_size, size);
     r.add(error), unscaled_r.add(error * row_unscale_[i]), sizes.add(size);
+    if (!unmended_row_scale_.empty()) {
+      const Wide factor = unmended_row_scale_[i] * row_unscale_[i];
+      unmended_r.add(factor * (error + (products.remainder.cols == 0 ? kEpsilon * size : 0)));
+      unmended_c.add(factor * modulus(widened(trial.c[i])));
+    }
     if (error == 0) continue;
     const bool vanishes = size <= vanishing_size && error <= vanishing_residual;
     const Wide ratio = std::abs(error / size);
@@ -141,19 +147,22 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
   // The cap keeps a condition of 1e12 solvable at any n. A row with no load, such as a sum of reactions,
   // needs no such allowance once its residual is known exactly.
   const Wide rounding = std::clamp(std::sqrt(n_) / 6, 0.5, 25.0) * kEpsilon * std::sqrt(y.inf * rounded_size);
-  result.errors = {
-      .normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
-      .unguarded = double(unguarded),
-      .guarded = double(guarded),
-      .componentwise = double(unguarded <= bound() ? unguarded : guarded),
-      .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
-      .residual = double(r.two()),
-      .relative_residual = double(std::max((r.inf + rounding) / c.inf, (r.two() + rounding) / c.two())),
-      .size = double(y.inf),
-      .stiffness = double(r.two() / y.two()),
-      .largest_residual = double(r.inf),
-      .largest_terms = double(sizes.inf),
-      .has_vanishing_rows = any_vanishes};
+  const Wide relative = std::max((r.inf + rounding) / c.inf, (r.two() + rounding) / c.two());
+  const Wide unmended =
+      unmended_c.inf > 0 ? std::max(unmended_r.inf / unmended_c.inf, unmended_r.two() / unmended_c.two()) : 0;
+  result.errors = {.normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
+                   .unguarded = double(unguarded),
+                   .guarded = double(guarded),
+                   .componentwise = double(unguarded <= bound() ? unguarded : guarded),
+                   .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
+                   .residual = double(r.two()),
+                   .relative_residual = double(relative),
+                   .promised_residual = double(std::max(relative, unmended)),
+                   .size = double(y.inf),
+                   .stiffness = double(r.two() / y.two()),
+                   .largest_residual = double(r.inf),
+                   .largest_terms = double(sizes.inf),
+                   .has_vanishing_rows = any_vanishes};
   return result;
 }
 

@@ -36,6 +36,8 @@ struct Errors {
   double residual = kInfinity;
   // ‖c − Sy‖ / ‖c‖ in the ∞-norm or the 2-norm, whichever is worse, with what rounding may add to it.
   double relative_residual = kInfinity;
+  // That, or the same in the unmended scales of the rows if it is more.
+  double promised_residual = kInfinity;
   // ‖y‖∞, which is the error of y if c = 0
   double size = kInfinity;
   // ‖c − Sy‖₂ / ‖y‖₂. If c = 0, the least singular value of S is at most this.
@@ -70,7 +72,7 @@ class Gate {
   // powers of two may hide a factor of two. Complex numbers, which count by their parts, hide √2 more.
   double most_residual() const { return 0.005 / std::sqrt(system_.columns_per_rhs * kRealsIn<E>); }
   bool passes(const Errors& errors) const {
-    return backward_stable(errors) && errors.relative_residual <= most_residual();
+    return backward_stable(errors) && errors.promised_residual <= most_residual();
   }
 
   // With y = 0. `b` must be finite and not all zero.
@@ -90,6 +92,7 @@ class Gate {
   const RemoteSystem<E>& system_;
   Index n_;
   std::vector<Wide> row_scale_, row_unscale_, col_scale_, col_unscale_;
+  std::vector<Wide> unmended_row_scale_;  // or empty
 };
 
 }  // namespace farsolve::numeric

@@ -19,6 +19,8 @@ constexpr double kWorthPolishing = 1e-9;
 constexpr double kBeyondFp32 = 1e-6;
 // Factors that leave more of the probe than this are wrong in too many directions for one digit to help.
 constexpr double kHopelessError = 0.9;
+// An estimate that is so many times less than the probe has proven has missed the weakest motion.
+constexpr double kMissedMotion = 2;
 // The rigid motions of two bodies.
 constexpr Index kMostNullVectors = 12;
 
@@ -121,14 +123,23 @@ RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refin
               [&] { magnified = most_magnified_rhs(system); });
   batch[probe].set_goal(probe_goal(system.scaling, batch[probe].steps()[0].errors.stiffness));
   RoughFindings findings = estimate_with<E>(tools, batch, probe, magnified);
-  // The iteration can find a soft motion of which the factors know nothing, so that they chose badly.
-  if (findings.verdict == Verdict::solved && tools.corrector.magnification() > findings.inverse.scaled) {
+  // The iteration or the probe can find a soft motion of which the factors know nothing, so that they chose
+  // badly.
+  const double proven = proven_condition(batch[probe]) / system.scaling.norm1;
+  const auto has_missed = [&] {
+    return findings.verdict == Verdict::solved && proven > kMissedMotion * findings.inverse.scaled;
+  };
+  if (has_missed() ||
+      (findings.verdict == Verdict::solved && tools.corrector.magnification() > findings.inverse.scaled)) {
     farsolve::probe("numeric.estimated_the_condition_again");
     const InverseNorms earlier = findings.inverse;
     findings = estimate_with<E>(tools, batch, probe, most_magnified_rhs(tools.corrector.sharpened()));
     findings.inverse = {std::max(findings.inverse.scaled, earlier.scaled),
                         std::max(findings.inverse.weighted, earlier.weighted)};
   }
+  // Then neither do they show what the entries' errors can do to that motion.
+  if (has_missed())
+    return {Verdict::too_rough, "The low-rank factors do not show the model's weakest motion."};
   return findings;
 }
 

@@ -211,7 +211,7 @@ Analysis analyse(const Surveyor& surveyor, Scaling by_largest, const Equilibrati
   if (auto mended = survey.misscaled > kFewColumns ? mend(surveyor, survey, dense) : std::nullopt) {
     survey = std::move(*mended);
     const ColumnSizes columns = surveyor.measure_columns(survey.balancing);
-    scaling.row_exponents = survey.balancing.row_exponents;
+    scaling.unmended_row_exponents = std::exchange(scaling.row_exponents, survey.balancing.row_exponents);
     scaling.col_exponents = columns.scaling().col_exponents;
     scaling.norm1 = columns.scaled_norm1();
     for (const Index column : dense) survey.balancing.col_exponents[column] = scaling.col_exponents[column];

@@ -91,6 +91,24 @@ TEST(Ordering, MendsScalesThatLeaveColumnsWithoutARowAndNoOthers) {
   }
 }
 
+// As on tiny elements, one bit of a traction is more than all of b.
+TEST(Ordering, MendsNoScalesInWhichTheRuleOfOnePercentIsPromised) {
+  const Problem problem("layers", 1200);
+  const auto analysed = [&] { return analyse(LocalMatrix<double>::of(problem.rows()), 150); };
+  const Scaling usual = scaling_of(problem.rows()), mended = analysed().scaling;
+  for (Index i = 0; i < problem.n; ++i) {
+    if (std::ranges::count(problem.rows().row(i), 0.0) == problem.n - 2) continue;
+    for (Index j = 0; j < problem.n; ++j) {
+      if (mended.col_exponents[j] > usual.col_exponents[j] + 16) problem.a(i, j) *= 1e-6;
+    }
+  }
+  const ReferenceLu<double> lu(LocalMatrix<double>::of(problem.rows()), analysed(), {.fine_tolerance = 1e-7});
+  const Answer<double> answer = find_answer(lu.as_system(), problem.b);
+  ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+  EXPECT_LE(problem.errors_of(answer.x).relative_residual, 0.01);
+  EXPECT_LE(problem.errors_of(answer.x).relative_residual_2, 0.01);
+}
+
 // A square grid, whose points are numbered at random, and are many enough to be aggregated.
 TEST(Ordering, CutsALargeGraphIntoCompactBlocks) {
   constexpr Index kSide = 256, kN = kSide * kSide;

@@ -174,6 +174,30 @@ TEST(FineCopy, FindsTheConditionOfASoftMotionThatTheFactorsKnowNothingOf) {
   }
 }
 
+// Both the factors and the copy take another motion for the weakest.
+TEST(FineCopy, ThatHidesTheWeakestMotionLeadsToNoAnswerWithTooLowACondition) {
+  for (std::uint64_t seed = 2; seed < 8; ++seed) {
+    const auto softened = [seed](double softness) {
+      const Problem problem("dominant", 200, seed);
+      for (Index j = 0; j < problem.n; ++j) {
+        problem.a(3, j) = problem.a(4, j) + softness * problem.a(3, j);
+        problem.a(10, j) = problem.a(11, j) + 1e-4 * problem.a(10, j);
+      }
+      return problem;
+    };
+    const Problem problem = softened(1e-7);
+    const RemoteSystem<double> dense = problem.factored();
+    RemoteSystem<double> system = with_copy(softened(1e-3), 0);
+    system.scaling = dense.scaling, system.multiply = dense.multiply, system.seed = seed;
+    const Answer<double> answer = find_answer(system, problem.b);
+    if (answer.verdict == Verdict::solved) {
+      EXPECT_GE(answer.condition_estimate, find_answer(dense, problem.b).condition_estimate / 10) << seed;
+    } else {
+      EXPECT_EQ(answer.verdict, Verdict::too_rough) << answer.reason;
+    }
+  }
+}
+
 template <Entry E>
 void expect_no_false_verdict(const examples::Family& family) {
   for (const Index n : {1, 2, 7, 40, 150}) {
