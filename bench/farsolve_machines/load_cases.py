@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from .machine import Machine
+from .relay import pass_down
 from .rendezvous import Leader, join
 from .pauses import PAUSE_PERIOD_S, pausing
 
@@ -49,7 +50,9 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     disturbed = pausing(machine.worker_pid, phase_s) if pauses else nullcontext()
 
     def check(checkers: list[str]) -> Any:
-        machine.ask("--via", machine.worker, "result", cases.id, "-o", x_file)
+        pass_down(x_file, machine.host, [machine.leader, *sorted(set(checkers) - {machine.leader})])
+        if machine.host not in checkers:
+            return None
         return machine.ask("example", cases.example, cases.n, "--seed", cases.seed, "--check", x_file,
                            "--rhs", b_file, "--share", f"{checkers.index(machine.host)}/{len(checkers)}")
 
@@ -71,7 +74,7 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     participants.keep_only(checkers)
     participants.announce(checkers)
     machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
-    shares = participants.gather(check(checkers) if machine.host in checkers else None)
+    shares = participants.gather(check(checkers))
     return record | {"check": _verdict([share for share in shares if share], cases.n)}
 
 

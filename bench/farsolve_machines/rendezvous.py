@@ -62,11 +62,11 @@ class Leader:
         return [own, *(line.receive() for line in self._participants.values())]
 
 
-def connect(leader: str) -> socket.socket:
+def connect(leader: str, port: int = PORT) -> socket.socket:
     deadline = time.monotonic() + TIMEOUT_S
     while True:
         try:
-            return socket.create_connection((leader, PORT))
+            return socket.create_connection((leader, port))
         except OSError:
             if time.monotonic() > deadline:
                 raise

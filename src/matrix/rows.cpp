@@ -39,24 +39,30 @@ void Rows::scan_rows(const Part& part, std::vector<Index> rows,
   });
 }
 
+void Rows::scan(const Part& part, const std::function<void(Index, const Buffer&)>& visit) const {
+  const Index rows = shape_.rows_in(part.index);
+  const Bytes row_bytes = shape_.row_size();
+  const Bytes stride = row_bytes * round_up(ceil_div(kCachedBytes, row_bytes), kRowsPerTile);
+  Index end = 0;
+  source_->scan(part, stride, [&](Bytes offset, const Buffer& stretch) {
+    end = (offset + stretch.size()) / row_bytes;
+    validate(end <= rows, "a stored part has only its rows");
+    visit(offset / row_bytes, stretch);
+  });
+  validate(end == rows, "a stored part has all its rows");
+}
+
 // With few columns, the time goes on moving the rows, so they are used while the cache has them.
 template <numeric::Entry E>
 Buffer Rows::multiply(const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) const {
   const Index rows = shape_.rows_in(part.index);
   const Buffer product = Buffer::allocate(rows * x.cols * kSumBytes<E>);
   const numeric::ProductViews<E> sums = sums_in<E>(product, rows);
-  const Bytes row_bytes = shape_.row_size();
-  Index end = 0;
-  const Scanner multiply_stretch = [&](Bytes offset, const Buffer& stretch) {
-    const Index first = offset / row_bytes;
-    end = first + rows_in<E>(stretch).rows;
-    validate(end <= rows, "a stored part has only its rows");
+  scan(part, [&](Index first, const Buffer& stretch) {
+    const Index end = first + rows_in<E>(stretch).rows;
     numeric::multiply_rows<E>(scaling, shape_.first_row(part.index) + first, rows_in<E>(stretch), x,
                               sums.signed_sum.row_range(first, end), sums.absolute_sum.row_range(first, end));
-  };
-  const Bytes stride = row_bytes * round_up(ceil_div(kCachedBytes, row_bytes), kRowsPerTile);
-  source_->scan(part, stride, multiply_stretch);
-  validate(end == rows, "every row is multiplied");
+  });
   return product;
 }
 

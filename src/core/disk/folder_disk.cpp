@@ -134,7 +134,8 @@ FolderDisk::Way FolderDisk::way_to_read(const PosixFile& open, const fs::path& f
   if (size < kLargeStretch || offset % kPageSize != 0 || !accounting_->is_in_a_set(file)) return Way::copied;
   const Bytes missing = size - open.map_to_read(offset, size).cached(kFineStep);
   if (missing == 0) return Way::mapped;
-  if (cached_of(accounting_->set_of(file)) + missing <= cache_size_()) return Way::copied;
+  if (cached_of(accounting_->set_of(file)) + missing <= cache_size_())
+    return 2 * missing <= size ? Way::mapped : Way::copied;
   probe("disk.read_past_the_cache");
   return Way::past_the_cache;
 }

@@ -32,7 +32,9 @@ class HedgedPass {
       if (open_.empty()) return;
       if (!late_at && 2 * open_.size() <= parts_.size())
         late_at = began + kLateFactor * (now() - began) + kLateMargin;
-      ask(deal(late_at && now() >= *late_at));
+      // To look at every open part after every answer would take a good part of a large pass.
+      const bool late = late_at && now() >= *late_at;
+      if (late || !last_failure_.empty()) ask(deal(late));
     }
   }
 

@@ -164,12 +164,13 @@ InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows,
   const NeighbourSearch search(balancing);
   Results results;
   rows.for_each_part([&](const matrix::Part& part) {
-    const Buffer bytes = rows.read(part);
-    const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
-    const Buffer found = results[part.index] =
-        Buffer::allocate(block.rows * Neighbours::record_size(numeric::kRealsIn<E>));
-    offload(Lane::compute,
-            [&] { search.find(rows.shape().first_row(part.index), block, found.as<std::byte>()); });
+    const Bytes each = Neighbours::record_size(numeric::kRealsIn<E>);
+    const Buffer found = results[part.index] = Buffer::allocate(rows.shape().rows_in(part.index) * each);
+    rows.scan(part, [&](Index first, const Buffer& stretch) {
+      const numeric::RowBlock<E> block = rows.rows_in<E>(stretch);
+      search.find(rows.shape().first_row(part.index) + first, block,
+                  found.as<std::byte>().subspan(first * each, block.rows * each));
+    });
   });
   return results;
 }
