@@ -1,6 +1,7 @@
 #include "numeric/low_rank/reference.hpp"
 
 #include "numeric/low_rank/ordering/ordering.hpp"
+#include "numeric/refinement/adjoint_products.hpp"
 #include "numeric/refinement/doubled_products.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -68,13 +69,22 @@ RemoteSystem<E> ReferenceLu<E>::as_system() const {
     });
     return products;
   };
+  const auto multiply_adjoint = [this](View<const E> y) {
+    AdjointProducts<E> products(analysis_.scaling, y, Summation::working);
+    for (Index first = 0; first < a_.n; first += kRowsAtOnce)
+      a_.with_rows(first, std::min(kRowsAtOnce, a_.n - first), [&](RowBlock<E> rows) {
+        products.add_rows({0, a_.n}, first, rows);
+      });
+    return products.sums().signed_sum;
+  };
   return {.scaling = analysis_.scaling,
           .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
           .solve = [this](Op op, View<const E> b) { return solve(op, b); },
           .multiply = multiply,
           .rough = true,
           .fine = copy_.fine(),
-          .ties = analysis_.ties<E>()};
+          .ties = analysis_.ties<E>(),
+          .multiply_adjoint = multiply_adjoint};
 }
 
 template <Entry E>

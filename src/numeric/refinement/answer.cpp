@@ -18,8 +18,6 @@ constexpr double kSuspectSize = 1e11;
 // From this order on, a dense solve takes longer than thirty passes.
 constexpr Index kWorthPatience = 10'000;
 constexpr double kTightTies = 1e4;
-// That a correction aims at, if it iterates on the stored matrix.
-constexpr double kAccuracyWithoutCopy = 1e-9;
 constexpr std::string_view kAdviceOnUnits =
     "If the unknowns have very different units, state their typical sizes with --scales.";
 
@@ -378,23 +376,6 @@ bool copy_may_be_to_blame(const Findings& findings) {
          (findings.verdict == Verdict::ill_conditioned && findings.condition_estimate < kDoubtfulCondition);
 }
 
-// The stored matrix in the place of a copy. Each step of that patient iteration then costs a pass.
-template <Entry E>
-FineCopy<E> stored_as_copy(const RemoteSystem<E>& system) {
-  const auto multiply = [&system](Op op, View<const E> y) -> std::optional<Matrix<E>> {
-    if (op == Op::adjoint) return std::nullopt;
-    const Matrix<E> x(y.rows, y.cols);
-    system.compute([&] {
-      for (Index k = 0; k < y.cols; ++k) {
-        for (Index j = 0; j < y.rows; ++j)
-          x(j, k) = E(widened(y(j, k)) * wide_power_of_two(system.scaling.col_exponents[j]));
-      }
-    });
-    return system.multiply(x, Summation::working).signed_sum;
-  };
-  return {multiply, kAccuracyWithoutCopy};
-}
-
 }  // namespace
 
 template <Entry E>
@@ -409,8 +390,10 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
     if (system.before_pass) system.before_pass([&] { return search->iterates(); });
     return ++passes, system.multiply(x, summation);
   };
-  // Only that iteration copes with tight ties, and finds the soft motions of which rough factors know
-  // nothing.
+  if (system.multiply_adjoint)
+    counted.multiply_adjoint = [&](View<const E> y) { return ++passes, system.multiply_adjoint(y); };
+  // Only the iteration on the stored matrix copes with tight ties, and finds the soft motions of which rough
+  // factors know nothing.
   if (system.ties && system.ties->magnification >= kTightTies && !system.fine)
     counted.fine = stored_as_copy(counted);
   Answer<E> answer = search.emplace(counted, b).run();

@@ -16,6 +16,8 @@ constexpr double kLeastResidual = 1e-15;
 // Of the last residual. Solving for much the same one again would give nothing new.
 constexpr double kStandsStill = 0.9;
 constexpr double kSharpResidual = 1e-3;
+// That a correction aims at, if it iterates on the stored matrix.
+constexpr double kAccuracyWithoutCopy = 1e-9;
 
 // Rough factors give no more digits, and the copy's holders need then be sent only half the bytes.
 template <Entry E>
@@ -25,6 +27,23 @@ void round_to_low_precision(View<E> column) {
 }
 
 }  // namespace
+
+template <Entry E>
+FineCopy<E> stored_as_copy(const RemoteSystem<E>& system) {
+  const auto multiply = [&system](Op op, View<const E> y) -> std::optional<Matrix<E>> {
+    if (op == Op::adjoint)
+      return system.multiply_adjoint ? std::optional(system.multiply_adjoint(y)) : std::nullopt;
+    const Matrix<E> x(y.rows, y.cols);
+    system.compute([&] {
+      for (Index k = 0; k < y.cols; ++k) {
+        for (Index j = 0; j < y.rows; ++j)
+          x(j, k) = E(widened(y(j, k)) * wide_power_of_two(system.scaling.col_exponents[j]));
+      }
+    });
+    return system.multiply(x, Summation::working).signed_sum;
+  };
+  return {multiply, kAccuracyWithoutCopy};
+}
 
 template <Entry E>
 class Corrector<E>::Cycle {
@@ -189,7 +208,7 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
       if (system_.ties) return;  // they would magnify the rounding
       for (Index k = 0; k < directions.cols; ++k) round_to_low_precision(directions.col_range(k, k + 1));
     });
-    const auto images = directions.cols > 0 ? system_.fine->multiply(op, directions) : std::nullopt;  // F·u
+    const auto images = directions.cols > 0 ? copy_->multiply(op, directions) : std::nullopt;  // F·u
     system_.compute([&] {
       was_fine_ = images && images->rows == solved.rows && images->cols == solved.cols &&
                   max_abs<E>(*images) < kInfinity;
@@ -201,6 +220,12 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
   if (cycle->has_stalled()) has_hope_ = was_fine_ = false;
   if (!was_fine_) probe("numeric.went_on_without_the_copy"), groups_.clear();
   return cycle->corrections();
+}
+
+template <Entry E>
+void Corrector<E>::leave_the_copy() {
+  copy_ = stored_as_copy(system_), has_hope_ = true;
+  groups_.clear();
 }
 
 template <Entry E>
@@ -220,7 +245,9 @@ RemoteSystem<E> Corrector<E>::sharpened() {
   return system;
 }
 
-#define INSTANTIATE(E) template class Corrector<E>;
+#define INSTANTIATE(E)         \
+  template class Corrector<E>; \
+  template FineCopy<E> stored_as_copy(const RemoteSystem<E>&);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

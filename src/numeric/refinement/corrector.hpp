@@ -7,6 +7,11 @@
 
 namespace farsolve::numeric {
 
+// The stored matrix in the place of a copy. Each step of that patient iteration then costs a pass. The system
+// must outlive it.
+template <Entry E>
+FineCopy<E> stored_as_copy(const RemoteSystem<E>& system);
+
 // Turns residuals into corrections, δ ≈ S⁻¹·r. That is one solve through the factors. With a fine copy it is
 // an iteration on the copy, which they precondition. Nothing that it gives is trusted.
 template <Entry E>
@@ -23,6 +28,10 @@ class Corrector {
 
   // Whether the latest corrections are the copy's. It is asked every time, until the iteration has stalled.
   bool was_fine() const { return was_fine_; }
+  bool has_stalled() const { return copy_ && !has_hope_; }
+  double accuracy() const { return copy_ ? copy_->accuracy : 1; }
+  // From now on it iterates on the stored matrix.
+  void leave_the_copy();
   // What the iteration leaves of the system's `direction_bytes`.
   Bytes spare_bytes() const { return system_.direction_bytes - (groups_.empty() ? 0 : own_bytes_); }
   // The iteration has seen that ‖S⁻¹‖₂ is at least about this.
@@ -43,6 +52,7 @@ class Corrector {
   const RemoteSystem<E>& system_;
   const Bytes own_bytes_;
   const Index group_width_, capacity_;
+  std::optional<FineCopy<E>> copy_ = system_.fine;
   bool has_hope_ = system_.fine.has_value(), was_fine_ = false;
   Op op_ = Op::plain;  // that the directions are of
   Groups groups_;

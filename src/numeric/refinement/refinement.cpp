@@ -116,7 +116,7 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
                          std::span<Refinement* const> active) {
   const auto& [system, gate, corrector] = tools;
   const Matrix<E> residuals(system.n(), std::ssize(active));
-  const double accuracy = system.fine ? system.fine->accuracy : 1;
+  const double accuracy = corrector.accuracy();
   std::vector<typename Corrector<E>::Request> requests;
   system.compute([&] {
     for (Index k = 0; k < residuals.cols; ++k) {

@@ -79,6 +79,8 @@ struct RemoteSystem {
   EntryErrors entry_errors = {};
   std::optional<FineCopy<E>> fine = {};
   std::optional<Ties<E>> ties = {};
+  // Sᴴ·Y from the stored input. Rough factors need it to estimate a softness of which they know nothing.
+  std::function<Matrix<E>(View<const E> y)> multiply_adjoint = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }

@@ -33,6 +33,14 @@ double proven_condition(const Refinement<E>& probe) {
   return condition;
 }
 
+template <Entry E>
+bool stood_still(const Refinement<E>& probe) {
+  const auto gains_little = [](const RefinementStep& before, const RefinementStep& after) {
+    return after.errors.size > before.errors.size / 2;
+  };
+  return std::ranges::adjacent_find(probe.steps(), gains_little) != probe.steps().end();
+}
+
 Goal probe_goal(const Scaling& scaling, double typical_stiffness) {
   Goal goal = kProbeGoal;
   goal.null_stiffness = scaling.norm1 / kSingularCondition / 2;
@@ -123,22 +131,24 @@ RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refin
               [&] { magnified = most_magnified_rhs(system); });
   batch[probe].set_goal(probe_goal(system.scaling, batch[probe].steps()[0].errors.stiffness));
   RoughFindings findings = estimate_with<E>(tools, batch, probe, magnified);
-  // The iteration or the probe can find a soft motion of which the factors know nothing, so that they chose
-  // badly.
+  if (findings.verdict != Verdict::solved) return findings;
+
+  // The iteration can find a soft motion of which the factors know nothing, so that they chose badly. The
+  // exact passes can find one of which the copy knows nothing either.
+  Corrector<E>& corrector = tools.corrector;
   const double proven = proven_condition(batch[probe]) / system.scaling.norm1;
-  const auto has_missed = [&] {
-    return findings.verdict == Verdict::solved && proven > kMissedMotion * findings.inverse.scaled;
-  };
-  if (has_missed() ||
-      (findings.verdict == Verdict::solved && tools.corrector.magnification() > findings.inverse.scaled)) {
+  const auto has_missed = [&] { return proven > kMissedMotion * findings.inverse.scaled; };
+  const bool is_blind = system.fine && (has_missed() || corrector.has_stalled() || stood_still(batch[probe]));
+  const double most_weight = system.ties ? system.ties->magnification : 1;
+  if (is_blind) farsolve::probe("numeric.left_a_copy_that_hides_a_motion"), corrector.leave_the_copy();
+  if (is_blind || corrector.magnification() * most_weight > findings.inverse.scaled) {
     farsolve::probe("numeric.estimated_the_condition_again");
     const InverseNorms earlier = findings.inverse;
-    findings = estimate_with<E>(tools, batch, probe, most_magnified_rhs(tools.corrector.sharpened()));
+    findings = estimate_with<E>(tools, batch, probe, most_magnified_rhs(corrector.sharpened()));
     findings.inverse = {std::max(findings.inverse.scaled, earlier.scaled),
                         std::max(findings.inverse.weighted, earlier.weighted)};
   }
-  // Then neither do they show what the entries' errors can do to that motion.
-  if (has_missed())
+  if (findings.verdict == Verdict::solved && (has_missed() || corrector.has_stalled()))
     return {Verdict::too_rough, "The low-rank factors do not show the model's weakest motion."};
   return findings;
 }

@@ -1,5 +1,7 @@
 #include "numeric/refinement/transposed_system.hpp"
 
+#include "numeric/refinement/corrector.hpp"
+
 namespace farsolve::numeric {
 namespace {
 
@@ -98,6 +100,12 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& sca
     compute([&] { y = unscaled(x, exponents); });
     return multiply_adjoint(y, summation);
   };
+  // Tᴴ·y = (C'/R)·S·(R'/C)·y
+  adjoint.multiply_adjoint = [system, before = quotients(scaling.row_exponents, cols),
+                              after = quotients(scaling.col_exponents, rows)](View<const E> y) {
+    return *rescaled<E>(system, std::bind_front(stored_as_copy(system).multiply, Op::plain), before, after,
+                        y);
+  };
   return adjoint;
 }
 
@@ -129,6 +137,9 @@ RemoteSystem<Complex> conjugate_system(RemoteSystem<Complex> system) {
       conjugate_all(), mix(op, undo, r), conjugate_all();
     };
   }
+  system.multiply_adjoint = [conjugated, multiply = system.multiply_adjoint](View<const Complex> y) {
+    return conjugated(multiply(conjugated(y)));
+  };
   system.multiply = [conjugated, multiply = system.multiply](View<const Complex> x, Summation summation) {
     Products<Complex> products = multiply(conjugated(x), summation);
     products.signed_sum = conjugated(products.signed_sum);

@@ -172,14 +172,20 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   run_in_fibers(remote);
   carried_.reply_cache.keep_to(job_journal_.attempt().factors(), history);
   carried_.reply_cache.assist(remote);
+  const auto multiply_adjoint = [this](const numeric::Scaling& scaling) {
+    return carried_.reply_cache.assisted<E>(
+        "multiply adjoint", [this, scaling](numeric::View<const E> y, numeric::Summation summation) {
+          return count_pass(), matrix_.multiply_adjoint(scaling, y, summation);
+        });
+  };
+  remote.multiply_adjoint = [multiply = multiply_adjoint(remote.scaling)](numeric::View<const E> y) {
+    return multiply(y, numeric::Summation::working).signed_sum;
+  };
   if (job.options().transpose()) {
     const numeric::TransposedScaling& scaling = special_scales();
     if (helpers) helpers->transpose(scaling);
-    const auto multiply = [this, &scaling](numeric::View<const E> y, numeric::Summation summation) {
-      return count_pass(), matrix_.multiply_adjoint(scaling.of_stored, y, summation);
-    };
     remote = numeric::transposed_system<E>(remote, scaling.of_transpose, transposition_of(job),
-                                           carried_.reply_cache.assisted<E>("multiply adjoint", multiply));
+                                           multiply_adjoint(scaling.of_stored));
   }
   remote.certificate = certificate_;
   remote.seed = job_journal_.attempt().factors();  // drawn after the commit, and the same in every epoch

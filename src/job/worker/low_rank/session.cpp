@@ -187,6 +187,9 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
     system.multiply = std::bind_front(&DistributedMatrix::multiply<E>, &matrix_);
+    system.multiply_adjoint = [this](numeric::View<const E> y) {
+      return matrix_.multiply_adjoint(factors_->analysis->scaling, y, numeric::Summation::working).signed_sum;
+    };
     if (fine) system.fine = fine->as_remote<E>();
     if (request.has_condition()) {
       system.certificate = {request.condition(), request.log2_inverse_norm()};
