@@ -174,26 +174,33 @@ TEST(FineCopy, FindsTheConditionOfASoftMotionThatTheFactorsKnowNothingOf) {
   }
 }
 
-// Both the factors and the copy take another motion for the weakest.
-TEST(FineCopy, ThatHidesTheWeakestMotionLeadsToNoAnswerWithTooLowACondition) {
+// The factors take another motion for the weakest. So does the copy, or else the iteration is on the stored
+// matrix.
+TEST(FineCopy, ThatHidesTheWeakestMotionLeavesTheConditionToExactProducts) {
   for (std::uint64_t seed = 2; seed < 8; ++seed) {
     const auto softened = [seed](double softness) {
       const Problem problem("dominant", 200, seed);
       for (Index j = 0; j < problem.n; ++j) {
         problem.a(3, j) = problem.a(4, j) + softness * problem.a(3, j);
-        problem.a(10, j) = problem.a(11, j) + 1e-4 * problem.a(10, j);
+        problem.a(10, j) = problem.a(11, j) + 1e-5 * problem.a(10, j);
       }
       return problem;
     };
-    const Problem problem = softened(1e-7);
+    const Problem problem = softened(1e-7), stiffer = softened(1e-3);
     const RemoteSystem<double> dense = problem.factored();
-    RemoteSystem<double> system = with_copy(softened(1e-3), 0);
+    const double condition = find_answer(dense, problem.b).condition_estimate;
+    RemoteSystem<double> system = with_copy(stiffer, 0);
     system.scaling = dense.scaling, system.multiply = dense.multiply, system.seed = seed;
-    const Answer<double> answer = find_answer(system, problem.b);
-    if (answer.verdict == Verdict::solved) {
-      EXPECT_GE(answer.condition_estimate, find_answer(dense, problem.b).condition_estimate / 10) << seed;
-    } else {
-      EXPECT_EQ(answer.verdict, Verdict::too_rough) << answer.reason;
+    system.multiply_adjoint = [&](View<const double> y) {
+      AdjointProducts<double> products(dense.scaling, y, Summation::working);
+      products.add_rows({0, problem.n}, 0, problem.rows());
+      return products.sums().signed_sum;
+    };
+    for (const bool has_copy : {true, false}) {
+      if (!has_copy) system.fine.reset(), system.ties = {[](Op, bool, View<double>) {}, 1e4};
+      const Answer<double> answer = find_answer(system, problem.b);
+      ASSERT_EQ(answer.verdict, Verdict::solved) << seed << ": " << answer.reason;
+      EXPECT_NEAR(std::log2(answer.condition_estimate / condition), 0, 1) << seed << ", copy " << has_copy;
     }
   }
 }
