@@ -1,6 +1,7 @@
 #include "control/jobs/provisional.hpp"
 
 #include "control/jobs/job_table.hpp"
+#include "core/api/accuracy.hpp"
 #include "core/runtime/fiber.hpp"
 
 namespace farsolve::control {
@@ -82,7 +83,7 @@ void unbind(pb::Job& job) {
   upload.set_has_scales(job.has_scales());
   upload.set_dtype(job.dtype());
   upload.mutable_matrix()->set_dtype(job.matrix().dtype());
-  upload.mutable_matrix()->set_rounding(job.matrix().rounding());
+  upload.mutable_matrix()->set_rounding(rounding_of(job.matrix()));
   upload.set_rereadable(job.rereadable());
   upload.set_sent_in_pieces(job.sent_in_pieces());
   upload.set_latest_upload(job.latest_upload());

@@ -10,6 +10,9 @@ namespace farsolve {
 
 inline constexpr double kFloat32Rounding = 0x1p-23;
 
+// Of a stored pb::StoredMatrix or pb::Upload.
+double rounding_of(const auto& stored) { return stored.float32() ? kFloat32Rounding : stored.rounding(); }
+
 inline Status check_entry_error(double entry_error) {
   if (entry_error >= 0 && entry_error < 1) return {};
   return error(Code::invalid, "the entry error is relative: from 0 to under 1, such as 1e-6, and not {}",

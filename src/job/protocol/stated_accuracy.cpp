@@ -1,5 +1,6 @@
 #include "job/protocol/stated_accuracy.hpp"
 
+#include "core/api/accuracy.hpp"
 #include "core/api/dtype.hpp"
 #include "core/validation.hpp"
 
@@ -8,8 +9,9 @@ namespace farsolve::job {
 numeric::EntryErrors entry_errors_of(const pb::Job& job) {
   if (job.matrix().has_entry_error()) return {job.matrix().entry_error(), job.matrix().entry_error()};
   const numeric::EntryErrors least;
-  return {std::max(least.of_matrix, job.matrix().rounding()),
-          std::max(least.of_rhs, job.options().rhs_rounding())};
+  return {
+      std::max(least.of_matrix, rounding_of(job.matrix())),
+      std::max(least.of_rhs, job.options().rhs_float32() ? kFloat32Rounding : job.options().rhs_rounding())};
 }
 
 std::vector<double> read_scales(store::Store& store, const pb::Job& job) {

@@ -4,6 +4,7 @@
 
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/retention.hpp"
+#include "core/api/accuracy.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
@@ -69,7 +70,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   *job.mutable_options() = submission.options;
   pb::StoredMatrix& matrix = *job.mutable_matrix() = input.matrix;
   if (submission.matrix_of.empty()) {
-    matrix.set_rounding(submission.matrix_rounding.value_or(sealed.rounding()));
+    matrix.set_rounding(submission.matrix_rounding.value_or(rounding_of(sealed)));
     matrix.set_fingerprint(submission.fingerprint);
   }
   if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());

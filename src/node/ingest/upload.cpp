@@ -111,7 +111,8 @@ void abort_upload(pb::Job& job, std::uint64_t number) {
   for (pb::Upload& upload : *job.mutable_uploads()) {
     if (upload.number() != number) continue;
     probe("node.upload_aborted");
-    if (!is_named_run(upload.run())) upload.clear_rounding();  // its senders that are left open it again
+    if (!is_named_run(upload.run()))
+      upload.clear_rounding(), upload.clear_float32();  // its senders that are left open it again
     upload.set_aborted(number);
     upload.clear_contradicted();
     upload.set_number(next_number(job));
