@@ -138,7 +138,8 @@ RoughFindings refine_with_rough_factors(const Tools<E>& tools, std::vector<Refin
   Corrector<E>& corrector = tools.corrector;
   const double proven = proven_condition(batch[probe]) / system.scaling.norm1;
   const auto has_missed = [&] { return proven > kMissedMotion * findings.inverse.scaled; };
-  const bool is_blind = system.fine && (has_missed() || corrector.has_stalled() || stood_still(batch[probe]));
+  const bool is_blind =
+      has_missed() || (system.fine && (corrector.has_stalled() || stood_still(batch[probe])));
   const double most_weight = system.ties ? system.ties->magnification : 1;
   if (is_blind) farsolve::probe("numeric.left_a_copy_that_hides_a_motion"), corrector.leave_the_copy();
   if (is_blind || corrector.magnification() * most_weight > findings.inverse.scaled) {

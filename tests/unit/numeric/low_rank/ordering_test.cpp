@@ -1,6 +1,6 @@
 #include "numeric/low_rank/ordering/ordering.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
@@ -99,7 +99,7 @@ TEST(Ordering, MendsNoScalesInWhichTheRuleOfOnePercentIsPromised) {
   for (Index i = 0; i < problem.n; ++i) {
     if (std::ranges::count(problem.rows().row(i), 0.0) == problem.n - 2) continue;
     for (Index j = 0; j < problem.n; ++j) {
-      if (mended.col_exponents[j] > usual.col_exponents[j] + 16) problem.a(i, j) *= 1e-6;
+      if (mended.col_exponents[j] > usual.col_exponents[j] + 16) problem.a(i, j) *= 3e-8;
     }
   }
   const ReferenceLu<double> lu(LocalMatrix<double>::of(problem.rows()), analysed(), {.fine_tolerance = 1e-7});
@@ -107,6 +107,13 @@ TEST(Ordering, MendsNoScalesInWhichTheRuleOfOnePercentIsPromised) {
   ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   EXPECT_LE(problem.errors_of(answer.x).relative_residual, 0.01);
   EXPECT_LE(problem.errors_of(answer.x).relative_residual_2, 0.01);
+
+  // No two such tractions add up to a load that is less than their last bit.
+  const double load = max_abs<double>(problem.b) / 3;
+  for (Index i = 0; i < problem.n; ++i) {
+    if (std::ranges::count(problem.rows().row(i), 1.0) == 2) problem.b(i, 0) = load;
+  }
+  EXPECT_THAT(find_answer(lu.as_system(), problem.b).reason, testing::HasSubstr("rule of 1%"));
 }
 
 // A square grid, whose points are numbered at random, and are many enough to be aggregated.
