@@ -35,7 +35,7 @@ The cost model chooses nine where passes are dear, as with hundreds of right-han
 
 **With six digits,** and no cap on the links, compressing took 13.2 s of a solve of 48.8 (one run). A worker's memory peaked at 0.6 GB. The median strip fetched 51 MB of sketches in 7.5 s, and then 82 MB of rows in 1.8 s; its own work took 0.3 and 0.6 s.
 So the first round is not bound by bytes. The median reader was done after 4.5 s, and ten slow machines, for which nearly every strip waits, after 8. Of the median reader's time, a profile gave 1.3 s to reading and sketching,
-and about 0.5 s to the TLS handshakes of its 980 connections. Workers now open those while the coordinator orders the unknowns. That has not been timed on the machines.
+and about 0.5 s to the TLS handshakes of its 980 connections. Opening those while the coordinator orders the unknowns only moved the cost, so they are now [opened during the upload](1362-the-new-solve-on-256-machines.md).
 
 The cost model had promised a third of that solve. It now multiplies by 1 + 0.3·log₂(workers / 16), for the slowest worker. That is fitted to this one run, with 200 Gflop/s and 120 MB/s from other runs.
 

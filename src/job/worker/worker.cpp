@@ -313,8 +313,6 @@ class Worker::State {
 
   void serve_compression() {
     using low_rank::Session;
-    registrations_.push_back(
-        services_.rpc.listen<wire::Greeting>([](const Address&, const auto&, Buffer) {}));
     serve_bytes<wire::AdoptAnalysis>([](Session& session, const auto& request, const Buffer& analysis) {
       return session.adopt(request, analysis), Buffer();
     });

@@ -76,6 +76,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       settings_(settings),
       claims_(rpc, table, members, store, settings),
       shares_(rpc, members, store),
+      greeter_(runtime, rpc),
       touch_interval_(touch_interval(settings)),
       scope_(runtime),
       assembler_(runtime, rpc, disk, members, table, store, digests_,

@@ -152,6 +152,7 @@ void Uploads::note_refused(const RunOfJob& of, const pb::Share& share) {
 store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& part,
                                              const std::string& home_site) {
   const std::vector<Member> workers = takers(members_);
+  greeter_.note_part(workers, members_.self().name, to.upload.parts.n * to.upload.parts.row_size());
   auto home = std::ranges::find(workers, part.home, &Member::name);
   if (home == workers.end()) {
     const std::vector<Index> homes = deal_homes(members_.workers(), to.upload.parts);

@@ -8,6 +8,7 @@
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
 #include "matrix/survey.hpp"
+#include "node/ingest/greeter.hpp"
 #include "node/ingest/job_hints.hpp"
 #include "node/ingest/shares.hpp"
 #include "node/ingest/upload.hpp"
@@ -175,6 +176,7 @@ class Uploads {
   const Settings& settings_;
   Claims claims_;
   Shares shares_;
+  Greeter greeter_;
   KnownInput known_input_{store_};
   JobHints hints_{table_};
   DigestQueue digests_{settings_.threads};

@@ -11,9 +11,6 @@ namespace {
 constexpr Bytes kMemoryPerGathering = 8, kMemoryPerSketchesAhead = 32;
 // Enough to hide the waits. More would only touch more pages.
 constexpr Index kStripsAtOnce = 3;
-// With more workers than that, many compress nothing, and most pairs never meet.
-constexpr Index kManyPeers = 32, kMostGreeted = 320;
-constexpr Seconds kBetweenGreetings{0.012};
 // Compressing a strip takes longer than a pause lasts.
 constexpr Seconds kPatienceWithTwin{3};
 // Of a strip's entries. Ranks are foreseen only roughly, so most of its tiles must lie far from the diagonal.
@@ -33,22 +30,6 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
               services.directory.self().memory / kMemoryPerSketchesAhead),
       memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)),
       strips_(kStripsAtOnce) {}
-
-// Every worker is about to ask every other. Their handshakes take a core half a second if there are 256, and
-// cores are idle while the coordinator orders the unknowns.
-void Compressor::open_connections() {
-  if (peers_.size() < kManyPeers || peers_.size() > kMostGreeted || factors_.attempt.samples() == 0) return;
-  greeting_.spawn([this] {
-    for (Index i = 1; i < peers_.size(); ++i) {
-      sleep_for(kBetweenGreetings);
-      const WorkerId peer = (peers_.self() + i) % peers_.size();
-      if (factors_.analysis) return;
-      if (peers_.is_lost(peer)) continue;
-      for (const Priority priority : {Priority::urgent, Priority::bulk})
-        peers_.tell(peer, wire::Greeting(), {}, priority);
-    }
-  });
-}
 
 void Compressor::adopt(const Buffer& encoded_analysis) {
   if (factors_.analysis) return;

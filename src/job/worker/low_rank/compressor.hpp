@@ -14,8 +14,6 @@ class Compressor {
  public:
   Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::Rows& rows, Factors& factors);
 
-  // In the background, until the analysis comes.
-  void open_connections();
   // Unless the worker has an analysis.
   void adopt(const Buffer& encoded_analysis);
   void await_analysis();
@@ -58,7 +56,6 @@ class Compressor {
   Semaphore memory_, strips_;
   Semaphore working_{1};  // so that one strip's next round begins while another is worked on
   Signal changed_;
-  Scope greeting_{services_.runtime};
 };
 
 }  // namespace farsolve::job::low_rank

@@ -39,7 +39,6 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
   factors_->shortage = Factors::Shortage::none;
-  if (plan.origin() == 0) compressor_.open_connections();
   if (plan.attempt().reused_factors()) input().read_ahead();  // or else the compression reads them
 }
 
