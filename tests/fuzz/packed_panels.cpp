@@ -14,18 +14,6 @@ using namespace numeric::low_rank;
 
 constexpr Index kWidth = 12;
 
-// One field of the header, or else one number anywhere.
-Buffer tampered_tiles(const Buffer& packed, Choices& choices) {
-  const std::string bytes(packed.view());
-  if (choices.below(4) == 0) return Buffer::copy_of(tampered_bytes(bytes, choices));
-  std::uint32_t size = packed.as<const std::uint32_t>()[0];
-  const std::string runs = bytes.substr(sizeof size + round_up(size, sizeof size));
-  std::string header = tampered_message(bytes.substr(sizeof size, size), choices);
-  size = std::uint32_t(header.size());
-  header.resize(round_up(size, sizeof size));
-  return Buffer::copy_of(std::string(reinterpret_cast<const char*>(&size), sizeof size) + header + runs);
-}
-
 template <Entry E>
 class Factorisation {
  public:

@@ -409,7 +409,12 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
     }
     // LossAuditor has judged a lost checkpoint when it happened.
     if (outcome == "checkpoint_lost" || &attempt == &*job.attempts().rbegin()) continue;
-    if (attempt.skeleton_levels() > 0 && (scenario_.twins_differ || rounds_are_too_rough(system, attempt)))
+    if (attempt.detail().starts_with("a skeleton task gave other numbers")) {
+      expect(auditor_.low_rank().rounds_were_altered(attempt), "{} had the right numbers, and yet {}",
+             job.id(), attempt.detail());
+      continue;
+    }
+    if (attempt.skeleton_levels() > 0 && attempt.passes() > 0 && rounds_are_too_rough(system, attempt))
       continue;
     // The first factors are in A's scales, and the condition of A says nothing of their use for Aᵀ.
     if (attempt.precision() == pb::FP32 && !attempt.scaled_for_transpose() &&

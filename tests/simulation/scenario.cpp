@@ -438,6 +438,22 @@ Scenario Scenario::draw_rounds(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_differing_tasks(Seed seed, Index workers) {
+  Random rng(19 * seed);
+  Scenario scenario = draw_rounds(seed + 1'000'000, workers > 0 ? workers : rng.from_to(8, kMostWorkers));
+  const Index n = rng.from_to(200, 320);
+  ClientTask owner{.id = "job",
+                   .system = std::make_shared<System>(family_named("parter", pb::FLOAT64), n, 1, rng)};
+  owner.options.set_method(pb::LOW_RANK);
+  owner.options.set_panel_width(n / rng.from_to(6, 12));
+  scenario.client_tasks = {owner};
+  keep_jobs_admissible(scenario);
+  scenario.fault_level = FaultLevel::storm, scenario.directed_fault = DirectedFault::none;
+  scenario.twins_differ = scenario.alters_pieces = true;
+  scenario.settings.twins = 1;
+  return scenario;
+}
+
 Scenario Scenario::draw_deferred_parity(Seed seed, Index workers) {
   Random rng(7 * seed);
   Scenario scenario = rng.happens(0.85) ? draw_low_rank(seed, workers) : draw(seed, workers);

@@ -75,7 +75,9 @@ struct Scenario {
   static Scenario draw_low_rank(Seed seed, Index workers = 0);
   // The same, with matrices that skeleton rounds make much smaller.
   static Scenario draw_rounds(Seed seed, Index workers = 0);
-  // The same, with clients that stay, so that jobs start before their matrix has parity.
+  // The same, with so few groups that each task runs twice, and twins that are given other pieces.
+  static Scenario draw_differing_tasks(Seed seed, Index workers = 0);
+  // As draw_low_rank, with clients that stay, so that jobs start before their matrix has parity.
   static Scenario draw_deferred_parity(Seed seed, Index workers = 0);
   // The same, but second copies mostly wait until they are needed, and the faults aim at the only ones.
   static Scenario draw_one_copy(Seed seed, Index workers = 0);
@@ -116,6 +118,7 @@ struct Scenario {
   bool rewinds_voters = false;        // see Faults::rewind_voters
   bool low_rank = false;              // the faults aim at that method
   bool rounds = false;                // and at its skeleton rounds
+  bool alters_pieces = false;         // and nothing else, to make twins differ
   bool defers_parity = false;         // see Faults::strike_provisional_job
   bool strikes_only_copy = false;     // see Faults::strike_only_copy
   bool has_busy_cores = false;        // so that no second copy is sent before it is needed

@@ -26,6 +26,7 @@ constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kSharesSeeds = 100;
 constexpr Seed kLowRankSeeds = 240;
 constexpr Seed kRoundsSeeds = 80;
+constexpr Seed kDifferingTasksSeeds = 30;
 constexpr Seed kFailingDiskSeeds = 60;
 constexpr Seed kSecondMinoritySeeds = 60;
 
@@ -129,14 +130,12 @@ constexpr const char* kRoundsPaths[] = {"audit.adjoint_sweep_of_shelf",
                                         "low_rank.carried_on",
                                         "rounds.did_not_pay",
                                         "rounds.filled_shelf_when_asked",
-                                        "rounds.passed_on_tiles",
                                         "rounds.ran_task_at_spare_host",
                                         "rounds.ran_task_of_closed_level",
                                         "rounds.took_up_all_links",
                                         "rounds.took_up_some_links",
                                         "rounds.twin_shelf_was_first",
                                         "rounds.twin_was_first",
-                                        "rounds.twins_disagreed",
                                         "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
@@ -253,6 +252,18 @@ TEST(Simulation, KeepsEveryPromiseThroughSkeletonRounds) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kRoundsSeeds || campaign.workers != 0) return;
   for (const char* path : kRoundsPaths) EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsOneHistoryWhenSkeletonTasksDiffer) {
+  Campaign campaign = chosen_campaign(kDifferingTasksSeeds);
+  campaign.draw = Scenario::draw_differing_tasks;
+  Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kDifferingTasksSeeds || campaign.workers != 0) return;
+  for (const char* path : {"audit.root_of_sealed_rounds", "audit.sweep_of_sealed_factors",
+                           "rounds.passed_on_tiles", "rounds.twins_disagreed"})
+    EXPECT_GE(findings.paths[path].seeds.size(), 3u) << path << " seldom ran";
 }
 
 TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {

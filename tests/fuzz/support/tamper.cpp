@@ -90,4 +90,15 @@ std::string tampered_bytes(std::string bytes, Choices& choices) {
   return bytes;
 }
 
+Buffer tampered_tiles(const Buffer& packed, Choices& choices) {
+  const std::string bytes(packed.view());
+  if (choices.below(4) == 0) return Buffer::copy_of(tampered_bytes(bytes, choices));
+  std::uint32_t size = packed.as<const std::uint32_t>()[0];
+  const std::string runs = bytes.substr(sizeof size + round_up(size, sizeof size));
+  std::string header = tampered_message(bytes.substr(sizeof size, size), choices);
+  size = std::uint32_t(header.size());
+  header.resize(round_up(size, sizeof size));
+  return Buffer::copy_of(std::string(reinterpret_cast<const char*>(&size), sizeof size) + header + runs);
+}
+
 }  // namespace farsolve::fuzz

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/buffer.hpp"
 #include "tests/fuzz/support/input.hpp"
 
 // Changes that leave bytes well enough formed to get past the first line of a decoder.
@@ -10,5 +11,8 @@ std::string tampered_message(const std::string& message, Choices& choices);
 
 // Changes the length, or one aligned number.
 std::string tampered_bytes(std::string bytes, Choices& choices);
+
+// Changes one field of packed tiles' header, or else one number anywhere.
+Buffer tampered_tiles(const Buffer& packed, Choices& choices);
 
 }  // namespace farsolve::fuzz

@@ -23,6 +23,7 @@ class Auditor {
   void on_write(const Address& writer, const control::Entry& entry);
   void on_event(const Event& event);
   void check_result(const std::string& job_id, const System& system, const Buffer& x) const;
+  const LowRankAuditor& low_rank() const { return low_rank_; }
   [[noreturn]] void watch_workers();
 
  private:

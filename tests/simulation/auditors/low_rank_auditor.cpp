@@ -62,6 +62,7 @@ std::vector<PanelDigest> LowRankAuditor::chain_in(const pb::Job& job, std::span<
       const PanelId id = id_of(panel.report());
       expect(id.step == std::ssize(chain) - 1 && id.previous == chain.back(),
              "the log of {} is not one chain at step {}", job.id(), id.step);
+      epochs_.at(job.epoch())->sealed.note_panel(id);
       if (!is_excused(job.epoch())) replay_of(job.epoch()).check(id, "the checkpoint");
       chain.push_back(id.digest);
     }
@@ -79,7 +80,8 @@ LowRankReplay& LowRankAuditor::replay_of(Epoch epoch, bool rounds) {
 
 // Twins may part, but all that an epoch saves or solves with lies on one chain.
 void LowRankAuditor::check_one_history(Epoch epoch, PanelDigest digest, std::string_view whose) {
-  if (is_excused(epoch) || !relied_on_[epoch].insert(digest).second) return;
+  if (is_excused(epoch)) return epochs_.at(epoch)->sealed.check_relied_on(epoch, digest, whose);
+  if (!relied_on_[epoch].insert(digest).second) return;
   for (const PanelDigest other : relied_on_[epoch])
     expect(!replay_of(epoch).conflict(digest, other), "epoch {} has two histories: see {}", epoch, whose);
 }
@@ -93,18 +95,28 @@ void LowRankAuditor::follow_rounds(const Event& event) {
     else
       factoring_roots_.insert(team->epoch());
   }
-  if (const auto added = message_in<wire::AddLink>(event); added && is_judged(added->epoch()))
-    replay_of(added->epoch(), true).check_link(added->number(), event.packet->payload, event.from);
+  if (const auto added = message_in<wire::AddLink>(event)) {
+    const Epoch epoch = added->epoch();
+    const Buffer& link = event.packet->payload;
+    epochs_.at(epoch)->sealed.add_link(epoch, replay_of(epoch, false).tiling(), added->number(), link);
+    if (is_judged(epoch)) replay_of(epoch, true).check_link(added->number(), link, event.from);
+  }
   if (const auto asked = result_calls_.answered_by(event); asked && !asked->message.only_wait()) {
     const Epoch epoch = asked->message.epoch();
     epochs_.at(epoch)->rounds_excused |= event.packet_was_altered;
+    epochs_.at(epoch)->sealed.note_results(need_in(asked->message), event.packet->payload, event.from);
     if (is_judged(epoch))
       replay_of(epoch, true)
           .rounds()
           .check_results(need_in(asked->message), event.packet->payload, event.from);
   }
-  if (const auto asked = group_sweeps_.answered_by(event); asked && is_judged(asked->message.epoch()))
-    replay_of(asked->message.epoch(), true).rounds().check_sweep(*asked, event.packet->payload, event.from);
+  if (const auto asked = group_sweeps_.answered_by(event)) {
+    const Epoch epoch = asked->message.epoch();
+    const Attempt& attempt = *epochs_.at(epoch);
+    is_judged(epoch)
+        ? replay_of(epoch, true).rounds().check_sweep(*asked, event.packet->payload, event.from)
+        : attempt.sealed.check_sweep(attempt.record.dtype(), *asked, event.packet->payload, event.from);
+  }
 }
 
 void LowRankAuditor::on_event(const Event& event) {
@@ -115,10 +127,13 @@ void LowRankAuditor::on_event(const Event& event) {
   }
   if (const auto asked = panel_calls_.answered_by(event); asked && !asked->message.only_size())
     check_panel(event, asked->message);
-  if (const auto asked = polls_.answered_by(event); asked && !is_excused(asked->message.epoch())) {
+  if (const auto asked = polls_.answered_by(event)) {
+    const Epoch epoch = asked->message.epoch();
     const auto poll_reply = body_of<wire::PollReply>(event);
-    for (const wire::PanelReport& report : poll_reply.panels())
-      replay_of(asked->message.epoch()).check(id_of(report), event.from);
+    for (const wire::PanelReport& report : poll_reply.panels()) {
+      if (!is_excused(epoch)) replay_of(epoch).check(id_of(report), event.from);
+      epochs_.at(epoch)->sealed.note_panel(id_of(report));
+    }
   }
   if (const auto request = message_in<wire::SweepSlab>(event)) {
     slab_ends_[{request->epoch(), request->slab()}] = request->digest();

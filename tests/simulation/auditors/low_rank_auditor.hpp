@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tests/simulation/auditors/low_rank_replay.hpp"
+#include "tests/simulation/auditors/sealed_rounds.hpp"
 #include "tests/simulation/calls.hpp"
 
 namespace farsolve::simulation {
@@ -14,6 +15,10 @@ class LowRankAuditor {
   // Epochs may then be numbered afresh.
   void forget_job_table();
   void on_event(const Event& event);
+  // Whether some worker got other numbers for one of the attempt's skeleton tasks.
+  bool rounds_were_altered(const pb::Attempt& attempt) const {
+    return attempts_.at(attempt.factors()).rounds_excused;
+  }
 
  private:
   using PanelDigest = job::low_rank::PanelDigest;
@@ -23,8 +28,9 @@ class LowRankAuditor {
     const pb::Attempt record;
     std::optional<LowRankReplay> replay = {};  // many attempts end before their first panel
     std::optional<LowRankReplay> with_rounds = {};
-    // Some worker got other numbers for a skeleton task. From then on only the answer can be judged.
+    // Some worker got other numbers for a skeleton task. From then on only digests can be judged.
     bool rounds_excused = false;
+    SealedRounds sealed = {};
   };
   struct Checkpoint {
     std::vector<PanelDigest> chain;  // the origin, and then each step's digest

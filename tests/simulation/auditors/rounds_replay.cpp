@@ -53,33 +53,37 @@ void RoundsReplay::check_sweep(const With<job::wire::SweepGroups>& asked, const 
                                std::string_view whose) const {
   expect(asked.message.digest() == root_origin(), "{} was asked to sweep with other skeletons", whose);
   if (asked.message.rhs_count() == 0) return;
-  const Buffer expected = dtype_ == pb::COMPLEX128 ? sweep<std::complex<float>>(asked) : sweep<float>(asked);
-  expect(back.view() == expected.view(), "{} swept shelf {} with other factors", whose,
-         asked.message.shelf());
+  std::vector<skeleton::GroupFactors> groups;
+  for (const Index number : asked.message.groups()) {
+    const auto [level, group] = plan_.group_at(number);
+    groups.push_back(levels_[level].factors[group]);
+  }
+  expect(back.view() == swept(dtype_, plan_, groups, asked).view(), "{} swept shelf {} with other factors",
+         whose, asked.message.shelf());
   probe(asked.message.adjoint() ? "audit.adjoint_sweep_of_shelf" : "audit.sweep_of_shelf");
 }
 
-template <numeric::Scalar T>
-Buffer RoundsReplay::sweep(const With<job::wire::SweepGroups>& asked) const {
+Buffer swept(Dtype dtype, const Plan& plan, std::span<const skeleton::GroupFactors> groups,
+             const With<job::wire::SweepGroups>& asked) {
   const job::wire::SweepGroups& request = asked.message;
   const Sweep sweep = request.forward() ? Sweep::forward : Sweep::backward;
-  std::vector<const skeleton::GroupFactors*> groups;
   std::vector<Index> sent_starts{0}, back_starts{0};
-  for (const Index number : request.groups()) {
-    const auto [level, group] = plan_.group_at(number);
-    groups.push_back(&levels_[level].factors[group]);
-    const auto footprint = lu::skeleton::Footprint::of(levels_[level].level, *groups.back());
+  for (Index i = 0; const Index number : request.groups()) {
+    const auto footprint = lu::skeleton::Footprint::of(plan.level(plan.group_at(number).level), groups[i++]);
     sent_starts.push_back(sent_starts.back() + footprint.rows(!request.forward()));
     back_starts.push_back(back_starts.back() + footprint.rows(request.forward()));
   }
-  const numeric::Matrix<T> sent(asked.payload, sent_starts.back(), request.rhs_count());
-  const numeric::Matrix<T> back(back_starts.back(), sent.cols);
-  for (std::size_t i = 0; i < groups.size(); ++i) {
-    lu::skeleton::sweep_group<T>(*groups[i], request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain,
-                                 sweep, sent.row_range(sent_starts[i], sent_starts[i + 1]),
-                                 back.row_range(back_starts[i], back_starts[i + 1]));
-  }
-  return back.buffer();
+  return job::with_entry(dtype, [&]<class E>(E) {
+    using T = numeric::LowPrecision<E>;
+    const numeric::Matrix<T> sent(asked.payload, sent_starts.back(), request.rhs_count());
+    const numeric::Matrix<T> back(back_starts.back(), sent.cols);
+    for (std::size_t i = 0; i < groups.size(); ++i) {
+      lu::skeleton::sweep_group<T>(groups[i], request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain,
+                                   sweep, sent.row_range(sent_starts[i], sent_starts[i + 1]),
+                                   back.row_range(back_starts[i], back_starts[i + 1]));
+    }
+    return back.buffer();
+  });
 }
 
 }  // namespace farsolve::simulation

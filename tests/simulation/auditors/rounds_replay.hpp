@@ -23,14 +23,16 @@ class RoundsReplay {
                    std::string_view whose) const;
 
  private:
-  template <numeric::Scalar T>
-  Buffer sweep(const With<job::wire::SweepGroups>& asked) const;
-
   const Dtype dtype_;
   std::vector<numeric::low_rank::skeleton::FinishedLevel> levels_;
   job::low_rank::Plan plan_;
   // Whoever runs a task, and whenever, each of its items has one checksum.
   std::map<std::pair<job::low_rank::TaskId, Index>, std::uint64_t> checksums_;
 };
+
+// What a holder with these factors of the request's groups replies.
+Buffer swept(Dtype dtype, const job::low_rank::Plan& plan,
+             std::span<const numeric::low_rank::skeleton::GroupFactors> groups,
+             const With<job::wire::SweepGroups>& asked);
 
 }  // namespace farsolve::simulation

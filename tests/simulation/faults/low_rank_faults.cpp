@@ -68,7 +68,8 @@ void Faults::alter_numbers(const Event& event) {
   if (!pieces || !alter_first_number(*event.packet, *pieces, in_second)) return;
   note(alters_ == Altered::upper ? "altered_only_u" : "altered_numbers", event.to);
   event.packet_was_altered = true;
-  alters_.reset();
+  // Most changes of one piece are lost in the rounding of what its receiver makes of it.
+  if (!scenario_.alters_pieces || rng_.happens(0.25)) alters_.reset();
 }
 
 // One worker gets other numbers than its twin: for a column, for a step, or for a slab or the checkpoint.
@@ -76,7 +77,7 @@ void Faults::alter_numbers(const Event& event) {
 void Faults::make_twins_differ() {
   for (Index left = rng_.from_to(1, 3); left > 0; --left) {
     const Altered what =
-        scenario_.rounds && rng_.happens(0.5)
+        scenario_.alters_pieces || (scenario_.rounds && rng_.happens(0.5))
             ? Altered::piece
             : rng_.pick(std::array{Altered::tiles, Altered::multipliers, Altered::panel, Altered::upper});
     if (what != Altered::tiles && what != Altered::piece)
