@@ -35,7 +35,7 @@ DEFAULT = Profile(
 # Lowered thresholds, short disks and a small budget, for many more jobs on each path.
 SMALL = Profile(
     dict(low_rank_from_n=400, defer_parity_from_n=600, sketch_from_n=1200, disk_mb=80, max_lost_work_s=15,
-         upload_expiry_s=300, batch_bytes=100_000, fine_copy=3),
+         upload_expiry_s=300, batch_bytes=100_000, fine_copy=3, skeleton_from_n=600),
     patience_s=60, lapse_s=10, keep=(12, 30), many=(40, 60),
     big="conductors:1500:1 conductors:1500:2 helmholtz:1200:1 helmholtz:1200:2 dam:1500:1 "
         "unsupported-balanced:1500:1 springs-1e-10:1500:1 random:1500:1 antennas:1200:1 "
