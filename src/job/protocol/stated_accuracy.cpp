@@ -1,15 +1,31 @@
 #include "job/protocol/stated_accuracy.hpp"
 
+#include "core/api/accuracy.hpp"
 #include "core/api/dtype.hpp"
 #include "core/validation.hpp"
 
 namespace farsolve::job {
+namespace {
+
+// The first records of data format 3 have only a flag for single precision, in fields that are now reserved.
+constexpr int kMatrixIsSingle = 40, kRhsIsSingle = 41;
+
+double rounding_by_flag(const google::protobuf::Message& record, int number) {
+  const google::protobuf::UnknownFieldSet& fields = record.GetReflection()->GetUnknownFields(record);
+  for (int i = 0; i < fields.field_count(); ++i) {
+    if (fields.field(i).number() == number) return kFloat32Rounding;
+  }
+  return 0;
+}
+
+}  // namespace
 
 numeric::EntryErrors entry_errors_of(const pb::Job& job) {
   if (job.matrix().has_entry_error()) return {job.matrix().entry_error(), job.matrix().entry_error()};
   const numeric::EntryErrors least;
-  return {std::max(least.of_matrix, job.matrix().rounding()),
-          std::max(least.of_rhs, job.options().rhs_rounding())};
+  return {
+      std::max({least.of_matrix, job.matrix().rounding(), rounding_by_flag(job.matrix(), kMatrixIsSingle)}),
+      std::max({least.of_rhs, job.options().rhs_rounding(), rounding_by_flag(job.options(), kRhsIsSingle)})};
 }
 
 std::vector<double> read_scales(store::Store& store, const pb::Job& job) {

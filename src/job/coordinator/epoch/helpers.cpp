@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -36,9 +37,10 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
   shape.set_rhs_count(job.rhs_count());
   shape.set_dtype(job.dtype());
   shape.mutable_matrix()->set_dtype(job.matrix().dtype());
-  shape.mutable_matrix()->set_rounding(job.matrix().rounding());
+  const numeric::EntryErrors errors = entry_errors_of(job);
+  shape.mutable_matrix()->set_rounding(errors.of_matrix);
   if (job.matrix().has_entry_error()) shape.mutable_matrix()->set_entry_error(job.matrix().entry_error());
-  shape.mutable_options()->set_rhs_rounding(job.options().rhs_rounding());
+  shape.mutable_options()->set_rhs_rounding(errors.of_rhs);
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
     for (const wire::RhsRange& rhs_range : worker_group.surviving()[worker].iterates())
       backups_[decode(rhs_range)].push_back(worker);
