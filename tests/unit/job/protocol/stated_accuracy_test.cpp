@@ -2,20 +2,16 @@
 
 #include <gtest/gtest.h>
 
-#include "core/api/accuracy.hpp"
-
 namespace farsolve::job {
 namespace {
 
-// Taken for double precision, a floating body would be held by its rounding, and get an x.
-TEST(EntryErrors, OfARecordThatOnlyFlagsSinglePrecisionAreThoseOfSinglePrecision) {
+TEST(StatedAccuracy, AJobThatWasStoredWithMarksOfSinglePrecisionKeepsThem) {
   pb::Job job;
-  const numeric::EntryErrors least = entry_errors_of(job);
   ASSERT_TRUE(job.mutable_matrix()->ParseFromString("\xc0\x02\x01"));  // field 40 is true
-  EXPECT_EQ(entry_errors_of(job).of_matrix, kFloat32Rounding);
-  EXPECT_EQ(entry_errors_of(job).of_rhs, least.of_rhs);
+  EXPECT_EQ(entry_errors_of(job).of_matrix, 0x1p-23);
+  EXPECT_EQ(entry_errors_of(job).of_rhs, numeric::EntryErrors().of_rhs);
   ASSERT_TRUE(job.mutable_options()->ParseFromString("\xc8\x02\x01"));  // field 41
-  EXPECT_EQ(entry_errors_of(job).of_rhs, kFloat32Rounding);
+  EXPECT_EQ(entry_errors_of(job).of_rhs, 0x1p-23);
 }
 
 }  // namespace
