@@ -22,3 +22,12 @@ With the fine copy, a hundred load cases on 256 machines refined for **109 s**, 
 But the 34 helpers drifted apart, and their passes were spread over 70 s, so a worker was nearly always scanning for a few columns. Solves and products queued behind that. Late readers' parts were asked of the other copies, for each helper separately: a worker served 240 requests for about 70 passes.
 
 Now a reader waits for all helpers, or for three times as long as a read takes, in each batch's first two passes. There are about 20 batches, since each product with the copy reads a whole patch whatever its width.
+
+## The other copies made it worse
+
+On one quiet machine, with 16 workers and `dam` 48,000 on its disk, a hundred load cases then took **46 s** (45 to 50), against 35 (33 to 36) before all of this. 28 s were in three passes, whose arithmetic is about 4.
+On 256 machines they took 97 s by the client's clock.
+
+At n = 19,000 with as many helpers, readers that waited for company, or worked for other helpers, counted as late. Every helper then asked the other copies, which are not in the page cache.
+A helper's reader is now late only after four times the median. In one run each, the workers read 2.2 matrices and not 4.8, took 7 MB from disk and not 461, and refined for 3.4 s and not 4.5.
+That is the likely cause at 48,000 too, where the disk was slow, but **neither large case has been run again**.

@@ -27,6 +27,7 @@ class BroadcastTree {
                 Bytes expanded_size = 0);
 
   Index pass() const { return common_.pass(); }
+  Index stream() const { return common_.stream(); }
   Index company() const { return company_; }
   // Tells `worker` where the bytes come from, and returns its request's payload.
   Buffer address(WorkerId worker, wire::Shared& shared) const;

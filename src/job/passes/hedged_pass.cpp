@@ -8,6 +8,10 @@ namespace {
 // A reader is late after this much of the time in which half of the parts came, and this much more.
 constexpr double kLateFactor = 1.5;
 constexpr Seconds kLateMargin{0.1};
+// A helper's readers wait for other helpers and work for them, so their times differ much more. If all
+// helpers turned to the other copies, the reading from disk would make yet more readers late.
+constexpr double kLateFactorOfHelper = 4;
+constexpr Seconds kLateMarginOfHelper{0.5};
 // Few, since the late reader may answer at any moment.
 constexpr Index kPartsPerSubstitute = 2;
 
@@ -21,6 +25,7 @@ class HedgedPass {
 
   void run() {
     const Instant began = now();
+    const bool is_helper = tree_.stream() != kCoordinatorsStream;
     Deal first = deal(false);
     first.try_emplace(peers_.self());  // it is the root of the tree
     ask(first, tree_.company());
@@ -31,7 +36,8 @@ class HedgedPass {
       status_.value();
       if (open_.empty()) return;
       if (!late_at && 2 * open_.size() <= parts_.size())
-        late_at = began + kLateFactor * (now() - began) + kLateMargin;
+        late_at = began + (is_helper ? kLateFactorOfHelper * (now() - began) + kLateMarginOfHelper
+                                     : kLateFactor * (now() - began) + kLateMargin);
       // To look at every open part after every answer would take a good part of a large pass.
       const bool late = late_at && now() >= *late_at;
       if (late || !last_failure_.empty()) ask(deal(late));
