@@ -277,6 +277,7 @@ The numbers are names, and only roughly an order.
 ## The upload and the solve at full speed
 
 - 1200 [SHA-256 of several parts side by side](1200-digests-side-by-side.md)
+- 1201 [One client at the speed of its link](1201-one-client-at-the-links-speed.md)
 - 1202 [Input that changes is found by a reading beside the upload](1202-a-second-reading-beside-the-upload.md)
 - 1203 [Zeros and float32 entries travel at their own size](1203-zeros-and-singles-on-the-wire.md)
 - 1204 [A C or Fortran program that keeps its matrix](1204-callers-that-stay.md)
@@ -307,6 +308,7 @@ The numbers are names, and only roughly an order.
 - 1360 [Text and packed integers are judged by the digits that they have](1360-the-rounding-of-text.md)
 - 1361 [The scales are found as parts arrive, and the neighbours are not](1361-scales-as-parts-arrive.md)
 - 1362 [The new upload and solve on 256 machines](1362-the-new-solve-on-256-machines.md)
+- 1380 [An independent check of the upload](1380-an-independent-check-of-the-upload.md)
 
 ## The review of 0cc5034, bug by bug
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from farsolve_lab import Cluster, Running, System
+from farsolve_lab.system import Array
 from farsolve_lab.command import flags
 from farsolve_lab.processes import processor_seconds
 
@@ -23,8 +24,8 @@ class Answers:
         self._together = System(system.folder / "together")
         self._together.folder.mkdir()
         self._together.a.symlink_to(system.a)
-        self._b: list[np.ndarray] = []
-        self._x: list[np.ndarray] = []
+        self._b: list[Array] = []
+        self._x: list[Array] = []
 
     def add(self, solved: System) -> None:
         self._b.append(np.load(solved.b))
@@ -46,7 +47,7 @@ def _varied(case: Case, variant: str) -> Case:
 def _solve(cluster: Cluster, site: str | None, *words: object) -> float:
     command = [cluster.program, "solve", *words, "--timeout", TIMEOUT_S]
     began = time.monotonic()
-    client = Running(*(cluster.inside(site, command) if site else command), config=cluster.config)
+    client = Running(*(cluster.inside(site, command) if site else list(map(str, command))), config=cluster.config)
     client.wait(TIMEOUT_S).checked()
     return time.monotonic() - began
 

@@ -188,7 +188,7 @@ def _measure(case: Case, system: System, file: Path, interface: Interface, alone
         job = (cluster.finish("upload", system) if interface.is_exact
                else cluster.status(cluster.run("list", json=True).checked().json[0]["id"]))
     began, took = job["created_at_s"], job["seconds"]["upload"]
-    before, after = np.interp([began, began + took], *zip(*samples))
+    before, after = np.interp([began, began + took], [at for at, _ in samples], [cpu for _, cpu in samples])
     return took, used, after - before
 
 

@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <optional>
-
-#include "core/api/accuracy.hpp"
 
 namespace farsolve::hdf5 {
 namespace {
@@ -90,7 +89,8 @@ void check_filters(hid_t creation, const std::string& name) {
 // Packing leaves errors of one size in all entries, small and large. Those of a row add up at random.
 double rounding_of(hid_t dataset, Index rows) {
   const Handle type(H5Dget_type(dataset));
-  if (H5Tget_class(type) != H5T_INTEGER) return has_floats_narrower_than<double>(type) ? kFloat32Rounding : 0;
+  if (H5Tget_class(type) != H5T_INTEGER)
+    return has_floats_narrower_than<double>(type) ? std::numeric_limits<float>::epsilon() : 0;
   if (!Conventions::is_packed(dataset)) return 0;
   return std::min(0.5, std::ldexp(std::sqrt(double(rows)), -int(H5Tget_precision(type))));
 }

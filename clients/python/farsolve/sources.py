@@ -36,6 +36,7 @@ class Source:
             assert rows >= 0 and entries.size == len(entries) * cols
             ctypes.memmove(address, entries.ctypes.data, entries.nbytes)
             address += entries.nbytes
+            del block, entries  # their slab goes before the next is read
         assert rows == 0
         self.failed = False
 
@@ -89,10 +90,12 @@ class Sliced(Source):
         while first_row < end:
             # No row is served twice from one reading, so that a change shows.
             if first_row != self._slab_start or not len(self._slab):
+                self._slab = np.empty(0)
                 self._slab = self._slice(first_row, max(rows, self._least_height()))
             block, self._slab = self._slab[:end - first_row], self._slab[end - first_row:]
             self._slab_start = first_row = first_row + len(block)
             yield block
+            del block
 
     def _read_afresh(self, first_row: int, rows: int, cols: int) -> Iterator[Array]:
         yield self._slice(first_row, rows)
