@@ -47,7 +47,8 @@ def _varied(case: Case, variant: str) -> Case:
 def _solve(cluster: Cluster, site: str | None, *words: object) -> float:
     command = [cluster.program, "solve", *words, "--timeout", TIMEOUT_S]
     began = time.monotonic()
-    client = Running(*(cluster.inside(site, command) if site else list(map(str, command))), config=cluster.config)
+    placed = cluster.inside(site, command) if site else list(map(str, command))
+    client = Running(*placed, config=cluster.config)
     client.wait(TIMEOUT_S).checked()
     return time.monotonic() - began
 

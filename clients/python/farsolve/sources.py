@@ -16,7 +16,7 @@ from .errors import InvalidInput, Unavailable
 Blocks = Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike]
 PathLike = str | os.PathLike[str]
 
-SLAB_BYTES = 64 << 20
+SLAB_BYTES = 32 << 20
 
 
 class Source:
