@@ -26,6 +26,7 @@ If ties gave the factors another motion to take for the weakest, the pick was wr
 | **an exact adjoint product; leave the copy once the probe stands still; count the weights** | all seven have the dense condition, or go on to the next rung |
 
 Such a job pays up to 50 more passes. One whose probe gains at every step, and which has no ties, pays nothing.
+At first the probe's first correction counted too. That took a sound model with penalties from 6 passes to 32.
 
 **A weakened gate.** With mended scales, the rule of 1% was applied to the mended rows. For steel on elements of under a millimetre, a right x left up to ten times b in t₁ + t₂ = 0, by the promise's measure.
 The gate now takes the worse of both scales. A correction from a doubled residual makes the two tractions round alike, for up to ten passes.
@@ -49,6 +50,7 @@ Four local workers ran them with `skeleton_from_n=1000`, `sketch_from_n=4000` an
 | elastodynamics | cavity, trench, block | | |
 
 **20 of 21 stayed compressed, and 17 at the first attempt.** Nothing was changed for the other four.
+Which attempt succeeds depends on the job's seed: run again, the bearing needed a second.
 
 - The three later ones ended `too_rough` with rounds: the iteration did not recover the probe. Two were solved without rounds. The I-beam, with a web of 12 mm and a condition of 10⁸, needed a tenth of the tolerance too.
 - The inclusions kept 63% of their entries. By SVD on a sample of the tiles, the ordering's clusters keep 60%, and clusters from the coordinates 35%. So the ordering is to blame. We guess that the

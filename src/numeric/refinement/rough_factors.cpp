@@ -33,12 +33,14 @@ double proven_condition(const Refinement<E>& probe) {
   return condition;
 }
 
+// The first correction does not count: ties may magnify the copy's error in it.
 template <Entry E>
 bool stood_still(const Refinement<E>& probe) {
   const auto gains_little = [](const RefinementStep& before, const RefinementStep& after) {
     return after.errors.size > before.errors.size / 2;
   };
-  return std::ranges::adjacent_find(probe.steps(), gains_little) != probe.steps().end();
+  return std::adjacent_find(probe.steps().begin() + 1, probe.steps().end(), gains_little) !=
+         probe.steps().end();
 }
 
 Goal probe_goal(const Scaling& scaling, double typical_stiffness) {
