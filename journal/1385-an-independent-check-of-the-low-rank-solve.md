@@ -50,7 +50,7 @@ Four local workers ran them with `skeleton_from_n=1000`, `sketch_from_n=4000` an
 | elastodynamics | cavity, trench, block | | |
 
 **20 of 21 stayed compressed, and 17 at the first attempt.** Nothing was changed for the other four.
-Which attempt succeeds depends on the job's seed: run again, the bearing needed a second.
+Which attempt succeeds depends on the job's seed: run again, the bearing and the box girder needed a second too.
 
 - The three later ones ended `too_rough` with rounds: the iteration did not recover the probe. Two were solved without rounds. The I-beam, with a web of 12 mm and a condition of 10⁸, needed a tenth of the tolerance too.
 - The inclusions kept 63% of their entries. By SVD on a sample of the tiles, the ordering's clusters keep 60%, and clusters from the coordinates 35%. So the ordering is to blame. We guess that the
