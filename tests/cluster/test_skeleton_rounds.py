@@ -69,3 +69,15 @@ def test_a_crash_while_the_unknowns_are_ordered_reports_the_time_as_lost(
         cluster.kill(coordinator)
         cluster.watch(JOB, lambda job: bool(job["recoveries"]) or job["coordinator"] != coordinator)
     assert cluster.finish(JOB, model)["recoveries"][0]["lost_work_s"] >= spent_s
+
+
+def test_rounds_that_could_outgrow_the_workers_memory_are_left_out(
+        new_cluster: NewCluster, example: Example) -> None:
+    """A random matrix does not compress. Under pauses, rounds could bring each worker 440 MB of it."""
+    cluster = new_cluster(workers=4, rtt_ms=2, settings=ROUNDS | {"memory_mb": 420})
+    with holds.held(JOB, 0):
+        cluster.submit(example("random", 7000), id=JOB, method="low-rank")
+        wait_until(lambda: "Skeleton rounds would" in cluster.run("logs", JOB).stdout, "a verdict on the rounds",
+                   timeout_s=300, every_s=0.5)
+        assert "too much of the workers' memory" in cluster.run("logs", JOB).stdout
+        cluster.run("cancel", JOB)

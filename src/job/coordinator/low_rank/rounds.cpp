@@ -1,5 +1,7 @@
 #include "job/coordinator/low_rank/rounds.hpp"
 
+#include <cmath>
+
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/protocol/hold_points.hpp"
@@ -15,6 +17,10 @@ constexpr Patience kOnlyAfterFailure{kUntilDone};
 // In a larger group the coordinator takes no task, since every level waits for it.
 constexpr Index kMostWorkersWithCoordinator = 8;
 constexpr double kRootDensity = 0.5;
+// For each byte of its share of the compressed matrix, a worker has two of strips. If pauses make all four
+// hosts of each task begin it, it also takes in eight of rows and columns, and sends as many. All of those
+// come before it asks for room.
+constexpr double kBytesPerCompressed = 18, kMostMemory = 0.75;
 
 Holders by_number(const std::map<Index, std::vector<WorkerId>>& held, Index groups) {
   Holders holders(groups);
@@ -57,6 +63,18 @@ Rounds::Rounds(const Services& services, JobJournal& job_journal, WorkerGroup& w
 bool Rounds::need_strips() const {
   const bool saved = checkpoint_.head().group_factors_size() == plan_.groups();
   return !plan_.root() || (!saved && std::ssize(recovered_.group_factors) < plan_.groups());
+}
+
+bool Rounds::fit() const {
+  const std::vector<lu::WorkerSlot> slots = worker_group_.worker_slots();
+  double threads = 0, least_memory = INFINITY;  // for each thread
+  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
+    const auto own = double(slots[worker].threads);
+    threads += own;
+    if (own > 0) least_memory = std::min(least_memory, double(worker_group_.members()[worker].memory) / own);
+  }
+  return kBytesPerCompressed * double(job_journal_.attempt().compressed_bytes()) <=
+         kMostMemory * least_memory * threads;
 }
 
 wire::StartRounds Rounds::start(const Holders& strips) {

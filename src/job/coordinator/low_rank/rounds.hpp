@@ -17,6 +17,8 @@ class Rounds {
   const Plan& plan() const { return plan_; }
   // Whether some task has yet to run, or to run again.
   bool need_strips() const;
+  // Whether every worker has room for its share of the tasks, once A is compressed.
+  bool fit() const;
   // What the workers must be told before run(). `strips` may be empty unless they are needed.
   wire::StartRounds start(const Holders& strips);
   // Until the root is known, from the `ranks` of each strip's tiles. Returns false as soon as it is clear

@@ -106,9 +106,18 @@ EpochRun::Ending Run::solve() {
     taken_up.value();
   }
   if (auto attempt_failure = compress()) return *attempt_failure;  // A_ij ≈ X_ij·Y_ij
+  if (rounds_ && plan()->links().empty() && !rounds_->fit())
+    do_without_rounds("would take too much of the workers' memory");
   job_journal_.job().clear_reason();
   enter_phase("factoring");
   return rounds_ ? factor_with_rounds() : factor_on_team();
+}
+
+void Run::do_without_rounds(std::string_view since_they) {
+  log().info("Skeleton rounds {}", since_they);
+  job_journal_.attempt().clear_skeleton_levels();
+  job_journal_.attempt().clear_skeleton_rounds();
+  rounds_.reset();
 }
 
 // Workers hold their tasks' requests until they are told of the rounds, so nothing waits for all to be.
@@ -125,9 +134,7 @@ EpochRun::Ending Run::factor_with_rounds() {
       pass_hold_point("root");
     } else {
       probe("rounds.did_not_pay");
-      log().info("Skeleton rounds would eliminate too little");
-      attempt.clear_skeleton_levels(), attempt.clear_skeleton_rounds();
-      rounds_.reset();
+      do_without_rounds("would eliminate too little");
     }
     log_time("The skeleton rounds", !plan() || plan()->digests() != recovered_.links);
     return factor_on_team();

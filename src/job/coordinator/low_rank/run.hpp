@@ -35,6 +35,7 @@ class Run final : public EpochRun {
   Ending solve();
   std::optional<AttemptFailure> obtain_analysis();
   std::optional<AttemptFailure> compress();
+  void do_without_rounds(std::string_view since_they);
   Ending factor_with_rounds();
   Ending factor_on_team();
   TeamSize team_size() const;
