@@ -132,14 +132,22 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
   return std::nullopt;
 }
 
+// One that had it at the roll call is only asked whether it still does. If it has restarted since, all that
+// the epoch expects of it is gone too, and others would wait for that for ever.
 void Compression::share_analysis(const Buffer& encoded_analysis) {
-  if (std::ssize(recovered_.with_analysis) == worker_group_.size()) return;
-  std::vector<WorkerId> workers(worker_group_.size());
-  std::iota(workers.begin(), workers.end(), 0);
+  const bool all_had_it = std::ssize(recovered_.with_analysis) == worker_group_.size();
+  if (all_had_it && holders_.empty()) return;  // starting the rounds or the team asks them
+  std::vector<WorkerId> workers;
+  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
+    const bool is_root = worker == worker_group_.self() && !all_had_it;
+    if (is_root || std::ranges::count(recovered_.with_analysis, worker) == 0) workers.push_back(worker);
+  }
   const BroadcastTree tree = matrix_.share(encoded_analysis, workers);
   worker_group_.each([&](WorkerId worker) {
     wire::AdoptAnalysis request;
-    const Buffer payload = tree.address(worker, *request.mutable_shared());
+    request.mutable_shared()->set_epoch(job_journal_.epoch());
+    const Buffer payload =
+        std::ranges::count(workers, worker) > 0 ? tree.address(worker, *request.mutable_shared()) : Buffer();
     const auto adopted = worker_group_.call<wire::Done>(worker, request, payload);
     if (adopted) return;
     race({[&] { worker_group_.peers().await_loss_among(std::array{worker}); },

@@ -214,6 +214,7 @@ With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer
 }
 
 void Session::adopt(const wire::AdoptAnalysis& request, const Buffer& payload) {
+  if (request.shared().size() == 0) return check_analysis();  // it is believed to have it
   compressor_.adopt(input().broadcast().receive(request.shared(), payload));
 }
 

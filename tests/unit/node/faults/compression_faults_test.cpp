@@ -105,6 +105,30 @@ TEST_P(CompressionFaults, ASlowCompressorIsRelieved) {
   });
 }
 
+TEST_P(CompressionFaults, AWorkerThatRestartsDuringTheRollCallIsNotTakenToHaveWhatItHad) {
+  cluster.run([&] {
+    world::Node& victim = await_compressor();
+    const pb::Job running = job();
+    Names others{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+    std::erase(others, victim.name()), std::erase(others, running.coordinator());
+    const auto has_analysis = [](const Factors& factors) { return factors.analysis != nullptr; };
+    ASSERT_TRUE(world::eventually([&] { return those(has_analysis).size() == 8; }));
+    cluster.world.node(running.coordinator()).crash();
+    witness = others[0];
+    // The new coordinator's roll call waits for a worker that it cannot reach.
+    ASSERT_TRUE(world::eventually([&] { return job().coordinator() != running.coordinator(); }));
+    const std::string heir = job().coordinator();
+    if (heir == victim.name()) return;
+    std::erase(others, heir);
+    cluster.world.links().block({heir}, {others.back()});
+    sleep_for(Seconds(1));
+    victim.restart();
+    const Instant began = now();
+    EXPECT_EQ(ended().state(), pb::SOLVED);
+    EXPECT_LT(now() - began, Seconds(cluster.settings.stall_timeout_s));
+  });
+}
+
 TEST_P(CompressionFaults, TheFineCopyServesLaterLoadCasesAndALostPatchIsReplaced) {
   cluster.run([&] {
     submit(system);
