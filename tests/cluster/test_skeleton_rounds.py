@@ -77,7 +77,7 @@ def test_rounds_that_could_outgrow_the_workers_memory_are_left_out(
     cluster = new_cluster(workers=4, rtt_ms=2, settings=ROUNDS | {"memory_mb": 420})
     with holds.held(JOB, 0):
         cluster.submit(example("random", 7000), id=JOB, method="low-rank")
-        wait_until(lambda: "Skeleton rounds would" in cluster.run("logs", JOB).stdout, "a verdict on the rounds",
-                   timeout_s=300, every_s=0.5)
+        wait_until(lambda: "Skeleton rounds would" in cluster.run("logs", JOB).stdout,
+                   "a verdict on the rounds", timeout_s=300, every_s=0.5)
         assert "too much of the workers' memory" in cluster.run("logs", JOB).stdout
         cluster.run("cancel", JOB)
