@@ -309,6 +309,7 @@ The numbers are names, and only roughly an order.
 - 1361 [The scales are found as parts arrive, and the neighbours are not](1361-scales-as-parts-arrive.md)
 - 1362 [The new upload and solve on 256 machines](1362-the-new-solve-on-256-machines.md)
 - 1380 [An independent check of the upload](1380-an-independent-check-of-the-upload.md)
+- 1385 [An independent check of the low-rank solve](1385-an-independent-check-of-the-low-rank-solve.md)
 
 ## The review of 0cc5034, bug by bug
 
