@@ -146,7 +146,7 @@ def test_voters_come_back_on_full_disks(new_cluster: NewCluster, example: Exampl
         cluster.kill(*cluster.voters())
         disks = [node.data_dir for node in cluster.nodes("voter")[1:]]
         for disk in disks:
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=250m", "none", disk], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "none", disk], check=True)
         cluster.restart(*cluster.voters())
         decisions = Decisions(cluster, example)
         decisions.make()
@@ -158,7 +158,9 @@ def test_voters_come_back_on_full_disks(new_cluster: NewCluster, example: Exampl
 
         cluster.kill(*cluster.voters(), *cluster.workers())
         for disk in disks:
-            Path(disk, "filler").write_bytes(bytes(max(0, shutil.disk_usage(disk).free - 10**7)))
+            for reserve in Path(disk).glob("etcd/member/wal/*.tmp") if ballast_mb else []:
+                reserve.unlink()  # a third file of etcd's log, whose room would let the database be copied
+            Path(disk, "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 10**7))
         cluster.restart(*cluster.voters(), *cluster.workers())
         decisions.check()
         assert has_sample(cluster, "voter1", b"all-is-sound") == (ballast_mb == 0)
