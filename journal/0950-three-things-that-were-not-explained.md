@@ -16,7 +16,7 @@ The crashes' times are estimates, and one of the 27 planned did not happen. Stil
 
 ## A job of the burst factored for 170 s: not explained
 
-[The other five](../docs/full-size.md#the-low-rank-method) took 41 to 58 s. This one, of 210,000, factored from about 350 to 520 s after the first byte. The figures speak against these causes:
+[The other five](1362-the-new-solve-on-256-machines.md#the-low-rank-method) took 41 to 58 s. This one, of 210,000, factored from about 350 to 520 s after the first byte. The figures speak against these causes:
 
 - *Uploads beside it.* The 150,000 and the 230,000 also factored during uploads, in 41 and 54 s.
 - *A checkpoint that lagged.* That holds back the arithmetic only after 240 s.
