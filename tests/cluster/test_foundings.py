@@ -159,7 +159,7 @@ def test_voters_come_back_on_full_disks(new_cluster: NewCluster, example: Exampl
         cluster.kill(*cluster.voters(), *cluster.workers())
         for disk in disks:
             for reserve in Path(disk).glob("etcd/member/wal/*.tmp") if ballast_mb else []:
-                reserve.unlink()  # a third file of etcd's log, whose room would let the database be copied
+                reserve.unlink()  # a spare file of etcd's log, whose room could let the database be copied
             Path(disk, "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 10**7))
         cluster.restart(*cluster.voters(), *cluster.workers())
         decisions.check()
