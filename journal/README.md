@@ -310,6 +310,7 @@ The numbers are names, and only roughly an order.
 - 1362 [The new upload and solve on 256 machines](1362-the-new-solve-on-256-machines.md)
 - 1380 [An independent check of the upload](1380-an-independent-check-of-the-upload.md)
 - 1385 [An independent check of the low-rank solve](1385-an-independent-check-of-the-low-rank-solve.md)
+- 1390 [The new upload and solve on one machine](1390-the-aims-on-one-machine.md)
 - 1395 [An independent check of the new solve: its tests, its phases and an audit](1395-an-independent-check-of-the-new-solve.md)
 
 ## The review of 0cc5034, bug by bug
