@@ -2,6 +2,7 @@
 
 import copy
 import socket
+import ssl
 import threading
 import uuid
 from collections.abc import Iterator
@@ -36,6 +37,30 @@ def test_a_request_whose_client_has_hung_up_is_not_carried_out(cluster: Cluster)
     assert replies.rpartition(b"HTTP/1.1 ")[2].startswith(b"503")
     assert cluster.request("GET", path).json["shared_with"] == []
     assert cluster.request("DELETE", path).status == cluster.request("DELETE", gate).status == 200
+
+
+def test_a_client_that_closes_its_half_at_once_still_gets_a_reply(cluster: Cluster) -> None:
+    """The handshake's end, the request and the close arrive in one segment."""
+    with cluster.connect() as connection:
+        address, context, host = connection.getpeername(), connection.context, connection.server_hostname
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    tls = context.wrap_bio(incoming, outgoing, server_hostname=host)
+    with socket.create_connection(address) as plain:
+
+        def finish(call):
+            while True:
+                try:
+                    return call()
+                except ssl.SSLWantReadError:
+                    if outgoing.pending:
+                        plain.sendall(outgoing.read())
+                    assert incoming.write(plain.recv(1 << 16)), "the worker hung up"
+
+        finish(tls.do_handshake)
+        tls.write(f"GET /v1/cluster HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\n\r\n".encode())
+        plain.sendall(outgoing.read(), socket.MSG_MORE)
+        plain.shutdown(socket.SHUT_WR)
+        assert finish(tls.read).startswith(b"HTTP/1.1 ")
 
 
 class Recorder(ThreadingHTTPServer):

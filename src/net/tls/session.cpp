@@ -161,7 +161,7 @@ bool Session::receive(std::size_t most) {
   const std::span<char> room = incoming_.room();
   most = std::min(most, room.size());
   const ssize_t count = recv(socket_, room.data(), most, MSG_DONTWAIT);
-  if (count == 0) problem_ = boost::asio::error::eof;
+  input_has_ended_ |= count == 0;
   if (count < 0 && !would_wait()) problem_ = socket_problem();
   incoming_.fill(std::max<ssize_t>(count, 0));
   received_ += std::max<ssize_t>(count, 0);
@@ -183,7 +183,8 @@ Session::Step Session::hindrance() {
     flush();  // its alert tells the peer why
     problem_ = take_objection(ssl_);
   }
-  return problem_ ? Step{.problem = problem_} : Step{Need::input};
+  if (problem_) return {.problem = problem_};
+  return input_has_ended_ ? Step{.problem = boost::asio::error::eof} : Step{Need::input};
 }
 
 const BIO_METHOD* Session::plumbing() {

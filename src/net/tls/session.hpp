@@ -62,8 +62,9 @@ class Session {
   Bytes expected_ = 0;
   int wake_mark_ = 1;  // the socket's SO_RCVLOWAT
   Bytes sealed_under_key_ = 0;
-  std::size_t sealed_ = 0;  // of the write under way
-  bool starved_ = false;    // OpenSSL asked for more than had come
+  std::size_t sealed_ = 0;        // of the write under way
+  bool starved_ = false;          // OpenSSL asked for more than had come
+  bool input_has_ended_ = false;  // the peer has closed its half, and may still read
   bool has_widened_window_ = false;
   bool established_ = false;
 };
