@@ -24,6 +24,8 @@ struct Member {
   // that can still tell.
   std::uint64_t disk_mark = 0;
   bool shares_core_with_voter = false;
+  // Equal for workers that are expected to run a model's program alike. Zero if it can run none.
+  std::uint64_t processor = 0;
 };
 
 // The voters of a large cluster need most of a core each, and come first. A worker on that core would hold up

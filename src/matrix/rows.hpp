@@ -30,6 +30,7 @@ class Rows {
   // Of the same matrix.
   Rows others(std::vector<Part> parts) const { return {source_, std::move(parts), threads_}; }
 
+  const Source& source() const { return *source_; }
   const Shape& shape() const { return shape_; }
   const std::vector<Part>& parts() const { return parts_; }
   // Several at a time, so that one is read or sent while each thread works on another.

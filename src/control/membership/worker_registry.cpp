@@ -33,7 +33,8 @@ Member member_of(const std::string& name, const pb::WorkerRecord& record) {
           .live = !record.down(),
           .draining = record.draining(),
           .disk_mark = record.disk_mark(),
-          .shares_core_with_voter = record.shares_core_with_voter()};
+          .shares_core_with_voter = record.shares_core_with_voter(),
+          .processor = record.processor()};
 }
 
 bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) / 50; }
@@ -72,6 +73,7 @@ pb::WorkerRecord record_of(const Member& member) {
   record.set_memory(member.memory);
   record.set_disk_total(member.disk_total);
   record.set_shares_core_with_voter(member.shares_core_with_voter);
+  record.set_processor(member.processor);
   return record;
 }
 

@@ -182,8 +182,7 @@ class Coordinator {
   pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
     const bool sampled = scheduler::first_method(job, services_.settings) == pb::LOW_RANK &&
                          scheduler::is_worth_sampling(job, services_.settings);
-    const auto tolerance =
-        sampled ? low_rank::sample_tolerance(services_, input, matrix_shape(job)) : std::nullopt;
+    const auto tolerance = sampled ? low_rank::sample_tolerance(services_, input, job) : std::nullopt;
     if (sampled && !tolerance)
       JobLog{job_id_, job.epoch()}.info("A sample of the rows does not compress, so the method is dense");
     pb::Attempt attempt = scheduler::next_attempt(job, tolerance).value();

@@ -18,10 +18,6 @@ using numeric::View;
 // When a pass fails, the coordinator gets this long to give up the worker that is to blame.
 constexpr Seconds kTimeToGiveUp{1};
 
-matrix::Shape matrix_shape(const pb::Job& job) {
-  return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
-}
-
 void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
                                     const std::vector<std::vector<wire::StoredBlock>>& parts) {
   parts_.assign(shape_.parts(), {});

@@ -2,12 +2,11 @@
 
 #include "job/group/worker_group.hpp"
 #include "job/passes/hedged_pass.hpp"
+#include "job/passes/open_source.hpp"
 #include "matrix/rows.hpp"
 #include "numeric/stated_scaling.hpp"
 
 namespace farsolve::job {
-
-matrix::Shape matrix_shape(const pb::Job& job);
 
 // The stored matrix, which lies spread over a worker group, as the coordinator or a helper uses it. Calls
 // throw Failure.

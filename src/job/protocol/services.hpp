@@ -8,8 +8,9 @@
 #include "store/store.hpp"
 
 namespace farsolve::matrix {
+class Models;
 class Surveys;
-}
+}  // namespace farsolve::matrix
 
 namespace farsolve::job {
 
@@ -28,6 +29,7 @@ struct Services {
   UtilisationMeter& utilisations;
   RefinementMemory& refinement_memory;
   matrix::Surveys& surveys;
+  matrix::Models& models;
 };
 
 }  // namespace farsolve::job

@@ -6,6 +6,7 @@
 #include "core/api/dtype.hpp"
 #include "core/digest.hpp"
 #include "core/disk/disk.hpp"
+#include "matrix/models/tile.hpp"
 
 // A matrix as the solver reads it. It knows no job and no epoch.
 namespace farsolve::matrix {
@@ -30,6 +31,25 @@ struct Part {
   std::vector<std::string> holders;  // that can give it without the network, the best first
 };
 
+// What only a computed matrix can give. Calls wait in a fiber, and throw Failure.
+class Entries {
+ public:
+  // Any block, row after row, with two numbers for a complex entry. All are finite. Their last bits may
+  // depend on the block's shape, so they serve approximations, and never the gate.
+  using Fill =
+      std::function<void(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out)>;
+
+  // x, y and z of each unknown. Empty if the model has none.
+  virtual Buffer points() const = 0;
+  // Runs `work` on a compute thread, with a process to itself.
+  virtual void evaluate(const std::function<void(const Fill&)>& work) const = 0;
+  // The exact entries of a part, in tiles that fit the processor's cache: each once, in order, off the loop.
+  virtual void scan_tiles(const Part& part, const TileVisitor& visit) const = 0;
+
+ protected:
+  ~Entries() = default;
+};
+
 // The only way by which the solver comes to entries of A. Every reading of a part, on any worker, gives the
 // same bits. Calls wait in a fiber, and throw Failure.
 class Source {
@@ -46,6 +66,11 @@ class Source {
   virtual void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const = 0;
   // It will be read soon.
   virtual void read_ahead(const Part& part) const = 0;
+  // Null unless the matrix is computed.
+  virtual const Entries* entries() const { return nullptr; }
+  // Returns once the whole parts that it has given are known to have the same bits on every worker. Until
+  // then nothing that a pass has made of them may leave this one.
+  virtual void vouch() const {}
 };
 
 }  // namespace farsolve::matrix

@@ -49,23 +49,25 @@ bool shares_core_with_voter(const NodeConfig& config) {
   return std::ranges::any_of(config.voters, is_here) && std::thread::hardware_concurrency() == 1;
 }
 
-Member member_of(const NodeConfig& config, Bytes memory) {
+Member member_of(const NodeConfig& config, Bytes memory, const matrix::ModelLauncher* launcher) {
   return {.name = config.name,
           .site = config.site,
           .address = config.address,
           .api_address = config.api_address,
           .threads = config.settings.threads,
           .memory = memory,
-          .shares_core_with_voter = shares_core_with_voter(config)};
+          .shares_core_with_voter = shares_core_with_voter(config),
+          .processor = launcher ? launcher->processor() : 0};
 }
 
 }  // namespace
 
 Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed speed)
     : disk_(seams.disk),
-      seams_{seams.runtime, disk_, seams.rpc, seams.etcd},
+      seams_{seams.runtime, disk_, seams.rpc, seams.etcd, seams.launcher},
       config_(std::move(config)),
-      members_(seams.runtime, seams.rpc, seams.etcd, disk_, config_, member_of(config_, memory)),
+      members_(seams.runtime, seams.rpc, seams.etcd, disk_, config_,
+               member_of(config_, memory, seams.launcher)),
       table_(
           members_.history().believed(), [this](const std::string& name) { return accounts_.user(name); },
           seams.runtime.now()),
@@ -136,8 +138,8 @@ void Worker::wait_until_disk_is_dead() {
 }
 
 job::Services Worker::services() {
-  return {seams_.runtime, seams_.rpc,       seams_.disk,   members_,           store_,
-          table_,         config_.settings, utilisations_, refinement_memory_, surveys_};
+  return {seams_.runtime,   seams_.rpc,    seams_.disk,        members_, store_, table_,
+          config_.settings, utilisations_, refinement_memory_, surveys_, models_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {

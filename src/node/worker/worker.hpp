@@ -13,6 +13,7 @@
 #include "job/protocol/refinement_memory.hpp"
 #include "job/protocol/services.hpp"
 #include "job/worker/worker.hpp"
+#include "matrix/models/models.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/jobs.hpp"
 #include "node/jobs/records.hpp"
@@ -31,6 +32,7 @@ struct Seams {
   Disk& disk;
   Rpc& rpc;
   control::KeyValue& etcd;
+  const matrix::ModelLauncher* launcher = nullptr;  // without one it runs no model
 };
 
 // A whole worker, short of its HTTP API. Make and destroy it in a fiber.
@@ -77,6 +79,7 @@ class Worker {
   UnfinishedJobs unfinished_;
   Records records_;
   matrix::Surveys surveys_;
+  matrix::Models models_{seams_.runtime, seams_.rpc, seams_.disk, store_, members_, seams_.launcher};
   Uploads uploads_;
   Jobs jobs_;
   RequiredData required_data_{table_, members_, store_};

@@ -1,6 +1,5 @@
 #include "job/coordinator/low_rank/analyse.hpp"
 
-#include "matrix/sources/stored.hpp"
 #include "numeric/low_rank/compression/sample.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 
@@ -30,10 +29,10 @@ struct Sampled {
   bool scattered = false;
 };
 
-Sampled sample(const Services& services, const Input& input, const matrix::Shape& shape, Index count,
-               double place) {
+Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {
+  const matrix::Shape shape = matrix_shape(job);
   const std::vector<matrix::Part> parts = input.sample(ceil_div(count, shape.rows_per_part), place);
-  const matrix::Rows rows(matrix::stored_source(services.store, shape), parts, std::ssize(parts));
+  const matrix::Rows rows(open_source(services, job), parts, std::ssize(parts));
   std::vector<Buffer> pieces(parts.size());
   rows.for_each_part(
       [&](const matrix::Part& part) { pieces[part.index - parts[0].index] = rows.read(part); });
@@ -50,14 +49,13 @@ Sampled sample(const Services& services, const Input& input, const matrix::Shape
 
 }  // namespace
 
-std::optional<double> sample_tolerance(const Services& services, const Input& input,
-                                       const matrix::Shape& shape) {
-  if (shape.n >= kGlanceFrom) {
-    if (const Sampled glance = sample(services, input, shape, kGlanceRows, 0.5); glance.tolerance)
+std::optional<double> sample_tolerance(const Services& services, const Input& input, const pb::Job& job) {
+  if (job.n() >= kGlanceFrom) {
+    if (const Sampled glance = sample(services, input, job, kGlanceRows, 0.5); glance.tolerance)
       return glance.tolerance;
   }
   for (const double place : {0.5, 0.1, 0.9}) {
-    if (const Sampled whole = sample(services, input, shape, kSampleRows, place); !whole.scattered)
+    if (const Sampled whole = sample(services, input, job, kSampleRows, place); !whole.scattered)
       return whole.tolerance;
   }
   return std::nullopt;

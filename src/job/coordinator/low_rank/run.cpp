@@ -204,6 +204,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   common.mutable_attempt()->clear_ranks();
   common.set_matrix(matrix_key(job));
   common.set_matrix_bucket(job.matrix().bucket());
+  *common.mutable_source() = matrix_plan(services_, job);
   common.set_n(job.n());
   common.set_rows_per_part(job.matrix().rows_per_part());
   assign(common.mutable_worker_group(), worker_group_.peers().all());

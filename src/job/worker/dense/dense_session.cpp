@@ -15,7 +15,7 @@ DenseSession::DenseSession(const Services& services, std::shared_ptr<Factors> fa
           services, {plan.job_id(), plan.epoch()},
           {services.rpc, {plan.worker_group().begin(), plan.worker_group().end()}, plan.self()}, *factors,
           {plan.matrix_bucket(), plan.layout().n(), plan.layout().rows_per_part(), plan.attempt().dtype()},
-          decode(plan.parts())),
+          plan.source(), decode(plan.parts())),
       plan_(std::move(plan)),
       factors_(std::move(factors)),
       loader_(services, peers_, input().rows(), *factors_, plan_),

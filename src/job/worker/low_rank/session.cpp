@@ -21,7 +21,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
     : EpochSession(services, {plan.job_id(), plan.epoch()},
                    {services.rpc, {plan.worker_group().begin(), plan.worker_group().end()}, plan.self()},
                    *factors, {plan.matrix_bucket(), plan.n(), plan.rows_per_part(), plan.attempt().dtype()},
-                   decode(plan.parts())),
+                   plan.source(), decode(plan.parts())),
       job_id_(plan.job_id()),
       factors_(std::move(factors)),
       timeline_(timeline),

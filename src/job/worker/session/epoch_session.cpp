@@ -1,6 +1,6 @@
 #include "job/worker/session/epoch_session.hpp"
 
-#include "matrix/sources/stored.hpp"
+#include "job/passes/open_source.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -12,13 +12,14 @@ constexpr Seconds kTroubleForgotten{25};
 }  // namespace
 
 EpochSession::EpochSession(const Services& services, JobLog log, Peers peers, HeldFactors& factors,
-                           matrix::Shape shape, std::vector<matrix::Part> parts)
+                           matrix::Shape shape, const wire::MatrixPlan& source,
+                           std::vector<matrix::Part> parts)
     : services_(services),
       log_(std::move(log)),
       peers_(std::move(peers)),
       factors_(factors),
       input_(services, peers_, epoch(),
-             {matrix::stored_source(services.store, std::move(shape)), std::move(parts),
+             {open_source(services, std::move(shape), source), std::move(parts),
               services.directory.self().threads},
              factors.scaling,
              [this](const auto& request, const Buffer& payload) { return load(request, payload); }) {}

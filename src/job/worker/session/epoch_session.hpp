@@ -28,7 +28,7 @@ class EpochSession {
  protected:
   // `factors` must outlive the derived session's members.
   EpochSession(const Services& services, JobLog log, Peers peers, HeldFactors& factors, matrix::Shape shape,
-               std::vector<matrix::Part> parts);
+               const wire::MatrixPlan& source, std::vector<matrix::Part> parts);
 
   // Cancels the requests in progress, and waits for them. The first thing that a derived destructor does.
   void end_requests();

@@ -3,6 +3,7 @@
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/dense/band_solver.hpp"
+#include "matrix/models/models.hpp"
 #include "matrix/survey.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/store/cluster.hpp"
@@ -43,16 +44,19 @@ class Slabs : public testing::Test {
       UtilisationMeter utilisations(node.rpc());
       RefinementMemory memory(kGiB, [] { return 0; });
       matrix::Surveys surveys;
+      const store::Cluster::View view(cluster, self);
+      matrix::Models models(node.runtime(), node.rpc(), node.disk(), store, view, nullptr);
       body({node.runtime(),
             node.rpc(),
             node.disk(),
-            store::Cluster::View(cluster, self),
+            view,
             store,
             jobs,
             {},
             utilisations,
             memory,
-            surveys},
+            surveys,
+            models},
            peers);
       return true;
     };

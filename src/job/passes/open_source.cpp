@@ -1,0 +1,46 @@
+#include "job/passes/open_source.hpp"
+
+#include "matrix/sources/computed.hpp"
+#include "matrix/sources/stored.hpp"
+
+namespace farsolve::job {
+namespace {
+
+// The coordinator may be paused. If it is gone, the epoch ends, and the call with it.
+constexpr Seconds kTimeToReport{120};
+
+matrix::Models::Referee referee_of(const Services& services, const wire::MatrixPlan& plan) {
+  return [services, coordinator = plan.coordinator(), epoch = plan.epoch()](pb::ModelReport report) {
+    report.set_epoch(epoch);
+    report.set_worker(services.directory.self().name);
+    services.rpc.call<pb::ModelReport>(coordinator, report, kTimeToReport).value();
+  };
+}
+
+}  // namespace
+
+matrix::Shape matrix_shape(const pb::Job& job) {
+  return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
+}
+
+wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job) {
+  wire::MatrixPlan plan;
+  *plan.mutable_matrix() = job.matrix();
+  plan.set_coordinator(services.directory.self().address);
+  plan.set_epoch(job.epoch());
+  return plan;
+}
+
+std::shared_ptr<const matrix::Source> open_source(const Services& services, matrix::Shape shape,
+                                                  const wire::MatrixPlan& plan) {
+  if (plan.matrix().has_computed())
+    return matrix::computed_source(services.models, plan.matrix().computed(), std::move(shape),
+                                   referee_of(services, plan));
+  return matrix::stored_source(services.store, std::move(shape));
+}
+
+std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job) {
+  return open_source(services, matrix_shape(job), matrix_plan(services, job));
+}
+
+}  // namespace farsolve::job

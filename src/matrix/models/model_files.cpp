@@ -1,0 +1,102 @@
+#include "matrix/models/model_files.hpp"
+
+#include "core/api/model.hpp"
+#include "core/validation.hpp"
+#include "farsolve/model.pb.h"
+
+namespace farsolve::matrix {
+namespace {
+
+static_assert(kModelPartBytes == store::kBlobBlockSize);
+
+constexpr Index kChildren = 4;
+constexpr Seconds kKeptFor{120}, kTidyInterval{10}, kLongestFetch{120};
+constexpr Index kMemoryPerIdleFiles = 32;
+// After which the next one up is asked as well: a round trip, and the file's way down the tree.
+constexpr Seconds kLeastPatience{0.3};
+constexpr double kBytesPerSecondOfPatience = 12e6;
+
+// Its parent, its parent's parent, and so on. Each has an earlier name, so no two wait for each other.
+std::vector<Address> ancestors_of(const Member& self, std::vector<Member> workers) {
+  std::erase_if(workers, [&](const Member& other) {
+    return other.name >= self.name || other.site != self.site || !other.live;
+  });
+  std::vector<Address> ancestors;
+  for (Index place = std::ssize(workers); place > 0;)
+    ancestors.push_back(workers[place = (place - 1) / kChildren].address);
+  return ancestors;
+}
+
+}  // namespace
+
+ModelFiles::ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory)
+    : rpc_(rpc), store_(store), directory_(directory), scope_(runtime) {
+  service_ = rpc.serve<pb::GetModelFile, pb::GetModelFile>([this](const pb::GetModelFile& request, Buffer) {
+    return With<pb::GetModelFile>{{}, get(request.file())};
+  });
+}
+
+Buffer ModelFiles::get(const pb::Blob& blob) {
+  validate(is_below(blob.size() - 1, kMaxModelBytes) &&
+               blob.digests_size() == ceil_div(blob.size(), kModelPartBytes),
+           "a model's file has a digest for each part");
+  if (scope_.size() == 0) {
+    scope_.spawn([this] {
+      while (!files_.empty()) sleep_for(kTidyInterval), forget_unwanted();
+    });
+  }
+  const auto file = files_.try_emplace(blob.SerializeAsString(), std::make_shared<File>()).first->second;
+  file->wanted_at = now();
+  forget_unwanted();
+  const auto turn = file->fetching.acquire();
+  if (file->bytes.empty()) file->bytes = fetch(blob);
+  return file->bytes;
+}
+
+void ModelFiles::forget_unwanted() {
+  std::multimap<Instant, std::string, std::greater<>> latest_first;
+  for (const auto& [key, file] : files_) latest_first.emplace(file->wanted_at, key);
+  for (Bytes kept = 0; const auto& [wanted_at, key] : latest_first) {
+    const bool stays = now() - wanted_at < kKeptFor && kept <= directory_.self().memory / kMemoryPerIdleFiles;
+    kept += files_.at(key)->bytes.size();
+    if (!stays && files_.at(key).use_count() == 1) files_.erase(key);
+  }
+}
+
+Buffer ModelFiles::fetch(const pb::Blob& file) {
+  const std::vector<Address> ancestors = ancestors_of(directory_.self(), directory_.workers());
+  const Seconds patience = kLeastPatience + Seconds(double(file.size()) / kBytesPerSecondOfPatience);
+  Result<Buffer> bytes = Error{Code::unavailable};
+  Index ended = 0;
+  Signal changed;
+  Scope calls;
+  for (Index i = 0; i <= std::ssize(ancestors) && !bytes; ++i) {
+    const bool is_last = i == std::ssize(ancestors);
+    calls.spawn([&, i, is_last] {
+      const auto got =
+          is_last ? store_.get_blob(file) : capture([&] { return fetch_from(ancestors[i], file); });
+      if (!bytes && (got || is_last)) bytes = got;
+      ++ended, changed.notify();
+    });
+    const auto is_settled = [&] { return bytes || ended > i; };
+    is_last ? changed.wait(is_settled) : void(changed.wait_for(patience, is_settled));
+  }
+  if (bytes) return bytes.value();
+  throw Failure(error(Code::unavailable, "the model cannot be read: {}", bytes.error().message));
+}
+
+Buffer ModelFiles::fetch_from(const Address& worker, const pb::Blob& file) {
+  pb::GetModelFile request;
+  *request.mutable_file() = file;
+  const Buffer bytes = rpc_.call<pb::GetModelFile>(worker, request, kLongestFetch)->payload;
+  validate(bytes.size() == file.size(), "a model's file comes whole");
+  offload(Lane::io, [&] {
+    for (int i = 0; i < file.digests_size(); ++i) {
+      validate(sha256(bytes.view().substr(i * kModelPartBytes, kModelPartBytes)) == file.digests(i),
+               "a model's file has its digests");
+    }
+  });
+  return bytes;
+}
+
+}  // namespace farsolve::matrix

@@ -1,0 +1,99 @@
+#include "matrix/models/models.hpp"
+
+#include <ranges>
+
+#include "core/api/job_id.hpp"
+#include "core/validation.hpp"
+#include "matrix/models/trial.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+constexpr Seconds kKeptFor{60}, kTidyInterval{1};
+constexpr Index kMostIdle = 1;
+// A trial holds one of the few threads for blocking calls, and a program that hangs holds it until its limit.
+constexpr Index kMostTrials = 3, kMostTrialsOfOneUser = 2;
+
+}  // namespace
+
+bool may_run(const Member& worker, const pb::ComputedMatrix& computed) {
+  return worker.processor != 0 && std::ranges::count(computed.unfit_processors(), worker.processor) == 0;
+}
+
+Models::Models(Runtime& runtime, Rpc& rpc, Disk& disk, store::Store& store, const Directory& directory,
+               const ModelLauncher* launcher)
+    : disk_(disk),
+      directory_(directory),
+      launcher_(launcher),
+      files_(runtime, rpc, store, directory),
+      all_trials_(kMostTrials),
+      scope_(runtime) {
+  services_.push_back(rpc.serve<pb::TryModel, pb::ModelTrial>(
+      [this](const pb::TryModel& request, Buffer) { return try_out(request); }));
+  services_.push_back(
+      rpc.serve<pb::ModelReport, pb::ModelReport>([this](const pb::ModelReport& report, Buffer) {
+        const auto referee = referees_.find(report.epoch());
+        if (referee == referees_.end())
+          throw Failure(error(Code::fenced, "epoch {} has ended", report.epoch()));
+        referee->second(report);
+        return With<pb::ModelReport>();
+      }));
+}
+
+const ModelLauncher& Models::launcher_for(const pb::ComputedMatrix& computed) const {
+  validate(is_below(computed.program_size() - 1, computed.file().size()), "a model's file has its program");
+  if (launcher_ && launcher_->processor() != 0) return *launcher_;
+  throw ModelFailure(pb::ModelFault::MACHINE, fmt::format("{} cannot run models.", directory_.self().name));
+}
+
+std::shared_ptr<Model> Models::open(const pb::ComputedMatrix& computed, Index n, Dtype dtype) {
+  const ModelLauncher& launcher = launcher_for(computed);
+  Kept& kept = models_[fmt::format("{} {} {}", n, name_of(dtype), computed.SerializeAsString())];
+  if (!kept.model)
+    kept.model = std::make_shared<Model>(launcher, files_, disk_, directory_.self(), computed, n, dtype);
+  const std::shared_ptr<Model> model = kept.model;
+  close_idle();
+  if (scope_.size() == 0) {
+    scope_.spawn([this] {
+      while (!models_.empty()) sleep_for(kTidyInterval), close_idle();
+    });
+  }
+  return model;
+}
+
+void Models::close_idle() {
+  std::multimap<Instant, std::string, std::greater<>> idle;
+  for (auto& [key, kept] : models_)
+    kept.model.use_count() > 1 ? void(kept.used_at = now()) : void(idle.emplace(kept.used_at, key));
+  for (Index place = 0; const auto& [used_at, key] : idle) {
+    if (++place > kMostIdle || now() - used_at > kKeptFor) models_.erase(key);
+  }
+}
+
+Bytes Models::memory() const {
+  Bytes sum = 0;
+  for (const Kept& kept : std::views::values(models_)) sum += kept.model->memory();
+  return sum;
+}
+
+std::shared_ptr<void> Models::hear_reports(Epoch epoch, Referee referee) {
+  referees_[epoch] = std::move(referee);
+  return {nullptr, [this, epoch](void*) { referees_.erase(epoch); }};
+}
+
+With<pb::ModelTrial> Models::try_out(const pb::TryModel& request) {
+  const ModelLauncher& launcher = launcher_for(request.model());
+  const auto bucket = parse_bucket_name(request.model().file().bucket());
+  validate(bucket.has_value(), "a model has an owner");
+  const Buffer file = files_.get(request.model().file());
+  std::erase_if(trials_, [](const auto& of_user) { return of_user.second.expired(); });
+  std::weak_ptr<Semaphore>& listed = trials_[owner_of(bucket->job_id)];
+  const auto of_user = listed.expired() ? std::make_shared<Semaphore>(kMostTrialsOfOneUser) : listed.lock();
+  listed = of_user;
+  const auto users_turn = of_user->acquire(), turn = all_trials_.acquire();
+  With<pb::ModelTrial> trial;
+  offload(Lane::io, [&] { trial = try_model(launcher, request, file); });
+  return trial;
+}
+
+}  // namespace farsolve::matrix
