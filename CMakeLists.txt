@@ -45,7 +45,8 @@ endif()
 add_layer(src/net/pacing USES core)
 add_layer(src/net USES tls pacing)
 add_layer(src/store FOLDERS coding space local remote repair . USES core)
-add_layer(src/matrix FOLDERS sources . USES numeric store)
+add_layer(src/sandbox USES core PkgConfig::seccomp)
+add_layer(src/matrix FOLDERS sources . USES numeric store sandbox)
 add_layer(src/control FOLDERS etcd voter membership matrices jobs accounts USES net PkgConfig::grpc)
 add_layer(src/scheduler USES lu control)
 add_layer(src/job FOLDERS protocol group passes worker/session worker/dense worker/low_rank worker
@@ -71,6 +72,7 @@ require_all_sources_in_layers()
 
 if(NOT SANITIZE)
   include(cmake/client_libraries.cmake)
+  include(cmake/models.cmake)
 endif()
 
 enable_testing()

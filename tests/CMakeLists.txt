@@ -24,6 +24,12 @@ foreach(suite ${suites})
   endforeach()
 endforeach()
 
+# A model that misbehaves as its data says: bin/wayward.
+if(NOT SANITIZE)
+  add_model(wayward bin models/wayward.c)
+  add_dependencies(sandbox_test wayward_model models)
+endif()
+
 # The check that every build makes of the layers, on a file that uses more than it is allowed here.
 add_test(NAME forbidden_include
          COMMAND ${CMAKE_COMMAND} -DROOT=${PROJECT_SOURCE_DIR} -DFILES=src/store/store.hpp -DALLOWED=src/store

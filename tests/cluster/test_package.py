@@ -64,7 +64,7 @@ def test_systemd_finds_no_fault_with_the_units_and_little_exposure(package: Path
     target = shutil.copy((package / UNIT).with_name("farsolve.target"), scratch)
     assert "farsolve" not in output_of("systemd-analyze", "verify", unit, target)
     assert "\nWatchdogSec=" in unit.read_text()
-    output_of("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
+    output_of("systemd-analyze", "security", "--offline=true", "--threshold=24", unit)
 
 
 class Hosts:

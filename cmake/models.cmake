@@ -1,0 +1,23 @@
+# libfarsolve-model, and the example models, which become build/share/farsolve/models/NAME.
+add_library(farsolve-model STATIC clients/model/main.c clients/model/farsolve_model.f90)
+target_include_directories(farsolve-model PRIVATE src PUBLIC clients/model clients/c ${CMAKE_BINARY_DIR}/include/farsolve)
+set_target_properties(farsolve-model PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra;-Werror" POSITION_INDEPENDENT_CODE ON
+                      ARCHIVE_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib
+                      Fortran_MODULE_DIRECTORY ${CMAKE_BINARY_DIR}/include/farsolve)
+install(TARGETS farsolve-model DESTINATION lib)
+install(FILES ${CMAKE_BINARY_DIR}/include/farsolve/farsolve_model.mod DESTINATION include/farsolve)
+provide(COPYONLY include clients/model/farsolve_model.h)
+provide(COPYONLY include/farsolve clients/model/farsolve_model.f90)
+
+# The target NAME_model, with the options of farsolve-model.pc.
+function(add_model name folder)
+  add_executable(${name}_model ${ARGN})
+  target_link_libraries(${name}_model PRIVATE farsolve-model m)
+  set_target_properties(${name}_model PROPERTIES OUTPUT_NAME ${name} LINK_OPTIONS "-static;-s"
+                        COMPILE_OPTIONS "-Wall;-Werror;-O3;-ffp-contract=off;-fno-math-errno;-fno-trapping-math"
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/${folder}
+                        Fortran_MODULE_DIRECTORY ${CMAKE_BINARY_DIR}/modules/${name})
+endfunction()
+
+add_custom_target(models DEPENDS farsolve-model)
+add_dependencies(libraries models)

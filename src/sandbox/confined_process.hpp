@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "sandbox/descriptor.hpp"
+#include "sandbox/launch.hpp"
+
+namespace farsolve::sandbox {
+
+// A launched program, with a thread that keeps the end of its output and holds it to its CPU time. That
+// thread is its parent, so the program lives no longer than this object or this process.
+class ConfinedProcess {
+ public:
+  struct Ending {
+    enum Cause { exited, signalled, out_of_time, stopped } cause;
+    int number = 0;  // the exit status or the signal
+  };
+
+  // Sets the standard streams of `what`. Throws Failure.
+  ConfinedProcess(Launch what, Seconds allowance);
+  ~ConfinedProcess();
+
+  // From now on it may compute for so long.
+  void allow(Seconds allowance);
+  Seconds allowance() const { return allowance_; }
+  Seconds cpu_time() const;
+  Bytes resident_size() const;
+  // Its last lines, as printable ASCII.
+  std::string output() const;
+
+  // From any thread.
+  void stop();
+  // Waits for it. After this, output() is complete.
+  Ending ending();
+
+ private:
+  void watch();
+  bool read_output() const;
+
+  Pipe output_pipe_;
+  pid_t id_ = 0;  // only the destructor reaps it, so this never names another process
+  clockid_t clock_{};
+  std::atomic<Seconds> allowance_;
+  std::atomic<Index> renewals_ = 0;
+  std::atomic<bool> out_of_time_ = false, stopped_ = false;
+  mutable std::mutex output_mutex_;
+  mutable std::string output_;
+  std::thread watcher_;
+};
+
+}  // namespace farsolve::sandbox
