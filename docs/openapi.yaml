@@ -186,6 +186,8 @@ paths:
                 matrix_rounding: {type: number, default: 0, description: "The relative error to which this sender's entries of A were rounded before it widened them, such as 2^-23 for float32."}
                 scales: {type: boolean, default: false, description: As in the commit.}
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
+                patch_rows: {type: integer, default: 0, description: "How many of that matrix's rows it replaces or appends. n is the order afterwards."}
+                patch_cols: {type: integer, default: 0, description: The same for columns.}
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
                 rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
                 run: {$ref: "#/components/schemas/Run"}
@@ -244,6 +246,7 @@ paths:
                 properties:
                   matrix: {type: array, items: {$ref: "#/components/schemas/StoredPart"}}
                   rhs: {type: array, items: {$ref: "#/components/schemas/StoredPart"}}
+                  patch: {type: array, description: Only if some are stored., items: {$ref: "#/components/schemas/StoredPart"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/matrix/{part}:
     parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/part"}]
@@ -278,6 +281,22 @@ paths:
         - {name: rhs_count, in: query, schema: {type: integer, minimum: 1, default: 1}}
         - {name: scales, in: query, description: "1 if the scales follow b.", schema: {type: integer, enum: [0, 1], default: 0}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
+        - {$ref: "#/components/parameters/run"}
+        - {$ref: "#/components/parameters/expands_to"}
+      requestBody: {$ref: "#/components/requestBodies/Numbers"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/patch/{part}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/part"}]
+    put:
+      summary: Stores a part of a patch. R's parts come first, and then C's. Each is as many whole rows as fit in 8 MiB, or one.
+      parameters:
+        - {$ref: "#/components/parameters/sha256"}
+        - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: patch_rows, in: query, schema: {type: integer, default: 0}}
+        - {name: patch_cols, in: query, schema: {type: integer, default: 0}}
+        - {name: dtype, in: query, description: That of the matrix., schema: {$ref: "#/components/schemas/Dtype"}}
         - {$ref: "#/components/parameters/run"}
         - {$ref: "#/components/parameters/expands_to"}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
@@ -901,6 +920,11 @@ components:
         assembled: {type: boolean, default: false, description: "matrix_parts are from `assemble`. It lets the run repeat the commit without digests."}
         fingerprint: {type: string, description: "64 hexadecimal digits that stand for the whole matrix. A later commit without digests that gives the same means the job's matrix."}
         matrix_of: {type: string}
+        patch_rows: {type: integer, default: 0}
+        patch_cols: {type: integer, default: 0}
+        rows: {type: array, description: "I, from 0: A[I, :] = R.", items: {type: integer}}
+        cols: {type: array, description: "J: then A[:, J] = C.", items: {type: integer}}
+        patch_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         rereadable: {type: boolean, default: false, description: "The job may come back unacknowledged. Then ask for its status until it is acknowledged; if it `takes_parts` or is gone, upload what is missing and commit again. If its `input_sha256` becomes another, the id has been taken by other data."}
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         method:
@@ -930,6 +954,11 @@ components:
         matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
         rhs_is_vector: {type: boolean}
         matrix_of: {type: string, nullable: true}
+        patch:
+          type: object
+          nullable: true
+          description: How many rows and columns it has laid over that matrix.
+          properties: {rows: {type: integer}, cols: {type: integer}}
         matrix:
           type: object
           nullable: true

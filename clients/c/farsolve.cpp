@@ -125,6 +125,17 @@ ArrayView view_of(const farsolve_array& array) {
             view.rows, view.cols, view.row_stride, view.col_stride));
 }
 
+int patch(farsolve_job job, OpenJob::Lines lines, const int64_t* indices, int64_t count,
+          const farsolve_array& entries) {
+  return as_code([&] {
+    handles()[job]->patch(lines, [&] {
+      check_patch_counts(count, 0, kMaxOrder, kMaxOrder).value();
+      check(indices || count == 0, "the indices are NULL");
+      return PatchLines{{indices, indices + count}, view_of(entries)};
+    });
+  });
+}
+
 Json solved(OpenJob& job, std::optional<Seconds> timeout) {
   const Json ended = job.wait(timeout);
   if (ended.at("state") == "solved") return ended;
@@ -189,6 +200,14 @@ int farsolve_open_on(const char* id, const char* matrix_of, farsolve_job* job) {
       return OpenJob::on_matrix_of(text_or_empty(id), matrix_of);
     });
   });
+}
+
+int farsolve_patch_rows(farsolve_job job, const int64_t* indices, int64_t count, farsolve_array rows) {
+  return patch(job, OpenJob::Lines::rows, indices, count, rows);
+}
+
+int farsolve_patch_cols(farsolve_job job, const int64_t* indices, int64_t count, farsolve_array cols) {
+  return patch(job, OpenJob::Lines::cols, indices, count, cols);
 }
 
 int farsolve_attach(const char* id, farsolve_job* job) {

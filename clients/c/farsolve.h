@@ -59,6 +59,11 @@ typedef int64_t farsolve_job;
 int farsolve_open(const char* id, int64_t n, int type, farsolve_job* job);
 /* A job for new right-hand sides on the stored matrix of another. It takes no blocks. */
 int farsolve_open_on(const char* id, const char* matrix_of, farsolve_job* job);
+/* These patch that matrix for such a job, and leave the other job's as it is. Row indices[k] becomes row k of
+ * `rows`, and then column indices[k] becomes column k of `cols`. Indices past n append. All is copied: over
+ * 32 MB to a file in $TMPDIR. A second call takes the place of the first. */
+int farsolve_patch_rows(farsolve_job job, const int64_t* indices, int64_t count, farsolve_array rows);
+int farsolve_patch_cols(farsolve_job job, const int64_t* indices, int64_t count, farsolve_array cols);
 /* A job that exists, to wait for it or to get its x. */
 int farsolve_attach(const char* id, farsolve_job* job);
 /* Flushes a job that has not been committed, and frees the handle even if that fails. The job stays.

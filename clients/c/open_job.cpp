@@ -3,6 +3,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "client/formats/flat_array.hpp"
+#include "client/formats/scratch.hpp"
 #include "client/jobs.hpp"
 #include "client/rows/rows_in_memory.hpp"
 #include "client/rows/steady_rows.hpp"
@@ -42,6 +44,18 @@ struct Square final : client::ViewedRows {
   using ViewedRows::ViewedRows;
   bool is_vector() const override { return false; }
 };
+
+// Fortran passes a(indices, :) as a temporary, which is gone by the commit.
+std::unique_ptr<client::RowSource> copy_of(const char* name, const ArrayView& entries) {
+  if (entries.size() == 0) return nullptr;
+  const auto copy = std::make_shared<client::Scratch>(name, entries.size());
+  const auto keep = [&](Index first_row, std::span<const double> rows) {
+    copy->write(first_row * entries.cols * entry_bytes(entries.dtype), client::bytes_of(rows));
+  };
+  client::scan_rows(client::ViewedRows(entries), {0, entries.rows}, keep);
+  return client::open_flat(
+      copy, {client::Encoding::named(name_of(entries.dtype)).value(), {entries.rows, entries.cols}});
+}
 
 // Whatever it throws: a want of memory is no Failure.
 template <class Step>
@@ -232,6 +246,16 @@ void OpenJob::set_scales(const client::RowSource& scales) {
   scales_ = copy;
 }
 
+// Until it is committed, the job, if there is one, may have other numbers.
+void OpenJob::patch(Lines lines, const std::function<PatchLines()>& checked) {
+  if (lender_.empty()) refuse("job {} takes no patch, since it was not opened by farsolve_open_on", id_);
+  const std::lock_guard lock(mutex_);
+  commit_failed_ = true;
+  patch_[int(lines)].reset();
+  const PatchLines given = checked();
+  patch_[int(lines)] = {given.indices, copy_of(lines == Lines::rows ? "R" : "C", given.entries)};
+}
+
 void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
   note_failure_in(commit_failed_, [&] {
     try_to_commit(checked_b());
@@ -260,6 +284,11 @@ void OpenJob::try_to_commit(const ArrayView& b, const client::RowSource* a) {
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   const auto scales = (std::lock_guard(mutex_), scales_);
   submission.rhs = &rhs, submission.scales = scales.get();
+  const auto [rows, cols] = (std::lock_guard(mutex_), patch_);
+  if (!rows || !cols) refuse("the latest patch of this handle was refused, and must be given again");
+  const auto r = rows->entries, c = cols->entries;
+  const client::Patch patch({rows->indices, cols->indices}, r.get(), c.get());
+  if (r || c || !rows->indices.empty() || !cols->indices.empty()) submission.patch = &patch;
   if (a) {
     submission.matrix = a, submission.only_needs_result = true;
     submission.least_memory = client::kLeastUploadMemory;
@@ -316,7 +345,9 @@ void OpenJob::check_meant(const Json& ended) {
   };
   if (commit_failed_) doubt("the latest commit of this handle has failed, and must be repeated");
   if (blocks_ && broken_off_) doubt("the latest block of this handle was refused");
-  if (!committed_ && !lender_.empty() && ended.at("matrix_of") != lender_ && ended.at("id") != lender_)
+  if (!committed_ && !lender_.empty() &&
+      (ended.at("matrix_of") != lender_ || !ended.value("patch", Json()).is_null()) &&
+      ended.at("id") != lender_)
     doubt("it was not committed on the matrix that this handle was opened on");
   if (const std::lock_guard lock(mutex_); has_set_transpose_) {
     const bool is_complex = client::matrix_dtype_in(ended) == pb::COMPLEX128;

@@ -16,9 +16,17 @@ struct Fill {
   std::function<void(Index first_row, const ArrayView& block)> compute;
 };
 
+// The rows or the columns of a patch, which lie in the caller's memory.
+struct PatchLines {
+  std::vector<Index> indices;
+  ArrayView entries;
+};
+
 // What a handle of the C library stands for. Any number of threads may call it. Calls throw Failure.
 class OpenJob {
  public:
+  enum class Lines { rows, cols };
+
   // An empty id is made up.
   static std::shared_ptr<OpenJob> for_upload(const std::string& id, MatrixParts matrix);
   static std::shared_ptr<OpenJob> on_matrix_of(const std::string& id, const std::string& owner);
@@ -37,6 +45,7 @@ class OpenJob {
   void close();
   void set(std::string_view option, const std::string& value);
   void set_scales(const client::RowSource& scales);  // copies them
+  void patch(Lines lines, const std::function<PatchLines()>& checked);
   void commit(const std::function<ArrayView()>& checked_b);
   // In place of the blocks and the commit. It returns once the job is acknowledged or has ended.
   void commit_whole(const std::function<std::array<ArrayView, 2>()>& checked_a_and_b);
@@ -50,6 +59,11 @@ class OpenJob {
   void end(Result<Json> (*how)(client::Failover&, const std::string& id));
 
  private:
+  struct CopiedLines {
+    std::vector<Index> indices;
+    std::shared_ptr<const client::RowSource> entries;
+  };
+
   client::BlockUpload& blocks();
   void check_place(const StridedRange& rows, const StridedRange& columns);
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
@@ -72,6 +86,8 @@ class OpenJob {
   client::Submission submission_;
   std::string input_;  // the digest of what it has committed
   std::shared_ptr<const client::RowSource> scales_;
+  // By Lines. There is none if the latest call was refused, and then no commit is possible.
+  std::array<std::optional<CopiedLines>, 2> patch_{CopiedLines(), CopiedLines()};
   bool has_set_transpose_ = false;
   std::vector<Fill> fills_;
 };

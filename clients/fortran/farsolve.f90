@@ -12,7 +12,7 @@ module farsolve
   public :: farsolve_open, farsolve_open_on, farsolve_attach, farsolve_close, farsolve_put, farsolve_put_cyclic, &
             farsolve_fill_real, farsolve_fill_complex, farsolve_flush, farsolve_set, farsolve_set_scales, &
             farsolve_commit, farsolve_wait, farsolve_result, farsolve_get, farsolve_cancel, farsolve_delete, &
-            farsolve_solve, farsolve_message
+            farsolve_solve, farsolve_patch_rows, farsolve_patch_cols, farsolve_message
 
   integer, parameter, public :: FARSOLVE_OK = 0, FARSOLVE_FAILED = 1, FARSOLVE_INVALID = 2, &
                                 FARSOLVE_UNAVAILABLE = 3, FARSOLVE_CONFLICT = 4, FARSOLVE_NOT_FOUND = 5, &
@@ -60,6 +60,12 @@ module farsolve
   end interface
   interface farsolve_put_cyclic
     module procedure put_cyclic_real, put_cyclic_complex
+  end interface
+  interface farsolve_patch_rows
+    module procedure patch_rows_real, patch_rows_complex
+  end interface
+  interface farsolve_patch_cols
+    module procedure patch_cols_real, patch_cols_complex
   end interface
   interface farsolve_commit
     module procedure commit_real, commit_complex
@@ -145,6 +151,18 @@ module farsolve
       import
       integer(long), value :: job
       character(c_char), intent(in) :: option(*), value(*)
+    end function
+    integer(c_int) function c_patch_rows(job, indices, count, rows) bind(c, name="farsolve_patch_rows")
+      import
+      integer(long), value :: job, count
+      integer(long), intent(in) :: indices(*)
+      type(array), value :: rows
+    end function
+    integer(c_int) function c_patch_cols(job, indices, count, cols) bind(c, name="farsolve_patch_cols")
+      import
+      integer(long), value :: job, count
+      integer(long), intent(in) :: indices(*)
+      type(array), value :: cols
     end function
     integer(c_int) function c_set_scales(job, scales) bind(c, name="farsolve_set_scales")
       import
@@ -324,6 +342,38 @@ contains
     character(*), intent(in) :: option, value
     integer, intent(out), optional :: info
     call report(c_set(job%handle, trim(option)//c_null_char, trim(value)//c_null_char), info)
+  end subroutine
+
+  subroutine patch_rows_real(job, indices, rows, info)
+    type(farsolve_job), intent(in) :: job
+    integer, intent(in) :: indices(:)
+    real(c_double), intent(in), target :: rows(..)
+    integer, intent(out), optional :: info
+    call report(c_patch_rows(job%handle, indices - 1_long, size(indices, kind=long), array_of(rows)), info)
+  end subroutine
+
+  subroutine patch_rows_complex(job, indices, rows, info)
+    type(farsolve_job), intent(in) :: job
+    integer, intent(in) :: indices(:)
+    complex(c_double_complex), intent(in), target :: rows(..)
+    integer, intent(out), optional :: info
+    call report(c_patch_rows(job%handle, indices - 1_long, size(indices, kind=long), array_of(rows)), info)
+  end subroutine
+
+  subroutine patch_cols_real(job, indices, cols, info)
+    type(farsolve_job), intent(in) :: job
+    integer, intent(in) :: indices(:)
+    real(c_double), intent(in), target :: cols(..)
+    integer, intent(out), optional :: info
+    call report(c_patch_cols(job%handle, indices - 1_long, size(indices, kind=long), array_of(cols)), info)
+  end subroutine
+
+  subroutine patch_cols_complex(job, indices, cols, info)
+    type(farsolve_job), intent(in) :: job
+    integer, intent(in) :: indices(:)
+    complex(c_double_complex), intent(in), target :: cols(..)
+    integer, intent(out), optional :: info
+    call report(c_patch_cols(job%handle, indices - 1_long, size(indices, kind=long), array_of(cols)), info)
   end subroutine
 
   subroutine farsolve_set_scales(job, scales, info)

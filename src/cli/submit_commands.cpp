@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cli/patch_files.hpp"
 #include "cli/report.hpp"
 #include "cli/rhs_shares.hpp"
 #include "cli/session.hpp"
@@ -26,6 +27,7 @@ struct Options {
   std::string output;
   std::optional<std::string> id;
   std::string matrix_of;
+  PatchOptions patch;
   std::string method = "auto";
   std::string precision = "auto";
   Index panel_width = 0;
@@ -67,6 +69,7 @@ bool looks_dense(const RowSource& a) {
 
 Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource& b) {
   const auto scales = options.scales ? client::open_array(*options.scales, Wanted::rhs).value() : nullptr;
+  const PatchFiles patch_files(options.patch, b.rows());
   ProgressBar bar;
   const std::string id = options.id.value_or(client::generate_job_id());
   advise_to_repeat(id);
@@ -90,8 +93,11 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .method = options.method,
                                       .looks_dense = a && options.method == "auto" && looks_dense(*a),
                                       .scales = scales.get(),
-                                      .entry_error = options.entry_error};
-  Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
+                                      .entry_error = options.entry_error,
+                                      .patch = patch_files.patch()};
+  client::UploadObserver observer = show_upload_on(bar);
+  observer.on_warning = [&bar](const std::string& warning) { bar.say("warning: " + warning); };
+  Json job = client::submit(cluster, submission, observer).value();
   remember_job(job);
   return job;
 }
@@ -138,6 +144,10 @@ void solve(Invocation& invocation, const Options& options) {
     misuse(fmt::format("{} holds b; write x to a file of its own", options.output));
   if (options.scales && same_file(*options.scales, options.output))
     misuse(fmt::format("{} holds the scales; write x to a file of its own", options.output));
+  for (const auto& files : {options.patch.rows, options.patch.cols}) {
+    if (std::ranges::any_of(files, [&](const std::string& file) { return same_file(file, options.output); }))
+      misuse(fmt::format("{} holds the patch; write x to a file of its own", options.output));
+  }
   const auto cluster = connect(invocation);
   const Json queued = acknowledge(*cluster, options, input.a.get(), *input.b);
   // Once the job is acknowledged or has ended, no outage is a reason to give up.
@@ -334,6 +344,7 @@ void add_input_options(CLI::App& command, Options& options) {
   command.add_option("--id", options.id, "The job's id; repeating a command with it is always safe");
   CLI::Option* lender =
       command.add_option("--matrix-of", options.matrix_of, "Use the stored matrix of this job");
+  add_patch_options(command, options.patch, lender);
   CLI::Option* example =
       add_example_options(command, options, "In place of files, generate this example as it is sent");
   CLI::Option* order =

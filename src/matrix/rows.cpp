@@ -18,6 +18,7 @@ Rows::Rows(std::shared_ptr<const Source> source, std::vector<Part> parts, Index 
 }
 
 void Rows::for_each_part(const std::function<void(const Part&)>& visit) const {
+  source_->expect(parts_);
   for_each_index(std::ssize(parts_), threads_ + 2, [&](Index i) { visit(parts_[i]); }).value();
 }
 

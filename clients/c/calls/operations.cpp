@@ -44,10 +44,21 @@ Json submit(Call& call, const Json& given) {
   if (request.contains("A")) request["A"].emplace("shape", Json{b->rows(), b->rows()});
   const auto a = request.contains("A") ? open_input(call, request, "A", Wanted::matrix) : nullptr;
   const auto scales = request.contains("scales") ? open_input(call, request, "scales", Wanted::rhs) : nullptr;
+  const auto indices = [&](const char* name) {
+    return request.contains(name) ? client::read_indices(*open_input(call, request, name, Wanted::rhs), name)
+                                  : std::vector<Index>();
+  };
+  const auto entries = [&](const char* name, Index columns) {
+    return request.contains(name) ? open_input(call, request, name, Wanted::matrix, columns) : nullptr;
+  };
+  const PatchIndices named{indices("I"), indices("J")};
+  const auto r = entries("R", b->rows()), c = entries("C", std::ssize(named.cols));
+  const client::Patch patch(named, r.get(), c.get());
   client::Submission submission{.id = text(request, "id")};
   submission.id_is_generated = request.at("id_is_generated");
   submission.matrix = a.get();
   submission.matrix_of = text(request, "matrix_of");
+  if (r || c) submission.patch = &patch;
   submission.run = text(request, "run");
   submission.rhs = b.get();
   submission.method = text(request, "method");

@@ -15,6 +15,7 @@ from .sources import Blocks, InMemory, PathLike, Sliced, Source, Yielded
 
 Numbers = ArrayLike | PathLike  # datasets of h5py and the like count as ArrayLike
 Matrix = Numbers | Blocks
+Lines = tuple[Numbers, Numbers]  # of a patch: their indices, and their entries
 
 
 def _open(given: Any, name: str, open_files: ExitStack) -> Source:
@@ -41,6 +42,21 @@ def _open_columns(given: Numbers, name: str, open_files: ExitStack) -> Source:
 def open_loads(b: Numbers, scales: Numbers | None, open_files: ExitStack) -> dict[str, Source]:
     given = {"b": b} if scales is None else {"b": b, "scales": scales}
     return {name: _open_columns(numbers, name, open_files) for name, numbers in given.items()}
+
+
+def open_patch(rows: Lines | None, cols: Lines | None, open_files: ExitStack) -> dict[str, Source]:
+    sources: dict[str, Source] = {}
+    for word, names, lines in (("rows", "IR", rows), ("cols", "JC", cols)):
+        if lines is None:
+            continue
+        if not isinstance(lines, tuple | list) or len(lines) != 2:
+            raise InvalidInput(f"{word} must be a pair ({names[0]}, {names[1]}): indices, and entries")
+        if not isinstance(lines[0], str | os.PathLike) and as_array(lines[0], names[0]).dtype == bool:
+            raise InvalidInput(f"{names[0]} is a mask; give its indices, from numpy.flatnonzero")
+        pair = {name: _open_columns(given, name, open_files) for name, given in zip(names, lines)}
+        if not all(0 in (source.shape or ()) for source in pair.values()):
+            sources |= pair
+    return sources
 
 
 def open_matrix(given: Matrix, open_files: ExitStack, share: tuple[int, int] | None = None) -> Source:

@@ -15,7 +15,7 @@ from scipy.linalg import LinAlgWarning
 from .arrays import Array
 from .deadline import Deadline
 from .errors import Error, InvalidInput, NoSuchJob, Unavailable, concerning
-from .inputs import Numbers, open_loads
+from .inputs import Lines, Numbers, open_loads, open_patch
 from .session import Session
 from .sources import InMemory, Source
 from .status import Json, Status
@@ -121,8 +121,12 @@ class Job:
     def submit(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
                conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-               keep: str | None = None, label: str = "", timeout: float | None = None) -> Job:
-        """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again."""
+               keep: str | None = None, label: str = "", timeout: float | None = None,
+               rows: Lines | None = None, cols: Lines | None = None) -> Job:
+        """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again.
+
+        With rows=(I, R) and cols=(J, C), the new job's matrix has A[I, :] = R, and then A[:, J] = C.
+        Indices past n append. Only R and C are sent, and this job's matrix stays as it is."""
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
         options["matrix_of"] = self.id
@@ -130,20 +134,22 @@ class Job:
             status = self._status(deadline)
         with ExitStack() as open_files:
             loads = open_loads(b, scales, open_files)
-            if (shape := loads["b"].shape) and shape[0] != status.n:
+            patch = open_patch(rows, cols, open_files)
+            if (shape := loads["b"].shape) and shape[0] != status.n and not patch:
                 raise InvalidInput(f"b has the wrong length: it has {shape[0]} rows, and A has {status.n}")
-            job = acknowledge(self._session, id, loads, options, deadline)
+            job = acknowledge(self._session, id, loads | patch, options, deadline)
         return job
 
     def solve(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
               conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-              keep: str | None = None, label: str = "", timeout: float | None = None) -> Array:
+              keep: str | None = None, label: str = "", timeout: float | None = None,
+              rows: Lines | None = None, cols: Lines | None = None) -> Array:
         """submit, and then its result."""
         deadline = Deadline(timeout)
         job = self.submit(b, id=id, method=method, precision=precision, panel_width=panel_width,
                           transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                          keep=keep, label=label, timeout=timeout)
+                          keep=keep, label=label, timeout=timeout, rows=rows, cols=cols)
         return job.result(deadline.remaining_s())
 
     def _concerned(self) -> AbstractContextManager[None]:

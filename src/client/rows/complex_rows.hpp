@@ -14,6 +14,9 @@ class ComplexRows final : public RowSource {
   bool is_vector() const override { return source_.is_vector(); }
   Dtype dtype() const override { return pb::COMPLEX128; }
   double rounding() const override { return source_.rounding(); }
+  std::unique_ptr<Watch> watch(RowRange range, const BlockVisitor& inspect) const override {
+    return source_.watch(range, inspect);
+  }
 
   void read(Index first_row, std::span<double> out) const override {
     if (source_.dtype() == pb::COMPLEX128) return source_.read(first_row, out);

@@ -7,9 +7,9 @@
 
 namespace farsolve::client {
 
-// Consecutive entries of A or b.
+// Consecutive entries of A, of b or of a patch.
 struct Part {
-  std::string kind;  // matrix or rhs, as in the API's paths
+  std::string kind;  // matrix, rhs or patch, as in the API's paths
   Index index;
   Dtype dtype;
   const RowSource* source = nullptr;
@@ -19,7 +19,9 @@ struct Part {
   bool is_piece = false;        // it is only some of that part's rows
   std::string sha256 = {};      // once it has been read
   Fingerprint::Sum terms = {};  // likewise, if it is of an A that has only this sender
+  const char* side = nullptr;   // of a patch: R or C
 
+  const char* array_name() const { return side ? side : kind == "rhs" ? "b" : "A"; }
   Bytes size() const { return count * entry_bytes(dtype); }
   // Those of its source that it touches. A part of b may begin and end inside a row.
   RowRange rows() const {

@@ -29,7 +29,7 @@ void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Inde
       const Part& part = *parts[first + lane];
       const Index entry = part.first + (piece.data() - all[first + lane].data()) / entry_bytes(part.dtype);
       const std::span some(reinterpret_cast<const double*>(piece.data()), piece.size() / kNumberBytes);
-      check_finite(part.kind == "rhs" ? "b" : "A", cols, entry, some, part.dtype).value();
+      check_finite(part.array_name(), cols, entry, some, part.dtype).value();
       if (fingerprint && part.kind == "matrix") fingerprint->add_terms(terms[lane], entry, some);
     };
     const std::vector<Digest> digests = sha256_of_each(std::span(all).subspan(first, count), look);

@@ -16,7 +16,7 @@ constexpr Index kPartsPerBuffer = 3;
 constexpr Index kRowsWorthReading = 512;
 constexpr Bytes kLeastReadTogether = 512 * kKiB;
 
-bool is_of_matrix(const Part& part) { return part.kind == "matrix"; }
+bool is_of_matrix(const Part& part) { return part.kind != "rhs"; }
 bool comes_in_order(const Part& part) { return part.source->access() != RowSource::Access::any_order; }
 Index height_of(const Part& part) { return part.rows().end - part.rows().first; }
 Bytes size_of_rows(const Part& part) {
@@ -67,17 +67,19 @@ void PartReader::form_batches(Bytes memory) {
 }
 
 void PartReader::watch_matrix(std::span<const Part> all) {
-  const Part* any = nullptr;
-  RowRange rows{kMaxOrder, 0};
-  for (const Part& part : all) {
-    if (!is_of_matrix(part)) continue;
-    any = &part, rows = {std::min(rows.first, part.rows().first), std::max(rows.end, part.rows().end)};
+  for (auto part = all.begin(); part != all.end();) {
+    const Part& first = *part;
+    RowRange rows{kMaxOrder, 0};
+    for (; part != all.end() && part->source == first.source && part->side == first.side; ++part)
+      rows = {std::min(rows.first, part->rows().first), std::max(rows.end, part->rows().end)};
+    if (!is_of_matrix(first)) continue;
+    const auto inspect = [name = first.array_name(), top = first.first_row](Index row, Index col,
+                                                                            const ArrayView& block) {
+      if (const auto bad = block.first_not_finite())
+        throw Failure(not_finite(name, bad->number, top + row + bad->row, col + bad->col));
+    };
+    if (auto watch = first.source->watch(rows, inspect)) watches_.push_back(std::move(watch));
   }
-  if (!any) return;
-  watch_ = any->source->watch(rows, [top = any->first_row](Index row, Index col, const ArrayView& block) {
-    if (const auto bad = block.first_not_finite())
-      throw Failure(not_finite("A", bad->number, top + row + bad->row, col + bad->col));
-  });
 }
 
 // Throws once any batch has failed.
@@ -133,9 +135,9 @@ void PartReader::prepare(Index number) {
     const bool may_be_compact = is_of_matrix(*parts[i]) && !parts[i]->is_piece;
     bodies[i] = may_be_compact ? Body::in_place_of(numbers[i]) : Body{numbers[i]};
   });
-  if (watch_ && number == last_of_matrix_) {
+  if (!watches_.empty() && number == last_of_matrix_) {
     await([&] { return read_ > number; });
-    watch_->confirm();
+    finish();
   }
   announce([&] {
     if (!failure_) std::ranges::move(bodies, bodies_.begin() + batch.first);
@@ -162,7 +164,7 @@ Body PartReader::read_again(const Part& part) {
 }
 
 void PartReader::finish() {
-  if (watch_) watch_->confirm();
+  for (const auto& watch : watches_) watch->confirm();
 }
 
 }  // namespace farsolve::client

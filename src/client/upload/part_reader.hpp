@@ -16,7 +16,7 @@ namespace farsolve::client {
 class PartReader {
  public:
   struct Reading {
-    // Of one b and one A at most. A b that comes after A is read after it.
+    // Of one b, and one A or one patch, at most. A b that comes after A is read after it.
     std::span<Part> parts;
     Bytes memory;
     // Whether one whose digest is known is to be read.
@@ -55,7 +55,7 @@ class PartReader {
   std::vector<Part*> parts_;
   std::optional<PartBuffers> buffers_;
   Index takers_ = 1;
-  std::unique_ptr<Watch> watch_;
+  std::vector<std::unique_ptr<Watch>> watches_;
 
   std::mutex mutex_;
   std::condition_variable changed_;

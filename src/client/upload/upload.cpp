@@ -56,6 +56,9 @@ std::string private_run_of(const Submission& submission, int tried) {
   digest.add(fmt::format("{} {} {} {} ", tried, submission.rhs->rows(), a ? name_of(a->dtype()) : "",
                          submission.matrix_of));
   digest.add({reinterpret_cast<const char*>(first_row.data()), first_row.size() * sizeof(double)});
+  if (const Patch* patch = submission.patch)
+    digest.add(fmt::format("{} by {}", fmt::join(patch->indices().rows, " "),
+                           fmt::join(patch->indices().cols, " ")));
   return kPrivateRunMark + to_hex(digest.finish().substr(0, 8));
 }
 
@@ -66,6 +69,10 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
       throw Failure(error(Code::invalid, "A must be square, and it is a vector of {}", a->rows()));
     if (a->rows() == a->cols()) return {a->rows(), a->dtype()};
     throw Failure(error(Code::invalid, "A must be square, and it is {} x {}", a->rows(), a->cols()));
+  }
+  if (const Patch* patch = submission.patch) {
+    patch->check(cluster, submission.matrix_of, submission.rhs->rows());
+    return {submission.rhs->rows(), patch->dtype()};
   }
   if (!submission.matrix_of.empty()) return {submission.rhs->rows()};
   if (submission.own_shape) return *submission.own_shape;
@@ -117,6 +124,10 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
   if (has_scales) shape["scales"] = true;
   if (submission.matrix) shape["matrix_rounding"] = submission.matrix->rounding();
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
+  if (const Patch* patch = submission.patch) {
+    shape["patch_rows"] = patch->indices().rows.size(), shape["patch_cols"] = patch->indices().cols.size();
+    shape["matrix_rounding"] = patch->rounding();
+  }
   return shape;
 }
 
@@ -134,6 +145,8 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, bool has_
   document["panel_width"] = submission.panel_width;
   document["transpose"] = submission.transpose;
   document["conjugate"] = submission.conjugate;
+  if (const Patch* patch = submission.patch)
+    document["rows"] = patch->indices().rows, document["cols"] = patch->indices().cols;
   for (const Part& part : parts) document[part.kind + "_parts"].push_back(part.sha256);
   return document;
 }
@@ -148,8 +161,9 @@ bool has_all(const std::vector<std::string>& matrix, const PartDigests& own) {
 Json send_and_assemble(Uploader& uploader, const Submission& submission, std::vector<Part>& parts) {
   Json matrix = Json::object();
   const RowSource* const a = submission.matrix;
-  const Bytes memory =
-      upload_memory(a ? a->rows() * a->numbers_per_row() * kNumberBytes : 0, submission.least_memory);
+  Bytes size = a ? a->rows() * a->numbers_per_row() * kNumberBytes : 0;
+  for (const Part& part : parts) size += part.kind == "patch" ? part.size() : 0;
+  const Bytes memory = upload_memory(size, submission.least_memory);
   if (submission.matrix || !submission.matrix_of.empty()) {
     Fingerprint fingerprint(submission.id, uploader.cut());
     uploader.send(parts, memory, &fingerprint);
@@ -183,6 +197,13 @@ std::vector<double> inherited_scales(Failover& cluster, const Submission& submis
   });
   return own || !has_its_own ? own.value()
                              : scales_of_job(cluster, submission.matrix_of, submission.transpose);
+}
+
+Index entries_beside_matrix(const Submission& submission) {
+  Index lines = submission.rhs->cols();
+  if (const Patch* patch = submission.patch)
+    lines += std::ssize(patch->indices().rows) + std::ssize(patch->indices().cols);
+  return lines * submission.rhs->rows();
 }
 
 Error taken_meanwhile(const std::string& id) {
@@ -255,11 +276,15 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       uploader.open(shape_of(submission, matrix_dtype, !scales.empty()));
       if (is_first && scales.empty()) {
         scales = inherited_scales(cluster, submission, uploader.job());
+        if (!scales.empty() && std::ssize(scales) != submission.rhs->rows()) {
+          throw Failure(error(Code::invalid, "job {} has scales for {} unknowns; state all {} with --scales",
+                              submission.matrix_of, scales.size(), submission.rhs->rows()));
+        }
         if (!scales.empty()) uploader.open(shape_of(submission, matrix_dtype, true));
       }
       knows_the_loss = submission.matrix && !is_first && uploader.learn_what_is_wanted();
       // Asking waits for every worker, which takes longer than sending a small b again.
-      if (submission.matrix ? !knows_the_loss : submission.rhs->rows() * submission.rhs->cols() > kSmallRhs)
+      if (submission.matrix ? !knows_the_loss : entries_beside_matrix(submission) > kSmallRhs)
         uploader.learn_what_is_stored();
     });
     if (!opened) return drop_if_invalid(opened.error()), opened.error();
@@ -271,12 +296,18 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       const auto of_a =
           submission.matrix ? uploader.matrix_parts(*submission.matrix, 0) : std::vector<Part>();
       parts.insert(submission.rhs_comes_with_rows ? parts.begin() : parts.end(), of_a.begin(), of_a.end());
+      if (const Patch* patch = submission.patch) {
+        if (const auto warning = observer.on_warning ? patch->find_disagreement() : std::nullopt)
+          observer.on_warning(*warning);
+        std::ranges::copy(patch->parts(b.rows(), matrix_dtype), std::back_inserter(parts));
+      }
     }
     const auto job = capture([&] {
       const Json matrix = send_and_assemble(uploader, submission, parts);
       Json document = commit_document(submission, matrix_dtype, !scales.empty(), parts);
       document.update(matrix);
       if (submission.matrix) submission.matrix->check_unchanged();
+      if (submission.patch) submission.patch->check_unchanged();
       submission.rhs->check_unchanged();
       const Json queued = uploader.commit(document).value();
       const Json bound = queued.value("input_sha256", Json());

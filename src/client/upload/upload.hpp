@@ -8,6 +8,7 @@
 #include "client/http/failover.hpp"
 #include "client/rows/row_source.hpp"
 #include "client/upload/allowance.hpp"
+#include "client/upload/patch.hpp"
 #include "core/api/parts.hpp"
 
 namespace farsolve::client {
@@ -20,6 +21,8 @@ struct UploadObserver {
   // Again and again, from the commit until the acknowledgement.
   std::function<void(const Json& job)> on_provisional = [](const Json&) {};
   Seconds poll_interval{2};
+  // Of input that is taken, and may not be what was meant. Without it, nobody looks for such.
+  std::function<void(const std::string& warning)> on_warning = {};
 };
 
 using PartDigests = std::map<Index, std::string>;
@@ -54,6 +57,7 @@ struct Submission {
   // those of `matrix_of`.
   const RowSource* scales = nullptr;
   std::optional<double> entry_error = {};
+  const Patch* patch = nullptr;  // for the matrix of `matrix_of`
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged, or

@@ -71,6 +71,7 @@ void Uploader::open(const Json& shape) {
   homes_ = std::make_shared<HomeChooser>(plan_, cut().count(), cut().size(0));
   observer_.on_created(plan_.at("job"));
   rhs_count_ = shape.value("rhs_count", Index(1));
+  patch_rows_ = shape.value("patch_rows", Index(0)), patch_cols_ = shape.value("patch_cols", Index(0));
   has_scales_ = shape.value("scales", false);
   resumed_ = plan_.at("resumed").get<bool>();
   closed_ = !plan_.at("takes_parts").get<bool>();
@@ -85,8 +86,9 @@ void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   const std::string query = "?run=" + escape(run_) + (if_begun ? fmt::format("&if_begun={}", *if_begun) : "");
   const Json stored =
       cluster_.call({"GET", path_ + "/parts" + query}, if_begun ? home_of(*if_begun) : Endpoint{}).value();
-  for (const std::string kind : {"matrix", "rhs"}) {
-    for (const Json& part : stored.at(kind)) stored_[{kind, part.at("part")}].insert(part.at("sha256"));
+  for (const std::string kind : {"matrix", "rhs", "patch"}) {
+    for (const Json& part : stored.value(kind, Json::array()))
+      stored_[{kind, part.at("part")}].insert(part.at("sha256"));
   }
 }
 
@@ -184,15 +186,19 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
         error(Code::conflict, "other numbers are being uploaded as job {}; choose another id", id_));
   }
   bool stored = false;
-  const auto ticket = part.kind == "rhs" ? std::nullopt : std::optional(homes_->take(part.index));
+  const auto ticket = part.kind != "matrix" ? std::nullopt : std::optional(homes_->take(part.index));
   const std::shared_ptr<void> on_exit(nullptr, [&, homes = homes_](void*) {
     if (ticket) homes->give_back(*ticket, stored);
   });
-  const Endpoint home = ticket ? endpoint(ticket->home) : Endpoint{};
+  Endpoint home = ticket ? endpoint(ticket->home) : Endpoint{};
+  // Or the small patches of a chain would all lie on the same few workers.
+  if (part.kind == "patch") home = home_of(part.index + Index(checksum(id_) % kMaxOrder));
   Request request{.method = "PUT", .content_type = kNumbers, .lent_size = body.bytes.size()};
   request.target_at = [&, query = body.query()](const std::string& keeper) {
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
-                                           : "home=" + escape(keeper);
+                        : part.kind == "patch"
+                            ? fmt::format("patch_rows={}&patch_cols={}", patch_rows_, patch_cols_)
+                            : "home=" + escape(keeper);
     return fmt::format("{}/{}/{}?run={}&n={}&dtype={}&{}&sha256={}{}", path_, part.kind, part.index,
                        escape(run_), cut().n, name_of(part.dtype), detail, part.sha256, query);
   };

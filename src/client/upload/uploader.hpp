@@ -111,6 +111,7 @@ class Uploader {
   std::shared_ptr<void> patience_;      // from when it is open
   std::string run_;
   Index rhs_count_ = 1;
+  Index patch_rows_ = 0, patch_cols_ = 0;
   bool has_scales_ = false;
   std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
   std::set<Index> wanted_;  // of A, when last named

@@ -72,6 +72,8 @@ pb::Job outline_of(const pb::Job& job) {
   outline.set_epoch(job.epoch());
   outline.mutable_matrix()->set_bucket(job.matrix().bucket());
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());
+  if (job.matrix().has_patched())
+    outline.mutable_matrix()->mutable_patched()->set_identity(job.matrix().patched().identity());
   outline.mutable_matrix()->set_kept_at_site(job.matrix().kept_at_site());
   *outline.mutable_options() = job.options();
   *outline.mutable_allocation() = job.allocation();

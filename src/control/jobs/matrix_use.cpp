@@ -7,6 +7,7 @@
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/provisional.hpp"
 #include "core/api/job_id.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
 #include "farsolve/control.pb.h"
@@ -29,9 +30,10 @@ std::optional<pb::Matrix> record_by(const pb::Job& job) {
   pb::Matrix record;
   record.set_id(matrix_id_of(job));
   record.set_owner(owner_of(record.id()));
-  record.set_n(job.n());
+  record.set_n(root_order(job));
   record.set_dtype(job.matrix().dtype());
   *record.mutable_stored() = job.matrix();
+  record.mutable_stored()->clear_patched();
   // A load case has no sender for A, so its commit has seen to two copies.
   record.set_durability(is_acknowledged(job)      ? durability_to_be_saved(job)
                         : job.matrix_of().empty() ? pb::ONE_COPY
@@ -102,6 +104,17 @@ std::string matrix_id_of(const pb::Job& job) {
   return name ? name->job_id : "";
 }
 
+std::vector<std::uint64_t> patches_of(const pb::Job& job) {
+  std::vector<std::uint64_t> numbers;
+  for (const pb::MatrixPatch& patch : job.matrix().patched().patches()) numbers.push_back(patch.number());
+  return numbers;
+}
+
+std::vector<std::string> lenders_of(const pb::Job& job) {
+  const auto& lenders = job.matrix().patched().lenders();
+  return lenders.empty() ? std::vector{matrix_id_of(job)} : std::vector(lenders.begin(), lenders.end());
+}
+
 bool pins_matrix(const pb::Job& job) {
   return job.options().keep_s() > 0 && (is_acknowledged(job) || awaits_acknowledgement(job));
 }
@@ -109,7 +122,7 @@ bool pins_matrix(const pb::Job& job) {
 double pinned_until_s(const pb::Job& job) { return job.timing().ended_at_s() + job.options().keep_s(); }
 
 pb::Durability durability_to_be_saved(const pb::Job& job) {
-  return has_ended(job.state()) && !pins_matrix(job) ? pb::TWO_SITES : pb::PARITY;
+  return has_ended(job.state()) && !pins_matrix(job) && !job.has_patch() ? pb::TWO_SITES : pb::PARITY;
 }
 
 std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
@@ -124,7 +137,12 @@ std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
   if (use.phase() == pb::MatrixUse::UNACKNOWLEDGED)
     use.set_awaited_since_s(std::max(use.since_s(), job.parts_requested_at_s()));
   if (pins_matrix(job)) use.set_pinned_for_s(job.options().keep_s());
-  use.set_caches(matrix_id_of(job) == job.id() && !job.options().has_keep_s() && job.state() != pb::DELETED);
+  for (const std::uint64_t patch : patches_of(job)) use.add_patches(patch);
+  for (const pb::Upload& upload : job.uploads()) {
+    if (uploading && job.has_patch()) use.add_patches(patch_number(job.id(), upload.number()));
+  }
+  const bool has_made_it = matrix_id_of(job) == job.id() || (job.has_patch() && !uploading);
+  use.set_caches(has_made_it && !job.options().has_keep_s() && job.state() != pb::DELETED);
   if (use.phase() == pb::MatrixUse::DONE && !use.caches() && !pins_matrix(job)) return std::nullopt;
   return use;
 }
@@ -133,7 +151,7 @@ Matrix as_used_by(const pb::Job& job, Matrix matrix) {
   if (!matrix.record) matrix.record = record_by(job);
   matrix.uses.erase(job.id());
   if (const auto use = use_of(job)) matrix.uses[job.id()] = *use;
-  return matrix;
+  return with_patches(std::move(matrix), patches_of(job));
 }
 
 void keep_matrix_in_step(const std::optional<pb::Job>& listed, const pb::Job& after,

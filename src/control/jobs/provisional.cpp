@@ -93,6 +93,7 @@ void unbind(pb::Job& job) {
   *upload.mutable_claim() = job.claim();
   upload.mutable_claim()->set_state(pb::Claim::LAPSED);
   upload.mutable_claim()->clear_parity_granted();
+  upload.mutable_claim()->clear_patch_size();
   upload.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
   job = upload;
 }

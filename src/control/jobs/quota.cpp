@@ -10,6 +10,7 @@
 #include "core/api/dtype.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
 
@@ -45,8 +46,25 @@ std::string borrowed_bucket(const std::optional<pb::Job>& job) {
 }
 
 Bytes matrix_size_of(const pb::Job& job) {
-  const Index n = std::clamp<Index>(job.n(), 0, kMaxOrder);
+  const Index n = std::clamp<Index>(root_order(job), 0, kMaxOrder);
   return n * n * entry_bytes(job.matrix().dtype());
+}
+
+// Returns their size. A job is charged for the patches that it pins, and until it ends for its own.
+Bytes add_patches(const pb::Job& job, pb::Charge& charge) {
+  if (job.state() == pb::UPLOADING) return job.claim().patch_size();
+  const auto& patches = job.matrix().patched().patches();
+  const auto bounded = [](Index count) { return std::clamp<Index>(count, 0, kMaxOrder); };
+  Bytes all = 0;
+  for (const pb::MatrixPatch& patch : patches) {
+    const bool is_own = job.has_patch() && &patch == &*patches.rbegin();
+    if (!pins_matrix(job) && (!is_own || has_ended(job.state()))) continue;
+    charge.add_patches(patch.number());
+    charge.add_patch_bytes(bounded(patch.rows() + patch.cols()) * bounded(patch.n()) *
+                           entry_bytes(job.matrix().dtype()));
+    all += *charge.patch_bytes().rbegin();
+  }
+  return all;
 }
 
 // The sizes by bucket, so that each matrix counts once however many jobs use it.
@@ -93,13 +111,19 @@ std::vector<pb::Charge> charges_of(KeyValue& etcd, const std::string& user, cons
   return charges;
 }
 
-// Without a matrix that is `counted` elsewhere.
-pb::Charge sum_of(const std::vector<pb::Charge>& charges, std::set<std::string> counted = {}) {
+// Without the matrix and the patches of a charge that is counted `elsewhere`.
+pb::Charge sum_of(const std::vector<pb::Charge>& charges, const pb::Charge& elsewhere = {}) {
+  std::set<std::string> counted{elsewhere.matrix_id()};
+  std::set<std::uint64_t> counted_patches(elsewhere.patches().begin(), elsewhere.patches().end());
   pb::Charge sum;
   for (const pb::Charge& charge : charges) {
     const bool is_over = charge.matrix_until_s() != 0 && charge.matrix_until_s() <= time_for_expiry_s();
     const bool counts = !is_over && counted.insert(charge.matrix_id()).second;
     sum.set_stored_bytes(sum.stored_bytes() + charge.stored_bytes() - (counts ? 0 : charge.matrix_bytes()));
+    for (int i = 0; i < std::min(charge.patches_size(), charge.patch_bytes_size()); ++i) {
+      if (is_over || !counted_patches.insert(charge.patches(i)).second)
+        sum.set_stored_bytes(sum.stored_bytes() - charge.patch_bytes(i));
+    }
     sum.set_unfinished_jobs(sum.unfinished_jobs() + charge.unfinished_jobs());
   }
   return sum;
@@ -120,8 +144,9 @@ pb::Charge charge_of(const std::optional<pb::Job>& job) {
   }
   const pb::Claim& claim = job->claim();
   const Bytes outcome = job->result().size() + (keeps_rhs_with_result(*job) ? job->rhs().size() : 0);
-  charge.set_stored_bytes(ended ? matrix + outcome
-                                : std::max(matrix + 2 * claim.rhs_size(), claim.earlier_size()));
+  const Bytes input = matrix + add_patches(*job, charge);
+  charge.set_stored_bytes(ended ? input + outcome
+                                : std::max(input + 2 * claim.rhs_size(), claim.earlier_size()));
   charge.set_unfinished_jobs(ended ? 0 : 1);
   return charge;
 }
@@ -159,8 +184,7 @@ Result<pb::Job> rewrite_within_quota(KeyValue& etcd, const pb::User& owner, cons
     const bool rises = is_new || after.stored_bytes() > before.stored_bytes();
     const std::string borrowed = borrowed_bucket(draft.job);
     const bool borrows = owner.max_stored_bytes() > 0 && !borrowed.empty() && borrowed != had_borrowed;
-    if (rises)
-      check_room(owner, sum_of(charges_of(etcd, owner.name(), id), {after.matrix_id()}), after, is_new);
+    if (rises) check_room(owner, sum_of(charges_of(etcd, owner.name(), id), after), after, is_new);
     if (borrows) check_borrowing(etcd, owner, *draft.job);
     if (rises || borrows) draft.also.puts.push_back({guard_keys.back(), ""});
   });

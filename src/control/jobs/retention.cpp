@@ -5,6 +5,7 @@
 #include "control/etcd/keys.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/provisional.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/runtime/fiber.hpp"
 #include "farsolve/control.pb.h"
 
@@ -40,11 +41,18 @@ Retention of_matrix(const std::string& bucket, const BucketName& name, const pb:
   return matrix.record && matrix.record->stored().bucket() == bucket ? std::min(sealed, unsealed) : unsealed;
 }
 
+// It has had its parity from the start.
+Retention of_patch(const BucketName& name, const Matrix& root, const Settings& settings) {
+  const Tenure tenure = tenure_of(with_patches(root, {&name.upload, 1}), settings, time_for_expiry_s());
+  return tenure.is_held() ? Retention::keep : tenure.retention;
+}
+
 // Of what serves only those who come back to the job's matrix.
 Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& settings) {
   if (job.state() == pb::DELETED || job.input_digest().empty()) return Retention::drop;
   const Outcome seen = look({{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(matrix_id_of(job))}});
-  const Tenure tenure = tenure_of(matrix_in(seen.reads[1]), settings, time_for_expiry_s());
+  const Tenure tenure =
+      tenure_of(with_patches(matrix_in(seen.reads[1]), patches_of(job)), settings, time_for_expiry_s());
   return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
 }
 
@@ -79,7 +87,7 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
 
 Retention judge(const std::string& bucket, const BucketName& name, const Look& look,
                 const Settings& settings) {
-  const bool is_matrix = name.kind == "matrix" || name.kind == "manifest";
+  const bool is_matrix = name.kind == "matrix" || name.kind == "manifest" || name.kind == "patch";
   std::vector<Read> reads{{KeyRange::only(kJobs.key(name.job_id))}};
   if (is_matrix)
     reads.insert(reads.end(), {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}});
@@ -88,6 +96,7 @@ Retention judge(const std::string& bucket, const BucketName& name, const Look& l
   if (!is_matrix) return of_job(name, record, look, settings);
   if (seen.single(1).value != kMatricesAgree)
     throw Failure(error(Code::unavailable, "The records of the matrices are being restored."));
+  if (name.kind == "patch") return of_patch(name, matrix_in(seen.reads[2]), settings);
   return of_matrix(bucket, name, record, matrix_in(seen.reads[2]), settings);
 }
 
@@ -99,6 +108,10 @@ std::vector<std::string> input_buckets(const pb::Job& job) {
     if (job.uploads().empty()) buckets.push_back(bucket_name(kind, job.id()));
     for (const pb::Upload& upload : job.uploads())
       buckets.push_back(bucket_name(kind, job.id(), upload.number()));
+  }
+  for (const pb::Upload& upload : job.uploads()) {
+    if (job.has_patch())
+      buckets.push_back(patch_bucket(job.matrix(), patch_number(job.id(), upload.number())));
   }
   return buckets;
 }

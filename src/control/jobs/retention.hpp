@@ -9,7 +9,7 @@
 
 namespace farsolve::control {
 
-// Those that hold the A and b that were sent under its id.
+// Those that hold the A, the patch and the b that were sent under its id.
 std::vector<std::string> input_buckets(const pb::Job& job);
 
 // A job's scales lie behind its b. Load cases inherit them, and so does a repetition of a load case.
@@ -21,6 +21,7 @@ inline bool keeps_rhs_with_result(const pb::Job& job) {
 //
 //   rhs, snapshot      kept until the job ends, but a snapshot is a cache while the job's x lacks room
 //   matrix             as its record and its uses say; until the commit, as its upload's claim does
+//   patch              as the uses of its root that list it say
 //   manifest, panel    stay as long as the matrix does; the panels of a solved job are a cache
 //   result             kept until the job is deleted
 //   calibration          belongs to no job, and is dropped once it is left alone

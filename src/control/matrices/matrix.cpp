@@ -46,6 +46,16 @@ Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) 
   return tenure;
 }
 
+Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches) {
+  if (patches.empty()) return root;
+  std::erase_if(root.uses, [&](const auto& use) {
+    return std::ranges::count(use.second.patches(), patches.back()) == 0;
+  });
+  const auto is_evicted = [&](std::uint64_t patch) { return root.evicted_patches.contains(patch); };
+  if (root.record && std::ranges::any_of(patches, is_evicted)) root.record->set_state(pb::Matrix::EVICTED);
+  return root;
+}
+
 double time_for_expiry_s() { return std::min(this_runtime().cluster_time_s(), this_runtime().unix_time_s()); }
 
 std::optional<pb::Matrix> after_erasure(pb::Matrix record, const std::string& worker, Portion portion,

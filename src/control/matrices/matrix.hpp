@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 
 #include "core/api/buckets.hpp"
@@ -18,11 +20,15 @@
 //  4. A worker erases pieces only after the record says so, or once the time of every use is over.
 //  5. A record is whole only if what it lets workers erase leaves every part readable.
 // So if a stored matrix lacks a part, that part is on a silent disk or was lost. It was not evicted.
+//
+// A patched matrix has no record. Its jobs use the root, and their uses list the patches. So a patch stays as
+// long as a use that lists it keeps the root, whichever job brought it.
 namespace farsolve::control {
 
 struct Matrix {
   std::optional<pb::Matrix> record;
   std::map<std::string, pb::MatrixUse> uses = {};  // by job
+  std::set<std::uint64_t> evicted_patches = {};
 };
 
 // What a matrix's record and uses come to at one time.
@@ -36,6 +42,9 @@ struct Tenure {
 };
 
 Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s);
+
+// What the root's record and uses say of the matrix with all of these patches, and so of the last of them.
+Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches);
 
 // The time by which a matrix's time is over. The cluster's clock may have come from one machine that started
 // with a wrong one, so this machine's must agree.

@@ -8,7 +8,7 @@ namespace farsolve::control {
 namespace {
 
 constexpr Folder kMatrices{"matrix/"};
-constexpr std::string_view kRecord = "record", kUse = "use/", kUsed = "used";
+constexpr std::string_view kRecord = "record", kUse = "use/", kUsed = "used", kEvicted = "evicted/";
 constexpr Index kEntriesPerPage = 1000;
 
 std::string key_of(const std::string& id, std::string_view name) {
@@ -24,6 +24,10 @@ void take(const Entry& entry, SeenMatrix& matrix) {
   if (name == kRecord) matrix.record = decode<pb::Matrix>(entry), matrix.record_revision = entry.modified;
   if (name == kUsed) matrix.uses_revision = entry.modified;
   if (name.starts_with(kUse)) matrix.uses[name.substr(kUse.size())] = decode<pb::MatrixUse>(entry);
+  if (std::uint64_t patch = 0; name.starts_with(kEvicted)) {
+    std::from_chars(name.data() + kEvicted.size(), name.data() + name.size(), patch);
+    matrix.evicted_patches.insert(patch);
+  }
 }
 
 }  // namespace
@@ -71,6 +75,7 @@ std::map<std::string, SeenMatrix> MatrixTable::list() {
 bool MatrixTable::record_erasure(const std::string& bucket, Portion portion, const std::string& worker,
                                  Index minority, const Settings& settings) {
   const auto name = parse_bucket_name(bucket);
+  if (name && name->kind == "patch") return record_erasure_of_patch(*name, portion, settings);
   if (!name || name->kind != "matrix") return true;
   for (;;) {
     const SeenMatrix seen = get(name->job_id);
@@ -79,6 +84,21 @@ bool MatrixTable::record_erasure(const std::string& bucket, Portion portion, con
     const auto less = after_erasure(*seen.record, worker, portion, minority);
     if (!less) return false;
     if (encode(*less) == encode(*seen.record) || lessen(name->job_id, seen, *less)) return true;
+  }
+}
+
+// Its home copies are all that a cache needs, and the next job protects it again.
+bool MatrixTable::record_erasure_of_patch(const BucketName& patch, Portion portion,
+                                          const Settings& settings) {
+  for (;;) {
+    const SeenMatrix seen = get(patch.job_id);
+    if (tenure_of(with_patches(seen, {&patch.upload, 1}), settings, time_for_expiry_s()).is_held())
+      return false;
+    if (portion == Portion::spares || !seen.record || seen.evicted_patches.contains(patch.upload))
+      return true;
+    const std::string key = key_of(patch.job_id, kEvicted) + std::to_string(patch.upload);
+    if (etcd_.commit({.conditions = is_unchanged(patch.job_id, seen), .puts = {{key, ""}}})->held)
+      return true;
   }
 }
 

@@ -8,6 +8,7 @@
 //   matrix/<id in hex>/record       Matrix
 //   matrix/<id in hex>/use/<job>    MatrixUse. Each job has its own key, so load cases never contend.
 //   matrix/<id in hex>/used         empty; modified with any use, which voids an eviction that is under way
+//   matrix/<id in hex>/evicted/<number of a patch>   empty
 namespace farsolve::control {
 
 // It has this value once the records agree with the job table. Until then no matrix is collected. Whoever
@@ -40,8 +41,8 @@ class MatrixTable {
   // By id. The pages are read at different times.
   std::map<std::string, SeenMatrix> list();
 
-  // Records that `worker` is about to erase that portion of a cache, if the bucket is a matrix's. Returns
-  // whether it may.
+  // Records that `worker` is about to erase that portion of a cache, if the bucket is a matrix's or a
+  // patch's. Returns whether it may.
   bool record_erasure(const std::string& bucket, Portion portion, const std::string& worker, Index minority,
                       const Settings& settings);
   // Does nothing if the matrix has changed since get() gave it, or if some use holds it.
@@ -49,6 +50,7 @@ class MatrixTable {
   void forget_if_unused(const std::string& id);
 
  private:
+  bool record_erasure_of_patch(const BucketName& patch, Portion portion, const Settings& settings);
   bool lessen(const std::string& id, const SeenMatrix& seen, const pb::Matrix& less);
 
   KeyValue& etcd_;

@@ -12,6 +12,7 @@ namespace farsolve {
 // Every bucket in the store is named "<kind>.<job id in hex>", so that whoever holds a block can
 // ask the job table whether it is still needed. Kinds include matrix, manifest, rhs, result, snapshot.
 // Those of A and b end in ".<number of the upload in hex>", unless they are of data format 2.
+// That of a patch has the id of its root, and its own number.
 struct BucketName {
   std::string kind;
   std::string job_id;

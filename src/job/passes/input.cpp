@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "core/api/patched_matrix.hpp"
+#include "job/passes/open_source.hpp"
+#include "matrix/sources/patched.hpp"
 #include "matrix/sources/stored.hpp"
 
 namespace farsolve::job {
@@ -31,7 +34,10 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
   std::vector<std::string> asked;
   for (const Member& worker : workers_to_ask(services.directory, exclusions)) asked.push_back(worker.name);
   std::vector<wire::StoredBlock> parts;
-  for (const matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked))
+  std::vector<matrix::Part> located =
+      matrix::locate_stored(services.store, job.matrix(), root_order(job), asked);
+  matrix::add_appended_parts(matrix_shape(job), located);
+  for (const matrix::Part& part : located)
     parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
   return parts;
 }
@@ -128,9 +134,11 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal(
   return readers;
 }
 
-std::string matrix_key(const pb::Job& job) {
-  return sha256(
-      fmt::format("{} {}", job.matrix().bucket(), fmt::join(job.matrix().manifest().digests(), "")));
+std::string matrix_key(const pb::Job& job) { return matrix_key(job, job.matrix().patched().identity()); }
+
+std::string matrix_key(const pb::Job& job, const Digest& patches) {
+  return sha256(fmt::format("{} {}{}", job.matrix().bucket(),
+                            fmt::join(job.matrix().manifest().digests(), ""), patches));
 }
 
 }  // namespace farsolve::job

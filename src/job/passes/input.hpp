@@ -46,5 +46,7 @@ class Input {
 
 // The digest that names a job's matrix, whichever job stored it.
 std::string matrix_key(const pb::Job& job);
+// That of the matrix with the same root, and patches of this identity.
+std::string matrix_key(const pb::Job& job, const Digest& patches);
 
 }  // namespace farsolve::job

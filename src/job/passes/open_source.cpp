@@ -1,6 +1,8 @@
 #include "job/passes/open_source.hpp"
 
+#include "matrix/patches/chain.hpp"
 #include "matrix/sources/computed.hpp"
+#include "matrix/sources/patched.hpp"
 #include "matrix/sources/stored.hpp"
 
 namespace farsolve::job {
@@ -28,6 +30,8 @@ wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job) {
   *plan.mutable_matrix() = job.matrix();
   plan.set_coordinator(services.directory.self().address);
   plan.set_epoch(job.epoch());
+  if (job.matrix().has_patched())
+    *plan.mutable_patch_holders() = matrix::locate_patches(services.store, job.matrix());
   return plan;
 }
 
@@ -36,6 +40,9 @@ std::shared_ptr<const matrix::Source> open_source(const Services& services, matr
   if (plan.matrix().has_computed())
     return matrix::computed_source(services.models, plan.matrix().computed(), std::move(shape),
                                    referee_of(services, plan));
+  if (plan.matrix().has_patched())
+    return matrix::patched_source(services.patch_reader, plan.matrix(), std::move(shape),
+                                  plan.patch_holders());
   return matrix::stored_source(services.store, std::move(shape));
 }
 

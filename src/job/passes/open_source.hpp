@@ -8,7 +8,7 @@ namespace farsolve::job {
 
 matrix::Shape matrix_shape(const pb::Job& job);
 
-// What the coordinator of the job's epoch tells its workers of A.
+// What the coordinator of the job's epoch tells its workers of A. It waits only to find patches.
 wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job);
 
 // The one place where a job's matrix becomes a source, of whichever kind. Never waits, and throws Failure.

@@ -9,6 +9,7 @@
 
 namespace farsolve::matrix {
 class Models;
+class PatchReader;
 class Surveys;
 }  // namespace farsolve::matrix
 
@@ -30,6 +31,7 @@ struct Services {
   RefinementMemory& refinement_memory;
   matrix::Surveys& surveys;
   matrix::Models& models;
+  matrix::PatchReader& patch_reader;
 };
 
 }  // namespace farsolve::job

@@ -66,6 +66,8 @@ class Source {
   virtual void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const = 0;
   // It will be read soon.
   virtual void read_ahead(const Part& part) const = 0;
+  // All of these are about to be read, so whatever they need of other workers is best fetched together.
+  virtual void expect(std::span<const Part>) const {}
   // Null unless the matrix is computed.
   virtual const Entries* entries() const { return nullptr; }
   // Returns once the whole parts that it has given are known to have the same bits on every worker. Until

@@ -99,6 +99,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/jobs/{id}/parts", &Api::stored_parts},
     {"PUT", "/v1/jobs/{id}/matrix/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/rhs/{part}", &Api::put_part},
+    {"PUT", "/v1/jobs/{id}/patch/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/pieces", &Api::pieces},
     {"POST", "/v1/jobs/{id}/pieces/missing", &Api::pieces},
     {"POST", "/v1/jobs/{id}/compare", &Api::compare},

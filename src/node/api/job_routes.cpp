@@ -202,6 +202,8 @@ HttpReply Api::put_part(const HttpRequest& request) {
     worker_.uploads().put_matrix_part(part, parameter(request, "home_site"), &parity_deferred).value();
     // Such a job is most likely low-rank. If not, there is time while it waits for its parity.
     if (!parity_deferred) worker_.solver().expect(part.shape.matrix_size());
+  } else if (request.path[3] == "patch") {
+    worker_.uploads().put_patch_part(part).value();
   } else {
     worker_.uploads().put_rhs_part(part).value();
   }
@@ -268,7 +270,9 @@ HttpReply Api::acknowledgement(const HttpRequest& request) {
   const JobView view{worker_.jobs().glance(managed_job(request)).value()};
   check_input(request, view.job);
   Json document = acknowledgement_document(view, parameter(request, "run"));
-  if (view.job.input_digest().empty() || parameter(request, "parts") != "1") return reply_with(document);
+  if (view.job.input_digest().empty() || view.job.matrix().has_patched() ||
+      parameter(request, "parts") != "1")
+    return reply_with(document);
   // The manifest of a job that has ended is only a cache.
   const auto manifest = worker_.store().get_blob(view.job.matrix().manifest());
   if (!manifest && manifest.error().code == Code::not_found) return reply_with(document);

@@ -10,6 +10,7 @@
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/uploads/homes.hpp"
+#include "node/uploads/patched_input.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -35,6 +36,7 @@ pb::Claim claim_for(const pb::Job& fresh) {
   claim.set_state(pb::Claim::WAITING);
   claim.set_matrix_dtype(shape.matrix_dtype);
   claim.set_rhs_size(shape.rhs_size());
+  claim.set_patch_size(shape.patch().total_size());
   claim.set_shared_bucket(fresh.matrix().bucket());
   fresh.matrix_of().empty() ? claim.set_matrix_size(shape.matrix_size())
                             : claim.set_shared_size(shape.matrix_size());
@@ -57,6 +59,7 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   claim.set_matrix_size(fresh.claim().matrix_size());
   claim.set_matrix_dtype(fresh.claim().matrix_dtype());
   claim.set_rhs_size(fresh.claim().rhs_size());
+  claim.set_patch_size(fresh.claim().patch_size());
   claim.set_shared_bucket(fresh.claim().shared_bucket());
   claim.set_shared_size(fresh.claim().shared_size());
 }
@@ -108,6 +111,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     check_label(label).value();
     check_user(user).value();
     check_shape(shape).value();
+    if (shape.has_patch() && matrix_of.empty()) throw Failure({Code::invalid, "a patch needs matrix_of"});
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
@@ -168,7 +172,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
     if (!matrix_of.empty()) {
-      *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
+      *fresh.mutable_matrix() = lender(matrix_of, shape).matrix();
       shape = shape.with_matrix(fresh.matrix().dtype());
       check_shape(shape).value();
     }
@@ -227,18 +231,15 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const Sender& sender)
   for (const Index home : deal_homes(members_.workers(), parts)) upload.add_homes(std::uint32_t(home));
 }
 
-pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
+pb::Job Uploads::lender(const std::string& owner, const Shape& shape) {
   const pb::Job job = table_.get(owner).value();
   check_has_matrix(job, owner).value();
   // Its id could still be bound to other data, whose commit would erase these parts.
   if (job.has_provisional() && !control::has_ended(job.state()))
     throw Failure(error(Code::unavailable, "job {} can share its matrix once it is acknowledged", owner));
-  if (job.n() != shape.n) {
-    throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and the matrix of {} has {}",
-                        shape.n, owner, job.n()));
-  }
+  check_fits_base(shape, job).value();
   records_.secure(job).value();  // or rebuilt voters would free its id likewise
-  return job.matrix();
+  return job;
 }
 
 void Uploads::touch_now_and_then(const std::string& id) {

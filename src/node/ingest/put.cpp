@@ -52,6 +52,7 @@ store::Pin pin_for(const pb::Job& job) {
 
 // A committed job's matrix may be another job's.
 std::string bucket_of(const pb::Job& job, const std::string& kind, std::uint64_t upload) {
+  if (kind == "patch") return patch_bucket(job.matrix(), patch_number(job.id(), upload));
   if (job.input_digest().empty()) return bucket_name(kind, job.id(), upload);
   return kind == "matrix" ? job.matrix().bucket() : job.rhs().bucket();
 }
@@ -120,6 +121,23 @@ Status Uploads::put_rhs_part(Part part) {
                part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype));
     if (part.shape.has_scales) check_scales_in(part);
     store_part(admit(part.job_id, part.run, part.shape.n, {}), part, "rhs", {}, {});
+  });
+}
+
+Status Uploads::put_patch_part(Part part) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const PatchParts parts = part.shape.patch();
+    check_index(part.index, parts.count());
+    const PatchParts::Side side = parts.side_of(part.index);
+    check_part(part, parts.size(part.index), side.name, side.width, side.first_row(part.index) * side.width);
+    Admitted to = admit(part.job_id, part.run, parts.n, {}, part.asked_at);
+    if (!to.job.has_patch()) to.job = table_.get(part.job_id).value();
+    if (!to.job.has_patch() && to.job.state() != pb::UPLOADING) throw Failure(taken(part.job_id));
+    if (!to.job.has_patch())
+      throw Failure(error(Code::not_found, "There is no upload of a patch in job {}.", part.job_id));
+    store_part(to, part, "patch", {}, members_.self().name);
+    meter_.note_part(part.job_id, part.bytes.size());
   });
 }
 
@@ -367,6 +385,7 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::opti
       }
       return parts;
     };
+    if (job.has_patch()) return StoredParts{{}, safe_parts("rhs"), safe_parts("patch")};
     return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
   });
 }

@@ -9,11 +9,13 @@
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "matrix/patches/chain.hpp"
 #include "node/ingest/marks.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/uploads/acknowledger.hpp"
+#include "node/uploads/patched_input.hpp"
 #include "node/uploads/stored_input.hpp"
 #include "scheduler/ladder.hpp"
 
@@ -58,6 +60,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.set_assembled(submission.assembled);
   job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
   job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
+  if (!submission.shape.has_patch()) job.mutable_claim()->clear_patch_size();
   job.mutable_claim()->clear_earlier_size();
   job.mutable_claim()->clear_shared_bucket();
   if (input.has_parity) job.mutable_claim()->clear_shared_size();
@@ -66,7 +69,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   set_shape(job, submission.shape);
   job.set_rhs_is_vector(submission.rhs_is_vector);
   job.set_matrix_of(submission.matrix_of);
-  job.set_input_digest(input_digest(submission, input.matrix.manifest()));
+  job.set_input_digest(input_digest(submission, input.matrix.manifest(), input.matrix.patched().identity()));
   *job.mutable_options() = submission.options;
   pb::StoredMatrix& matrix = *job.mutable_matrix() = input.matrix;
   if (submission.matrix_of.empty()) {
@@ -81,8 +84,15 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   if (input.has_parity) return control::acknowledge(job, pb::PARITY);
   job.mutable_claim()->set_uncopied_size(input.uncopied_size);
   // It may end before it has its parity, and an ended job can claim nothing.
-  if (submission.options.keep_s() > 0) job.mutable_claim()->set_parity_granted(true);
+  if (submission.options.keep_s() > 0 || job.has_patch()) job.mutable_claim()->set_parity_granted(true);
   job.mutable_provisional()->set_committed_at_s(this_runtime().cluster_time_s());
+}
+
+// The identity of those of matrix_of's matrix.
+Digest patches_lent_to(const pb::Job& job) {
+  const pb::PatchedMatrix& patched = job.matrix().patched();
+  return job.has_patch() && !patched.ancestors().empty() ? patched.ancestors().rbegin()->identity()
+                                                         : patched.identity();
 }
 
 // Whether a commit that names no digests means the matrix of a job that has been committed.
@@ -216,12 +226,16 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
       }
       if (takes_parts(job)) named.matrix_parts = complete(job, upload_for(job, named.run).value()).digests;
     }
+    Digest patches;  // of the matrix that it shares
     const pb::Blob manifest = [&] {
       if (named.matrix_parts) return manifest_of(id, *named.matrix_parts);
-      if (named.matrix_of.empty() || named.matrix_of == job.matrix_of()) return job.matrix().manifest();
-      return matrix_to_share(named.matrix_of, named.shape).manifest();
+      if (named.matrix_of.empty()) return job.matrix().manifest();
+      if (named.matrix_of == job.matrix_of()) return patches = patches_lent_to(job), job.matrix().manifest();
+      const pb::StoredMatrix lent = lender(named.matrix_of, named.shape).matrix();
+      return patches = lent.patched().identity(), lent.manifest();
     }();
-    if (job.input_digest() != input_digest(named, manifest)) throw Failure(taken(id));
+    if (job.input_digest() != input_digest(named, manifest, patches_meant_by(named, patches)))
+      throw Failure(taken(id));
     return commit_again(job, named);
   });
   if (!outcome && is_refusal_of_matrix(outcome.error()) && !submission.matrix_of.empty())
@@ -260,11 +274,12 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
                           : store::Redundancy::full;
     if (shares)
       redundancy = std::max(redundancy, store::Redundancy::two_copies);  // nobody would send it again
-    StoredInput stored = secure_input(store_, members_, submission, open_job.matrix(), redundancy).value();
+    const pb::StoredMatrix shared = shape.has_patch() ? apply_patch(open_job, submission) : open_job.matrix();
+    StoredInput stored = secure_input(store_, members_, submission, shared, redundancy).value();
     // Strays cannot be erased before the acknowledgement, and might leave a deferred parity no room.
     if (!stored.has_parity &&
         std::ranges::count(stored.strays, stored.matrix.bucket(), &store::BlockId::bucket) > 0)
-      stored = secure_input(store_, members_, submission, open_job.matrix(), store::Redundancy::full).value();
+      stored = secure_input(store_, members_, submission, shared, store::Redundancy::full).value();
     if (stored.has_parity) check_room_to_end(shape, members_, store_).value();
     return stored;
   });
@@ -282,7 +297,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     // gone.
     if (!has_upload(job, upload.number()) || !control::holds_room(job.claim()) ||
         job.claim().grants() != open_job.claim().grants() ||
-        (shares && job.matrix_of() != submission.matrix_of)) {
+        (shares && job.matrix_of() != submission.matrix_of) || (shape.has_patch() && !job.has_patch())) {
       return begun_again(id);
     }
     if (submission.assembled && upload_for(job, submission.run)->contradicted())
@@ -301,7 +316,8 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   // An erasure can arrive at any later time. Until the acknowledgement is on record, the id can still come
   // free and be bound to these very parts.
   if (!input.strays.empty() && control::is_acknowledged(job) &&
-      job.input_digest() == input_digest(submission, input.matrix.manifest())) {
+      job.input_digest() ==
+          input_digest(submission, input.matrix.manifest(), input.matrix.patched().identity())) {
     scope_.spawn([this, job, strays = input.strays] {
       if (!records_.secure(job)) return;
       for (const store::BlockId& stray : strays) store_.erase(stray);
@@ -310,11 +326,31 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   return job;
 }
 
+pb::StoredMatrix Uploads::apply_patch(const pb::Job& open_job, const Submission& submission) {
+  const pb::Job base = lender(submission.matrix_of, submission.shape);
+  // Only what the open job names is kept for it.
+  if (base.matrix().SerializeAsString() != open_job.matrix().SerializeAsString())
+    throw Failure(begun_again(open_job.id()));
+  const pb::StoredMatrix patched = patched_matrix(store_, submission, base);
+  put_listing(patched, submission);
+  return patched;
+}
+
+void Uploads::put_listing(const pb::StoredMatrix& patched, const Submission& submission) {
+  validate(!patched.patched().patches().empty(), "a job's patch is the last of its matrix's");
+  const store::BlockId block = matrix::listing_block(patched, *patched.patched().patches().rbegin());
+  const Buffer bytes = listing_of(submission);
+  validate(sha256(bytes.view()) == block.digest, "a patch has the listing of its commit");
+  store_.put(block, bytes).value();
+}
+
 // Whatever a job that has this very input still needs of it.
 pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
   const Digest input = job.input_digest();
   const bool is_due = !submission.rereadable || control::has_ended(job.state());
   if (!takes_parts(job) && !(is_due && job.has_provisional())) return job;
+  if (takes_parts(job) && job.has_patch() && submission.shape.has_patch())
+    put_listing(job.matrix(), submission);
   if (takes_parts(job)) job = rescue(table_, store_, members_, job, submission);
   if (Bytes sent = 0; is_due && control::awaits_acknowledgement(job)) {
     const auto secured =
@@ -360,7 +396,7 @@ Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {
 // Fails with not_found if the cache has dropped what it takes to tell.
 bool Uploads::has_share(const pb::Job& job, const MatrixParts& parts, const pb::Share& share) {
   if (share.parts().empty() && share.piece_headers().empty()) return true;
-  if (parts.n != job.n() || parts.dtype != job.matrix().dtype()) return false;
+  if (parts.n != job.n() || parts.dtype != job.matrix().dtype() || job.matrix().has_patched()) return false;
   // Or a load case would let its user try out single entries, even once the matrix is no longer shared.
   if (!share.piece_headers().empty() && owner_of(control::matrix_id_of(job)) != owner_of(job.id()))
     return false;

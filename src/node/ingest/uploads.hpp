@@ -67,6 +67,7 @@ struct Part {
 struct StoredParts {
   std::vector<store::BlockId> matrix;
   std::vector<store::BlockId> rhs;
+  std::vector<store::BlockId> patch = {};
 };
 
 // A job's way to its commit: an upload is opened, parts are put into it, and it is sealed or aborted.
@@ -95,6 +96,8 @@ class Uploads {
   Status put_matrix_part(Part part, const std::string& home_site = {}, bool* parity_deferred = nullptr);
   // b is cut every store::kBlobBlockSize bytes.
   Status put_rhs_part(Part part);
+  // See PatchParts.
+  Status put_patch_part(Part part);
   // `body` is piece records, end to end. See Assembler::distribute().
   Status put_pieces(const RunOfJob& to, const Buffer& body, bool* parity_deferred = nullptr);
   // Which of the pieces with these headers this worker has not seen.
@@ -140,7 +143,7 @@ class Uploads {
   pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
                const std::string& label, const Sender& sender);
   void join(pb::Job& job, const MatrixParts& parts, const Sender& sender);
-  pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
+  pb::Job lender(const std::string& owner, const Shape& shape);
   void touch_now_and_then(const std::string& id);
 
   void check_part(Part& part, Bytes expected_size, std::string_view array, Index cols, Index first);
@@ -161,6 +164,8 @@ class Uploads {
   void note_other_version(const Admitted& to, const Part& part);
   Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max());
   pb::Job seal(const pb::Job& open_job, Submission submission);
+  pb::StoredMatrix apply_patch(const pb::Job& open_job, const Submission& submission);
+  void put_listing(const pb::StoredMatrix& patched, const Submission& submission);
   void close_load_case(const Submission& submission);
   pb::Job commit_again(pb::Job job, const Submission& submission);
   bool has_share(const pb::Job& job, const MatrixParts& parts, const pb::Share& share);

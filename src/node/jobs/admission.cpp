@@ -57,7 +57,9 @@ Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, co
   const Bytes a = shape.matrix_size(), b = shape.rhs_size();
   const Bytes healthy = store.bytes_per_worker_with_all_live(a + 2 * b) + a / 2 / std::ssize(workers);
   const Bytes survivor = store.bytes_per_worker_with_all_live(a + b) + b + spill_after_minority({a}, workers);
-  return std::max(healthy, survivor) + rhs_spill(b, workers);
+  const Bytes patch =
+      shape.has_patch() ? store.bytes_per_worker_with_all_live(shape.patch().total_size()) : 0;
+  return std::max(healthy, survivor) + patch + rhs_spill(b, workers);
 }
 
 bool fits_densely(const Shape& shape, std::vector<Member> workers) {

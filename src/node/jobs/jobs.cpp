@@ -248,6 +248,8 @@ Status Jobs::erase(const std::string& id, const Intent& intent) {
     for (const pb::Upload& upload : job.uploads()) tombstone.add_uploads()->set_number(upload.number());
     // It holds the matrix until it is on record.
     if (!job.input_digest().empty()) tombstone.mutable_matrix()->set_bucket(job.matrix().bucket());
+    for (const std::uint64_t patch : control::patches_of(job))
+      tombstone.mutable_matrix()->mutable_patched()->add_patches()->set_number(patch);
     job = tombstone;
     return {};
   };

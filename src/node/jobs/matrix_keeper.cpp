@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/api/parts.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/validation.hpp"
 #include "store/coding/cluster_map.hpp"
 
@@ -41,10 +42,18 @@ void announce_expiries(control::MatrixTable& matrices, store::Store& store, cons
   const double now_s = control::time_for_expiry_s();
   // The looks overlap, so that a missed one or a new coordinator leaves no gap.
   const double earlier_s = now_s - 3 * kExpiryInterval.count();
+  const auto has_changed = [&](const control::Matrix& matrix) {
+    return tenure_of(matrix, settings, earlier_s).retention != tenure_of(matrix, settings, now_s).retention;
+  };
   for (const auto& [id, matrix] : matrices.list()) {
-    const Retention earlier = tenure_of(matrix, settings, earlier_s).retention;
-    if (matrix.record && earlier != tenure_of(matrix, settings, now_s).retention)
-      store.reconsider(matrix.record->stored().bucket());
+    if (!matrix.record) continue;
+    if (has_changed(matrix)) store.reconsider(matrix.record->stored().bucket());
+    std::set<std::uint64_t> patches;
+    for (const auto& [job, use] : matrix.uses) patches.insert(use.patches().begin(), use.patches().end());
+    for (const std::uint64_t patch : patches) {
+      if (has_changed(with_patches(matrix, {&patch, 1})))
+        store.reconsider(patch_bucket(matrix.record->stored(), patch));
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/buckets.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "farsolve/control.pb.h"
@@ -203,6 +204,11 @@ Status Records::write(const pb::Job& job) {
   // Nobody need wait for the note: without it, the record is only written once more.
   std::vector<std::string> buckets = control::input_buckets(job);
   buckets.insert(buckets.end(), {bucket_name("result", job.id()), job.matrix().bucket()});
+  // Any other job leaves its matrix as a cache, and a long chain has many buckets.
+  if (state == pb::DELETED || job.options().has_keep_s()) {
+    for (const std::uint64_t patch : control::patches_of(job))
+      buckets.push_back(patch_bucket(job.matrix(), patch));
+  }
   scope_.spawn([this, id = job.id(), input = job.input_digest(), buckets, state,
                 acknowledged = control::is_acknowledged(job)] {
     std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {

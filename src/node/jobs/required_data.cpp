@@ -28,9 +28,15 @@ pb::StoreRequired blocks_of(const pb::Blob& blob) {
 
 std::vector<pb::StoreRequired> matrix_of(const pb::Job& job) {
   const pb::StoredMatrix& matrix = job.matrix();
-  pb::StoreRequired parts = blocks_of(matrix.bucket(), 0, MatrixParts{job.n(), matrix.dtype()}.count());
+  pb::StoreRequired parts =
+      blocks_of(matrix.bucket(), 0, MatrixParts{root_order(job), matrix.dtype()}.count());
   *parts.mutable_manifest() = matrix.manifest();
-  return {parts, blocks_of(matrix.manifest())};
+  std::vector<pb::StoreRequired> required{parts, blocks_of(matrix.manifest())};
+  for (const pb::MatrixPatch& patch : matrix.patched().patches()) {
+    if (const auto cut = capture([&] { return parts_of(patch, matrix.dtype()); }))
+      required.push_back(blocks_of(patch_bucket(matrix, patch.number()), 0, cut->count() + 1));
+  }
+  return required;
 }
 
 std::vector<pb::StoreRequired> required_by(const pb::Job& job) {

@@ -15,7 +15,8 @@ Bytes Shape::matrix_size() const { return n * n * entry_bytes(matrix_dtype); }
 Bytes Shape::rhs_size() const { return n * (rhs_count + has_scales) * entry_bytes(dtype); }
 
 Shape shape_of(const pb::Job& job) {
-  return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype(), job.has_scales()};
+  return {job.n(),          job.rhs_count(),    job.dtype(),       job.matrix().dtype(),
+          job.has_scales(), job.patch().rows(), job.patch().cols()};
 }
 
 void set_shape(pb::Job& job, const Shape& shape) {
@@ -23,6 +24,9 @@ void set_shape(pb::Job& job, const Shape& shape) {
   job.set_rhs_count(shape.rhs_count);
   job.set_dtype(shape.dtype);
   job.set_has_scales(shape.has_scales);
+  if (!shape.has_patch()) return job.clear_patch();
+  job.mutable_patch()->set_rows(shape.patch_rows);
+  job.mutable_patch()->set_cols(shape.patch_cols);
 }
 
 Status check_shape(const Shape& shape) {
@@ -34,6 +38,11 @@ Status check_shape(const Shape& shape) {
                  "the job is too large: n = {} needs {:.3g} GB, and no cluster takes n above {}", shape.n,
                  double(shape.n) * double(shape.n) * entry_bytes(shape.matrix_dtype) / 1e9, largest);
   }
+  if (const Status fits = check_patch_counts(shape.patch_rows, shape.patch_cols, shape.n, shape.n); !fits)
+    return fits;
+  if (shape.patch().count() > kMostPatchParts)
+    return error(Code::invalid, "the patch is too large: it may have {} parts; send all of A",
+                 kMostPatchParts);
   const Index most = std::min(kMaxRhsBytes / shape.n, kMaxRhsRowBytes) / entry_bytes(shape.dtype);
   if (shape.rhs_count <= most) return {};
   return error(Code::invalid,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/api/parts.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/error.hpp"
 #include "farsolve/job.pb.h"
 
@@ -11,13 +12,16 @@ struct Shape {
   Index rhs_count = 1;
   Dtype dtype = pb::FLOAT64;  // of b and x
   Dtype matrix_dtype = dtype;
-  bool has_scales = false;  // they follow b, as n more entries
+  bool has_scales = false;               // they follow b, as n more entries
+  Index patch_rows = 0, patch_cols = 0;  // that it lays over another job's matrix
 
   bool operator==(const Shape&) const = default;
   MatrixParts parts() const { return {n, matrix_dtype}; }
+  bool has_patch() const { return patch_rows != 0 || patch_cols != 0; }
+  PatchParts patch() const { return {n, matrix_dtype, patch_rows, patch_cols}; }
   // For load cases on a stored matrix.
   Shape with_matrix(Dtype stored) const {
-    return {n, rhs_count, common_dtype(dtype, stored), stored, has_scales};
+    return {n, rhs_count, common_dtype(dtype, stored), stored, has_scales, patch_rows, patch_cols};
   }
   Bytes matrix_size() const;
   Bytes rhs_size() const;  // with the scales

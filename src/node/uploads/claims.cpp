@@ -68,8 +68,9 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   const pb::Claim held = claim_of(job);
   const bool takes_parity =
       store::lacks_room_for_parity(held, finder_.settings()) && !wanted.parity_deferred();
-  const bool grows =
-      takes_parity || wanted.rhs_size() > held.rhs_size() || wanted.shared_bucket() != held.shared_bucket();
+  const bool grows = takes_parity || wanted.rhs_size() > held.rhs_size() ||
+                     wanted.patch_size() > held.patch_size() ||
+                     wanted.shared_bucket() != held.shared_bucket();
   // With a larger matrix it goes back into the line.
   if (!grows || !holds_room(held) || wanted.matrix_size() > held.matrix_size()) return;
   store::Ledger ledger = finder_.ledger_for(job.id());

@@ -8,6 +8,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "job/coordinator/record/missing_input.hpp"
+#include "matrix/patches/chain.hpp"
 #include "node/uploads/stored_input.hpp"
 
 namespace farsolve::node {
@@ -52,6 +53,11 @@ pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store
 
 bool KnownInput::may_have(const pb::Job& job, const store::BlockId& block) {
   if (block.bucket == job.rhs().bucket()) return has_digest(job.rhs().digests(), block);
+  if (block.bucket != job.matrix().bucket() && !job.matrix().patched().patches().empty()) {
+    const pb::MatrixPatch& own = *job.matrix().patched().patches().rbegin();
+    const auto listing = capture([&] { return matrix::read_listing(store_, job.matrix(), own); });
+    return !listing || has_digest(listing->digests(), block);
+  }
   const std::string wanted = job.matrix().manifest().SerializeAsString();
   // A manifest that is lost takes seconds to give up, so the others wait only briefly for the first reader.
   Semaphore::Permit turn;

@@ -144,7 +144,7 @@ std::set<std::string> RoomFinder::idle_holders(const std::string& id, const stor
   });
   Bytes claimed = 0;
   for (const OpenClaim& upload : ledger.line.granted)
-    claimed += upload.claim.matrix_size() + upload.claim.rhs_size();
+    claimed += upload.claim.matrix_size() + upload.claim.patch_size() + upload.claim.rhs_size();
   Standstill& standstill = standstills_[id];
   if (std::abs(room.stored - standstill.stored) > ledger.disks.on_all(claimed) / kClaimedPerLeastProgress)
     standstill = {room.stored};

@@ -7,6 +7,7 @@
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "matrix/patches/chain.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 // Of a matrix's parts at one site. Then the links carry too little for its solve to gain by other sites'
 // workers.
 constexpr double kNearlyAll = 0.75;
+constexpr Index kPatchesAtOnce = 16;
 
 // A block that has lost its whole copies is of unknown size until it has been protected again.
 bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
@@ -91,7 +93,7 @@ class InputCheck {
     const auto secure_parts = [&] {
       const auto manifest = store_.get_blob(shared.manifest());
       if (!manifest && manifest.error().code == Code::not_found) throw Failure(why_unreadable());
-      secure({"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), digests_in(manifest->view()), true,
+      secure({"A", shared.bucket(), sizes_of(root_parts(shared)), digests_in(manifest->view()), true,
               of_matrix_});
     };
     side_by_side([&] { secure(array_of("the manifest", shared.manifest(), true)); }, secure_parts);
@@ -104,7 +106,7 @@ class InputCheck {
                               ? Buffer::copy_of(manifest_bytes(*submission_.matrix_parts))
                               : store_.get_blob(listing);
     const auto secure_all = [&] {
-      secure({"A", stored.bucket(), sizes_of({parts_.n, stored.dtype()}), digests_in(manifest->view()), false,
+      secure({"A", stored.bucket(), sizes_of(root_parts(stored)), digests_in(manifest->view()), false,
               of_matrix_});
       put_manifest(listing.bucket(), manifest.value());
     };
@@ -114,6 +116,20 @@ class InputCheck {
     // Its client has sent no matrix, so it cannot send the parts again either.
     throw Failure(error(Code::invalid, "job {} needs its matrix again: {}; submit it with A.npy",
                         submission_.job_id, secured.error().message));
+  }
+
+  // One look finds them all safe, as a rule. Only the job's own can be sent again.
+  void secure_patches(const pb::StoredMatrix& matrix) {
+    if (!matrix.has_patched()) return;
+    shared_bucket_ = matrix.bucket();
+    const auto& patches = matrix.patched().patches();
+    const auto inventories = matrix::take_inventories(store_, matrix);
+    for_each_index(patches.size(), kPatchesAtOnce, [&](Index i) {
+      const bool is_own = submission_.shape.has_patch() && i == patches.size() - 1;
+      const Array array = array_of_patch(matrix, patches[int(i)], is_own);
+      if (!unprotected(array, inventories[i]).empty()) return secure(array);
+      for (const store::Holding& holding : inventories[i]) account_for(array, holding);
+    }).value();
   }
 
   void secure_rhs() {
@@ -130,6 +146,26 @@ class InputCheck {
     return site_of_.contains(worker) ? site_of_.at(worker) : "";
   }
   bool only_starts() const { return of_matrix_ == store::Redundancy::one_copy; }
+
+  MatrixParts root_parts(const pb::StoredMatrix& matrix) const {
+    const Index n = matrix.has_patched() ? matrix.patched().root_n() : parts_.n;
+    validate(is_below(n - 1, parts_.n), "patches make no matrix smaller");
+    return {n, matrix.dtype()};
+  }
+
+  Array array_of_patch(const pb::StoredMatrix& matrix, const pb::MatrixPatch& patch, bool is_own) const {
+    const PatchParts parts = parts_of(patch, matrix.dtype());
+    Array array{
+        is_own ? "the patch" : "an earlier patch", patch_bucket(matrix, patch.number()), {}, {}, !is_own};
+    if (!is_own) array.redundancy = of_matrix_;
+    const auto listing = capture([&] { return matrix::read_listing(store_, matrix, patch); });
+    if (!listing && listing.error().code == Code::not_found)
+      throw Failure(is_own ? not_stored(array, {parts.count()}) : why_unreadable());
+    for (Index p = 0; p < parts.count(); ++p)
+      array.sizes.push_back(parts.size(p)), array.digests.push_back(listing->digests(int(p)));
+    array.sizes.push_back(patch.listing_size()), array.digests.push_back(patch.listing_digest());
+    return array;
+  }
 
   pb::Blob put_manifest(const std::string& bucket, const Buffer& bytes) {
     const auto redundancy = only_starts() ? store::Redundancy::two_copies : store::Redundancy::full;
@@ -286,7 +322,11 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
     const auto secure_matrix = [&] {
       submission.matrix_of.empty() ? check.secure_own_matrix() : check.secure_shared_matrix(shared);
     };
-    side_by_side([&] { check.secure_rhs(); }, secure_matrix);
+    const auto secure_the_rest = [&] {
+      check.secure_rhs();
+      if (!submission.matrix_of.empty()) check.secure_patches(shared);
+    };
+    side_by_side(secure_the_rest, secure_matrix);
     input = check.input();
   });
   if (!secured) return secured.error();
@@ -309,7 +349,7 @@ Result<StoredInput> secure_again(store::Store& store, const Directory& directory
       job.has_provisional() && !matrix_parts ? check.secure_shared_matrix(job.matrix())
                                              : check.secure_matrix_again(job.matrix());
     };
-    side_by_side([&] { check.secure_rhs(); }, secure_matrix);
+    side_by_side([&] { check.secure_rhs(), check.secure_patches(job.matrix()); }, secure_matrix);
     input = check.input();
   });
   if (!secured) return secured.error();

@@ -19,6 +19,11 @@ Status check_submission(const Submission& submission) {
   if (const Status user = check_user(submission.user); !user) return user;
   if (submission.matrix_parts && !submission.matrix_of.empty())
     return error(Code::invalid, "give matrix_parts or matrix_of, not both");
+  if (submission.shape.has_patch() && submission.matrix_of.empty())
+    return error(Code::invalid, "a patch needs matrix_of");
+  if (std::ssize(submission.patch.rows) != submission.shape.patch_rows ||
+      std::ssize(submission.patch.cols) != submission.shape.patch_cols)
+    return error(Code::invalid, "rows and cols must have as many indices as patch_rows and patch_cols say");
   const Index matrix_parts = submission.shape.parts().count();
   if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
     return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts,
@@ -52,13 +57,14 @@ pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts
 }
 
 // The manifest implies the matrix's dtype: complex parts are longer, or there are more of them.
-Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
+Digest input_digest(const Submission& submission, const pb::Blob& manifest, const Digest& patches) {
   const pb::JobOptions& options = submission.options;
   const char* const transposition = options.conjugate() ? "H " : options.transpose() ? "T " : "";
   // Scales are among b's parts. Both they and a stated error can change the verdict.
   const std::string entry_error =
       options.has_entry_error() ? fmt::format("E{:a} ", options.entry_error()) : "";
-  return sha256(fmt::format("{}{}{} {} {} {} {}{}", entry_error, transposition,
+  const std::string patched = patches.empty() ? "" : fmt::format("P{} ", to_hex(patches));
+  return sha256(fmt::format("{}{}{}{} {} {} {} {}{}", patched, entry_error, transposition,
                             name_of(submission.shape.dtype), submission.shape.n, submission.shape.rhs_count,
                             submission.rhs_is_vector, fmt::join(manifest.digests(), ""),
                             fmt::join(submission.rhs_parts, "")));

@@ -28,6 +28,9 @@ struct Submission {
   Digest fingerprint = {};                     // see pb::StoredMatrix
   std::uint64_t upload = 0;                    // the number of the run's, which the commit fills in
   std::optional<double> matrix_rounding = {};  // or else it is what the upload's senders have said
+  // If the shape has a patch, which is laid over matrix_of's matrix. The rounding is then its own.
+  PatchIndices patch = {};
+  std::vector<Digest> patch_parts = {};
 };
 
 // Whether it agrees with itself.
@@ -38,7 +41,8 @@ std::vector<Bytes> blob_block_sizes(Bytes size);
 std::string manifest_bytes(const std::vector<Digest>& parts);
 // The blob that storing it yields.
 pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts);
-// Equal for the same system, however it is to be solved and whichever job stores the matrix.
-Digest input_digest(const Submission& submission, const pb::Blob& manifest);
+// Equal for the same system, however it is to be solved and whichever job stores the matrix. `patches` is
+// the identity of those that lie over it.
+Digest input_digest(const Submission& submission, const pb::Blob& manifest, const Digest& patches = {});
 
 }  // namespace farsolve::node

@@ -138,8 +138,8 @@ void Worker::wait_until_disk_is_dead() {
 }
 
 job::Services Worker::services() {
-  return {seams_.runtime,   seams_.rpc,    seams_.disk,        members_, store_, table_,
-          config_.settings, utilisations_, refinement_memory_, surveys_, models_};
+  return {seams_.runtime,   seams_.rpc,    seams_.disk,        members_, store_,  table_,
+          config_.settings, utilisations_, refinement_memory_, surveys_, models_, patch_reader_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {

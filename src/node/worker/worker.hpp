@@ -14,6 +14,7 @@
 #include "job/protocol/services.hpp"
 #include "job/worker/worker.hpp"
 #include "matrix/models/models.hpp"
+#include "matrix/patches/patch_reader.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/jobs.hpp"
 #include "node/jobs/records.hpp"
@@ -80,6 +81,7 @@ class Worker {
   Records records_;
   matrix::Surveys surveys_;
   matrix::Models models_{seams_.runtime, seams_.rpc, seams_.disk, store_, members_, seams_.launcher};
+  matrix::PatchReader patch_reader_{seams_.runtime, seams_.rpc, store_, members_};
   Uploads uploads_;
   Jobs jobs_;
   RequiredData required_data_{table_, members_, store_};

@@ -21,7 +21,7 @@ struct BlockWrite {
 
 // Whether the block is one of those that clients upload.
 inline bool is_input(const BlockId& id) {
-  return id.bucket.starts_with("matrix.") || id.bucket.starts_with("rhs.");
+  return id.bucket.starts_with("matrix.") || id.bucket.starts_with("rhs.") || id.bucket.starts_with("patch.");
 }
 
 // Sends out pieces until a block is fully protected: both put and repair. It only ever adds.

@@ -58,9 +58,10 @@ Bytes Ledger::needed(const pb::Claim& own) const {
               std::ranges::none_of(line.waiting_ahead, holds_room, &OpenClaim::claim),
           "an upload is counted once, as granted or as waiting");
   std::vector<pb::Claim> others = line.committed;
-  Bytes copies = own.matrix_size(), whole = blobs_to_come(own);
+  Bytes copies = own.matrix_size(), whole = blobs_to_come(own) + own.patch_size();
   for (const OpenClaim& upload : line.uploads()) {
     copies += upload.claim.matrix_size();
+    whole += upload.claim.patch_size();
     others.push_back(upload.claim);
   }
   Bytes uncopied = 0;
@@ -125,8 +126,8 @@ std::optional<Bytes> Ledger::shortage_alone(const pb::Claim& own, bool is_commit
   Bytes to_be_freed = is_committed ? -held_by(own, true) : 0;
   for (const pb::Claim& claim : line.committed) to_be_freed += held_by(claim, claim.parity_deferred());
 
-  const Bytes on_each =
-      disks.on_each(own.matrix_size() + 2 * own.rhs_size()) + disks.spill_after_minority({own.matrix_size()});
+  const Bytes on_each = disks.on_each(own.matrix_size() + own.patch_size() + 2 * own.rhs_size()) +
+                        disks.spill_after_minority({own.matrix_size()});
   Bytes total = 0;
   for (const Member& worker : disks.takers()) total += worker.disk_total;
   if (total < on_each * disks.count()) return 0;
@@ -163,7 +164,8 @@ std::map<std::string, Bytes> Ledger::shared_matrices(const pb::Claim& own) const
 
 Bytes Ledger::held_by_committed() const {
   Bytes sum = 0;
-  for (const pb::Claim& claim : line.committed) sum += disks.on_all(claim.matrix_size() + claim.rhs_size());
+  for (const pb::Claim& claim : line.committed)
+    sum += disks.on_all(claim.matrix_size() + claim.patch_size() + claim.rhs_size());
   return sum;
 }
 

@@ -166,6 +166,20 @@ program caller
   call farsolve_result(adjoint, x(:n, 1))
   if (maxval(abs(matmul(conjg(transpose(a)), x(:n, 1)) - b(:, 1))) > 1d-11) error stop "a wrong adjoint"
   call farsolve_close(adjoint)
+  block
+    type(farsolve_job) :: patched
+    complex(8) :: changed(n, n)
+    changed = a
+    changed([5, 1], :) = 2*a([5, 1], :)
+    changed(:, n) = -changed(:, n)
+    call farsolve_open_on(patched, "", id)
+    call farsolve_patch_rows(patched, [5, 1], 2*a([5, 1], :))
+    call farsolve_patch_cols(patched, [n], changed(:, n))
+    call farsolve_commit(patched, b(:, 1))
+    call farsolve_result(patched, x(:n, 1))
+    if (maxval(abs(matmul(changed, x(:n, 1)) - b(:, 1))) > 1d-11) error stop "a wrong x for a patch"
+    call farsolve_close(patched)
+  end block
   call farsolve_close(job)
 
   call farsolve_open(job, "", n, FARSOLVE_REAL)

@@ -20,7 +20,8 @@ class LostParts {
             std::vector<wire::StoredBlock>& parts)
       : services_(services), job_(job), worker_group_(worker_group), parts_(parts) {
     for (const wire::StoredBlock& part : parts) {
-      if (!is_held_in_group(part)) lost_.insert(part.index());
+      const bool is_stored = !part.digest().empty();
+      if (is_stored && !is_held_in_group(part)) lost_.insert(part.index());
     }
   }
 

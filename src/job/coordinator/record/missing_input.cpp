@@ -6,6 +6,7 @@
 
 #include "core/api/parts.hpp"
 #include "core/runtime/fiber.hpp"
+#include "matrix/patches/chain.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -20,6 +21,24 @@ std::vector<Index> unreadable(store::Store& store, const std::string& bucket, co
     if (!readable.contains({bucket, i, digests[i]})) blocks.push_back(i);
   }
   return blocks;
+}
+
+std::vector<Index> unreadable_patches(store::Store& store, const pb::StoredMatrix& matrix) {
+  std::vector<Index> depths;
+  for (int i = 0; const std::vector<store::Holding>& holdings : matrix::take_inventories(store, matrix)) {
+    const pb::MatrixPatch& patch = matrix.patched().patches(i++);
+    store::BlockId block = matrix::listing_block(matrix, patch);
+    const auto is_readable = [&] {
+      return std::ranges::binary_search(holdings, block, {}, &store::Holding::id);
+    };
+    const auto listing = is_readable() ? capture([&] { return matrix::read_listing(store, matrix, patch); })
+                                       : Error{Code::not_found, {}};
+    bool is_whole = listing.ok();
+    while (is_whole && block.index-- > 0)
+      block.digest = listing->digests(int(block.index)), is_whole = is_readable();
+    if (!is_whole) depths.push_back(patch.depth());
+  }
+  return depths;
 }
 
 std::string names_of_the_down(const Directory& directory) {
@@ -44,6 +63,7 @@ MissingInput find_missing_input(store::Store& store, const pb::Job& job) {
   };
   side_by_side(check_matrix,
                [&] { missing.rhs_parts = unreadable(store, job.rhs().bucket(), job.rhs().digests()); });
+  if (job.matrix().has_patched()) missing.patches = unreadable_patches(store, job.matrix());
   return missing;
 }
 
@@ -54,6 +74,8 @@ std::string reason_for(const MissingInput& missing, const pb::Job& job, const Di
     needs.push_back(fmt::format("parts {0} of A (part p is the {1} rows from row {1}p on)",
                                 as_ranges(missing.matrix_parts), job.matrix().rows_per_part()));
   }
+  if (!missing.patches.empty())
+    needs.push_back(fmt::format("patches {} of A (counting from 1)", as_ranges(missing.patches)));
   if (!missing.rhs_parts.empty()) needs.push_back(fmt::format("parts {} of b", as_ranges(missing.rhs_parts)));
   const std::string down = names_of_the_down(directory);
   return fmt::format(

@@ -13,8 +13,9 @@ struct MissingInput {
   bool manifest = false;  // without which the parts of A are not known
   std::vector<Index> matrix_parts;
   std::vector<Index> rhs_parts;
+  std::vector<Index> patches = {};  // by their depths
 
-  bool any() const { return manifest || !matrix_parts.empty() || !rhs_parts.empty(); }
+  bool any() const { return manifest || !matrix_parts.empty() || !rhs_parts.empty() || !patches.empty(); }
 };
 
 // Asks every worker. Throws Failure.

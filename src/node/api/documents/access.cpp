@@ -25,12 +25,18 @@ bool is_readable(const Caller& caller, const std::string& id, Jobs& jobs) {
   return (job || job.error().code != Code::not_found) && may_read(caller, job.value());
 }
 
-// By sharing a job of their own on it: this one, the one that it was lent by, or the first.
-bool is_lent_by_owner(const Caller& caller, const pb::Job& job, Jobs& jobs) {
-  const std::string matrix = control::matrix_id_of(job);
-  if (owner_of(job.id()) == owner_of(matrix)) return may_read(caller, job);
-  return is_readable(caller, matrix, jobs) ||
-         (owner_of(job.matrix_of()) == owner_of(matrix) && is_readable(caller, job.matrix_of(), jobs));
+// By sharing a job of their own on it: this one, the one that it was lent by, or the first. A patched matrix
+// may have several owners.
+bool is_lent_by_owners(const Caller& caller, const pb::Job& job, Jobs& jobs) {
+  std::map<std::string, std::vector<std::string>> by_owner;
+  for (const std::string& lender : control::lenders_of(job)) by_owner[owner_of(lender)].push_back(lender);
+  if (!job.matrix_of().empty() && by_owner.contains(owner_of(job.matrix_of())))
+    by_owner[owner_of(job.matrix_of())].push_back(job.matrix_of());
+  const auto is_shared = [&](const std::string& id) { return is_readable(caller, id, jobs); };
+  return std::ranges::all_of(by_owner, [&](const auto& entry) {
+    return entry.first == owner_of(job.id()) ? may_read(caller, job)
+                                             : std::ranges::any_of(entry.second, is_shared);
+  });
 }
 
 }  // namespace
@@ -62,7 +68,7 @@ std::string job_to_read(const Caller& caller, const std::string& name, Jobs& job
 std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jobs) {
   const pb::Job job = jobs.confirmed(job_to_read(caller, name, jobs)).value();
   check_has_matrix(job, name).value();
-  if (!is_lent_by_owner(caller, job, jobs)) {
+  if (!is_lent_by_owners(caller, job, jobs)) {
     throw Failure(error(Code::denied, "the matrix of job {} is another user's, who does not share it with {}",
                         name, caller.name));
   }

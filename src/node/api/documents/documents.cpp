@@ -92,6 +92,10 @@ Json matrix_of(const JobView& view) {
           {"pinned", tenure.pinned}};
 }
 
+Json patch_of(const pb::Job& job) {
+  return job.has_patch() ? Json{{"rows", job.patch().rows()}, {"cols", job.patch().cols()}} : Json();
+}
+
 Json worker_document(const Member& worker, bool joining, bool drained) {
   const char* const working = !worker.draining ? (joining ? "joining" : "live")
                               : drained        ? "drained"
@@ -172,6 +176,7 @@ Json job_document(const JobView& view) {
           {"matrix_dtype", name_of(job.matrix().dtype())},
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
           {"matrix", matrix_of(view)},
+          {"patch", patch_of(job)},
           {"transpose", job.options().transpose()},
           {"conjugate", job.options().conjugate()},
           {"scales", job.has_scales() || job.matrix().with_scales()},
@@ -268,7 +273,9 @@ Json parts_document(const StoredParts& parts) {
     }
     return list;
   };
-  return {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};
+  Json document = {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};
+  if (!parts.patch.empty()) document["patch"] = listed(parts.patch);
+  return document;
 }
 
 Json queue_counts(const std::vector<control::QueuePlace>& queue) {

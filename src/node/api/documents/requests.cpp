@@ -41,6 +41,14 @@ Index integer_in(const Json& document, const char* key, std::optional<Index> oth
   throw Failure(error(Code::invalid, "{} must be an integer", key));
 }
 
+std::vector<Index> integers_in(const Json& document, const char* key) {
+  if (!document.contains(key)) return {};
+  const Json& list = document[key];
+  if (list.is_array() && std::all_of(list.begin(), list.end(), std::mem_fn(&Json::is_number_integer)))
+    return list;
+  throw Failure(error(Code::invalid, "{} must be a list of integers", key));
+}
+
 std::vector<Digest> parse_digests(const Json& list) {
   std::vector<Digest> digests;
   for (const std::string& hex : list.get<std::vector<std::string>>()) digests.push_back(parse_digest(hex));
@@ -62,7 +70,9 @@ Shape shape_in_query(const HttpRequest& request, const std::string& dtype) {
   return {.n = parse_number<Index>("n", parameter(request, "n")),
           .rhs_count = parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")),
           .dtype = parse_dtype(dtype).value(),
-          .has_scales = parameter(request, "scales") == "1"};
+          .has_scales = parameter(request, "scales") == "1",
+          .patch_rows = parse_number<Index>("patch_rows", parameter(request, "patch_rows", "0")),
+          .patch_cols = parse_number<Index>("patch_cols", parameter(request, "patch_cols", "0"))};
 }
 
 void limit_body(const HttpRequest& request, Bytes most) {
@@ -109,8 +119,13 @@ std::optional<double> parse_rounding(const Json& document, const char* key) {
 
 Shape parse_shape(const Json& document) {
   const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
-  return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
-          parse_dtype(document.value("matrix_dtype", dtype)).value(), document.value("scales", false)};
+  return {integer_in(document, "n"),
+          integer_in(document, "rhs_count", 1),
+          parse_dtype(dtype).value(),
+          parse_dtype(document.value("matrix_dtype", dtype)).value(),
+          document.value("scales", false),
+          integer_in(document, "patch_rows", 0),
+          integer_in(document, "patch_cols", 0)};
 }
 
 pb::Share parse_share(const Json& document) {
@@ -129,6 +144,8 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
                         .matrix_of = document.value("matrix_of", ""),
                         .rhs_parts = parse_digests(document.at("rhs_parts"))};
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
+  submission.patch = {integers_in(document, "rows"), integers_in(document, "cols")};
+  if (submission.shape.has_patch()) submission.patch_parts = parse_digests(document.at("patch_parts"));
   submission.run = document.value("run", "");
   submission.assembled = submission.matrix_parts && document.value("assembled", false);
   if (document.contains("fingerprint") && submission.matrix_of.empty())

@@ -23,7 +23,7 @@ constexpr char kMayBeOnTheDown[] =
     "cannot be read, and may be on the named workers that are down. Start those with their disks. If a disk "
     "is lost for good, start its worker with an empty one, or `farsolve remove` it";
 // What load cases read.
-constexpr std::array kCachedKinds{"matrix", "manifest", "panel"};
+constexpr std::array kCachedKinds{"matrix", "manifest", "patch", "panel"};
 
 void check_names(const Names& names, const control::MemberSnapshot& member_snapshot,
                  const control::Quorum& quorum) {

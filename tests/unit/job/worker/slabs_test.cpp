@@ -4,6 +4,7 @@
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/dense/band_solver.hpp"
 #include "matrix/models/models.hpp"
+#include "matrix/patches/patch_reader.hpp"
 #include "matrix/survey.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/store/cluster.hpp"
@@ -46,6 +47,7 @@ class Slabs : public testing::Test {
       matrix::Surveys surveys;
       const store::Cluster::View view(cluster, self);
       matrix::Models models(node.runtime(), node.rpc(), node.disk(), store, view, nullptr);
+      matrix::PatchReader patch_reader(node.runtime(), node.rpc(), store, view);
       body({node.runtime(),
             node.rpc(),
             node.disk(),
@@ -56,7 +58,8 @@ class Slabs : public testing::Test {
             utilisations,
             memory,
             surveys,
-            models},
+            models,
+            patch_reader},
            peers);
       return true;
     };

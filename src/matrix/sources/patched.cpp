@@ -1,0 +1,213 @@
+#include "matrix/sources/patched.hpp"
+
+#include "core/validation.hpp"
+#include "matrix/patches/changes.hpp"
+#include "matrix/sources/stored.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+// Entries past this share of the worker's memory are fetched again for each pass.
+constexpr Index kMemoryPerKept = 8;
+
+// What is known of one matrix, such as its scales, is found by this name.
+Shape named_for(Shape shape, const pb::PatchedMatrix& patched) {
+  shape.bucket += "+" + to_hex(patched.identity());
+  return shape;
+}
+
+class PatchedSource final : public Source {
+ public:
+  PatchedSource(PatchReader& reader, const pb::StoredMatrix& matrix, const Shape& shape,
+                const pb::PatchHolders& holders)
+      : reader_(reader),
+        matrix_(matrix),
+        holders_(holders),
+        shape_(named_for(shape, matrix.patched())),
+        root_(stored_source(reader.store(),
+                            {shape.bucket, matrix.patched().root_n(), shape.rows_per_part, shape.dtype})),
+        room_(reader.directory().self().memory / kMemoryPerKept) {
+    validate(is_below(root_->shape().n - 1, shape.n), "patches make no matrix smaller");
+  }
+
+  const Shape& shape() const override { return shape_; }
+
+  void expect(std::span<const Part> parts) const override {
+    const auto turn = fetching_.acquire();
+    std::vector<Index> wanted;
+    Bytes size = 0;
+    for (const Part& part : parts) {
+      if (!overlays_.contains(part.index) && (size += size_of_overlay(part.index)) <= room_)
+        wanted.push_back(part.index);
+    }
+    std::ranges::sort(wanted);
+    wanted.erase(std::ranges::unique(wanted).begin(), wanted.end());
+    if (wanted.empty()) return;
+    overlays_.merge(fetch(wanted));
+    for (const Index part : wanted) room_ -= size_of_overlay(part);
+  }
+
+  void read_ahead(const Part& part) const override {
+    if (stored_rows(part) > 0) root_->read_ahead(part);
+  }
+
+  Buffer read(const Part& part) const override {
+    const Overlay overlay = overlay_of(part);
+    if (overlay.is_empty()) return root_->read(part);
+    const Buffer rows = Buffer::allocate(shape_.rows_in(part.index) * shape_.row_size());
+    for_each_row(part, kRowsAtOnce, [&](Index row, const std::byte* stored) {
+      compose(overlay, row, stored, rows.data() + row * shape_.row_size());
+    });
+    return rows;
+  }
+
+  void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
+    const Overlay overlay = overlay_of(part);
+    if (overlay.is_empty()) return root_->scan(part, stride, scanner);
+    const Bytes size = shape_.row_size();
+    const Index rows = shape_.rows_in(part.index), height = std::clamp<Index>(stride / size, 1, rows);
+    const Buffer stretch = Buffer::allocate(height * size);
+    for_each_row(part, height, [&](Index row, const std::byte* stored) {
+      const Index place = row % height;
+      compose(overlay, row, stored, stretch.data() + place * size);
+      if (place == height - 1 || row == rows - 1)
+        scanner((row - place) * size, stretch.slice(0, (place + 1) * size));
+    });
+  }
+
+  void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
+    const Overlay overlay = overlay_of(part);
+    if (overlay.is_empty()) return root_->scan_rows(part, rows, scanner);
+    const Buffer entries = Buffer::allocate(shape_.row_size());
+    const auto show = [&](Index row, const std::byte* stored) {
+      compose(overlay, row, stored, entries.data());
+      scanner(row * entries.size(), entries);
+    };
+    std::vector<Index> stored, whole;
+    for (const Index row : rows) (overlay.whole_rows.contains(row) ? whole : stored).push_back(row);
+    if (!stored.empty()) {
+      root_->scan_rows(part, stored, [&](Bytes offset, const Buffer& row) {
+        show(offset / root_->shape().row_size(), row.data());
+      });
+    }
+    if (whole.empty()) return;
+    offload(Lane::io, [&] {
+      for (const Index row : whole) show(row, nullptr);
+    });
+  }
+
+ private:
+  static constexpr Index kRowsAtOnce = 4;
+
+  // A part's ChangedEntries, with its rows counted from its first.
+  struct Overlay {
+    Buffer in_cols;
+    std::map<Index, Buffer> whole_rows;
+
+    bool is_empty() const { return in_cols.empty() && whole_rows.empty(); }
+  };
+
+  Index stored_rows(const Part& part) const { return root_->shape().rows_in(part.index); }
+
+  // Only with the turn for fetching.
+  const Changes& changes() const {
+    if (changes_) return *changes_;
+    Changes changes(reader_, matrix_, shape_.n, holders_);
+    for (const std::vector<Index>* named : {&changes.rows(), &changes.cols()}) {
+      const Index root_n = root_->shape().n;
+      validate(named->end() - std::ranges::lower_bound(*named, root_n) == shape_.n - root_n,
+               "patches have all that they append");
+    }
+    return changes_.emplace(std::move(changes));
+  }
+
+  Bytes size_of_overlay(Index part) const {
+    const std::vector<Index>& named = changes().rows();
+    const Index whole = std::ranges::lower_bound(named, shape_.first_row(part + 1)) -
+                        std::ranges::lower_bound(named, shape_.first_row(part));
+    return whole * shape_.row_size() + shape_.rows_in(part) * size_in_cols();
+  }
+
+  Bytes size_in_cols() const { return std::ssize(changes_->cols()) * entry_bytes(shape_.dtype); }
+
+  std::map<Index, Overlay> fetch(std::span<const Index> parts) const {
+    std::vector<Index> rows;
+    for (const Index part : parts) {
+      for (Index row = shape_.first_row(part); row < shape_.first_row(part + 1); ++row) rows.push_back(row);
+    }
+    const ChangedEntries entries = changes_->fetch(rows);
+    std::map<Index, Overlay> overlays;
+    for (Bytes offset = 0; const Index part : parts) {
+      overlays[part].in_cols = entries.in_cols.slice(offset, shape_.rows_in(part) * size_in_cols());
+      offset += overlays[part].in_cols.size();
+    }
+    for (Index i = 0; const Index row : entries.whole_rows) {
+      overlays[row / shape_.rows_per_part].whole_rows[row % shape_.rows_per_part] =
+          entries.of_whole_rows.slice(i++ * shape_.row_size(), shape_.row_size());
+    }
+    return overlays;
+  }
+
+  Overlay overlay_of(const Part& part) const {
+    if (!overlays_.contains(part.index)) expect({&part, 1});
+    const auto kept = overlays_.find(part.index);
+    return kept != overlays_.end() ? kept->second : fetch({&part.index, 1}).at(part.index);
+  }
+
+  // In order, off the loop, with what the root has of each. It may begin again.
+  void for_each_row(const Part& part, Index height,
+                    const std::function<void(Index row, const std::byte* stored)>& visit) const {
+    const Bytes size = root_->shape().row_size();
+    const Index stored = stored_rows(part);
+    Index row = 0;
+    if (stored > 0) {
+      root_->scan(part, height * size, [&](Bytes offset, const Buffer& stretch) {
+        validate(offset + stretch.size() <= stored * size, "a stored part has only its rows");
+        for (row = offset / size; (row + 1) * size <= offset + stretch.size(); ++row)
+          visit(row, stretch.data() + (row * size - offset));
+      });
+    }
+    validate(row == stored, "a stored part has all its rows");
+    if (row == shape_.rows_in(part.index)) return;
+    offload(Lane::io, [&] {
+      for (; row < shape_.rows_in(part.index); ++row) visit(row, nullptr);
+    });
+  }
+
+  void compose(const Overlay& overlay, Index row, const std::byte* stored, std::byte* out) const {
+    if (const auto whole = overlay.whole_rows.find(row); whole != overlay.whole_rows.end())
+      return void(std::copy_n(whole->second.data(), shape_.row_size(), out));
+    require(stored != nullptr, "a row that no patch has is stored");
+    std::copy_n(stored, root_->shape().row_size(), out);
+    const Index numbers = numbers_per_entry(shape_.dtype);
+    const double* from = overlay.in_cols.as<const double>().data() + row * size_in_cols() / kNumberBytes;
+    for (const Index col : changes_->cols()) {
+      for (Index k = 0; k < numbers; ++k) reinterpret_cast<double*>(out)[col * numbers + k] = *from++;
+    }
+  }
+
+  PatchReader& reader_;
+  const pb::StoredMatrix matrix_;
+  const pb::PatchHolders holders_;
+  const Shape shape_;
+  const std::shared_ptr<const Source> root_;
+  mutable Semaphore fetching_{1};
+  mutable std::optional<Changes> changes_;
+  mutable std::map<Index, Overlay> overlays_;  // by part
+  mutable Bytes room_;                         // for more of those
+};
+
+}  // namespace
+
+std::shared_ptr<const Source> patched_source(PatchReader& reader, const pb::StoredMatrix& matrix, Shape shape,
+                                             const pb::PatchHolders& holders) {
+  return std::make_shared<PatchedSource>(reader, matrix, shape, holders);
+}
+
+void add_appended_parts(const Shape& shape, std::vector<Part>& parts) {
+  const Index stored = std::ssize(parts);
+  for (Index index = stored; stored > 0 && index < shape.parts(); ++index)
+    parts.push_back({index, {}, parts[index % stored].holders});
+}
+
+}  // namespace farsolve::matrix
