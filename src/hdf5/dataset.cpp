@@ -10,6 +10,7 @@ namespace {
 
 // The library holds a compressed chunk whole.
 constexpr double kLargestChunk = 256 * kMiB;
+constexpr Index kLongestRow = 1'000'000;  // that is read to see how large the entries are
 
 using Sizes = std::array<hsize_t, 2>;
 Sizes sizes_of(const Pair& pair) { return {hsize_t(pair[0]), hsize_t(pair[1])}; }
@@ -86,13 +87,38 @@ void check_filters(hid_t creation, const std::string& name) {
   }
 }
 
+// Half of the last decimal that the scale-offset filter keeps of a float, over the largest entry of the first
+// row.
+double scale_offset_error(hid_t dataset, hid_t type, const Description& description) {
+  const Handle creation(H5Dget_create_plist(dataset));
+  for (int i = 0; i < H5Pget_nfilters(creation) && H5Tget_class(type) == H5T_FLOAT; ++i) {
+    std::array<unsigned, 2> settings{};
+    std::size_t count = settings.size();
+    if (H5Pget_filter2(creation, i, nullptr, &count, settings.data(), 0, nullptr, nullptr) !=
+        H5Z_FILTER_SCALEOFFSET)
+      continue;
+    const auto length = hsize_t(std::min(description.size[description.rank - 1], kLongestRow));
+    const Sizes first{}, extent = description.rank == 1 ? Sizes{length, 1} : Sizes{1, length};
+    const Handle stored(H5Dget_space(dataset)), wanted(H5Screate_simple(1, &length, nullptr));
+    checked(H5Sselect_hyperslab(stored, H5S_SELECT_SET, first.data(), nullptr, extent.data(), nullptr));
+    std::vector<double> row(length);
+    checked(H5Dread(dataset, H5T_NATIVE_DOUBLE, wanted, stored, H5P_DEFAULT, row.data()));
+    const auto [least, most] = std::ranges::minmax(row);
+    return 0.5 * std::pow(10., -int(settings[1])) / std::abs(std::max(-least, most));
+  }
+  return 0;
+}
+
 // Packing leaves errors of one size in all entries, small and large. Those of a row add up at random.
-double rounding_of(hid_t dataset, Index rows) {
+double rounding_of(hid_t dataset, const Description& description) {
   const Handle type(H5Dget_type(dataset));
-  if (H5Tget_class(type) != H5T_INTEGER)
-    return has_floats_narrower_than<double>(type) ? std::numeric_limits<float>::epsilon() : 0;
-  if (!Conventions::is_packed(dataset)) return 0;
-  return std::min(0.5, std::ldexp(std::sqrt(double(rows)), -int(H5Tget_precision(type))));
+  const bool is_packed = H5Tget_class(type) == H5T_INTEGER && Conventions::is_packed(dataset);
+  const double packing = is_packed ? std::ldexp(1., -int(H5Tget_precision(type)))
+                                   : scale_offset_error(dataset, type, description);
+  const double of_type = H5Tget_class(type) != H5T_INTEGER && has_floats_narrower_than<double>(type)
+                             ? std::numeric_limits<float>::epsilon()
+                             : 0;
+  return std::max(of_type, std::min(0.5, packing * std::sqrt(double(description.size[0]))));
 }
 
 Pair grain_of(hid_t dataset, const Description& description, const std::string& name) {
@@ -157,8 +183,8 @@ Description describe(hid_t dataset, const std::string& name, bool by_columns) {
   Description description{
       .rank = std::ssize(size), .element = *element_of(dataset), .by_columns = by_columns};
   std::ranges::copy(size, description.size.begin());
-  description.rounding = rounding_of(dataset, description.size[0]);
   description.grain = grain_of(dataset, description, name);
+  description.rounding = rounding_of(dataset, description);
   return description;
 }
 

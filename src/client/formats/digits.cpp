@@ -8,7 +8,9 @@ namespace farsolve::client {
 namespace {
 
 constexpr Index kAllDigits = 16, kLong = 4;
-constexpr std::size_t kEnoughLongOnes = 8;
+constexpr std::size_t kEnoughLongOnes = 8, kEnoughShortOnes = 64;
+// With a fixed number of decimals, which may well be exact, the longest numbers lie within a factor of ten.
+constexpr double kWideRange = 100;
 
 // The fewest that give the number back.
 Index digits_of(double magnitude) {
@@ -26,6 +28,7 @@ void Digits::add(std::span<const double> numbers) {
     const Index digits = digits_of(magnitude);
     most_ = std::max(most_, digits);
     if (digits >= kLong && long_ones_.size() < kEnoughLongOnes) long_ones_.insert(magnitude);
+    if (digits > 1 && digits < kLong) short_ones_[digits - 2].insert(magnitude);
     all_whole_ &= magnitude == std::floor(magnitude);
     largest_ = std::max(largest_, magnitude);
   }
@@ -33,7 +36,12 @@ void Digits::add(std::span<const double> numbers) {
 
 double Digits::rounding() const {
   const double first_too_long = std::pow(10., double(most_));
-  const bool exact = long_ones_.size() < kEnoughLongOnes || (all_whole_ && largest_ < 10 * first_too_long);
+  const auto look_computed = [](const std::set<double>& ones) {
+    return ones.size() >= kEnoughShortOnes && *ones.rbegin() > kWideRange * *ones.begin();
+  };
+  const bool computed = most_ >= kLong ? long_ones_.size() >= kEnoughLongOnes
+                                       : most_ > 1 && look_computed(short_ones_[most_ - 2]);
+  const bool exact = !computed || (all_whole_ && largest_ < 10 * first_too_long);
   return exact || most_ >= kAllDigits ? 0 : 5 / first_too_long;
 }
 

@@ -16,6 +16,7 @@
 #include "job/group/rounding.hpp"
 #include "job/protocol/hold_points.hpp"
 #include "job/protocol/stated_accuracy.hpp"
+#include "scheduler/exposure.hpp"
 #include "scheduler/ladder.hpp"
 #include "scheduler/memory_model.hpp"
 
@@ -113,8 +114,8 @@ class Coordinator {
           "s",
           roll_call.count(), Seconds(located - began).count(), Seconds(now() - located).count());
     }
-    if (fresh && fresh->method() == pb::DENSE && job.too_large_for_dense())
-      return end(job_journal, pb::FAILED, scheduler::too_large_reason(job));
+    if (const auto objection = fresh ? objection_to(*fresh, job, worker_group) : std::nullopt)
+      return end(job_journal, pb::FAILED, *objection);
     if (job.has_provisional() && fresh && fresh->method() == pb::DENSE &&
         (job.attempts().empty() || !fits_beside_parity(job, worker_group)))
       return put_parity_first(job);
@@ -157,6 +158,18 @@ class Coordinator {
     const std::vector<int>& exponents = carried_.size_exponents;
     if (std::ranges::count(exponents, 0) == std::ssize(exponents)) return 0;
     return checksum(fmt::to_string(fmt::join(exponents, " "))) | 2;
+  }
+
+  std::optional<std::string> objection_to(const pb::Attempt& attempt, const pb::Job& job,
+                                          const WorkerGroup& worker_group) const {
+    if (attempt.method() != pb::DENSE) return std::nullopt;
+    if (job.too_large_for_dense()) return scheduler::too_large_reason(job);
+    const auto stored_share = [this](Bytes size) {
+      return services_.store.bytes_per_worker_with_all_live(size);
+    };
+    return scheduler::objection_to({job.n(), attempt.precision(), attempt.dtype()},
+                                   services_.directory.workers(), stored_share, services_.settings,
+                                   rounding_otherwise(worker_group));
   }
 
   // Workers may have come since the commit. Those that drain may come back, like those that are down, and

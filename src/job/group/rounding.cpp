@@ -7,7 +7,7 @@
 
 #include "core/probe.hpp"
 #include "job/protocol/wire.hpp"
-#include "scheduler/memory_model.hpp"
+#include "scheduler/exposure.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -29,15 +29,7 @@ bool is_cheap_to_repeat(const pb::Job& job, const Settings& settings) {
   return flops / progress.flops_per_s() <= kMostVoided * settings.max_lost_work_s;
 }
 
-// In memory, or paged to half of what their disks have free.
-bool can_hold_all_tiles(const std::vector<Member>& workers, const pb::Job& job) {
-  if (workers.empty()) return false;
-  const Bytes share = job.n() * job.n() * scalar_bytes(*job.attempts().rbegin()) / std::ssize(workers);
-  return std::ranges::all_of(workers, [&](const Member& worker) {
-    const Bytes spare = worker.memory - scheduler::working_memory(share);
-    return spare >= 0 && spare + worker.disk_free / 2 >= share;
-  });
-}
+Bytes size_of_tiles(const pb::Job& job) { return job.n() * job.n() * scalar_bytes(*job.attempts().rbegin()); }
 
 }  // namespace
 
@@ -73,7 +65,7 @@ bool should_change_rounding(const WorkerGroup& worker_group, const pb::Job& job,
                                           &wire::SurvivingState::rounding);
   if (4 * std::ssize(alike) >= planned || others <= std::ssize(alike)) return false;
   return attempt.method() != pb::DENSE || is_cheap_to_repeat(job, settings) || lacked_room ||
-         !can_hold_all_tiles(alike, job);
+         !scheduler::can_hold_tiles(size_of_tiles(job), alike, &Member::disk_free);
 }
 
 void change_rounding(const WorkerGroup& worker_group, pb::Attempt& attempt) {
@@ -82,6 +74,16 @@ void change_rounding(const WorkerGroup& worker_group, pb::Attempt& attempt) {
   attempt.clear_split_products();
   if (attempt.method() == pb::DENSE)
     attempt.set_rounding_changes(Index(std::uint64_t(attempt.rounding_changes()) + 1));
+}
+
+std::set<std::string> rounding_otherwise(const WorkerGroup& worker_group) {
+  const std::uint64_t commonest = commonest_rounding(worker_group);
+  std::set<std::string> names;
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
+    if (worker_group.surviving()[worker].rounding() != commonest)
+      names.insert(worker_group.members()[worker].name);
+  }
+  return names;
 }
 
 void keep_to_rounding(WorkerGroup& worker_group, const pb::Attempt& attempt) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "job/group/worker_group.hpp"
 
 // A replay mixes new rows with the survivors' old ones, which amplifies any difference at every step. So how
@@ -8,6 +10,8 @@ namespace farsolve::job {
 
 // The one with most threads among the workers that take tiles.
 std::uint64_t commonest_rounding(const WorkerGroup& worker_group);
+// The names of the workers that have another.
+std::set<std::string> rounding_otherwise(const WorkerGroup& worker_group);
 
 // Whether all the workers that take tiles can split their products, and most are faster for it.
 bool should_split_products(const WorkerGroup& worker_group);

@@ -174,6 +174,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
     }
     check_capacity(shape, members_.workers(), store_, !sender.dense && shape.n >= settings_.low_rank_from_n)
         .value();
+    if (sender.dense) check_exposure(shape, pb::FP32, members_.workers(), store_, settings_).value();
     check_part_count(shape.parts()).value();
     store_.check_enough_live(shape.parts().size(0)).value();
   });

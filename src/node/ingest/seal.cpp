@@ -246,6 +246,8 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   *outline.mutable_options() = submission.options;
   const bool may_be_low_rank = scheduler::may_be_low_rank(outline, settings_);
   check_capacity(shape, members_.workers(), store_, may_be_low_rank).value();
+  const pb::Precision first = scheduler::first_attempt(outline, pb::DENSE).precision();
+  if (!may_be_low_rank) check_exposure(shape, first, members_.workers(), store_, settings_).value();
   const bool too_large_for_dense = !fits_densely(shape, members_.workers());
   pb::Claim committed = open_job.claim();
   committed.set_rhs_size(submission.shape.rhs_size());

@@ -6,6 +6,7 @@
 #include "job/protocol/refinement_memory.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "scheduler/cost_model.hpp"
+#include "scheduler/exposure.hpp"
 #include "scheduler/memory_model.hpp"
 
 namespace farsolve::node {
@@ -92,6 +93,14 @@ Status check_capacity(const Shape& shape, std::vector<Member> workers, const sto
       shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk),
       b_is_to_blame ? fmt::format("submit fewer than {} right-hand sides at a time", shape.rhs_count)
                     : "add workers");
+}
+
+Status check_exposure(const Shape& shape, pb::Precision precision, const std::vector<Member>& workers,
+                      const store::Store& store, const Settings& settings) {
+  const auto stored_share = [&](Bytes size) { return store.bytes_per_worker_with_all_live(size); };
+  const auto objection =
+      scheduler::objection_to({shape.n, precision, shape.matrix_dtype}, workers, stored_share, settings);
+  return objection ? error(Code::invalid, "{}", *objection) : Status();
 }
 
 // The room to run a job is free during its upload, so only a matrix of a few megabytes can fail this.

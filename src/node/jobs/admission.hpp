@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "core/config.hpp"
 #include "core/directory.hpp"
 #include "core/error.hpp"
 #include "node/jobs/shape.hpp"
@@ -30,6 +31,9 @@ Status check_capacity(const Shape& shape, std::vector<Member> workers, const sto
                       bool may_be_low_rank = false);
 // The same for a matrix that comes in pieces, which takes some pages more for each part.
 Status check_capacity_for_pieces(const Shape& shape, std::vector<Member> workers, const store::Store& store);
+// Fails with invalid if a covered fault could cost a dense attempt more than the budget for lost work.
+Status check_exposure(const Shape& shape, pb::Precision precision, const std::vector<Member>& workers,
+                      const store::Store& store, const Settings& settings);
 bool fits_densely(const Shape& shape, std::vector<Member> workers);
 
 }  // namespace farsolve::node

@@ -131,6 +131,8 @@ TEST(Digits, ShowHowFarTextWasRounded) {
   EXPECT_DOUBLE_EQ(rounding("{:.7e}", computed), 5e-8);
   EXPECT_DOUBLE_EQ(rounding("{:.5f}", computed), 5e-5);
   EXPECT_DOUBLE_EQ(rounding("{:g}", [](int k) { return 2e11 * std::sin(k); }), 5e-6);
+  EXPECT_DOUBLE_EQ(rounding("{:.2e}", [](int k) { return std::sin(k) / k; }), 5e-3);
+  EXPECT_EQ(rounding("{:.3f}", computed), 0);
   EXPECT_EQ(rounding("{:.18e}", computed), 0);
   EXPECT_EQ(rounding("{}", [](int k) { return 12345. * k; }), 0);
   EXPECT_EQ(rounding("{:.6f}", [](int k) { return k % 2 ? 1.0001 : k / 2.; }), 0);

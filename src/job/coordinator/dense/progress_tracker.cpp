@@ -15,6 +15,10 @@ namespace {
 constexpr Index kStepsToJudgeRate = 3;
 // Of the budget for lost work, what is planned for. The rest covers the lag of polls and snapshots.
 constexpr double kPlannedLoss = 0.85;
+// A replay lasts as long as the chain of steps of its oldest tile, however little arithmetic that has. Once
+// one has taken this part of the budget, every tile is saved, so that further faults cannot hold the job up
+// for good.
+constexpr double kLongRecovery = 0.5;
 
 // What a step is taken to cost however little arithmetic it has.
 Seconds step_time(Index workers, bool across_sites) {
@@ -50,6 +54,8 @@ wire::Poll ProgressTracker::next_poll(WorkerId worker) const {
   poll.set_known_steps(log_.steps());
   poll.set_checkpoint_step(committed_.checkpoint().steps());
   poll.set_unsaved_flops_limit(unsaved_flops_limit());
+  poll.set_save_every_tile(recoveries_.held_up_for().count() >
+                           kLongRecovery * services_.settings.max_lost_work_s);
   poll.set_is_local(worker == worker_group_.peers().self());
   return poll;
 }

@@ -58,8 +58,7 @@ std::optional<std::string> reason_to_stay_paused(const Services& services, const
   // Some of its coordinators were only out of reach.
   if (job.pause().cause() == pb::Pause::LOST_COORDINATORS && !control::has_outlived_too_many(job))
     return std::nullopt;
-  if (control::retry_is_due(job) && control::may_risk_another_coordinator(job, services.directory.workers()))
-    return std::nullopt;
+  if (control::may_retry(job, services.directory.workers())) return std::nullopt;
   return job.reason();
 }
 

@@ -13,9 +13,10 @@ constexpr Index kStatesOfStep = lu::Tile::kMostRetired + 1;
 constexpr Index kBlocksInFlight = 2;
 // Saving starts at this part of the limit, and the arithmetic waits for it only at the limit itself.
 constexpr double kEagerness = 0.7;
-// Waiting lowers the job's rate, and the limit with it. If the store is too slow for the budget, that has
-// no end, so the budget gives way once the worker has waited for all of it and for this part of the epoch.
+// If the store is too slow for a short budget, that gives way once the worker has waited for all of it and
+// for this part of the epoch. The ten minutes never do.
 constexpr double kMostWaiting = 0.75;
+constexpr Seconds kPromisedBudget{600};
 constexpr Seconds kPauseAfterFailure{5};
 // Of the time after which the job that waits for an eviction would be restarted.
 constexpr double kLongestEviction = 0.5;
@@ -157,6 +158,7 @@ Snapshotter::Snapshotter(const Services& services, Peers& peers, Factors& factor
 
 void Snapshotter::on_poll(const wire::Poll& poll) {
   limit_ = poll.unsaved_flops_limit();
+  saves_every_tile_ = poll.save_every_tile();
   checkpoint_step_ = std::max(checkpoint_step_, poll.checkpoint_step());
   polled_.notify();
   review();
@@ -176,8 +178,10 @@ void Snapshotter::review() {
     unsaved_at_end += layout.flops(id) - saved_flops(id);
   }
   // Tiles can be recomputed, so a store that is full or failing must not stop the job.
-  const bool needed = limit_ > 0 && unsaved_at_end > limit_ && now() >= store_failing_until_;
-  while (needed && unsaved > kEagerness * limit_ && std::ssize(saving_) < kBlocksInFlight) {
+  if (now() < store_failing_until_) return hold_arithmetic(false);
+  const bool needed = limit_ > 0 && unsaved_at_end > limit_;
+  while ((saves_every_tile_ || (needed && unsaved > kEagerness * limit_)) &&
+         std::ssize(saving_) < kBlocksInFlight) {
     lu::Tile* tile = most_worth_saving();
     if (!tile) break;
     saving_.insert(tile->id);
@@ -190,13 +194,14 @@ void Snapshotter::review() {
       review();
     });
   }
-  hold_arithmetic(needed && unsaved > limit_ && !saving_.empty());
+  const double promised_limit = limit_ * kPromisedBudget.count() / services_.settings.max_lost_work_s;
+  hold_arithmetic(needed && unsaved > limit_ && !saving_.empty(), unsaved > promised_limit);
 }
 
-void Snapshotter::hold_arithmetic(bool wanted) {
+void Snapshotter::hold_arithmetic(bool wanted, bool at_any_cost) {
   if (held_since_) waited_ += now() - *held_since_;
   const Seconds most = Seconds(services_.settings.max_lost_work_s) + kMostWaiting * (now() - began_);
-  const bool held = wanted && waited_ <= most;
+  const bool held = wanted && (at_any_cost || waited_ <= most);
   if (wanted) probe(held ? "solve.waited_for_snapshot" : "solve.snapshots_fell_behind");
   held_since_ = held ? std::optional(now()) : std::nullopt;
   driver_.hold(held);

@@ -47,7 +47,7 @@ class Snapshotter {
  private:
   double saved_flops(lu::TileId tile) const;
   void review();
-  void hold_arithmetic(bool wanted);
+  void hold_arithmetic(bool wanted, bool at_any_cost = false);
   lu::Tile* most_worth_saving();
   Status save(lu::Tile& tile);
 
@@ -60,6 +60,7 @@ class Snapshotter {
   std::set<lu::TileId> saving_;
   bool knows_all_workers_ = false;
   double limit_ = 0;
+  bool saves_every_tile_ = false;
   Index checkpoint_step_ = 0;
   Instant store_failing_until_{};
   const Instant began_ = now();

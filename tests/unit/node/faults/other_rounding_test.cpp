@@ -9,7 +9,6 @@
 #include "job/worker/session/held_factors.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -22,7 +21,7 @@ class OtherRounding : public testing::Test {
   static constexpr std::size_t kEnvelopeSize = 17, kSubjectAt = 1, kCallAt = 9;
 
   // Its factorisation takes several times as long as the least budget here.
-  void start() {
+  void submit() {
     cluster.world.links().set_filter(
         [this](const Address& from, const Address& to, Packet& packet) { return pretend(from, to, packet); });
     System system("job", 192, 1);
@@ -31,6 +30,10 @@ class OtherRounding : public testing::Test {
     cluster.upload("a1", system).value();
     cluster.world.conditions().work_time = Seconds(0.3);
     cluster.commit("a1", system).value();
+  }
+
+  void start() {
+    submit();
     ASSERT_TRUE(eventually([&] { return job().progress().checkpoint_step() >= 36; }, Seconds(2000)));
     ASSERT_EQ(job().progress().workers(), 16 - std::ssize(odd));
     checkpoint = job().progress().checkpoint_step();
@@ -117,18 +120,25 @@ TEST_F(OtherRounding, IsLeftOutWhileAFewWorkersCanKeepTheJobWithinTheBudget) {
   });
 }
 
-TEST_F(OtherRounding, KeepsTheBudgetWhenAllWorkersOfTheCommonestOfThreeKindsCrash) {
-  cluster.settings.max_lost_work_s = 30;
+// Seven real workers would need 0.07 ms for the job, and a minority could take all seven.
+TEST_F(OtherRounding, OfThreeKindsRefusesAJobThatOutlastsTheBudgetBeforeItBegins) {
+  cluster.settings.max_lost_work_s = 0.00005;
   odd.insert({{"a3", 2}, {"b2", 2}});
   odd["c3"] = odd["d3"] = 2;
-  const Index saved = probe_counts()["solve.saved_snapshot"];
+  cluster.run([&] {
+    submit();
+    ASSERT_TRUE(eventually([&] { return job().state() == pb::FAILED; }));
+    EXPECT_TRUE(job().reason().starts_with("this cluster is too mixed")) << job().reason();
+    EXPECT_EQ(job().attempts_size(), 0);
+  });
+}
+
+TEST_F(OtherRounding, OfThreeKindsKeepsTheBudgetOfAShorterJobWhenAllOfTheCommonestCrash) {
+  odd.insert({{"a3", 2}, {"b2", 2}});
+  odd["c3"] = odd["d3"] = 2;
   cluster.run([&] {
     start();
-    const pb::Recovery recovery = crash_and_finish(7);
-    EXPECT_GT(probe_counts()["solve.saved_snapshot"], saved);
-    EXPECT_EQ(recovery.restored_tiles(), 0);
-    EXPECTED_TO_FAIL("bug 52: snapshots are of no use to workers that round otherwise",
-                     EXPECT_LE(recovery.lost_work_s(), cluster.settings.max_lost_work_s));
+    EXPECT_LE(crash_and_finish(7).lost_work_s(), cluster.settings.max_lost_work_s);
   });
 }
 

@@ -9,7 +9,6 @@
 #include "lu/dense/exchange/piece.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -694,15 +693,29 @@ TEST(Blame, ARetryIsMadeWhileAMinorityIsDownUnlessTheJobCouldTakeTheMajority) {
   EXPECT_TRUE(is_retried(12, 1, 5)) << "a large site is lost, with the coordinator";
 }
 
-TEST(Blame, AHarmlessJobIsRetriedWhileFourOfNineAreDown) {
-  pb::Job job;
-  std::vector<Member> workers;
-  for (Index i = 0; i < 9; ++i) {
-    workers.push_back({.name = std::to_string(i), .live = i >= 4});
-    if (i < 4) job.add_recent_coordinators()->set_worker(workers.back().name);
-  }
-  EXPECTED_TO_FAIL("bug 38: it cannot be told from a deadly job, which would take the majority",
-                   EXPECT_TRUE(control::may_risk_another_coordinator(job, workers)));
+TEST(Blame, AJobIsRetriedInTheEndUnderEveryCoveredFaultAndNoOther) {
+  const auto is_retried = [](Index all, Index down, Index sites_down, double overdue_s) {
+    pb::Job job;
+    job.set_retries(1);
+    job.mutable_pause()->set_retry_at_s(this_runtime().cluster_time_s() - overdue_s);
+    std::vector<Member> workers;
+    for (Index i = 0; i < all; ++i) {
+      const std::string site = i < down ? std::to_string(i % sites_down) : "up";
+      workers.push_back({.name = std::to_string(i), .site = site, .live = i >= down});
+      if (i < 4) job.add_recent_coordinators()->set_worker(workers.back().name);
+    }
+    return control::may_retry(job, workers);
+  };
+  world::World(1).run([&] {
+    EXPECT_FALSE(is_retried(9, 4, 2, 1799)) << "the operator gets time to cancel it";
+    EXPECT_TRUE(is_retried(9, 4, 2, 1801));
+    EXPECT_TRUE(is_retried(255, 127, 2, 1801));
+    EXPECT_TRUE(is_retried(8, 4, 1, 1801)) << "a site with half of the workers";
+    EXPECT_FALSE(is_retried(8, 4, 2, 1e6));
+    EXPECT_FALSE(is_retried(9, 5, 2, 1e6));
+    EXPECT_TRUE(is_retried(10, 4, 2, 1));
+    EXPECT_FALSE(is_retried(10, 4, 2, -1));
+  });
 }
 
 TEST(Blame, NoRetryCanTakeTheMajorityThoughSomeVictimsAreBack) {

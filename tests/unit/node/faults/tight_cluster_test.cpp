@@ -9,7 +9,6 @@
 #include "node/jobs/promised_room.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -153,12 +152,34 @@ TEST_F(LostWork, StaysWithinTheBudgetOnDisksWithRoomForSnapshots) {
   cluster.run([&] { EXPECT_LE(after_a_minority_crashes_late(), kBudgetS); });
 }
 
-TEST_F(LostWork, StaysWithinTheBudgetOnTheSmallestDisksToo) {
+// Real workers would need 9 ms for the job.
+TEST_F(LostWork, RefusesAJobWhoseSnapshotsWouldNotFit) {
+  cluster.settings.max_lost_work_s = 0.002;
   resize_disks(4.6);
   cluster.run([&] {
-    const double lost_s = after_a_minority_crashes_late();
-    EXPECTED_TO_FAIL("bug 803: a job whose snapshots find no room goes on without them",
-                     EXPECT_LE(lost_s, kBudgetS));
+    System system("job", kOrder, 1);
+    system.submission.options.set_fp64_only(true);
+    cluster.upload("a1", system).value();
+    const auto committed = cluster.commit("a1", system);
+    ASSERT_FALSE(committed);
+    EXPECT_EQ(committed.error().code, Code::invalid);
+    EXPECT_TRUE(committed.error().message.starts_with("this cluster is too small"))
+        << committed.error().message;
+  });
+}
+
+TEST_F(LostWork, StaysWithinTheBudgetOnTheSmallestDisksThatTakeALongJob) {
+  cluster.run([&] {
+    const auto least_shares = [&](Worker& worker) {
+      std::vector<Member> workers = worker.members().workers();
+      for (double shares = 4.6;; shares += 0.1) {
+        for (Member& member : workers) member.disk_total = Bytes(shares * kShare);
+        if (check_exposure({kOrder}, pb::FP64, workers, worker.store(), {.max_lost_work_s = 0.002}))
+          return Result(shares);
+      }
+    };
+    resize_disks(cluster.at("a1", least_shares).value());
+    EXPECT_LE(after_a_minority_crashes_late(), kBudgetS);
   });
 }
 
@@ -179,8 +200,7 @@ TEST_F(LostWork, LetsAJobGetOnBetweenFaultsThatAreOverABudgetApart) {
       for (const char* number : {"1", "2"}) cluster.world.node(site + number).restart();
       sleep_for(Seconds(kLongBudgetS));
     }
-    EXPECTED_TO_FAIL("bug 803: a replay takes longer than the work that was lost",
-                     EXPECT_GT(job().progress().step(), step));
+    EXPECT_GT(job().progress().step(), step);
     EXPECT_TRUE(gets_solved());
   });
 }
