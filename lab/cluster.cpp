@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <numeric>
 #include <thread>
 
+#include "core/disk/capped_disk.hpp"
 #include "core/site_sizes.hpp"
 #include "lab/network_namespace.hpp"
 
@@ -60,6 +62,8 @@ Cluster::Cluster(fs::path folder, ClusterSpec spec)
       settings_(shared_machine_settings(spec_)),
       slot_(folder_),
       plan_(folder_ / "data", settings_) {
+  remove_all(disk_caps());
+  setenv(CappedDisk::kFolderVariable, disk_caps().c_str(), 1);
   set_cores_aside();
   lay_out_sites();
   if (spec_.wan_only) return;
@@ -241,6 +245,19 @@ void Cluster::wipe(const Words& names) {
   }
 }
 
+void Cluster::cap_disk(const std::string& worker, double mb_per_s) {
+  if (find({worker}).front()->config.role != Role::worker)
+    throw Failure(error(Code::invalid, "{} is a voter, and only a worker's disk can be capped", worker));
+  create_directories(disk_caps());
+  std::ofstream(disk_caps() / worker) << mb_per_s * 1e6;
+}
+
+void Cluster::look_around() {
+  bury_ended_nodes();
+  if (wan_) wan_->keep_flapping();
+}
+
+// A node whose leader has ended takes the rest of its processes with it, as a machine would.
 void Cluster::bury_ended_nodes() {
   for (Node& node : nodes_) {
     if (!node.processes || !node.processes->leader_ended()) continue;

@@ -48,6 +48,7 @@ class Cluster {
   void heal() {
     if (wan_) wan_->heal();
   }
+  void cap_disk(const std::string& worker, double mb_per_s);  // zero is no cap
 
   // Each acts on all the named nodes at once, or on none if a name is unknown.
   void stop(const Words& names);
@@ -57,8 +58,8 @@ class Cluster {
   void signal(const Words& names, int number);
   std::string add_worker(int site);
 
-  // A node whose leader has ended takes the rest of its processes with it, as a machine would.
-  void bury_ended_nodes();
+  // Call it often.
+  void look_around();
 
  private:
   struct Node {
@@ -70,6 +71,8 @@ class Cluster {
   };
 
   int sites() const { return static_cast<int>(spec_.workers_per_site.size()); }
+  std::filesystem::path disk_caps() const { return absolute(folder_) / "disk-caps"; }
+  void bury_ended_nodes();
   void set_cores_aside();
   void lay_out_sites();
   std::string host_for_nodes(int site) const;

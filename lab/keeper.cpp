@@ -47,7 +47,7 @@ class Keeper {
           {{listener_.socket().get(), POLLIN}, {stop_signals_.get(), POLLIN}, {owner_.get(), POLLIN}}};
       poll(events.data(), events.size(), kLookAroundMs);
       if (events[1].revents || events[2].revents) return;
-      if (cluster_) cluster_->bury_ended_nodes();
+      if (cluster_) cluster_->look_around();
       if (!events[0].revents) continue;
       listener_.answer([this](const Json& request) { return obey(request.at("verb"), request); });
     }
@@ -78,9 +78,9 @@ class Keeper {
     if (verb == "wipe") return cluster_->wipe(names);
     if (verb == "pause") return cluster_->signal(names, SIGSTOP);
     if (verb == "resume") return cluster_->signal(names, SIGCONT);
-    if (verb == "cut") return cut(names, request.at("one_way"), request.at("keep_clients"));
+    if (verb == "cut") return cluster_->wan().cut(cut_of(names, request));
     if (verb == "heal") return cluster_->heal();
-    if (verb == "shape") return reshape(request.at("changes"), names);
+    if (verb == "shape") return reshape(request, names);
     if (verb == "down") return stop();
     throw Failure(error(Code::invalid, "this cluster's keeper does not know \"{}\"", verb));
   }
@@ -98,13 +98,23 @@ class Keeper {
     lock_ = Descriptor();
   }
 
-  void cut(const Words& sites, bool one_way, bool keep_clients) {
-    Cut cut{.one_way = one_way, .keep_clients = keep_clients};
+  Cut cut_of(const Words& sites, const Json& request) const {
+    Cut cut{.one_way = request.at("one_way"), .keep_clients = request.at("keep_clients")};
     for (const std::string& name : sites) cut.sites.insert(cluster_->site_number(name));
-    cluster_->wan().cut(cut);
+    return cut;
   }
 
-  void reshape(const Json& changes, const Words& sites) {
+  void reshape(const Json& request, const Words& sites) {
+    const Json disk = request.value("disk", Json()), flap = request.value("flap", Json());
+    if (!disk.is_null()) cluster_->cap_disk(disk.at(0), disk.at(1));
+    if (!flap.is_null())
+      cluster_->wan().flap(cut_of({flap.at(0).get<std::string>()}, request),
+                           Seconds(flap.at(1).get<double>()));
+    if (!request.at("changes").empty() || (disk.is_null() && flap.is_null()))
+      reshape_links(request.at("changes"), sites);
+  }
+
+  void reshape_links(const Json& changes, const Words& sites) {
     std::optional<std::pair<int, int>> between;
     if (!sites.empty()) between = {cluster_->site_number(sites.at(0)), cluster_->site_number(sites.at(1))};
     if (between && between->first == between->second)

@@ -156,22 +156,51 @@ void Wan::route_to_clients(std::string_view verb, int site) const {
   ip(fmt::format("route {} blackhole {}", verb, cable_host(kClients, 2)));
 }
 
-void Wan::cut(const Cut& cut) {
-  for (const auto& [route, link] : links_) {
-    const bool leaves = cut.sites.contains(route.first), enters = cut.sites.contains(route.second);
-    if (leaves != enters && (leaves || !cut.one_way)) cut_routes_.insert(route);
+void Wan::apply_cuts() {
+  std::vector<Cut> cuts = cuts_;
+  for (const Flap& flap : flaps_) {
+    if (flap.is_cut) cuts.push_back(flap.cut);
+  }
+  cut_routes_.clear();
+  const std::set<int> were_cut = std::exchange(cut_from_clients_, {});
+  for (const Cut& cut : cuts) {
+    for (const auto& [route, link] : links_) {
+      const bool leaves = cut.sites.contains(route.first), enters = cut.sites.contains(route.second);
+      if (leaves != enters && (leaves || !cut.one_way)) cut_routes_.insert(route);
+    }
+    if (!cut.keep_clients) cut_from_clients_.insert(cut.sites.begin(), cut.sites.end());
   }
   shape_links();
-  if (cut.keep_clients) return;
-  for (int site : cut.sites) {
-    if (cut_from_clients_.insert(site).second) route_to_clients("add", site);
+  for (int site = 0; site < sites(); ++site) {
+    const bool is_cut = cut_from_clients_.contains(site);
+    if (is_cut != were_cut.contains(site)) route_to_clients(is_cut ? "add" : "delete", site);
+  }
+}
+
+void Wan::cut(const Cut& cut) {
+  cuts_.push_back(cut);
+  apply_cuts();
+}
+
+void Wan::flap(const Cut& cut, Seconds period) {
+  std::erase_if(flaps_, [&](const Flap& flap) { return flap.cut.sites == cut.sites; });
+  if (period > Seconds(0)) flaps_.push_back({cut, period, std::chrono::steady_clock::now() + period});
+  apply_cuts();
+}
+
+void Wan::keep_flapping() {
+  for (Flap& flap : flaps_) {
+    if (std::chrono::steady_clock::now() < flap.turns_at) continue;
+    flap.turns_at += flap.period;
+    flap.is_cut = !flap.is_cut;
+    apply_cuts();
   }
 }
 
 void Wan::heal() {
-  cut_routes_.clear();
-  shape_links();
-  for (int site : std::exchange(cut_from_clients_, {})) route_to_clients("delete", site);
+  cuts_.clear();
+  flaps_.clear();
+  apply_cuts();
 }
 
 }  // namespace farsolve::lab

@@ -51,6 +51,9 @@ class Wan {
                std::optional<std::pair<int, int>> between = {});
   // Cuts add up, until heal().
   void cut(const Cut& cut);
+  // Makes the cut and mends it by turns, each for `period`, until heal() or a period of zero.
+  void flap(const Cut& cut, Seconds period);
+  void keep_flapping();  // call it often
   void heal();
 
  private:
@@ -68,12 +71,20 @@ class Wan {
     std::string device_;
   };
 
+  struct Flap {
+    Cut cut;
+    Seconds period;
+    Instant turns_at;
+    bool is_cut = true;
+  };
+
   int sites() const { return static_cast<int>(namespaces_.size()); }
   std::string cable_host(int site, int end) const;
   void add_site(int site);
   void join(int near, int far);
   LinkShape shape_of(Route route) const;
   void shape_links() const;
+  void apply_cuts();
   void cap_clients(double mbit);
   void route_to_clients(std::string_view verb, int site) const;
 
@@ -85,6 +96,8 @@ class Wan {
   const Cable cable_;
   std::vector<Descriptor> namespaces_;
   std::map<Route, std::unique_ptr<Link>> links_;
+  std::vector<Cut> cuts_;
+  std::vector<Flap> flaps_;
   std::set<Route> cut_routes_;
   std::set<int> cut_from_clients_;
 };

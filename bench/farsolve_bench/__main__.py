@@ -11,6 +11,7 @@ from typing import Any
 from farsolve_machines.day.schedule import Day
 
 from . import answer, burst, compare, dashboard, day, formats, gallery, layouts, model, solve, upkeep, upload
+from . import bad_links
 from .case import ROOT, Case
 from .disturbances import KINDS
 from .table import Table
@@ -81,6 +82,16 @@ def add_single_jobs(commands: Commands) -> None:
     waited.add_argument("--site", help="in which the client runs; by default it is outside them all")
     waited.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT")
     waited.add_argument("--only-answer", action="store_true", help="do not wait for the acknowledgement")
+
+    hindered = command(commands, "bad-links", "beside a bad link, a slow disk or a flapping site",
+                       repeated_job_options,
+                       lambda asked: bad_links.benchmark(Case.of(asked), asked.repeats, asked.faults,
+                                                         asked.jobs, asked.dense_n, asked.notice))
+    hindered.set_defaults(example="dam", n=16000, repeats=3)
+    hindered.add_argument("--faults", nargs="+", default=list(bad_links.FAULTS), choices=bad_links.FAULTS)
+    hindered.add_argument("--jobs", nargs="+", default=list(bad_links.JOBS), choices=bad_links.JOBS)
+    hindered.add_argument("--dense-n", type=int, default=6000)
+    hindered.add_argument("--notice", type=float, default=0, help="seconds from the fault to the first job")
 
     beside = command(commands, "peers", "beside HPL and ScaLAPACK", repeated_job_options,
                      lambda asked: compare.benchmark(Case.of(asked), asked.repeats, asked.only, asked.xhpl,

@@ -20,6 +20,7 @@ struct Options {
   int workers = 16;
   std::optional<std::string> rtt_ms;
   std::optional<double> mbit, queue_ms, loss_percent, client_mbit;
+  lab::Words disk, flap;  // a name and a number
   lab::ClusterSpec spec;
   bool one_way = false;
   bool keep_clients = false;
@@ -41,6 +42,10 @@ lab::Json shape_changes(const Options& options) {
   changes["least_rtt_ms"] = std::stod(bounds[1]);
   changes["most_rtt_ms"] = std::stod(bounds[bounds[2].matched ? 2 : 1]);
   return changes;
+}
+
+lab::Json if_given(const lab::Words& option) {
+  return option.empty() ? lab::Json() : lab::Json::array({option.at(0), std::stod(option.at(1))});
 }
 
 lab::ClusterSpec spec_of(const Options& options) {
@@ -109,6 +114,8 @@ class LocalCommand {
                                              {"site", options_.site},
                                              {"one_way", options_.one_way},
                                              {"keep_clients", options_.keep_clients},
+                                             {"disk", if_given(options_.disk)},
+                                             {"flap", if_given(options_.flap)},
                                              {"changes", shape_changes(options_)}})
         .value();
   }
@@ -201,12 +208,27 @@ class LocalCommand {
     cut->add_option("SITE", options_.names)->required();
     cut->add_flag("--one-way", options_.one_way, "Lose only what these sites send");
     cut->add_flag("--keep-clients", options_.keep_clients, "Let clients still reach these sites");
-    add_request("heal", "End all cuts");
-    CLI::App* shape = add_request("shape", "Change the links' round trips, caps, queues or losses");
+    add_request("heal", "End all cuts and flapping");
+    CLI::App* shape = add_request("shape", "Make links slow, lossy or dead, a disk slow, or a site flap");
     shape->add_option("--between", options_.names, "Only between these two sites")
         ->expected(2)
         ->allow_extra_args(false);
     add_shape_options(shape);
+    const auto zero_or_from = [](double least) {
+      return (CLI::Range(0.0, 0.0) | CLI::Range(least, 1e6)).application_index(1).description("");
+    };
+    shape->add_option("--disk", options_.disk, "WORKER MB: cap its disk at so many MB/s; 0 ends that")
+        ->expected(2)
+        ->allow_extra_args(false)
+        ->check(zero_or_from(0.01));
+    auto* flap = shape
+                     ->add_option("--flap", options_.flap,
+                                  "SITE SECONDS: cut it off and let it back by turns; 0 ends that")
+                     ->expected(2)
+                     ->allow_extra_args(false)
+                     ->check(zero_or_from(0.1));
+    shape->add_flag("--keep-clients", options_.keep_clients, "Let clients still reach that site")
+        ->needs(flap);
   }
 
   void up() const {

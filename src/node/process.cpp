@@ -12,6 +12,7 @@
 #include "control/voter/voter.hpp"
 #include "core/busy_cores.hpp"
 #include "core/data_format.hpp"
+#include "core/disk/capped_disk.hpp"
 #include "core/disk/folder_disk.hpp"
 #include "core/idle_buffers.hpp"
 #include "core/memory_limit.hpp"
@@ -130,18 +131,25 @@ diagnostics::wire::Facts facts_of(const NodeConfig& config) {
   return facts;
 }
 
+std::unique_ptr<Disk> capped_by_lab(Disk& disk, const NodeConfig& config) {
+  const char* const folder = std::getenv(CappedDisk::kFolderVariable);
+  return folder ? std::make_unique<CappedDisk>(disk, std::filesystem::path(folder) / config.name) : nullptr;
+}
+
 // A worker in the real world. Make and destroy it in a fiber.
 class RealWorker {
  public:
   RealWorker(EventLoop& loop, const NodeConfig& config, scheduler::Speed speed)
       : disk_(config.data_dir, config.settings.disk_mb * kMiB),
+        capped_disk_(capped_by_lab(disk_, config)),
         network_(net::listen_tcp(loop, config.address, net::tls::Context::between_nodes(config.tls),
                                  {.threads = config.settings.threads,
                                   .site_of = [this](const Address& peer) { return site_of(peer); }})
                      .value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
-        worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings), speed),
+        worker_({loop, capped_disk_ ? *capped_disk_ : disk_, rpc_, *etcd_}, config,
+                spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
     directory_ = &worker_.members();
@@ -177,6 +185,7 @@ class RealWorker {
 
   const Directory* directory_ = nullptr;  // while the worker is whole
   FolderDisk disk_;
+  std::unique_ptr<Disk> capped_disk_;
   std::unique_ptr<Network> network_;
   Rpc rpc_;
   std::unique_ptr<control::KeyValue> etcd_;

@@ -192,8 +192,15 @@ class Cluster:
         self.local("heal")
 
     def shape(self, rtt_ms: str | float | None = None, mbit: float | None = None,
-              queue_ms: float | None = None, loss: float | None = None) -> None:
-        self.local("shape", rtt_ms=rtt_ms, mbit=mbit, queue_ms=queue_ms, loss=loss)
+              queue_ms: float | None = None, loss: float | None = None, between: Sequence[str] = ()) -> None:
+        self.local("shape", *(["--between", *between] if between else []), rtt_ms=rtt_ms, mbit=mbit,
+                   queue_ms=queue_ms, loss=loss)
+
+    def cap_disk(self, worker: str, mb_per_s: float) -> None:
+        self.local("shape", "--disk", worker, mb_per_s)
+
+    def flap(self, site: str, period_s: float, keep_clients: bool = False) -> None:
+        self.local("shape", "--flap", site, period_s, keep_clients=keep_clients)
 
     def add_worker(self, site: str) -> str:
         return self.local("add", site).stdout.strip()
