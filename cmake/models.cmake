@@ -21,3 +21,13 @@ endfunction()
 
 add_custom_target(models DEPENDS farsolve-model)
 add_dependencies(libraries models)
+
+function(add_example_model name)
+  list(TRANSFORM ARGN PREPEND examples/models/)
+  add_model(${name} share/farsolve/models ${ARGN})
+  add_dependencies(models ${name}_model)
+  install(TARGETS ${name}_model DESTINATION share/farsolve/models)
+endfunction()
+
+add_example_model(dam dam.c)
+add_example_model(elastodynamics elastodynamics.c)

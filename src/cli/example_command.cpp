@@ -6,6 +6,7 @@
 #include "client/formats/array_files.hpp"
 #include "client/rows/generated_rows.hpp"
 #include "client/rows/residual.hpp"
+#include "examples/bem/mesh_file.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -16,6 +17,7 @@ struct Options {
   std::filesystem::path folder;
   examples::Seed seed = kDefaultSeed;
   bool list = false;
+  bool as_model = false;
   std::string share;
   std::string answer;
   std::string rhs;
@@ -39,12 +41,26 @@ void list_families(const Invocation& invocation) {
   print_outcome(invocation, families, text);
 }
 
-void write_system(const Invocation& invocation, const Options& options, const client::GeneratedRows& a,
-                  client::RowRange rows) {
-  if (options.folder.empty())
-    throw Failure(error(Code::invalid, "give the folder to write A.npy and b.npy in"));
+void make_folder(const Options& options, std::string_view files) {
+  if (options.folder.empty()) throw Failure(error(Code::invalid, "give the folder to write {} in", files));
   std::error_code reported_when_writing;
   create_directories(options.folder, reported_when_writing);
+}
+
+void write_mesh(const Invocation& invocation, const Options& options) {
+  const std::vector<double> mesh = examples::bem::mesh_file(options.name, options.n, options.seed).value();
+  make_folder(options, "mesh.bin");
+  client::OutputFile file(options.folder / "mesh.bin", client::check_holds_one_thing);
+  file.write(0, client::bytes_of(mesh));
+  file.publish();
+  print_outcome(invocation,
+                {{"name", options.name}, {"n", options.n}, {"seed", options.seed}, {"data", file.name()}},
+                fmt::format("wrote {}\n", file.name()));
+}
+
+void write_system(const Invocation& invocation, const Options& options, const client::GeneratedRows& a,
+                  client::RowRange rows) {
+  make_folder(options, "A.npy and b.npy");
   const std::string matrix = options.folder / "A.npy", rhs = options.folder / "b.npy";
   client::write_array(a, rows, matrix);
   options.share.empty() ? client::write_array(a.rhs(), {0, options.n}, rhs)
@@ -106,6 +122,7 @@ void check_answer(Invocation& invocation, const Options& options, const client::
 void run_example(Invocation& invocation, const Options& options) {
   if (options.list) return list_families(invocation);
   if (options.name.empty()) throw Failure(error(Code::invalid, "give NAME N DIR, or --list for the names"));
+  if (options.as_model) return write_mesh(invocation, options);
   const client::GeneratedRows a(examples::make_example(options.name, options.n, options.seed).value());
   const client::RowRange rows = Share::parse(options.share)->rows({options.n, a.dtype()});
   options.answer.empty() ? write_system(invocation, options, a, rows)
@@ -126,6 +143,9 @@ void add_example_command(CLI::App& app, Invocation& invocation) {
   CLI::Option* check =
       command->add_option("--check", options->answer, "Generate the rows again and check this x");
   command->add_option("--rhs", options->rhs, "Check against this b, not the example's")->needs(check);
+  command->add_flag("--model", options->as_model, "Write only mesh.bin, the data of the example models")
+      ->excludes(check)
+      ->excludes("--share");
   command->callback([options, &invocation] { run_example(invocation, *options); });
 }
 
