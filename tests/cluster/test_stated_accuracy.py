@@ -82,7 +82,7 @@ def test_single_precision_is_known_however_the_matrix_comes(
                        run="r")["entry_error"] == SINGLE
 
 
-@pytest.mark.parametrize("name", ["A.csv:order=C", "A.mtx", "A.nc:order=C"])
+@pytest.mark.parametrize("name", ["A.csv:order=C", "A.mtx", "A.h5:order=C", "A.nc:order=C"])
 @pytest.mark.parametrize("support", [0, 1])
 def test_the_rounding_of_text_and_of_packing_does_not_hold_a_floating_body(
         cluster: Cluster, system: System, scratch: Path, name: str, support: float) -> None:
@@ -95,6 +95,8 @@ def test_the_rounding_of_text_and_of_packing_does_not_hold_a_floating_body(
         packed = file.createVariable("A", "i4", [file.createDimension(side, N) for side in "ij"])
         packed.scale_factor = abs(a).max() / 2e9
         packed[:] = a
+    with h5py.File(scratch / "A.h5", "w") as file:
+        file.create_dataset("A", data=a, scaleoffset=9)
     np.save(system.b, a @ np.arange(N))
     reply = cluster.run("solve", f"{scratch}/{name}", system.b, output=system.x)
     if support:
