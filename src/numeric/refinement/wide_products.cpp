@@ -2,8 +2,6 @@
 // goes along its row in order, whatever is multiplied beside it and whatever the CPU.
 #include "numeric/refinement/wide_products.hpp"
 
-#include <cstring>
-
 #include "core/vectorize.hpp"
 #include "numeric/kernels/own_kernels.hpp"
 
@@ -20,9 +18,10 @@ constexpr double kLeastFloat = 0x1p-62, kMostFloat = 0x1p59;
 
 #define UNROLLED _Pragma("GCC unroll 12")
 
+// Never load one by memcpy: for AVX2, GCC moves its halves through the stack, which takes ten times as long.
 template <class T, int Bytes>
 struct Register {
-  using Type [[gnu::vector_size(Bytes), gnu::aligned(sizeof(T))]] = T;
+  using Type [[gnu::vector_size(Bytes), gnu::aligned(sizeof(T)), gnu::may_alias]] = T;
 };
 
 // out ← `Vectors` registers of a panel's rows, times `Cols` columns. Both have kPanelRows rows.
@@ -36,8 +35,8 @@ FARSOLVE_VECTORIZED void multiply_tile(const T* panel, const T* const* columns, 
     V sums[Cols][Vectors] = {};
     for (Index j = first, end = std::min(count, first + kTerms); j < end; ++j) {
       V a[Vectors];
-      UNROLLED for (int v = 0; v < Vectors; ++v)
-          std::memcpy(&a[v], panel + j * kPanelRows + v * kWidth, Bytes);
+      UNROLLED for (int v = 0; v < Vectors; ++v) a[v] =
+          *reinterpret_cast<const V*>(panel + j * kPanelRows + v * kWidth);
       UNROLLED for (int k = 0; k < Cols; ++k) {
         UNROLLED for (int v = 0; v < Vectors; ++v) sums[k][v] += a[v] * x[k][j];
       }
@@ -102,8 +101,7 @@ FARSOLVE_VECTORIZED void turn_rows(const double* const* rows, const double* scal
     for (Index j = 0; j < whole; j += 4) {
       V r[4];
       UNROLLED for (int k = 0; k < 4; ++k) {
-        std::memcpy(&r[k], rows[i + k] + first + j, sizeof(V));
-        r[k] *= scales[i + k];
+        r[k] = *reinterpret_cast<const V*>(rows[i + k] + first + j) * scales[i + k];
         __builtin_prefetch(rows[i + k] + first + j + kRun, 0, 2);
       }
       const V a = __builtin_shufflevector(r[0], r[1], 0, 4, 2, 6),
@@ -113,8 +111,9 @@ FARSOLVE_VECTORIZED void turn_rows(const double* const* rows, const double* scal
       const V turned[] = {
           __builtin_shufflevector(a, c, 0, 1, 4, 5), __builtin_shufflevector(b, d, 0, 1, 4, 5),
           __builtin_shufflevector(a, c, 2, 3, 6, 7), __builtin_shufflevector(b, d, 2, 3, 6, 7)};
-      UNROLLED for (int k = 0; k < 4; ++k)
-          std::memcpy(panel + (j + k) * kPanelRows + i, &turned[k], sizeof(V));
+      UNROLLED for (int k = 0; k < 4; ++k) {
+        *reinterpret_cast<V*>(panel + (j + k) * kPanelRows + i) = turned[k];
+      }
     }
   }
   for (Index j = whole; j < count; ++j) {
