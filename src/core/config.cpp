@@ -21,6 +21,10 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("disk_mb", settings.disk_mb, 0);
   visit("failure_timeout_s", settings.failure_timeout_s, 0.1);
   visit("hang_timeout_s", settings.hang_timeout_s, 0.1);
+  visit("run_models", settings.run_models, 0);
+  visit("model_memory_mb", settings.model_memory_mb, 0);
+  visit("model_open_cpu_s", settings.model_open_cpu_s, 0.1);
+  visit("model_request_cpu_s", settings.model_request_cpu_s, 0.1);
   visit("stall_timeout_s", settings.stall_timeout_s, 1);
   visit("founding_workers", settings.founding_workers, 0);
   visit("max_lost_work_s", settings.max_lost_work_s, 0.001);

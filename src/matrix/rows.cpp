@@ -2,12 +2,37 @@
 
 #include "core/api/parts.hpp"
 #include "core/validation.hpp"
+#include "numeric/refinement/wide_products.hpp"
 
 namespace farsolve::matrix {
 namespace {
 
 constexpr Bytes kCachedBytes = 256 * kKiB;
 constexpr Index kRowsPerTile = 4;  // of the product's kernel
+
+// Each tile is multiplied while the cache has it. The tiles' sums are added in extra precision.
+template <numeric::Entry E>
+void multiply_tiles(const Entries& entries, const Part& part, const numeric::Scaling& scaling,
+                    numeric::In<E> x, const numeric::ProductViews<E>& sums) {
+  const Index rows = sums.signed_sum.rows, count = rows * x.cols;
+  std::vector<numeric::RowSums<E>> totals(count);
+  numeric::Scaling of_tile;
+  entries.scan_tiles(part, [&](const Tile& tile) {
+    of_tile.row_exponents.assign(&scaling.row_exponents[tile.first_row],
+                                 &scaling.row_exponents[tile.first_row] + rows);
+    of_tile.col_exponents.assign(&scaling.col_exponents[tile.first_col],
+                                 &scaling.col_exponents[tile.first_col] + tile.cols);
+    numeric::multiply_rows<E>(of_tile, 0, {reinterpret_cast<const E*>(tile.numbers.data()), rows, tile.cols},
+                              x.row_range(tile.first_col, tile.first_col + tile.cols), sums.signed_sum,
+                              sums.absolute_sum);
+    for (Index i = 0; i < count; ++i)
+      totals[i].with_signs += sums.signed_sum(i % rows, i / rows),
+          totals[i].absolute += sums.absolute_sum(i % rows, i / rows);
+  });
+  for (Index i = 0; i < count; ++i)
+    sums.signed_sum(i % rows, i / rows) = E(totals[i].with_signs),
+                                  sums.absolute_sum(i % rows, i / rows) = double(totals[i].absolute);
+}
 
 }  // namespace
 
@@ -58,6 +83,7 @@ Buffer Rows::multiply(const Part& part, const numeric::Scaling& scaling, numeric
   const Index rows = shape_.rows_in(part.index);
   const Buffer product = Buffer::allocate(rows * x.cols * kSumBytes<E>);
   const numeric::ProductViews<E> sums = sums_in<E>(product, rows);
+  if (source_->entries()) return multiply_tiles<E>(*source_->entries(), part, scaling, x, sums), product;
   scan(part, [&](Index first, const Buffer& stretch) {
     const Index end = first + rows_in<E>(stretch).rows;
     numeric::multiply_rows<E>(scaling, shape_.first_row(part.index) + first, rows_in<E>(stretch), x,

@@ -22,6 +22,7 @@
 #include "diagnostics/examiner.hpp"
 #include "job/worker/session/held_factors.hpp"
 #include "job/worker/session/process_memory.hpp"
+#include "matrix/models/sandboxed.hpp"
 #include "net/hello.hpp"
 #include "net/tcp_network.hpp"
 #include "net/tls/authority.hpp"
@@ -87,6 +88,7 @@ Bytes anonymous_memory() {
 }
 
 bool outgrows(Bytes limit) {
+  limit -= matrix::sandboxed_memory();
   if (anonymous_memory() <= limit) return false;
   release_idle_buffers();
   ::malloc_trim(0);
@@ -141,7 +143,9 @@ class RealWorker {
                      .value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
-        worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings), speed),
+        launcher_(matrix::sandboxed_launcher(config.settings, spendable_memory(config.settings))),
+        worker_({loop, disk_, rpc_, *etcd_, launcher_.get()}, config, spendable_memory(config.settings),
+                speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
     directory_ = &worker_.members();
@@ -180,6 +184,7 @@ class RealWorker {
   std::unique_ptr<Network> network_;
   Rpc rpc_;
   std::unique_ptr<control::KeyValue> etcd_;
+  const std::unique_ptr<matrix::ModelLauncher> launcher_;
   Worker worker_;
   diagnostics::Examiner examiner_;
   Api api_;

@@ -186,7 +186,8 @@ void ClusterProfiler::learn_from(const pb::Job& job, bool was_alone) {
   hardware.memory = directory_.self().memory;
   hardware.workers = workers;
   hardware.sites = std::ssize(sites);
-  const Problem problem{job.n(), attempt.precision(), job.matrix().dtype(), attempt.method()};
+  const Problem problem{job.n(), attempt.precision(), job.matrix().dtype(), attempt.method(),
+                        model_cost_of(job)};
   const Team team{holders, double(threads) / workers, std::ssize(own_sites), job.row_groups(),
                   attempt.panel_width()};
   const Seconds healthy = cost_of(problem, team, hardware).total();

@@ -38,7 +38,8 @@ constexpr double kMostErrorLearnt = 4, kLargestCorrection = 20;
 class Model {
  public:
   Model(const Problem& problem, const Team& team, const Hardware& hardware)
-      : hardware_(hardware),
+      : problem_(problem),
+        hardware_(hardware),
         team_(team),
         n_(problem.n),
         d_(std::min(team.panel_width, problem.n)),
@@ -72,6 +73,7 @@ class Model {
     return Seconds(elements * scalar_ / hardware_.link_bytes_per_s * correction(Hardware::links));
   }
   Seconds input_pass(double bytes_per_s) const {
+    if (problem_.model) return computed_pass(problem_, team_);
     return Seconds(n_ * n_ * entry_ / hardware_.workers / bytes_per_s);
   }
   Seconds hop() const { return team_.sites > 1 ? hardware_.round_trip / 2 : Seconds(0); }
@@ -118,6 +120,7 @@ class Model {
            kRoundTripsToPublish * hardware_.round_trip;
   }
 
+  const Problem& problem_;
   const Hardware& hardware_;
   const Team& team_;
   const double n_, d_, p_, q_, entry_, scalar_, flops_per_s_;
@@ -149,6 +152,20 @@ Seconds overlapped(std::initializer_list<Seconds> activities) {
   double cubes = 0;
   for (const Seconds each : activities) cubes += each.count() * each.count() * each.count();
   return Seconds(std::cbrt(cubes));
+}
+
+std::optional<ModelCost> model_cost_of(const pb::Job& job) {
+  if (!job.matrix().has_computed()) return std::nullopt;
+  const pb::ComputedMatrix& model = job.matrix().computed();
+  // The file is held as it came, and sealed for the sandbox.
+  return ModelCost{model.ns_per_entry() > 0 ? std::min(model.ns_per_entry(), 1e6) : 0, model.has_points(),
+                   model.process_bytes() + 2 * model.file().size()};
+}
+
+Seconds computed_pass(const Problem& problem, const Team& team) {
+  constexpr double kNsPerNumber = 0.6;  // for the checksum and the product
+  const double ns = problem.model->ns_per_entry + kNsPerNumber * double(numbers_per_entry(problem.dtype));
+  return Seconds(1e-9 * ns * double(problem.n) * double(problem.n) / double(team.workers) / team.threads);
 }
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <limits>
+#include <optional>
 
 #include "core/api/dtype.hpp"
 #include "farsolve/job.pb.h"
@@ -32,11 +33,21 @@ struct Hardware {
   std::array<double, kTerms> corrections{1, 1, 1, 1, 1, 1, 1, 1, 1};
 };
 
+// What the commit has measured of a model's program.
+struct ModelCost {
+  double ns_per_entry = 0;
+  bool has_points = false;
+  Bytes memory = 0;  // on a worker with one thread
+};
+
+std::optional<ModelCost> model_cost_of(const pb::Job& job);
+
 struct Problem {
   Index n = 1;
   pb::Precision precision = pb::FP64;
   Dtype dtype = pb::FLOAT64;  // of the matrix
   pb::Method method = pb::DENSE;
+  std::optional<ModelCost> model = {};  // if the matrix is computed
 };
 
 // The workers that hold the tiles or compress them, and how the matrix is cut among them.
@@ -65,6 +76,9 @@ constexpr double refinement_passes(pb::Precision precision) { return precision =
 
 // Activities overlap, but not perfectly: two of equal length take 1.26 times as long as one.
 Seconds overlapped(std::initializer_list<Seconds> activities);
+
+// One pass over a computed matrix, which only the team evaluates.
+Seconds computed_pass(const Problem& problem, const Team& team);
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 

@@ -119,6 +119,7 @@ class Model {
   Seconds ordering() const { return Seconds(kOrderingFlopsPerRow * n_ / hardware_.speed.fp32); }
 
   Seconds input_pass() const {
+    if (problem_.model) return computed_pass(problem_, team_);
     const double share = n_ * n_ * entry_bytes(problem_.dtype) / hardware_.workers;
     const bool cached = share < kCachedShare * double(hardware_.memory);
     return Seconds(share / (cached ? kScannedBytesPerS * team_.threads : kDiskBytesPerS));
@@ -233,10 +234,12 @@ double fine_tolerance_for(const Problem& problem, Index right_hand_sides, const 
 // At worst every tile comes whole. Those rows are gone before the team begins, and the fine copy gives way.
 Bytes memory_of(const Problem& problem, Index workers) {
   const double gathered =
-      double(problem.n * problem.n * numbers_per_entry(problem.dtype)) * kPackedNumberBytes;
+      problem.model && problem.model->has_points
+          ? 0
+          : double(problem.n * problem.n * numbers_per_entry(problem.dtype)) * kPackedNumberBytes;
   const auto held =
       Bytes(std::max(gathered / workers, kRoomForFactors * factor_bytes(problem) / ring_of(workers)));
-  return held + working_memory(0);
+  return held + working_memory(0) + (problem.model ? problem.model->memory : 0);
 }
 
 }  // namespace farsolve::scheduler::low_rank

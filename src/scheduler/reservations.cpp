@@ -98,7 +98,7 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
     used[site_of_[worker]] = true;
   }
   const pb::Attempt attempt = first_attempt(job, method);
-  const Problem problem{job.n(), attempt.precision(), attempt.dtype(), method};
+  const Problem problem{job.n(), attempt.precision(), attempt.dtype(), method, model_cost_of(job)};
   const bool has_width = place.running || job.options().panel_width() > 0 || method == pb::LOW_RANK;
   const Team team = arrange(problem,
                             {.workers = std::ssize(workers),

@@ -70,9 +70,13 @@ pb::Job outline_of(const pb::Job& job) {
   outline.set_rhs_count(job.rhs_count());
   outline.set_dtype(job.dtype());
   outline.set_epoch(job.epoch());
-  outline.mutable_matrix()->set_bucket(job.matrix().bucket());
+  outline.mutable_matrix()->set_bucket(name_of_entries(job.matrix()));
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());
   outline.mutable_matrix()->set_kept_at_site(job.matrix().kept_at_site());
+  if (job.matrix().has_computed()) {
+    *outline.mutable_matrix()->mutable_computed() = job.matrix().computed();
+    outline.mutable_matrix()->mutable_computed()->mutable_file()->clear_digests();
+  }
   *outline.mutable_options() = job.options();
   *outline.mutable_allocation() = job.allocation();
   outline.set_panel_width(job.panel_width());
@@ -102,7 +106,7 @@ Transaction::Put end_of_run(const pb::Job& job) {
   pb::JobSummary summary;
   summary.set_user(job.user());
   summary.set_state(job.state());
-  summary.mutable_outline()->mutable_matrix()->set_bucket(job.matrix().bucket());
+  summary.mutable_outline()->mutable_matrix()->set_bucket(name_of_entries(job.matrix()));
   *summary.mutable_outline()->mutable_allocation() = job.allocation();
   summary.mutable_outline()->set_reserved_for(job.reserved_for());
   return {kEnded.key(std::to_string(job.epoch())), summary.SerializeAsString()};

@@ -301,7 +301,9 @@ Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& 
 Result<pb::Job> JobTable::appoint(const std::string& id, const std::string& role_holder,
                                   const std::string& delegate, const Allocation& allocation) {
   return rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
-    if (existing(draft, id).state() != pb::QUEUED)
+    const pb::Job& job = existing(draft, id);
+    // The holder of the role may be unable to run the model of a job that comes back to it.
+    if (job.state() != pb::QUEUED && !(job.state() == pb::RUNNING && job.matrix().has_computed()))
       throw Failure(error(Code::fenced, "Job {} is not queued.", id));
     check_role(draft, role_holder);
     raise_epoch(draft, allocation);

@@ -102,6 +102,10 @@ std::string matrix_id_of(const pb::Job& job) {
   return name ? name->job_id : "";
 }
 
+bool has_brought_matrix(const pb::Job& job) {
+  return job.matrix().has_computed() ? job.matrix_of().empty() : matrix_id_of(job) == job.id();
+}
+
 bool pins_matrix(const pb::Job& job) {
   return job.options().keep_s() > 0 && (is_acknowledged(job) || awaits_acknowledgement(job));
 }
@@ -124,7 +128,7 @@ std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
   if (use.phase() == pb::MatrixUse::UNACKNOWLEDGED)
     use.set_awaited_since_s(std::max(use.since_s(), job.parts_requested_at_s()));
   if (pins_matrix(job)) use.set_pinned_for_s(job.options().keep_s());
-  use.set_caches(matrix_id_of(job) == job.id() && !job.options().has_keep_s() && job.state() != pb::DELETED);
+  use.set_caches(has_brought_matrix(job) && !job.options().has_keep_s() && job.state() != pb::DELETED);
   if (use.phase() == pb::MatrixUse::DONE && !use.caches() && !pins_matrix(job)) return std::nullopt;
   return use;
 }

@@ -5,8 +5,10 @@
 // What a job asks of its matrix, and what it has found of it.
 namespace farsolve::control {
 
-// Empty until the commit, unless the job is a load case.
+// Empty until the commit, unless the job is a load case or names a model.
 std::string matrix_id_of(const pb::Job& job);
+// As a load case has not.
+bool has_brought_matrix(const pb::Job& job);
 // Whether the matrix may not be evicted for some time after the job's end.
 bool pins_matrix(const pb::Job& job);
 // Of a job that pins its matrix, and has ended.

@@ -45,6 +45,7 @@ std::string borrowed_bucket(const std::optional<pb::Job>& job) {
 }
 
 Bytes matrix_size_of(const pb::Job& job) {
+  if (job.matrix().has_computed()) return job.matrix().computed().file().size();
   const Index n = std::clamp<Index>(job.n(), 0, kMaxOrder);
   return n * n * entry_bytes(job.matrix().dtype());
 }
@@ -72,7 +73,7 @@ std::map<std::string, Bytes> borrowed_by_other_jobs(KeyValue& etcd, const std::s
 // One is always allowed, so that a small quota does for load cases on a large matrix.
 void check_borrowing(KeyValue& etcd, const pb::User& owner, const pb::Job& job) {
   const std::map<std::string, Bytes> others = borrowed_by_other_jobs(etcd, job.id());
-  if (others.empty() || others.contains(job.matrix().bucket())) return;
+  if (others.empty() || others.contains(name_of_entries(job.matrix()))) return;
   Bytes kept = 0;
   for (const auto& [bucket, size] : others) kept += size;
   if (kept + matrix_size_of(job) <= owner.max_stored_bytes()) return;
@@ -112,8 +113,9 @@ pb::Charge charge_of(const std::optional<pb::Job>& job) {
   if (!job) return charge;
   const bool ended = has_ended(job->state());
   const Bytes claimed = ended ? 0 : job->claim().matrix_size();
-  const Bytes matrix = pins_matrix(*job) ? matrix_size_of(*job) : claimed;
-  if (matrix > 0 && !job->input_digest().empty()) {
+  const bool holds_model = !ended && job->matrix().has_computed() && has_brought_matrix(*job);
+  const Bytes matrix = pins_matrix(*job) || holds_model ? matrix_size_of(*job) : claimed;
+  if (matrix > 0 && (holds_model || !job->input_digest().empty())) {
     charge.set_matrix_id(matrix_id_of(*job));
     charge.set_matrix_bytes(matrix);
     if (ended) charge.set_matrix_until_s(pinned_until_s(*job));

@@ -31,6 +31,7 @@ Retention of_upload(const pb::JobRecord& record, const Settings& settings) {
 Retention of_matrix(const std::string& bucket, const BucketName& name, const pb::JobRecord& record,
                     const Matrix& matrix, const Settings& settings) {
   const Retention sealed = tenure_of(matrix, settings, time_for_expiry_s()).retention;
+  if (is_model_id(name.job_id)) return sealed;  // its jobs use it from their first request
   const Retention unsealed = name.kind == "matrix" && is_of_dropped_upload(name, record.job())
                                  ? Retention::drop
                                  : of_upload(record, settings);

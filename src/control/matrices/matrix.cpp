@@ -1,7 +1,10 @@
 #include "control/matrices/matrix.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "core/api/job_id.hpp"
 #include "core/runtime/fiber.hpp"
 
 namespace farsolve::control {
@@ -21,6 +24,19 @@ Index workers_to_spare(pb::Durability durability, Index minority) {
 }
 
 }  // namespace
+
+std::string model_id(const std::string& owner, const pb::Blob& file) {
+  return scoped_id(owner,
+                   "+" + to_hex(sha256(fmt::format("{} {}", file.size(), fmt::join(file.digests(), "")))));
+}
+
+bool is_model_id(const std::string& id) { return own_id(id).starts_with('+'); }
+
+std::string name_of_entries(const pb::StoredMatrix& matrix) {
+  if (!matrix.has_computed()) return matrix.bucket();
+  return fmt::format("{} {} {:a}", matrix.bucket(), matrix.computed().program_size(),
+                     matrix.computed().parameter());
+}
 
 Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) {
   const bool whole = matrix.record && matrix.record->state() == pb::Matrix::WHOLE;

@@ -20,6 +20,13 @@
 // So if a stored matrix lacks a part, that part is on a silent disk or was lost. It was not evicted.
 namespace farsolve::control {
 
+// What the store holds of a computed matrix is its model's file. All the owner's jobs on that file use one
+// record, whatever their parameters. No job can have its id.
+std::string model_id(const std::string& owner, const pb::Blob& file);
+bool is_model_id(const std::string& id);
+// Equal for the jobs that have the same entries, and so may share factors.
+std::string name_of_entries(const pb::StoredMatrix& matrix);
+
 struct Matrix {
   std::optional<pb::Matrix> record;
   std::map<std::string, pb::MatrixUse> uses = {};  // by job

@@ -22,13 +22,24 @@ Seconds read(clockid_t clock) {
 
 }  // namespace
 
+thread_local HangDetector::Work* HangDetector::current_ = nullptr;
+
+HangDetector::Excuse::Excuse() {
+  if (current_) current_->has_excuse = true;
+}
+
+HangDetector::Excuse::~Excuse() {
+  if (current_) current_->had_excuse = true, current_->has_excuse = false;
+}
+
 void HangDetector::run(const std::function<void()>& work) {
-  Work record{};
-  pthread_getcpuclockid(pthread_self(), &record.cpu_clock);
   std::unique_lock lock(mutex_);
-  const auto listed = running_.insert(running_.end(), record);
+  const auto listed = running_.emplace(running_.end());
+  pthread_getcpuclockid(pthread_self(), &listed->cpu_clock);
   lock.unlock();
+  current_ = &*listed;
   work();
+  current_ = nullptr;
   lock.lock();
   running_.erase(listed);
   ended_.notify_one();
@@ -41,6 +52,7 @@ void HangDetector::hold_while_work_hangs() {
     work.blocked =
         work.cpu - before < kLeastShareOfCore * interval() ? work.blocked + interval() : Seconds(0);
     work.age += interval();
+    if (work.has_excuse || work.had_excuse.exchange(false)) work.blocked = work.age = Seconds(0);
   }
   const auto hangs = [this](const Work& work) {
     return work.blocked >= timeout_ || work.age >= kTimeoutsOfRunning * timeout_;

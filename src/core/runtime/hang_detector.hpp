@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <ctime>
 #include <functional>
@@ -14,6 +15,13 @@ namespace farsolve {
 // makes the whole node stand still instead, which they know how to deal with, until the work ends.
 class HangDetector {
  public:
+  // While it lives, its thread waits for another process, which has limits of its own.
+  struct Excuse {
+    Excuse();
+    Excuse(const Excuse&) = delete;
+    ~Excuse();
+  };
+
   // Work hangs once it has been blocked for `timeout`, or has been running for ten times as long.
   explicit HangDetector(Seconds timeout) : timeout_(timeout) {}
 
@@ -29,7 +37,10 @@ class HangDetector {
     Seconds cpu{0};  // at the last look
     Seconds blocked{0};
     Seconds age{0};
+    std::atomic<bool> has_excuse = false, had_excuse = false;  // now, and since the last look
   };
+
+  static thread_local Work* current_;
 
   const Seconds timeout_;
   std::mutex mutex_;

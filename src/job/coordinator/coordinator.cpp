@@ -8,6 +8,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/dense/dense_run.hpp"
+#include "job/coordinator/epoch/model_referee.hpp"
 #include "job/coordinator/epoch/result.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
 #include "job/coordinator/low_rank/run.hpp"
@@ -45,7 +46,8 @@ class Coordinator {
       if (!std::exchange(begun_, true)) take_over(job_journal.job());
       const Instant began = carried_.epoch_began = now();
       const Status status =
-          race({[&] { run_epoch(job_journal); }, [&] { progress_.watch(job_journal.job()); }});
+          race({[&] { run_epoch(job_journal); }, [&] { progress_.watch(job_journal.job()); },
+                [&] { referee_.watch(job_journal.job()); }});
       if (status && job_journal.job().state() != pb::RUNNING) return;
       if (status) continue;
 
@@ -85,6 +87,7 @@ class Coordinator {
     if (job.has_progress()) job.mutable_progress()->clear_result_lacks_room();
     if (job.too_large_for_dense() && fits_densely_on_all(job)) job.set_too_large_for_dense(false);
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
+    if (!follow(referee_.rule(job), job_journal)) return;
     if (const Status valid = learn_scales(job); !valid)
       return end(job_journal, pb::FAILED, valid.error().message);
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal);
@@ -104,7 +107,8 @@ class Coordinator {
     if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
         Wait::over)
       return;
-    const Input input(std::move(parts).value(), worker_group);
+    referee_.keep_to_fit(job, worker_group);
+    const Input input(std::move(parts).value(), worker_group, job.matrix().has_computed());
     std::optional<pb::Attempt> fresh;
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
     if (now() - carried_.epoch_began > kSlowStart) {
@@ -141,6 +145,18 @@ class Coordinator {
         job_journal.attempt().panel_width(),
         job_journal.attempt().reused_factors() ? ", and an earlier job's factors" : "");
     std::visit([&](const auto& ending) { conclude(job_journal, ending); }, run->run());
+  }
+
+  // Returns whether the job goes on.
+  bool follow(const ModelReferee::Ruling& ruling, JobJournal& job_journal) {
+    if (ruling.voids_attempt) {
+      carried_.forget_matrix();
+      job_journal.void_attempt();
+      referee_.note_voided();
+    }
+    if (!ruling.failure) return true;
+    if (job_journal.has_attempt()) job_journal.attempt().set_outcome("model_failed");
+    return end(job_journal, pb::FAILED, *ruling.failure), false;
   }
 
   // Fails if they are invalid: parts that were uploaded as loads can be committed as scales.
@@ -395,6 +411,7 @@ class Coordinator {
   const std::function<void()> stand_aside_;
   Carried carried_{.adaptive_timeout = AdaptiveTimeout(services_.settings)};
   StallDetector progress_{services_};
+  ModelReferee referee_{services_};
   control::RoomShortage shortage_;
   std::optional<Instant> isolated_since_;  // from most live workers
   std::vector<std::string> last_group_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "core/api/parts.hpp"
+#include "core/validation.hpp"
 #include "matrix/sources/stored.hpp"
 
 namespace farsolve::job {
@@ -10,6 +12,8 @@ namespace {
 
 // Every pass over the input waits for the busiest reader. Past this much of a share, the other copy is read.
 constexpr double kReadingSlack = 1.1;
+// For each part of a computed matrix, if its reader is late or lost.
+constexpr Index kSubstitutes = 2;
 
 // For each row group, the site with most of its tiles.
 std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Placement& placement) {
@@ -31,6 +35,12 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
   std::vector<std::string> asked;
   for (const Member& worker : workers_to_ask(services.directory, exclusions)) asked.push_back(worker.name);
   std::vector<wire::StoredBlock> parts;
+  if (job.matrix().has_computed()) {
+    validate(job.matrix().rows_per_part() > 0 && job.n() <= kMaxOrder, "a matrix has parts");
+    for (Index part = 0; part < ceil_div(job.n(), job.matrix().rows_per_part()); ++part)
+      parts.emplace_back().set_index(part);
+    return parts;
+  }
   for (const matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked))
     parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
   return parts;
@@ -82,12 +92,14 @@ std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& lay
                                                            const lu::Placement& placement) const {
   const std::set<WorkerId> holders(placement.holders.begin(), placement.holders.end());
   const std::vector<lu::SiteId> sites = sites_of_groups(layout, placement);
+  if (is_computed_) return deal_computed([&](Index part) { return sites[layout.group_of_part()[part]]; });
   return deal(std::ssize(holders), [&](const wire::StoredBlock& part, WorkerId worker) {
     return placement.worker_slots[worker].site == sites[layout.group_of_part()[part.index()]];
   });
 }
 
 std::vector<std::vector<wire::StoredBlock>> Input::readers() const {
+  if (is_computed_) return deal_computed([](Index) { return std::nullopt; });
   return deal(worker_group_.size(), [&](const wire::StoredBlock& part, WorkerId worker) {
     return !part.holders().empty() && part.holders(0) == worker_group_.members()[worker].name;
   });
@@ -128,9 +140,44 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal(
   return readers;
 }
 
+// One worker's parts have different substitutes, so that all the others share them.
+std::vector<std::vector<wire::StoredBlock>> Input::deal_computed(
+    const std::function<std::optional<lu::SiteId>(Index)>& site_of) const {
+  struct Turns {
+    std::vector<WorkerId> workers;  // each once for every thread
+    std::size_t taken = 0;
+  };
+  const std::vector<lu::WorkerSlot> slots = worker_group_.worker_slots();
+  std::map<std::optional<lu::SiteId>, Turns> by_site;
+  std::vector<WorkerId> able;
+  for (Index thread = 0, most = std::ranges::max(slots, {}, &lu::WorkerSlot::threads).threads; thread < most;
+       ++thread) {
+    for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
+      if (thread >= slots[worker].threads) continue;
+      by_site[slots[worker].site].workers.push_back(worker), by_site[std::nullopt].workers.push_back(worker);
+      if (thread == 0) able.push_back(worker);
+    }
+  }
+  if (able.empty()) throw Failure(error(Code::unavailable, "no worker is left to run the model"));
+  std::vector<std::vector<wire::StoredBlock>> readers(worker_group_.size());
+  const Index others = std::ssize(able) - 1, substitutes = std::min(kSubstitutes, others);
+  for (wire::StoredBlock part : parts_) {
+    const auto site = site_of(part.index());
+    Turns& turns = by_site.at(by_site.contains(site) ? site : std::nullopt);
+    const WorkerId reader = turns.workers[turns.taken++ % turns.workers.size()];
+    part.add_holders(worker_group_.members()[reader].name);
+    for (Index i = 0, place = std::ranges::lower_bound(able, reader) - able.begin(); i < substitutes; ++i) {
+      const Index ahead = 1 + (std::ssize(readers[reader]) + i * others / substitutes) % others;
+      part.add_holders(worker_group_.members()[able[(place + ahead) % able.size()]].name);
+    }
+    readers[reader].push_back(std::move(part));
+  }
+  return readers;
+}
+
 std::string matrix_key(const pb::Job& job) {
-  return sha256(
-      fmt::format("{} {}", job.matrix().bucket(), fmt::join(job.matrix().manifest().digests(), "")));
+  return sha256(fmt::format("{} {}", control::name_of_entries(job.matrix()),
+                            fmt::join(job.matrix().manifest().digests(), "")));
 }
 
 }  // namespace farsolve::job

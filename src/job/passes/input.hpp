@@ -16,8 +16,8 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
 // Where the parts of a job's matrix are, among a worker group.
 class Input {
  public:
-  Input(std::vector<wire::StoredBlock> parts, const WorkerGroup& worker_group)
-      : worker_group_(worker_group), parts_(std::move(parts)) {}
+  Input(std::vector<wire::StoredBlock> parts, const WorkerGroup& worker_group, bool is_computed = false)
+      : worker_group_(worker_group), parts_(std::move(parts)), is_computed_(is_computed) {}
 
   // Whether each part that had a holder in the group has one that is not lost.
   bool outlives(const std::set<WorkerId>& lost) const;
@@ -38,10 +38,14 @@ class Input {
   // Evenly over so many workers. `is_near` says which holders of a part are best.
   std::vector<std::vector<wire::StoredBlock>> deal(
       Index workers, const std::function<bool(const wire::StoredBlock&, WorkerId)>& is_near) const;
+  // By their threads, each part to the site that `site_of` names, if it names one.
+  std::vector<std::vector<wire::StoredBlock>> deal_computed(
+      const std::function<std::optional<lu::SiteId>(Index part)>& site_of) const;
   std::vector<WorkerId> holders_of(const wire::StoredBlock& part) const;
 
   const WorkerGroup& worker_group_;
   std::vector<wire::StoredBlock> parts_;
+  const bool is_computed_;  // then every worker that may hold tiles has every part
 };
 
 // The digest that names a job's matrix, whichever job stored it.

@@ -67,8 +67,9 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
   const auto own_share = [&] {
-    return request.task() == wire::InputPass::MEASURE_COLUMNS ? measure_columns(request, payload)
-                                                              : load_(request, payload);
+    const auto found = request.task() == wire::InputPass::MEASURE_COLUMNS ? measure_columns(request, payload)
+                                                                          : load_(request, payload);
+    return rows_.source().vouch(), found;
   };
   for_each_index(count, count, [&](Index i) {
     results[i] = i == std::ssize(branches) ? own_share() : pass_on(request, branches[i], payload);
@@ -121,6 +122,7 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
   };
   race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
   if (is_adjoint) return {};
+  rows_.source().vouch();
   std::vector<Buffer> in_order;
   for (const wire::StoredBlock& part : request.parts()) in_order.push_back(results.at(part.index()));
   return concatenate(in_order);
@@ -238,6 +240,7 @@ void InputReader::multiply_adjoint(const matrix::Rows& rows, const wire::ReadPar
       });
     }).value();
   });
+  rows.source().vouch();
   adjoint_sums_.keep(request.shared(), sums->sums());
 }
 

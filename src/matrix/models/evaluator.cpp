@@ -1,6 +1,5 @@
 #include "matrix/models/evaluator.hpp"
 
-#include <cmath>
 #include <numeric>
 
 #include "core/api/model.hpp"
@@ -20,17 +19,6 @@ std::vector<Index> run_of(Index first, Index count) {
   return indices;
 }
 
-void insist(const std::function<void()>& action) {
-  for (Index tries = 1;; ++tries) {
-    try {
-      return action();
-    } catch (const ModelFailure& failure) {
-      if (failure.fault.blame() != pb::ModelFault::MACHINE || tries == kTriesOnOneMachine) throw;
-      probe("model.started_again");
-    }
-  }
-}
-
 }  // namespace
 
 std::vector<Tile> tiles_of(Index n, Dtype dtype, Index part) {
@@ -42,6 +30,15 @@ std::vector<Tile> tiles_of(Index n, Dtype dtype, Index part) {
   return tiles;
 }
 
+std::string not_deterministic(Index n, Index part) {
+  const Index height = computed_rows_per_part(n);
+  return fmt::format(
+      "the model is not deterministic: it gave different bits for rows {} to {} the second time. An entry "
+      "must "
+      "depend only on its row, its column, the data and the parameter",
+      part * height, std::min(n, (part + 1) * height) - 1);
+}
+
 Evaluator::Evaluator(const ModelLauncher& launcher, const pb::ComputedMatrix& model, Buffer file, Index n,
                      Dtype dtype)
     : launcher_(launcher),
@@ -49,89 +46,100 @@ Evaluator::Evaluator(const ModelLauncher& launcher, const pb::ComputedMatrix& mo
       data_(file.slice(program_.size(), file.size() - program_.size())),
       parameter_(model.parameter()),
       checksum_(model.checksum_key()),
+      tile_(Buffer::allocate(kTileBytes)),
       n_(n),
       dtype_(dtype) {}
 
 void Evaluator::start() {
-  if (process_) return;
   auto process = launcher_.start(program_, data_, parameter_);
-  const Index n = process->n(), most = kMaxOrder / numbers_per_entry(process->dtype());
-  if (n < 1 || n > most)
-    throw fault_of_program(
-        fmt::format("gave n = {}, which must be from 1 to {}.{}", n, most, process->last_output()));
-  if (n_ == 0) n_ = n, dtype_ = process->dtype();
-  if (n != n_ || process->dtype() != dtype_) {
-    throw fault_of_program(
-        fmt::format("described a {} matrix with n = {} in one run, and a {} one with n = {} in another.{}",
-                    name_of(dtype_), n_, name_of(process->dtype()), n, process->last_output()));
+  const Description said = process->description();
+  const auto refuse = [](const std::string& reason) { throw ModelFailure(pb::ModelFault::PROGRAM, reason); };
+  if (const Index most = kMaxOrder / numbers_per_entry(said.dtype); said.n > most)
+    refuse(fmt::format("the model has n = {}, and no cluster takes n above {}", said.n, most));
+  if (n_ == 0) n_ = said.n, dtype_ = said.dtype;
+  if (said.n != n_ || said.dtype != dtype_) {
+    refuse(fmt::format(
+        "the model is not deterministic: it was {} with n = {} in one run, and {} with n = {} in another",
+        name_of(dtype_), n_, name_of(said.dtype), said.n));
   }
+  const std::lock_guard lock(mutex_);
+  if (is_interrupted_) throw ModelFailure(pb::ModelFault::MACHINE, "the model was stopped");
   process_ = std::move(process);
 }
 
-ModelProcess& Evaluator::process() {
-  insist([this] { start(); });
-  return *process_;
+void Evaluator::end_process() {
+  const std::lock_guard lock(mutex_);
+  process_.reset();
 }
 
-void Evaluator::fill_unchecked(std::span<const Index> rows, std::span<const Index> cols,
-                               std::span<double> out) {
-  insist([&] {
-    start();
-    auto process = std::move(process_);  // one that fails is not used again
-    process->fill(rows, cols, out);
-    process_ = std::move(process);
+void Evaluator::interrupt() {
+  const std::lock_guard lock(mutex_);
+  is_interrupted_ = true;
+  if (process_) process_->stop();
+}
+
+void Evaluator::with_process(const std::function<void(ModelProcess&)>& use) {
+  for (Index tries = 1;; ++tries) {
+    try {
+      if (!process_) start();
+      return use(*process_);
+    } catch (const ModelFailure& failure) {
+      end_process();
+      const std::lock_guard lock(mutex_);
+      if (failure.fault.blame() != pb::ModelFault::MACHINE || tries == kTriesOnOneMachine || is_interrupted_)
+        throw;
+      probe("model.started_again");
+    }
+  }
+}
+
+void Evaluator::fill(Indices rows, Indices cols, std::span<double> out) {
+  with_process([&](ModelProcess& process) { process.fill(rows, cols, out); });
+}
+
+Buffer Evaluator::rhs(Index first_row, Index rows, Index columns) {
+  Buffer b;
+  with_process([&](ModelProcess& process) {
+    if (process.description().rhs_count != columns)
+      throw fault_of_program("the model is not deterministic: its rhs_count differs between runs");
+    b = Buffer::allocate(rows * columns * entry_bytes(dtype_));
+    process.rhs(run_of(first_row, rows), b.as<double>());
   });
+  return b;
 }
 
-void Evaluator::check_finite(std::span<const Index> rows, std::span<const Index> cols,
-                             std::span<const double> out) {
-  const std::optional<Index> bad = first_not_finite(out);
-  if (!bad) return;
-  const std::size_t entry = *bad / numbers_per_entry(dtype_);
-  throw fault_of_program(fmt::format(
-      "gave {} at row {}, column {} (counting from 0). Every entry must be finite.",
-      std::isnan(out[*bad]) ? "a NaN" : "an infinity", rows[entry / cols.size()], cols[entry % cols.size()]));
-}
-
-void Evaluator::fill(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) {
-  if (out.empty()) return;
-  fill_unchecked(rows, cols, out);
-  check_finite(rows, cols, out);
-}
-
+// The copy is what counts: the program could still change the original.
 std::uint64_t Evaluator::evaluate(std::span<const Tile> tiles, const TileVisitor& visit) {
-  if (tile_.empty()) tile_ = Buffer::allocate(kTileBytes);
-  std::optional<std::uint64_t> sum = 0;
+  std::uint64_t sum = 0;
   for (Tile tile : tiles) {
     const std::vector<Index> rows = run_of(tile.first_row, tile.rows),
                              cols = run_of(tile.first_col, tile.cols);
-    const std::span<double> out = tile_.as<double>().first(tile.rows * tile.cols * numbers_per_entry(dtype_));
-    fill_unchecked(rows, cols, out);
-    sum = checksum_.add(sum.value(), tile.numbers = out);
-    if (!sum) check_finite(rows, cols, out);
+    with_process([&](ModelProcess& process) {
+      const std::span<double> copy =
+          tile_.as<double>().first(tile.rows * tile.cols * numbers_per_entry(dtype_));
+      const auto next = checksum_.copy_and_add(sum, process.peek(rows, cols), copy);
+      if (!next) {
+        process.fill(rows, cols, copy);  // which says where it is not finite
+        throw fault_of_program(not_deterministic(n_, tile.first_row / computed_rows_per_part(n_)));
+      }
+      sum = *next, tile.numbers = copy;
+    });
     if (visit) visit(tile);
   }
-  return sum.value();
+  return sum;
 }
 
 std::optional<std::uint64_t> Evaluator::checksum_of(std::span<const Tile> tiles) const {
   std::optional<std::uint64_t> sum = 0;
   for (const Tile& tile : tiles) {
-    if (sum) sum = checksum_.add(*sum, tile.numbers);
+    if (sum) sum = checksum_.copy_and_add(*sum, tile.numbers, tile_.as<double>());
   }
   return sum;
 }
 
-ModelFailure Evaluator::fault_of_program(std::string_view deed) {
-  return {pb::ModelFault::PROGRAM,
-          fmt::format("The model's program {}{}", deed, process_ ? process_->last_output() : "")};
-}
-
-ModelFailure Evaluator::other_bits(const Tile& tile) {
-  return fault_of_program(fmt::format(
-      "is not deterministic: it gave different bits for rows {} to {} the second time. An entry must "
-      "depend only on its row, its column, the data and the parameter.",
-      tile.first_row, tile.first_row + tile.rows - 1));
+ModelFailure Evaluator::fault_of_program(const std::string& reason) const {
+  const std::string output = process_ ? process_->output() : "";
+  return {pb::ModelFault::PROGRAM, output.empty() ? reason : reason + ". Its last output: " + output};
 }
 
 }  // namespace farsolve::matrix

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <mutex>
 
 #include "farsolve/job.pb.h"
 #include "matrix/models/keyed_checksum.hpp"
@@ -13,38 +13,46 @@ namespace farsolve::matrix {
 // ones, since a vectorised kernel may round an entry differently in a block of another shape.
 std::vector<Tile> tiles_of(Index n, Dtype dtype, Index part);
 
+// The reason of a job whose program has given one worker two versions of a part.
+std::string not_deterministic(Index n, Index part);
+
 // One process of a model, which is started when it is needed, and again if the machine kills it. Calls block,
-// come one at a time, and throw ModelFailure. No entry that they give is NaN or infinite.
+// come one at a time, and throw ModelFailure.
 class Evaluator {
  public:
   // The launcher must outlive it. Without `n`, the first process says what n and the dtype are.
   Evaluator(const ModelLauncher& launcher, const pb::ComputedMatrix& model, Buffer file, Index n = 0,
             Dtype dtype = pb::FLOAT64);
 
-  ModelProcess& process();
-  void stop() { process_.reset(); }
-  void fill(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out);
+  // `use` may run several times.
+  void with_process(const std::function<void(ModelProcess&)>& use);
+  void fill(Indices rows, Indices cols, std::span<double> out);
+  // So many rows of b, which must have `columns`.
+  Buffer rhs(Index first_row, Index rows, Index columns);
   // Returns their checksum.
   std::uint64_t evaluate(std::span<const Tile> tiles, const TileVisitor& visit = {});
   // The same of tiles that have their numbers. None if one is not finite.
   std::optional<std::uint64_t> checksum_of(std::span<const Tile> tiles) const;
-  // `deed` goes on from "The model's program".
-  ModelFailure fault_of_program(std::string_view deed);
-  ModelFailure other_bits(const Tile& tile);
+  // With its last output.
+  ModelFailure fault_of_program(const std::string& reason) const;
+  // The next call starts another.
+  void end_process();
+  // From any thread. The call that is under way fails, and so do all later ones.
+  void interrupt();
 
  private:
   void start();
-  void fill_unchecked(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out);
-  void check_finite(std::span<const Index> rows, std::span<const Index> cols, std::span<const double> out);
 
   const ModelLauncher& launcher_;
   const Buffer program_, data_;
   const double parameter_;
   const KeyedChecksum checksum_;
+  const Buffer tile_;
   Index n_;
   Dtype dtype_;
+  std::mutex mutex_;  // for changes of these two
   std::unique_ptr<ModelProcess> process_;
-  Buffer tile_;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace farsolve::matrix

@@ -13,8 +13,9 @@ class KeyedChecksum {
  public:
   explicit KeyedChecksum(std::uint64_t key);
 
-  // Goes on from the checksum of what came before. None if a number is NaN or infinite.
-  std::optional<std::uint64_t> add(std::uint64_t before, std::span<const double> numbers) const;
+  // Copies the numbers, and adds them to the checksum of what came before. None if one is NaN or infinite.
+  std::optional<std::uint64_t> copy_and_add(std::uint64_t before, std::span<const double> numbers,
+                                            std::span<double> copy) const;
 
  private:
   std::array<std::uint64_t, 1024> keys_;  // one for each number of a run

@@ -5,7 +5,7 @@
 namespace farsolve::matrix {
 namespace {
 
-constexpr Seconds kBetweenMeasurements{1};
+constexpr Seconds kGrace{1};
 
 }  // namespace
 
@@ -24,19 +24,32 @@ void Model::run(const std::function<void(Evaluator&)>& work) {
   if (idle_.empty()) {
     const Buffer file = files_.get(computed_.file());
     idle_.push_back(std::make_unique<Evaluator>(launcher_, computed_, file, n_, dtype_));
-    ++processes_;
   }
   std::unique_ptr<Evaluator> evaluator = std::move(idle_.back());
   idle_.pop_back();
-  const std::shared_ptr<void> give_back(nullptr, [&](void*) { idle_.push_back(std::move(evaluator)); });
-  const bool measures = now() - measured_at_ >= kBetweenMeasurements;
-  if (measures) measured_at_ = now();
-  Bytes memory = 0;
-  offload(Lane::compute, [&] {
-    work(*evaluator);
-    if (measures) memory = evaluator->process().memory();
+  std::exception_ptr thrown;
+  bool is_done = false;
+  Signal done;
+  Scope running;
+  running.spawn([&] {
+    offload(Lane::compute, [&] {
+      try {
+        work(*evaluator);
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+    });
+    is_done = true, done.notify();
   });
-  process_bytes_ = std::max(process_bytes_, memory);
+  // If the caller is cancelled, a program that hangs must not keep the thread until its limit.
+  const std::shared_ptr<void> give_back(nullptr, [&](void*) {
+    const Shield shield;
+    if (done.wait_for(kGrace, [&] { return is_done; })) return idle_.push_back(std::move(evaluator));
+    evaluator->interrupt();
+    done.wait([&] { return is_done; });
+  });
+  done.wait([&] { return is_done; });
+  if (thrown) std::rethrow_exception(thrown);
 }
 
 void Model::scan(Index part, const TileVisitor& visit) {
@@ -57,7 +70,7 @@ void Model::scan(Index part, const TileVisitor& visit) {
     });
   });
   if (checksums_.try_emplace(part, sum).first->second != sum)
-    run([&](Evaluator& evaluator) { throw evaluator.other_bits(tiles[0]); });
+    run([&](Evaluator& evaluator) { throw evaluator.fault_of_program(not_deterministic(n_, part)); });
   if (caches) cached_[part] = true;
 }
 

@@ -19,8 +19,6 @@ class Model {
   // Shows each of its tiles once, in order, on a compute thread.
   void scan(Index part, const TileVisitor& visit);
   const std::map<Index, std::uint64_t>& checksums() const { return checksums_; }
-  // Of its processes. Never waits.
-  Bytes memory() const { return processes_ * process_bytes_; }
 
  private:
   bool scan_cached(Index part, std::vector<Tile> tiles, const Buffer& place, const TileVisitor& visit);
@@ -32,9 +30,6 @@ class Model {
   const Dtype dtype_;
   Semaphore threads_;
   std::vector<std::unique_ptr<Evaluator>> idle_;
-  Index processes_ = 0;
-  Bytes process_bytes_ = 0;  // the most that one has had
-  Instant measured_at_{};
   RowCache cache_;
   std::map<Index, bool> cached_;  // false while the part is being written
   std::map<Index, std::uint64_t> checksums_;

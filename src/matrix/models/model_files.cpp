@@ -3,6 +3,7 @@
 #include "core/api/model.hpp"
 #include "core/validation.hpp"
 #include "farsolve/model.pb.h"
+#include "matrix/models/in_turn.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -66,21 +67,9 @@ void ModelFiles::forget_unwanted() {
 Buffer ModelFiles::fetch(const pb::Blob& file) {
   const std::vector<Address> ancestors = ancestors_of(directory_.self(), directory_.workers());
   const Seconds patience = kLeastPatience + Seconds(double(file.size()) / kBytesPerSecondOfPatience);
-  Result<Buffer> bytes = Error{Code::unavailable};
-  Index ended = 0;
-  Signal changed;
-  Scope calls;
-  for (Index i = 0; i <= std::ssize(ancestors) && !bytes; ++i) {
-    const bool is_last = i == std::ssize(ancestors);
-    calls.spawn([&, i, is_last] {
-      const auto got =
-          is_last ? store_.get_blob(file) : capture([&] { return fetch_from(ancestors[i], file); });
-      if (!bytes && (got || is_last)) bytes = got;
-      ++ended, changed.notify();
-    });
-    const auto is_settled = [&] { return bytes || ended > i; };
-    is_last ? changed.wait(is_settled) : void(changed.wait_for(patience, is_settled));
-  }
+  const Result<Buffer> bytes = first_in_turn(std::ssize(ancestors) + 1, patience, [&](Index i) {
+    return i < std::ssize(ancestors) ? fetch_from(ancestors[i], file) : store_.get_blob(file).value();
+  });
   if (bytes) return bytes.value();
   throw Failure(error(Code::unavailable, "the model cannot be read: {}", bytes.error().message));
 }

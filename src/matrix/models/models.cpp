@@ -1,8 +1,7 @@
 #include "matrix/models/models.hpp"
 
-#include <ranges>
-
 #include "core/api/job_id.hpp"
+#include "core/api/parts.hpp"
 #include "core/validation.hpp"
 #include "matrix/models/trial.hpp"
 
@@ -20,6 +19,10 @@ bool may_run(const Member& worker, const pb::ComputedMatrix& computed) {
   return worker.processor != 0 && std::ranges::count(computed.unfit_processors(), worker.processor) == 0;
 }
 
+Seconds longest_call(const Settings& settings) {
+  return 4 * Seconds(settings.model_open_cpu_s + settings.model_request_cpu_s);
+}
+
 Models::Models(Runtime& runtime, Rpc& rpc, Disk& disk, store::Store& store, const Directory& directory,
                const ModelLauncher* launcher)
     : disk_(disk),
@@ -30,6 +33,8 @@ Models::Models(Runtime& runtime, Rpc& rpc, Disk& disk, store::Store& store, cons
       scope_(runtime) {
   services_.push_back(rpc.serve<pb::TryModel, pb::ModelTrial>(
       [this](const pb::TryModel& request, Buffer) { return try_out(request); }));
+  services_.push_back(rpc.serve<pb::ComputeRhs, pb::ModelTrial>(
+      [this](const pb::ComputeRhs& request, Buffer) { return compute_rhs(request); }));
   services_.push_back(
       rpc.serve<pb::ModelReport, pb::ModelReport>([this](const pb::ModelReport& report, Buffer) {
         const auto referee = referees_.find(report.epoch());
@@ -42,7 +47,7 @@ Models::Models(Runtime& runtime, Rpc& rpc, Disk& disk, store::Store& store, cons
 
 const ModelLauncher& Models::launcher_for(const pb::ComputedMatrix& computed) const {
   validate(is_below(computed.program_size() - 1, computed.file().size()), "a model's file has its program");
-  if (launcher_ && launcher_->processor() != 0) return *launcher_;
+  if (launcher_) return *launcher_;
   throw ModelFailure(pb::ModelFault::MACHINE, fmt::format("{} cannot run models.", directory_.self().name));
 }
 
@@ -70,12 +75,6 @@ void Models::close_idle() {
   }
 }
 
-Bytes Models::memory() const {
-  Bytes sum = 0;
-  for (const Kept& kept : std::views::values(models_)) sum += kept.model->memory();
-  return sum;
-}
-
 std::shared_ptr<void> Models::hear_reports(Epoch epoch, Referee referee) {
   referees_[epoch] = std::move(referee);
   return {nullptr, [this, epoch](void*) { referees_.erase(epoch); }};
@@ -92,8 +91,23 @@ With<pb::ModelTrial> Models::try_out(const pb::TryModel& request) {
   listed = of_user;
   const auto users_turn = of_user->acquire(), turn = all_trials_.acquire();
   With<pb::ModelTrial> trial;
-  offload(Lane::io, [&] { trial = try_model(launcher, request, file); });
+  offload(Lane::io, [&] { trial.message = try_model(launcher, request, file); });
   return trial;
+}
+
+With<pb::ModelTrial> Models::compute_rhs(const pb::ComputeRhs& request) {
+  validate(request.n() <= kMaxOrder && is_below(request.first_row(), request.n()) &&
+               request.rhs_count() > 0 && is_below(request.rows() - 1, request.n() - request.first_row()),
+           "the rows of b are in the model");
+  With<pb::ModelTrial> reply;
+  try {
+    open(request.model(), request.n(), request.dtype())->run([&](Evaluator& evaluator) {
+      reply.payload = evaluator.rhs(request.first_row(), request.rows(), request.rhs_count());
+    });
+  } catch (const ModelFailure& failure) {
+    *reply.message.mutable_fault() = failure.fault;
+  }
+  return reply;
 }
 
 }  // namespace farsolve::matrix

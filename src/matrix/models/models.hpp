@@ -7,6 +7,9 @@ namespace farsolve::matrix {
 // Whether the worker is not known to be unable to run the model, or to give other bits than most.
 bool may_run(const Member& worker, const pb::ComputedMatrix& computed);
 
+// For how long to wait for a worker that runs a model. The program's limits are in CPU time.
+Seconds longest_call(const Settings& settings);
+
 // The models that one worker runs. One stays for a while after its job's epoch, for the next epoch or load
 // case.
 class Models {
@@ -19,8 +22,6 @@ class Models {
 
   // Never waits. Throws Failure.
   std::shared_ptr<Model> open(const pb::ComputedMatrix& computed, Index n, Dtype dtype);
-  // Of all their processes.
-  Bytes memory() const;
   // For as long as the result lives, `referee` is given the reports of that epoch. It refuses one by a
   // Failure.
   [[nodiscard]] std::shared_ptr<void> hear_reports(Epoch epoch, Referee referee);
@@ -33,6 +34,7 @@ class Models {
 
   const ModelLauncher& launcher_for(const pb::ComputedMatrix& computed) const;
   With<pb::ModelTrial> try_out(const pb::TryModel& request);
+  With<pb::ModelTrial> compute_rhs(const pb::ComputeRhs& request);
   void close_idle();
 
   Disk& disk_;

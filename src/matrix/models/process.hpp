@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "core/api/dtype.hpp"
 #include "core/buffer.hpp"
@@ -21,31 +22,37 @@ struct ModelFailure : Failure {
   pb::ModelFault fault;
 };
 
-// A model that has opened its data. Calls block, come one at a time, and throw ModelFailure.
+struct Description {
+  Index n = 0;
+  Dtype dtype = pb::FLOAT64;  // of A and b
+  bool has_points = false;
+  Index rhs_count = 0;  // zero if it computes no b
+};
+
+using Indices = std::span<const Index>;
+
+// A model that has opened its data. Calls block, come one at a time, and throw ModelFailure. They are those
+// of sandbox::ModelProcess, which says what each does.
 class ModelProcess {
  public:
   virtual ~ModelProcess() = default;
 
-  virtual Index n() const = 0;
-  virtual Dtype dtype() const = 0;
-  // x, y and z of each unknown. Empty if the model has none.
-  virtual Buffer points() = 0;
-  // Empty if the model has none.
-  virtual Buffer rhs() = 0;
-  // Row after row. A complex entry is two numbers.
-  virtual void fill(std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) = 0;
-  // That all calls of fill() have taken.
-  virtual Seconds time_in_fill() const = 0;
+  virtual Description description() const = 0;
+  virtual std::vector<double> points() = 0;
+  virtual void rhs(Indices rows, std::span<double> out) = 0;
+  virtual void fill(Indices rows, Indices cols, std::span<double> out) = 0;
+  virtual std::span<const double> peek(Indices rows, Indices cols) = 0;
+  virtual void stop() = 0;
+  virtual Seconds cpu_time() const = 0;
   virtual Bytes memory() const = 0;
-  // A sentence that quotes what it has last printed, with a space before it. Empty if it has printed nothing.
-  virtual std::string last_output() = 0;
+  virtual std::string output() const = 0;
 };
 
 class ModelLauncher {
  public:
   virtual ~ModelLauncher() = default;
 
-  // Equal on machines that are expected to run a program alike. Zero if this one can run none.
+  // Equal on machines that are expected to run a program alike, and never zero.
   virtual std::uint64_t processor() const = 0;
   // Blocks, and throws ModelFailure.
   virtual std::unique_ptr<ModelProcess> start(const Buffer& program, const Buffer& data,

@@ -1,7 +1,6 @@
 #include "matrix/models/trial.hpp"
 
 #include "core/api/model.hpp"
-#include "core/api/parts.hpp"
 #include "core/validation.hpp"
 #include "matrix/models/evaluator.hpp"
 
@@ -23,57 +22,61 @@ std::vector<Tile> sample_of(Index n, Dtype dtype) {
   return sample;
 }
 
-Buffer rhs_of(Evaluator& evaluator) {
-  const Buffer b = evaluator.process().rhs();
-  const Status finite = check_finite("b", 1, 0, b.as<const double>(), evaluator.process().dtype());
-  if (!finite) throw evaluator.fault_of_program(fmt::format("gave a bad b: {}.", finite.error().message));
-  return b;
+// Zero if the process had to be started again.
+double cpu_seconds(Evaluator& evaluator, const std::function<void()>& work) {
+  Seconds took{};
+  evaluator.with_process([&](ModelProcess& process) { took = -process.cpu_time(); });
+  work();
+  evaluator.with_process([&](ModelProcess& process) { took += process.cpu_time(); });
+  return std::max(0.0, took.count());
 }
 
-With<pb::ModelTrial> run_twice(Evaluator& evaluator, const pb::TryModel& request) {
-  With<pb::ModelTrial> outcome;
-  pb::ModelTrial& trial = outcome.message;
-  trial.set_n(evaluator.process().n());
-  trial.set_dtype(evaluator.process().dtype());
-  trial.set_has_points(!evaluator.process().points().empty());
-  if (!is_below(request.part(), ceil_div(trial.n(), computed_rows_per_part(trial.n()))))
-    throw evaluator.fault_of_program(
-        fmt::format("gave n = {} in one run, and a larger n in another.", trial.n()));
-  const std::vector<Tile> tiles = request.has_part() ? tiles_of(trial.n(), trial.dtype(), request.part())
-                                                     : sample_of(trial.n(), trial.dtype());
-  std::vector<std::optional<std::uint64_t>> sums;
-  trial.set_checksum(evaluator.evaluate(tiles, [&](const Tile& tile) {
-    sums.push_back(evaluator.checksum_of({&tile, 1}));
-  }));
-  if (request.wants_rhs()) outcome.payload = rhs_of(evaluator);
+pb::ModelTrial run_twice(Evaluator& evaluator, const pb::TryModel& request) {
+  Description said;
+  evaluator.with_process([&](ModelProcess& process) { said = process.description(); });
+  pb::ModelTrial trial;
+  trial.set_n(said.n);
+  trial.set_dtype(said.dtype);
+  trial.set_has_points(said.has_points);
+  trial.set_rhs_count(said.rhs_count);
+  const Index height = computed_rows_per_part(said.n);
+  validate(is_below(request.part(), ceil_div(said.n, height)), "a part is in the matrix");
+  const std::vector<Tile> tiles =
+      request.n() > 0 ? tiles_of(said.n, said.dtype, request.part()) : sample_of(said.n, said.dtype);
+  std::vector<std::uint64_t> sums;
+  for (const Tile& tile : tiles) sums.push_back(evaluator.evaluate({&tile, 1}));
 
   // Backwards, so that an entry which depends on the calls before it shows.
-  evaluator.stop();
+  evaluator.end_process();
   std::vector<double> ns_per_entry;
   for (Index i = std::ssize(tiles) - 1; i >= 0; --i) {
-    const Seconds before = evaluator.process().time_in_fill();
-    if (evaluator.evaluate({&tiles[i], 1}) != sums[i]) throw evaluator.other_bits(tiles[i]);
-    const Seconds took = evaluator.process().time_in_fill() - before;
-    ns_per_entry.push_back(1e9 * took.count() / double(tiles[i].rows * tiles[i].cols));
+    const double took_s = cpu_seconds(evaluator, [&] {
+      if (evaluator.evaluate({&tiles[i], 1}) != sums[i])
+        throw evaluator.fault_of_program(not_deterministic(said.n, tiles[i].first_row / height));
+    });
+    ns_per_entry.push_back(1e9 * took_s / double(tiles[i].rows * tiles[i].cols));
   }
-  // Nearly all of a large matrix is far from the diagonal, and a pause or a page fault only adds time.
+  trial.set_checksum(evaluator.evaluate(tiles));
+  // Nearly all of a large matrix is far from the diagonal, where entries are cheapest.
   std::ranges::sort(ns_per_entry);
-  trial.set_ns_per_entry(std::max(0.0, ns_per_entry[ns_per_entry.size() / 4]));
-  trial.set_process_bytes(evaluator.process().memory());
-  return outcome;
+  trial.set_ns_per_entry(ns_per_entry[ns_per_entry.size() / 4]);
+  if (request.times_rhs() && said.rhs_count > 0)
+    trial.set_s_per_rhs_row(cpu_seconds(evaluator, [&] { evaluator.rhs(0, height, said.rhs_count); }) /
+                            double(height));
+  evaluator.with_process([&](ModelProcess& process) { trial.set_process_bytes(process.memory()); });
+  return trial;
 }
 
 }  // namespace
 
-With<pb::ModelTrial> try_model(const ModelLauncher& launcher, const pb::TryModel& request,
-                               const Buffer& file) {
+pb::ModelTrial try_model(const ModelLauncher& launcher, const pb::TryModel& request, const Buffer& file) {
   try {
-    Evaluator evaluator(launcher, request.model(), file);
+    Evaluator evaluator(launcher, request.model(), file, request.n(), request.dtype());
     return run_twice(evaluator, request);
   } catch (const ModelFailure& failure) {
-    With<pb::ModelTrial> outcome;
-    *outcome.message.mutable_fault() = failure.fault;
-    return outcome;
+    pb::ModelTrial trial;
+    *trial.mutable_fault() = failure.fault;
+    return trial;
   }
 }
 

@@ -64,9 +64,13 @@ class ComputedSource final : public Source, public Entries {
   }
 
   Buffer points() const override {
-    Buffer points;
-    if (computed_.has_points()) run([&](Evaluator& evaluator) { points = evaluator.process().points(); });
-    return points;
+    std::vector<double> points;
+    run([&](Evaluator& evaluator) {
+      evaluator.with_process([&](ModelProcess& process) { points = process.points(); });
+    });
+    const Buffer bytes = Buffer::allocate(std::ssize(points) * kNumberBytes);
+    std::ranges::copy(points, bytes.as<double>().begin());
+    return bytes;
   }
 
   void evaluate(const std::function<void(const Fill&)>& work) const override {

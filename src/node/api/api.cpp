@@ -99,6 +99,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/jobs/{id}/parts", &Api::stored_parts},
     {"PUT", "/v1/jobs/{id}/matrix/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/rhs/{part}", &Api::put_part},
+    {"PUT", "/v1/jobs/{id}/model/{part}", &Api::put_model_part},
     {"PUT", "/v1/jobs/{id}/pieces", &Api::pieces},
     {"POST", "/v1/jobs/{id}/pieces/missing", &Api::pieces},
     {"POST", "/v1/jobs/{id}/compare", &Api::compare},
@@ -202,7 +203,7 @@ void Api::admit(HttpRequest& request, Access access) {
 HttpReply Api::serve(const Route& route, HttpRequest& request) {
   // Polls and parts may wait for long, so they have pools of their own.
   const bool waits_its_turn = route.access != Access::anyone && route.handle != &Api::status &&
-                              route.handle != &Api::put_part && route.handle != &Api::pieces;
+                              !route.pattern.ends_with("{part}") && route.handle != &Api::pieces;
   const auto turn = waits_its_turn ? requests_.acquire(request.caller.name) : nullptr;
   if (turn) pace(request.caller), admit(request, route.access);
   request.read_body = [&, read = request.read_body] {

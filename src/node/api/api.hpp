@@ -63,6 +63,7 @@ class Api {
   HttpReply create(const HttpRequest&);
   HttpReply stored_parts(const HttpRequest&);
   HttpReply put_part(const HttpRequest&);
+  HttpReply put_model_part(const HttpRequest&);
   HttpReply pieces(const HttpRequest&);
   HttpReply assemble(const HttpRequest&);
   HttpReply commit(const HttpRequest&);

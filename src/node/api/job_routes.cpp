@@ -4,6 +4,7 @@
 
 #include "core/api/compact.hpp"
 #include "core/api/job_id.hpp"
+#include "core/api/model.hpp"
 #include "core/api/parts.hpp"
 #include "core/site_sizes.hpp"
 #include "core/validation.hpp"
@@ -140,12 +141,13 @@ HttpReply Api::create(const HttpRequest& request) {
   const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
                     label = json.value("label", "");
   const Sender sender{json.value("rereadable", false),
-                      json.value("run", ""),
+                      computes_rhs(json) ? "" : json.value("run", ""),
                       json.value("dense", false),
                       json.value("by_homes", false),
                       json.value("admit_only", false),
                       request.check_client_waits,
-                      parse_rounding(json, "matrix_rounding").value_or(0)};
+                      parse_rounding(json, "matrix_rounding").value_or(0),
+                      parse_model(json)};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {
@@ -205,6 +207,19 @@ HttpReply Api::put_part(const HttpRequest& request) {
   } else {
     worker_.uploads().put_rhs_part(part).value();
   }
+  return reply_with();
+}
+
+HttpReply Api::put_model_part(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  const auto index = parse_number<Index>("the part", request.path[4]);
+  const Digest digest = parse_digest(parameter(request, "sha256"));
+  limit_body(request, kModelPartBytes);
+  const auto permit =
+      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
+  worker_.uploads()
+      .put_model_part(id, index, digest, part_memory_.receive(permit, request.read_body))
+      .value();
   return reply_with();
 }
 

@@ -36,8 +36,8 @@ pb::Claim claim_for(const pb::Job& fresh) {
   claim.set_matrix_dtype(shape.matrix_dtype);
   claim.set_rhs_size(shape.rhs_size());
   claim.set_shared_bucket(fresh.matrix().bucket());
-  fresh.matrix_of().empty() ? claim.set_matrix_size(shape.matrix_size())
-                            : claim.set_shared_size(shape.matrix_size());
+  fresh.matrix().bucket().empty() ? claim.set_matrix_size(shape.matrix_size())
+                                  : claim.set_shared_size(shape.stored_size());
   return claim;
 }
 
@@ -121,7 +121,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
-    if (plan.job.state() != pb::UPLOADING) {
+    if (plan.job.state() != pb::UPLOADING && !sender.model) {
       if (plan.job.n() != shape.n) throw Failure(taken(id));
       if (matrix_of.empty() && plan.job.matrix().dtype() != shape.matrix_dtype)
         throw Failure(sender.admit_only ? taken(id) : refuse_other_numbers(plan.job, sender.run));
@@ -130,6 +130,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (!sender.admit_only) plan.upload = upload_for(plan.job, sender.run).value();
     plan.resumed = earlier && upload_for(earlier.value(), sender.run);
     plan.endpoints = takers(members_);
+    if (sender.model) plan.missing_model_parts = missing_model_parts(plan.job);
     const MatrixParts parts{shape.n, matrix_of.empty() ? shape.matrix_dtype : plan.job.matrix().dtype()};
     plan.homes = deal_homes(members_.workers(), parts);
     if (has_one_copy(plan.job, plan.upload) && plan.upload.homes().empty())
@@ -163,7 +164,7 @@ void Uploads::limit_open_uploads(const std::string& id, bool opened) {
 
 // Returns the job that holds the id. If that is still uploading, it now has the sender's upload and shape.
 pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of,
-                      const std::string& user, const std::string& label, const Sender& sender) {
+                      const std::string& user, const std::string& label, Sender sender) {
   pb::Job fresh;
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
@@ -171,10 +172,14 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
       *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
       shape = shape.with_matrix(fresh.matrix().dtype());
       check_shape(shape).value();
+    } else if (sender.model) {
+      *fresh.mutable_matrix() = matrix_of_model(id, *sender.model);
     }
+    shape.model_size = fresh.matrix().computed().file().size();
+    if (fresh.matrix().has_computed()) sender.rereadable = false;  // its parity is not worth deferring
     check_capacity(shape, members_.workers(), store_, !sender.dense && shape.n >= settings_.low_rank_from_n)
         .value();
-    check_part_count(shape.parts()).value();
+    if (!fresh.matrix().has_computed()) check_part_count(shape.parts()).value();
     store_.check_enough_live(shape.parts().size(0)).value();
   });
   if (!admitted) {

@@ -48,7 +48,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   pb::Upload& sealed = *job.mutable_uploads(0);
   require(input.rhs.bucket() == bucket_name("rhs", job.id(), sealed.number()) &&
               (input.matrix.bucket() == bucket_name("matrix", job.id(), sealed.number()) ||
-               !submission.matrix_of.empty()),
+               !submission.matrix_of.empty() || submission.model),
           "a job's input lies in the upload that its commit seals");
   sealed.clear_workers();
   sealed.clear_homes();
@@ -56,7 +56,8 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.clear_reason();
   job.clear_progress();
   job.set_assembled(submission.assembled);
-  job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
+  job.mutable_claim()->set_matrix_size(
+      submission.matrix_of.empty() && !submission.model ? submission.shape.matrix_size() : 0);
   job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
   job.mutable_claim()->clear_earlier_size();
   job.mutable_claim()->clear_shared_bucket();
@@ -66,7 +67,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   set_shape(job, submission.shape);
   job.set_rhs_is_vector(submission.rhs_is_vector);
   job.set_matrix_of(submission.matrix_of);
-  job.set_input_digest(input_digest(submission, input.matrix.manifest()));
+  job.set_input_digest(input_digest(submission, manifest_of(input.matrix)));
   *job.mutable_options() = submission.options;
   pb::StoredMatrix& matrix = *job.mutable_matrix() = input.matrix;
   if (submission.matrix_of.empty()) {
@@ -83,6 +84,12 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   // It may end before it has its parity, and an ended job can claim nothing.
   if (submission.options.keep_s() > 0) job.mutable_claim()->set_parity_granted(true);
   job.mutable_provisional()->set_committed_at_s(this_runtime().cluster_time_s());
+}
+
+void fail_at_once(pb::Job& job, const std::string& reason) {
+  job.set_state(pb::FAILED);
+  job.set_reason(reason);
+  job.mutable_timing()->set_ended_at_s(this_runtime().cluster_time_s());
 }
 
 // Whether a commit that names no digests means the matrix of a job that has been committed.
@@ -200,12 +207,13 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
       touch_now_and_then(id);
       job = claims_.obtain(job);
     }
-    if (job.state() == pb::UPLOADING) job = seal(job, submission);
+    if (job.state() == pb::UPLOADING)
+      job = submission.model ? seal_model(job, submission) : seal(job, submission);
     records_.secure(job).value();
     refuse_if_spent(job);
 
     Submission named = submission;
-    if (!named.matrix_parts && named.matrix_of.empty()) {
+    if (!named.matrix_parts && named.matrix_of.empty() && !named.model) {
       if (!means_matrix_of(job, named)) {
         probe("node.id_taken");
         throw Failure(
@@ -217,11 +225,13 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
       if (takes_parts(job)) named.matrix_parts = complete(job, upload_for(job, named.run).value()).digests;
     }
     const pb::Blob manifest = [&] {
+      if (named.model) return manifest_of(matrix_of_model(id, *named.model));
       if (named.matrix_parts) return manifest_of(id, *named.matrix_parts);
-      if (named.matrix_of.empty() || named.matrix_of == job.matrix_of()) return job.matrix().manifest();
-      return matrix_to_share(named.matrix_of, named.shape).manifest();
+      if (named.matrix_of.empty() || named.matrix_of == job.matrix_of()) return manifest_of(job.matrix());
+      return manifest_of(matrix_to_share(named.matrix_of, named.shape));
     }();
     if (job.input_digest() != input_digest(named, manifest)) throw Failure(taken(id));
+    if (named.computes_rhs && takes_parts(job)) restore_own_rhs(job, named);
     return commit_again(job, named);
   });
   if (!outcome && is_refusal_of_matrix(outcome.error()) && !submission.matrix_of.empty())
@@ -240,7 +250,8 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   Shape shape = submission.shape;
   if (shares) shape.matrix_dtype = open_job.matrix().dtype();
   check_shape(shape).value();
-  check_fits(open_job, upload, shape.parts()).value();
+  if (shares || submission.model) shape.model_size = shape_of(open_job).model_size;
+  check_fits(open_job, upload, {shape.n, submission.model ? upload.dtype() : shape.matrix_dtype}).value();
   pb::Job outline;
   outline.set_n(shape.n);
   *outline.mutable_options() = submission.options;
@@ -253,7 +264,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
                                 submission.options.keep_s() == 0);
   claims_.check_growth(open_job, committed);
   const auto secured = capture([&] {
-    if (!shares && !submission.matrix_parts)
+    if (!shares && !submission.matrix_parts && !submission.model)
       submission.matrix_parts = complete(open_job, upload).digests, submission.assembled = true;
     auto redundancy = submission.rereadable && upload.rereadable()
                           ? redundancy_for(open_job, "matrix", upload.number())
@@ -282,7 +293,8 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     // gone.
     if (!has_upload(job, upload.number()) || !control::holds_room(job.claim()) ||
         job.claim().grants() != open_job.claim().grants() ||
-        (shares && job.matrix_of() != submission.matrix_of)) {
+        (shares && job.matrix_of() != submission.matrix_of) ||
+        (submission.model && job.matrix().bucket() != input.matrix.bucket())) {
       return begun_again(id);
     }
     if (submission.assembled && upload_for(job, submission.run)->contradicted())
@@ -291,6 +303,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     job.set_too_large_for_dense(too_large_for_dense);
     const bool parity_first = !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank;
     if (job.has_provisional() && parity_first) control::put_parity_first(job);
+    if (!submission.failure.empty()) fail_at_once(job, submission.failure);
     return {};
   };
   const pb::Job job = table_.update(id, queue).value();
@@ -301,7 +314,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   // An erasure can arrive at any later time. Until the acknowledgement is on record, the id can still come
   // free and be bound to these very parts.
   if (!input.strays.empty() && control::is_acknowledged(job) &&
-      job.input_digest() == input_digest(submission, input.matrix.manifest())) {
+      job.input_digest() == input_digest(submission, manifest_of(input.matrix))) {
     scope_.spawn([this, job, strays = input.strays] {
       if (!records_.secure(job)) return;
       for (const store::BlockId& stray : strays) store_.erase(stray);
@@ -360,7 +373,7 @@ Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {
 // Fails with not_found if the cache has dropped what it takes to tell.
 bool Uploads::has_share(const pb::Job& job, const MatrixParts& parts, const pb::Share& share) {
   if (share.parts().empty() && share.piece_headers().empty()) return true;
-  if (parts.n != job.n() || parts.dtype != job.matrix().dtype()) return false;
+  if (parts.n != job.n() || parts.dtype != job.matrix().dtype() || job.matrix().has_computed()) return false;
   // Or a load case would let its user try out single entries, even once the matrix is no longer shared.
   if (!share.piece_headers().empty() && owner_of(control::matrix_id_of(job)) != owner_of(job.id()))
     return false;

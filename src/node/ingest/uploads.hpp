@@ -23,6 +23,8 @@
 
 namespace farsolve::node {
 
+class ModelInput;
+
 struct UploadPlan {
   pb::Job job;           // past uploading if the id has been committed
   pb::Upload upload;     // its number is zero if the sender was only admitted
@@ -30,6 +32,7 @@ struct UploadPlan {
   std::vector<Member> endpoints;
   std::vector<Index> homes;                    // see deal_homes()
   std::map<std::string, Index> room_of_sites;  // none if the sender must keep to those homes
+  std::vector<Index> missing_model_parts;
 };
 
 // What a client says of itself when it opens an upload.
@@ -41,7 +44,8 @@ struct Sender {
   bool admit_only = false;  // it does not know its run yet, and opens no upload
   // Throws Failure if it has hung up, and so may have opened another upload since.
   std::function<void()> check_waits = [] {};
-  double rounding = 0;  // of its entries of A, before they were widened
+  double rounding = 0;                           // of its entries of A, before they were widened
+  std::optional<pb::ComputedMatrix> model = {};  // which it sends in place of A
 };
 
 // What a request says of the upload that it is for.
@@ -106,6 +110,11 @@ class Uploads {
   // Of the upload that was opened last.
   double fraction_uploaded(const pb::Job& job);
 
+  // model.cpp
+
+  // Of the file of the model that the job names.
+  Status put_model_part(const std::string& id, Index index, const Digest& digest, const Buffer& bytes);
+
   // seal.cpp
 
   // A sender that stays says what it has sent. `job` may be a hint. While the job is uploading, it returns
@@ -138,7 +147,7 @@ class Uploads {
 
   void limit_open_uploads(const std::string& id, bool opened);
   pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
-               const std::string& label, const Sender& sender);
+               const std::string& label, Sender sender);
   void join(pb::Job& job, const MatrixParts& parts, const Sender& sender);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   void touch_now_and_then(const std::string& id);
@@ -156,6 +165,11 @@ class Uploads {
   Error stall(const pb::Job& job, std::uint64_t upload);
   bool drop_other_uploads(const pb::Job& job, std::uint64_t upload);
   void hold_to_quota(const Admitted& to, Bytes part_size);
+
+  std::vector<Index> missing_model_parts(const pb::Job& job);
+  ModelInput try_model(const Submission& submission);
+  pb::Job seal_model(const pb::Job& found, Submission submission);
+  void restore_own_rhs(const pb::Job& job, const Submission& submission);
 
   bool has_one_copy(const pb::Job& job, const pb::Upload& upload) const;
   void note_other_version(const Admitted& to, const Part& part);

@@ -54,9 +54,10 @@ Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers) {
 }
 
 Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, const store::Store& store) {
-  const Bytes a = shape.matrix_size(), b = shape.rhs_size();
+  const Bytes a = shape.stored_size(), b = shape.rhs_size();
   const Bytes healthy = store.bytes_per_worker_with_all_live(a + 2 * b) + a / 2 / std::ssize(workers);
-  const Bytes survivor = store.bytes_per_worker_with_all_live(a + b) + b + spill_after_minority({a}, workers);
+  const Bytes survivor =
+      store.bytes_per_worker_with_all_live(a + b) + b + spill_after_minority({shape.matrix_size()}, workers);
   return std::max(healthy, survivor) + rhs_spill(b, workers);
 }
 
@@ -77,8 +78,10 @@ Status check_capacity(const Shape& shape, std::vector<Member> workers, const sto
   Bytes memory = 0, disk = 0;
   for (const Member& worker : workers) memory += worker.memory, disk += worker.disk_total;
   const Bytes dense = scheduler::memory_needed(shape.matrix_size(), count);
+  const auto model =
+      shape.model_size > 0 ? std::optional(scheduler::ModelCost{.has_points = true}) : std::nullopt;
   const Bytes compressed =
-      count * scheduler::memory_of({shape.n, pb::FP32, shape.matrix_dtype, pb::LOW_RANK}, count);
+      count * scheduler::memory_of({shape.n, pb::FP32, shape.matrix_dtype, pb::LOW_RANK, model}, count);
   const Bytes memory_needed = may_be_low_rank ? std::min(dense, compressed) : dense;
   const Bytes disk_needed = count * disk_per_worker(shape, workers, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};

@@ -15,7 +15,8 @@ constexpr Index kInventoriesAtOnce = 4;
 
 bool has_gaps(const pb::Matrix& record, store::Store& store, const std::vector<std::string>& witnesses) {
   validate(record.stored().rows_per_part() > 0, "a part has rows");
-  const Index parts = ceil_div(record.n(), record.stored().rows_per_part());
+  const Index parts = record.stored().has_computed() ? record.stored().computed().file().digests_size()
+                                                     : ceil_div(record.n(), record.stored().rows_per_part());
   const auto holdings = store.quorum_inventory(record.stored().bucket(), witnesses, store::Pin::no).value();
   std::set<Index> readable;
   for (const store::Holding& holding : holdings) {

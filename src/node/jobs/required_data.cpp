@@ -28,6 +28,7 @@ pb::StoreRequired blocks_of(const pb::Blob& blob) {
 
 std::vector<pb::StoreRequired> matrix_of(const pb::Job& job) {
   const pb::StoredMatrix& matrix = job.matrix();
+  if (matrix.has_computed()) return {blocks_of(matrix.computed().file())};
   pb::StoreRequired parts = blocks_of(matrix.bucket(), 0, MatrixParts{job.n(), matrix.dtype()}.count());
   *parts.mutable_manifest() = matrix.manifest();
   return {parts, blocks_of(matrix.manifest())};

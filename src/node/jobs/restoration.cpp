@@ -41,7 +41,7 @@ void check_is_undamaged(const pb::Job& listed, const pb::Job& record) {
   const auto essence = [&](const pb::Job& job) {
     return std::tuple(job.n(), job.rhs_count(), job.dtype(), job.options().transpose(),
                       job.options().conjugate(), job.matrix().manifest().SerializeAsString(),
-                      job.rhs().SerializeAsString(),
+                      job.matrix().computed().SerializeAsString(), job.rhs().SerializeAsString(),
                       record.state() == pb::SOLVED ? job.result().SerializeAsString() : "");
   };
   validate(listed.state() == pb::DELETED || essence(listed) == essence(record),

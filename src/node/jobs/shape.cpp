@@ -15,7 +15,9 @@ Bytes Shape::matrix_size() const { return n * n * entry_bytes(matrix_dtype); }
 Bytes Shape::rhs_size() const { return n * (rhs_count + has_scales) * entry_bytes(dtype); }
 
 Shape shape_of(const pb::Job& job) {
-  return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype(), job.has_scales()};
+  return {job.n(),          job.rhs_count(),
+          job.dtype(),      job.matrix().dtype(),
+          job.has_scales(), job.matrix().computed().file().size()};
 }
 
 void set_shape(pb::Job& job, const Shape& shape) {

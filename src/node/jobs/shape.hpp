@@ -12,6 +12,7 @@ struct Shape {
   Dtype dtype = pb::FLOAT64;  // of b and x
   Dtype matrix_dtype = dtype;
   bool has_scales = false;  // they follow b, as n more entries
+  Bytes model_size = 0;     // of its file, if the matrix is computed
 
   bool operator==(const Shape&) const = default;
   MatrixParts parts() const { return {n, matrix_dtype}; }
@@ -20,6 +21,7 @@ struct Shape {
     return {n, rhs_count, common_dtype(dtype, stored), stored, has_scales};
   }
   Bytes matrix_size() const;
+  Bytes stored_size() const { return model_size > 0 ? model_size : matrix_size(); }
   Bytes rhs_size() const;  // with the scales
 };
 

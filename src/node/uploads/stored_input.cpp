@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/api/buckets.hpp"
+#include "core/api/model.hpp"
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
@@ -65,7 +66,15 @@ class InputCheck {
     input_.has_parity = !only_starts();
   }
 
+  void secure_own_model() {
+    input_.matrix = matrix_of_model(submission_.job_id, *submission_.model);
+    input_.matrix.set_dtype(parts_.dtype);
+    input_.matrix.set_rows_per_part(computed_rows_per_part(parts_.n));
+    secure(array_of("the model", input_.matrix.computed().file(), false));
+  }
+
   void secure_own_matrix() {
+    if (submission_.model) return secure_own_model();
     const Array a{"A",
                   bucket_name("matrix", submission_.job_id, submission_.upload),
                   sizes_of(parts_),
@@ -94,11 +103,14 @@ class InputCheck {
       secure({"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), digests_in(manifest->view()), true,
               of_matrix_});
     };
-    side_by_side([&] { secure(array_of("the manifest", shared.manifest(), true)); }, secure_parts);
+    shared.has_computed()
+        ? secure(array_of("the model", shared.computed().file(), true))
+        : side_by_side([&] { secure(array_of("the manifest", shared.manifest(), true)); }, secure_parts);
     input_.matrix = shared;
   }
 
   void secure_matrix_again(const pb::StoredMatrix& stored) {
+    if (stored.has_computed()) return secure(array_of("the model", stored.computed().file(), false));
     const pb::Blob& listing = stored.manifest();
     const auto manifest = submission_.matrix_parts
                               ? Buffer::copy_of(manifest_bytes(*submission_.matrix_parts))
@@ -118,6 +130,7 @@ class InputCheck {
 
   void secure_rhs() {
     input_.rhs.set_bucket(bucket_name("rhs", submission_.job_id, submission_.upload));
+    if (submission_.rhs_parts.empty()) return;  // the model has failed before it gave one
     input_.rhs.set_size(submission_.shape.rhs_size());
     for (const Digest& digest : submission_.rhs_parts) input_.rhs.add_digests(digest);
     secure(array_of("b", input_.rhs, false));
@@ -291,6 +304,11 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
   });
   if (!secured) return secured.error();
   return input;
+}
+
+Status secure_model(store::Store& store, const Directory& directory, const Submission& submission) {
+  return capture(
+      [&] { InputCheck(store, directory, submission, store::Redundancy::full).secure_own_model(); });
 }
 
 Result<StoredInput> secure_again(store::Store& store, const Directory& directory, const pb::Job& job,

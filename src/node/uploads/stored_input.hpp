@@ -35,6 +35,9 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
                                  const Submission& submission, const pb::StoredMatrix& shared,
                                  store::Redundancy redundancy);
 
+// Only the file of the submission's model.
+Status secure_model(store::Store& store, const Directory& directory, const Submission& submission);
+
 // The same for a job that has been committed. With `matrix_parts`, its client can send them again.
 Result<StoredInput> secure_again(store::Store& store, const Directory& directory, const pb::Job& job,
                                  const std::optional<std::vector<Digest>>& matrix_parts,

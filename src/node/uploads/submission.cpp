@@ -1,7 +1,9 @@
 #include "node/uploads/submission.hpp"
 
+#include "control/matrices/matrix.hpp"
 #include "core/api/accuracy.hpp"
 #include "core/api/buckets.hpp"
+#include "core/api/job_id.hpp"
 #include "core/api/label.hpp"
 #include "node/jobs/admission.hpp"
 
@@ -19,6 +21,10 @@ Status check_submission(const Submission& submission) {
   if (const Status user = check_user(submission.user); !user) return user;
   if (submission.matrix_parts && !submission.matrix_of.empty())
     return error(Code::invalid, "give matrix_parts or matrix_of, not both");
+  if (submission.model && (submission.matrix_parts || !submission.matrix_of.empty()))
+    return error(Code::invalid, "a model is the matrix, so give neither matrix_parts nor matrix_of with it");
+  if (submission.computes_rhs)
+    return submission.shape.has_scales ? error(Code::invalid, "scales need a b to go with them") : Status();
   const Index matrix_parts = submission.shape.parts().count();
   if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
     return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts,
@@ -51,6 +57,23 @@ pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts
   return blob;
 }
 
+pb::Blob manifest_of(const pb::StoredMatrix& matrix) {
+  if (!matrix.has_computed()) return matrix.manifest();
+  const pb::ComputedMatrix& model = matrix.computed();
+  pb::Blob blob;
+  blob.add_digests(fmt::format("model {} {} {:a} {}", model.program_size(), model.file().size(),
+                               model.parameter(), fmt::join(model.file().digests(), "")));
+  return blob;
+}
+
+pb::StoredMatrix matrix_of_model(const std::string& job_id, const pb::ComputedMatrix& model) {
+  pb::StoredMatrix matrix;
+  matrix.set_bucket(bucket_name("matrix", control::model_id(owner_of(job_id), model.file())));
+  *matrix.mutable_computed() = model;
+  matrix.mutable_computed()->mutable_file()->set_bucket(matrix.bucket());
+  return matrix;
+}
+
 // The manifest implies the matrix's dtype: complex parts are longer, or there are more of them.
 Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
   const pb::JobOptions& options = submission.options;
@@ -58,6 +81,8 @@ Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
   // Scales are among b's parts. Both they and a stated error can change the verdict.
   const std::string entry_error =
       options.has_entry_error() ? fmt::format("E{:a} ", options.entry_error()) : "";
+  if (submission.computes_rhs)
+    return sha256(fmt::format("{}{}own b {}", entry_error, transposition, fmt::join(manifest.digests(), "")));
   return sha256(fmt::format("{}{}{} {} {} {} {}{}", entry_error, transposition,
                             name_of(submission.shape.dtype), submission.shape.n, submission.shape.rhs_count,
                             submission.rhs_is_vector, fmt::join(manifest.digests(), ""),

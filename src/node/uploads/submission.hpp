@@ -24,10 +24,13 @@ struct Submission {
   bool rereadable =
       false;  // its client stays until the acknowledgement, so the commit need not wait for that
   std::string run = {};
-  bool assembled = false;                      // matrix_parts are a Completion's
-  Digest fingerprint = {};                     // see pb::StoredMatrix
-  std::uint64_t upload = 0;                    // the number of the run's, which the commit fills in
-  std::optional<double> matrix_rounding = {};  // or else it is what the upload's senders have said
+  bool assembled = false;                        // matrix_parts are a Completion's
+  Digest fingerprint = {};                       // see pb::StoredMatrix
+  std::uint64_t upload = 0;                      // the number of the run's, which the commit fills in
+  std::optional<double> matrix_rounding = {};    // or else it is what the upload's senders have said
+  std::optional<pb::ComputedMatrix> model = {};  // in place of matrix_parts and matrix_of
+  bool computes_rhs = false;                     // then the commit fills in the shape and rhs_parts
+  std::string failure = {};                      // of the model, which the commit has tried
 };
 
 // Whether it agrees with itself.
@@ -38,6 +41,11 @@ std::vector<Bytes> blob_block_sizes(Bytes size);
 std::string manifest_bytes(const std::vector<Digest>& parts);
 // The blob that storing it yields.
 pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts);
+// A stored matrix's own. That of a computed one names the program, the data and the parameter, and is not
+// stored.
+pb::Blob manifest_of(const pb::StoredMatrix& matrix);
+// With its file in the bucket that the job's owner has for it.
+pb::StoredMatrix matrix_of_model(const std::string& job_id, const pb::ComputedMatrix& model);
 // Equal for the same system, however it is to be solved and whichever job stores the matrix.
 Digest input_digest(const Submission& submission, const pb::Blob& manifest);
 

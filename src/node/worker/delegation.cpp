@@ -6,6 +6,7 @@
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/coordinator.hpp"
+#include "matrix/models/models.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -35,7 +36,9 @@ void Delegation::resign() {
 }
 
 Status Delegation::coordinate(const control::Admission& admission) {
-  const std::optional<Member> delegate = choose(admission);
+  const auto chosen = capture([&] { return choose(admission); });
+  if (!chosen) return chosen.error();
+  const std::optional<Member> delegate = chosen.value();
   const std::string name = delegate ? delegate->name : members_.self().name;
   ++jobs_[name];
   const std::shared_ptr<void> uncount(nullptr, [&](void*) {
@@ -49,16 +52,24 @@ Status Delegation::coordinate(const control::Admission& admission) {
 }
 
 // Only a job that has yet to begin gets one: so a job that kills its coordinators is counted in one place.
+// But a coordinator must be able to run its job's model.
 std::optional<Member> Delegation::choose(const control::Admission& admission) const {
-  if (!jobs_.contains(members_.self().name)) return std::nullopt;
   const auto job = services_.jobs.peek(admission.job_id);
-  if (!job || job->state() != pb::QUEUED || !job->attempts().empty() || job->retries() > 0 ||
-      job->n() < services_.settings.low_rank_from_n)
-    return std::nullopt;
+  const auto is_able = [&](const Member& worker) {
+    return !job || !job->matrix().has_computed() || matrix::may_run(worker, job->matrix().computed());
+  };
   std::vector<Member> idle = sparing_voters(members_.workers());
-  std::erase_if(idle, [&](const Member& worker) {
-    return !worker.live || worker.draining || jobs_.contains(worker.name);
-  });
+  std::erase_if(idle, [&](const Member& worker) { return !worker.live || !is_able(worker); });
+  if (!is_able(members_.self())) {
+    if (idle.empty()) throw Failure(error(Code::unavailable, "no worker that can run its model is live"));
+    return std::ranges::min(idle, {}, [this](const Member& worker) {
+      return jobs_.contains(worker.name) ? jobs_.at(worker.name) : 0;
+    });
+  }
+  if (!jobs_.contains(members_.self().name) || !job || job->state() != pb::QUEUED ||
+      !job->attempts().empty() || job->retries() > 0 || job->n() < services_.settings.low_rank_from_n)
+    return std::nullopt;
+  std::erase_if(idle, [&](const Member& worker) { return worker.draining || jobs_.contains(worker.name); });
   if (idle.empty()) return std::nullopt;
   std::ranges::rotate(idle, idle.begin() + services_.runtime.random() % idle.size());
   return std::ranges::min(idle, {}, [&](const Member& worker) {

@@ -43,6 +43,10 @@ void Carried::read_owner(const Services& services, const pb::Job& job) {
     owner = found.value();
 }
 
+void Carried::forget_matrix() {
+  scaling.reset(), transposed_scaling.reset(), stated_scaling.reset(), analysis.reset(), rhs.reset();
+}
+
 EpochRun::EpochRun(const EpochContext& context)
     : services_(context.services),
       job_journal_(context.job_journal),

@@ -20,6 +20,8 @@ namespace farsolve::job {
 struct Carried {
   // Unless it is known, or there is none.
   void read_owner(const Services& services, const pb::Job& job);
+  // All that it has learnt from the entries.
+  void forget_matrix();
 
   AdaptiveTimeout adaptive_timeout;
   Instant job_started;

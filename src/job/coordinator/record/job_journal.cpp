@@ -41,6 +41,14 @@ void JobJournal::start_attempt(const pb::Attempt& attempt, Index steps,
   append(first_entry, 0).value();
 }
 
+void JobJournal::void_attempt() {
+  if (!has_attempt()) return;
+  job_.mutable_attempts()->RemoveLast();
+  job_.clear_progress();
+  entries_.clear();
+  save();
+}
+
 void JobJournal::begin_activity(const std::string& activity) {
   job_.mutable_progress()->set_activity(activity);
   JobLog{job_.id(), epoch()}.info("Now {}", activity);

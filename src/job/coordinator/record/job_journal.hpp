@@ -30,6 +30,8 @@ class JobJournal {
 
   void start_attempt(const pb::Attempt& attempt, Index steps, const google::protobuf::Message& first_entry,
                      const std::string& activity = {});
+  // Saves the record as if the attempt in progress had never begun.
+  void void_attempt();
   // Saves the record with it. After a failure, the next entry takes its place.
   Status append(const google::protobuf::Message& entry, Index checkpoint_step);
   void save();

@@ -37,6 +37,8 @@ std::string names_of_the_down(const Directory& directory) {
 MissingInput find_missing_input(store::Store& store, const pb::Job& job) {
   MissingInput missing;
   const auto check_matrix = [&] {
+    if (const pb::Blob& file = job.matrix().computed().file(); job.matrix().has_computed())
+      return void(missing.manifest = !unreadable(store, file.bucket(), file.digests()).empty());
     const auto manifest = store.get_blob(job.matrix().manifest());
     missing.manifest = !manifest;
     if (manifest)
@@ -49,7 +51,7 @@ MissingInput find_missing_input(store::Store& store, const pb::Job& job) {
 
 std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory) {
   std::vector<std::string> needs;
-  if (missing.manifest) needs.push_back("all parts of A");
+  if (missing.manifest) needs.push_back(job.matrix().has_computed() ? "the model" : "all parts of A");
   if (!missing.matrix_parts.empty()) {
     needs.push_back(fmt::format("parts {0} of A (part p is the {1} rows from row {1}p on)",
                                 as_ranges(missing.matrix_parts), job.matrix().rows_per_part()));

@@ -85,11 +85,20 @@ Json pause_of(const JobView& view) {
 // Without its record, only the matrix of an unfinished job is known to be kept.
 Json matrix_of(const JobView& view) {
   if (!view.matrix && control::has_ended(view.job.state())) return {};
-  const control::Tenure tenure = view.matrix.value_or(
-      control::Tenure{.stored = view.job.matrix().has_manifest(), .pinned = control::pins_matrix(view.job)});
+  const control::Tenure tenure = view.matrix.value_or(control::Tenure{
+      .stored = view.job.matrix().rows_per_part() > 0, .pinned = control::pins_matrix(view.job)});
   return {{"stored", tenure.stored},
           {"kept_until_s", tenure.kept_until_s ? Json(*tenure.kept_until_s) : Json()},
           {"pinned", tenure.pinned}};
+}
+
+Json model_of(const pb::Job& job) {
+  if (!job.matrix().has_computed()) return {};
+  const pb::ComputedMatrix& model = job.matrix().computed();
+  return {{"sha256", to_hex(sha256(fmt::to_string(fmt::join(model.file().digests(), ""))))},
+          {"parameter", model.parameter()},
+          {"ns_per_entry", measure(model.ns_per_entry() > 0, model.ns_per_entry())},
+          {"has_points", model.has_points()}};
 }
 
 Json worker_document(const Member& worker, bool joining, bool drained) {
@@ -104,6 +113,7 @@ Json worker_document(const Member& worker, bool joining, bool drained) {
           {"state", worker.live ? working : "down"},
           {"address", worker.api_address},
           {"threads", worker.threads},
+          {"runs_models", worker.processor != 0},
           {"memory_bytes", worker.memory},
           {"disk_total_bytes", worker.disk_total},
           {"disk_free_bytes", worker.disk_free}};
@@ -172,6 +182,7 @@ Json job_document(const JobView& view) {
           {"matrix_dtype", name_of(job.matrix().dtype())},
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
           {"matrix", matrix_of(view)},
+          {"model", model_of(job)},
           {"transpose", job.options().transpose()},
           {"conjugate", job.options().conjugate()},
           {"scales", job.has_scales() || job.matrix().with_scales()},
@@ -254,6 +265,7 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
           {"matrix_dtype", name_of(plan.job.matrix().dtype())},
           {"rows_per_part", shape_of(plan.job).parts().rows_per_part()},
           {"rhs_part_bytes", store::kBlobBlockSize},
+          {"model_parts_missing", plan.missing_model_parts},
           {"endpoints", endpoints},
           {"homes", plan.homes},
           {"room_of_sites", plan.room_of_sites},

@@ -5,6 +5,7 @@
 #include "core/api/accuracy.hpp"
 #include "core/api/keep.hpp"
 #include "core/api/method.hpp"
+#include "core/api/model.hpp"
 #include "core/api/run.hpp"
 #include "core/api/share.hpp"
 
@@ -107,7 +108,30 @@ std::optional<double> parse_rounding(const Json& document, const char* key) {
   return rounding;
 }
 
+std::optional<pb::ComputedMatrix> parse_model(const Json& document) {
+  if (!document.contains("model")) return std::nullopt;
+  const Json& given = document["model"];
+  const Bytes program = integer_in(given, "program_bytes"), data = integer_in(given, "data_bytes", 0);
+  if (program < 1 || data < 0 || data > kMaxModelBytes - program) {
+    throw Failure(error(Code::invalid, "a model has a program, and at most {} MiB together with its data",
+                        kMaxModelBytes / kMiB));
+  }
+  pb::ComputedMatrix model;
+  model.set_program_size(program);
+  model.set_parameter(given.value("parameter", 0.0));
+  model.mutable_file()->set_size(program + data);
+  for (const Digest& digest : parse_digests(given.at("parts"))) model.mutable_file()->add_digests(digest);
+  if (const Index parts = ceil_div(program + data, kModelPartBytes); model.file().digests_size() != parts)
+    throw Failure(error(Code::invalid, "the model's parts must have {} digests", parts));
+  if (document.value("matrix_of", "") != "")
+    throw Failure(error(Code::invalid, "give model or matrix_of, not both"));
+  return model;
+}
+
+bool computes_rhs(const Json& document) { return document.contains("model") && !document.contains("n"); }
+
 Shape parse_shape(const Json& document) {
+  if (computes_rhs(document)) return {.n = 1, .has_scales = document.value("scales", false)};
   const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
   return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
           parse_dtype(document.value("matrix_dtype", dtype)).value(), document.value("scales", false)};
@@ -127,9 +151,11 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
                         .shape = parse_shape(document),
                         .rhs_is_vector = document.value("rhs_is_vector", false),
                         .matrix_of = document.value("matrix_of", ""),
-                        .rhs_parts = parse_digests(document.at("rhs_parts"))};
+                        .model = parse_model(document),
+                        .computes_rhs = computes_rhs(document)};
+  if (!submission.computes_rhs) submission.rhs_parts = parse_digests(document.at("rhs_parts"));
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
-  submission.run = document.value("run", "");
+  if (!submission.computes_rhs) submission.run = document.value("run", "");
   submission.assembled = submission.matrix_parts && document.value("assembled", false);
   if (document.contains("fingerprint") && submission.matrix_of.empty())
     submission.fingerprint = parse_digest(document["fingerprint"]);

@@ -24,6 +24,9 @@ Bytes most_parsed_size(std::string_view text);
 Digest parse_digest(const std::string& hex);
 bool is_fp64_only(const std::string& precision);
 std::optional<double> parse_rounding(const Json& document, const char* key);
+std::optional<pb::ComputedMatrix> parse_model(const Json& document);
+// Without a b, only the model's program knows the shape, and there is nothing for a run to hold.
+bool computes_rhs(const Json& document);
 Shape parse_shape(const Json& document);
 pb::Share parse_share(const Json& document);
 Submission parse_submission(const std::string& job_id, const Json& document);

@@ -1,0 +1,133 @@
+#include "job/coordinator/epoch/model_referee.hpp"
+
+#include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+#include "core/validation.hpp"
+#include "matrix/models/models.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr Seconds kRest{30};
+// For the others, once most have answered.
+constexpr Seconds kTimeForStragglers{5};
+
+}  // namespace
+
+void ModelReferee::watch(const pb::Job& job) {
+  trouble_.reset();
+  const auto hearing = services_.models.hear_reports(job.epoch(), std::bind_front(&ModelReferee::hear, this));
+  changed_.wait([this] { return trouble_.has_value(); });
+  throw Failure({Code::unavailable, *trouble_});
+}
+
+void ModelReferee::hear(const pb::ModelReport& report) {
+  validate(report.parts_size() == report.checksums_size(), "every part has its checksum");
+  if (report.has_fault()) {
+    hear_fault(report.worker(), report.fault());
+    trouble_ = fmt::format("the model gave {} no entries", report.worker());
+  }
+  for (int i = 0; i < report.parts_size() && !trouble_; ++i) {
+    const auto first = first_claims_.find(report.parts(i));
+    if (first == first_claims_.end() || first->second.checksum == report.checksums(i)) continue;
+    dispute_ = Dispute{report.parts(i), {first->second, Claim{report.worker(), report.checksums(i)}}};
+    trouble_ = fmt::format("the model gave {} and {} different bits", first->second.worker, report.worker());
+  }
+  if (trouble_) throw changed_.notify(), Failure({Code::unavailable, *trouble_});
+  for (int i = 0; i < report.parts_size(); ++i)
+    first_claims_.try_emplace(report.parts(i), Claim{report.worker(), report.checksums(i)});
+}
+
+void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& fault) {
+  const std::vector<Member> workers = services_.directory.workers();
+  const auto member = std::ranges::find(workers, worker, &Member::name);
+  if (fault.blame() == pb::ModelFault::PROGRAM) {
+    if (!failure_) failure_ = fault.reason();
+  } else if (fault.blame() == pb::ModelFault::PROCESSOR && member != workers.end()) {
+    too_old_[member->processor] = fault.reason();
+  } else {
+    resting_[worker] = now() + kRest;
+  }
+}
+
+bool ModelReferee::is_fit(const Member& worker, const pb::Job& job) const {
+  return matrix::may_run(worker, job.matrix().computed()) && !too_old_.contains(worker.processor) &&
+         !odd_.contains(worker.name);
+}
+
+ModelReferee::Ruling ModelReferee::rule(const pb::Job& job) {
+  voids_attempt_ |= dispute_ && !failure_ && settle(job, *dispute_);
+  dispute_.reset();
+  // So it is the program that is illegal, as after __builtin_trap().
+  const auto may_run = [&](const Member& worker) { return is_fit(worker, job); };
+  if (!failure_ && !too_old_.empty() && std::ranges::none_of(services_.directory.workers(), may_run))
+    failure_ = too_old_.begin()->second;
+  return {failure_, voids_attempt_};
+}
+
+// Each evaluates the part in two new processes. Fails unless most of those that are live do.
+std::map<std::string, std::uint64_t> ModelReferee::ask_all(const pb::Job& job, Index part) {
+  pb::TryModel request;
+  *request.mutable_model() = job.matrix().computed();
+  request.set_n(job.n());
+  request.set_dtype(job.matrix().dtype());
+  request.set_part(part);
+  std::vector<Member> asked = services_.directory.workers();
+  std::erase_if(asked, [&](const Member& worker) { return !worker.live || !is_fit(worker, job); });
+  std::map<std::string, std::uint64_t> answers;
+  const auto is_enough = [&] { return 2 * answers.size() > asked.size() || failure_; };
+  Signal answered;
+  const auto ask = [&](Index i) {
+    const auto trial = services_.rpc.call<pb::ModelTrial>(asked[i].address, request,
+                                                          matrix::longest_call(services_.settings));
+    if (trial && trial->message.has_fault()) hear_fault(asked[i].name, trial->message.fault());
+    if (trial && !trial->message.has_fault()) answers[asked[i].name] = trial->message.checksum();
+    answered.notify();
+  };
+  race({[&] { for_each_index(std::ssize(asked), std::max<Index>(1, std::ssize(asked)), ask).value(); },
+        [&] { answered.wait(is_enough), sleep_for(kTimeForStragglers); }})
+      .value();
+  if (is_enough()) return answers;
+  throw Failure(error(Code::unavailable, "too few workers say which bits the model gives them"));
+}
+
+// Returns whether bits that were accepted have turned out to be a minority's.
+bool ModelReferee::settle(const pb::Job& job, const Dispute& dispute) {
+  std::map<std::string, std::uint64_t> answers = ask_all(job, dispute.part);
+  for (const Claim& claim : dispute.claims) {
+    if (answers.try_emplace(claim.worker, claim.checksum).first->second != claim.checksum && !failure_)
+      failure_ = matrix::not_deterministic(job.n(), dispute.part);
+  }
+  if (failure_) return false;
+  std::map<std::uint64_t, Index> votes;
+  for (const auto& [worker, checksum] : answers) ++votes[checksum];
+  const auto commonest = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
+  for (const auto& [worker, checksum] : answers) {
+    if (checksum != commonest->first) odd_.insert(worker);
+  }
+  probe("model.left_out_odd_worker");
+  const bool voids = std::ranges::any_of(
+      first_claims_, [this](const auto& claim) { return odd_.contains(claim.second.worker); });
+  if (voids) first_claims_.clear();
+  return voids;
+}
+
+void ModelReferee::keep_to_fit(const pb::Job& job, WorkerGroup& worker_group) const {
+  if (!job.matrix().has_computed()) return;
+  std::vector<std::string> barred;
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
+    const Member& member = worker_group.members()[worker];
+    const auto rest = resting_.find(member.name);
+    if (is_fit(member, job) && (rest == resting_.end() || rest->second <= now())) continue;
+    worker_group.bar(worker);
+    barred.push_back(member.name);
+  }
+  if (barred.empty()) return;
+  if (std::ssize(barred) == worker_group.size())
+    throw Failure(error(Code::unavailable, "no worker that can run the model is within reach"));
+  JobLog{job.id(), job.epoch()}.warn(
+      "{} workers are left out, {} among them: they cannot run the model, or it gives them other bits",
+      barred.size(), barred.front());
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "farsolve/model.pb.h"
+#include "job/group/worker_group.hpp"
+
+namespace farsolve::job {
+
+// A coordinator's watch over the program of a computed matrix. For any other matrix it does nothing.
+//
+// Invariant: every result of a pass that has left a worker was made of parts with the checksums that are kept
+// here, and a checksum is given up only together with the attempt. So the gate verifies one matrix.
+class ModelReferee {
+ public:
+  struct Ruling {
+    std::optional<std::string> failure = {};  // the reason for which the job must end
+    bool voids_attempt = false;               // it has used bits that are not the majority's
+  };
+
+  explicit ModelReferee(const Services& services) : services_(services) {}
+
+  // Hears the workers of the job's epoch. It never returns, and throws Failure once the epoch must end.
+  void watch(const pb::Job& job);
+  // Before each epoch: judges what ended the last. Waits in a fiber, and throws Failure.
+  Ruling rule(const pb::Job& job);
+  // Until then, every ruling voids the attempt.
+  void note_voided() { voids_attempt_ = false; }
+  // Bars those that cannot run the program, or give other bits. Throws Failure if none is left.
+  void keep_to_fit(const pb::Job& job, WorkerGroup& worker_group) const;
+
+ private:
+  struct Claim {
+    std::string worker;
+    std::uint64_t checksum;
+  };
+  struct Dispute {
+    Index part;
+    std::array<Claim, 2> claims;
+  };
+
+  void hear(const pb::ModelReport& report);
+  void hear_fault(const std::string& worker, const pb::ModelFault& fault);
+  bool is_fit(const Member& worker, const pb::Job& job) const;
+  std::map<std::string, std::uint64_t> ask_all(const pb::Job& job, Index part);
+  bool settle(const pb::Job& job, const Dispute& dispute);
+
+  const Services& services_;
+  std::map<Index, Claim> first_claims_;  // by part
+  std::optional<Dispute> dispute_;
+  std::optional<std::string> trouble_;  // that ends this epoch
+  std::optional<std::string> failure_;
+  bool voids_attempt_ = false;
+  std::set<std::string> odd_;                     // workers whose bits are not the majority's
+  std::map<std::string, Instant> resting_;        // whose machines keep killing the program, and until when
+  std::map<std::uint64_t, std::string> too_old_;  // processors, and the reasons
+  Signal changed_;
+};
+
+}  // namespace farsolve::job

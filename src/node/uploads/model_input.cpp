@@ -1,0 +1,147 @@
+#include "node/uploads/model_input.hpp"
+
+#include <cmath>
+#include <cstring>
+#include <map>
+#include <set>
+
+#include "core/api/model.hpp"
+#include "core/validation.hpp"
+#include "matrix/models/in_turn.hpp"
+#include "matrix/models/models.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Index kMostAsked = 4;  // for one thing
+constexpr Seconds kPatienceWithTrial{10}, kLeastPatience{1};
+// A worker's share of b is worth fetching the model and starting it.
+constexpr double kLeastShareS = 0.2;
+
+// Equal for trials that have seen the same matrix.
+auto essence_of(const pb::ModelTrial& trial) {
+  return std::tuple(trial.checksum(), trial.n(), trial.dtype(), trial.has_points(), trial.rhs_count());
+}
+
+bool outlive_covered_faults(const std::vector<Member>& some, Index all) {
+  std::set<std::string> sites;
+  for (const Member& worker : some) sites.insert(worker.site);
+  return std::ssize(some) == all || (std::ssize(some) > (all - 1) / 2 && sites.size() > 1);
+}
+
+}  // namespace
+
+ModelInput::ModelInput(Rpc& rpc, const Directory& directory, const Settings& settings,
+                       pb::ComputedMatrix model, bool needs_rhs)
+    : rpc_(rpc),
+      directory_(directory),
+      timeout_(matrix::longest_call(settings)),
+      needs_rhs_(needs_rhs),
+      model_(std::move(model)) {
+  model_.set_checksum_key(this_runtime().random());
+  const std::vector<Member> workers = directory.workers();
+  std::map<std::uint64_t, std::vector<Member>> by_processor;
+  for (const Member& worker : workers) {
+    if (worker.processor != 0) by_processor[worker.processor].push_back(worker);
+  }
+  const std::vector kinds(by_processor.begin(), by_processor.end());
+  std::vector<Result<pb::ModelTrial>> trials(kinds.size(), Error{});
+  for_each_index(std::ssize(kinds), kMostAsked, [&](Index i) {
+    trials[i] = try_on(kinds[i].second);
+  }).value();
+
+  const auto agree = [&](std::size_t i, const pb::ModelTrial& with) {
+    return trials[i] && !trials[i]->has_fault() && essence_of(trials[i].value()) == essence_of(with);
+  };
+  std::optional<Error> unanswered;
+  for (const auto& trial : trials) {
+    if (!trial) {
+      unanswered = trial.error();
+      continue;
+    }
+    std::vector<Member> alike;
+    for (std::size_t i = 0; i < kinds.size(); ++i) {
+      if (agree(i, trial.value())) alike.insert(alike.end(), kinds[i].second.begin(), kinds[i].second.end());
+    }
+    const bool is_guilty = trial->has_fault() && trial->fault().blame() == pb::ModelFault::PROGRAM;
+    if (is_guilty || alike.size() >= fit_.size()) trial_ = trial.value(), fit_ = alike;
+    if (is_guilty) return;
+  }
+  if (trial_.has_fault() && !unanswered) return;  // no processor has its instructions
+  if (!outlive_covered_faults(fit_, std::ssize(workers))) {
+    if (unanswered)
+      throw Failure(error(Code::unavailable, "the model could not be tried: {}", unanswered->message));
+    throw Failure(
+        error(Code::invalid,
+              "only {} of the {} workers can run this model with the same bits, and a job needs half of "
+              "them, at two sites; build it for their oldest processor, or look for \"runs no models\" in "
+              "their logs",
+              fit_.size(), workers.size()));
+  }
+  for (std::size_t i = 0; i < kinds.size(); ++i) {
+    if (!agree(i, trial_)) model_.add_unfit_processors(kinds[i].first);
+  }
+  model_.set_has_points(trial_.has_points());
+  model_.set_ns_per_entry(trial_.ns_per_entry());
+  model_.set_process_bytes(trial_.process_bytes());
+}
+
+// This worker is not paused, and those after it are mostly at its site.
+std::vector<Member> ModelInput::live_from_self(std::vector<Member> workers) const {
+  const std::string& self = directory_.self().name;
+  std::erase_if(workers, [&](const Member& worker) { return !worker.live && worker.name != self; });
+  std::ranges::stable_partition(workers, [&](const Member& worker) { return worker.name >= self; });
+  return workers;
+}
+
+Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
+  workers = live_from_self(std::move(workers));
+  pb::TryModel request;
+  *request.mutable_model() = model_;
+  request.set_times_rhs(needs_rhs_);
+  return matrix::first_in_turn(std::min(kMostAsked, std::ssize(workers)), kPatienceWithTrial, [&](Index i) {
+    const pb::ModelTrial trial = rpc_.call<pb::ModelTrial>(workers[i].address, request, timeout_)->message;
+    if (trial.fault().blame() == pb::ModelFault::MACHINE)
+      throw Failure({Code::unavailable, trial.fault().reason()});
+    return trial;
+  });
+}
+
+Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
+  const std::vector<Member> workers = live_from_self(fit_);
+  const Index rows = end_row - first_row;
+  const double worth = std::ceil(trial_.s_per_rhs_row() * double(rows) / kLeastShareS);
+  const Index wanted = worth > 1 ? Index(std::min(worth, double(workers.size() + workers.empty()))) : 1;
+  const Index each = round_up(ceil_div(rows, wanted), computed_rows_per_part(trial_.n())),
+              shares = ceil_div(rows, each);
+  const Seconds patience = kLeastPatience + Seconds(1.5 * trial_.s_per_rhs_row() * double(each));
+  const Bytes row_size = trial_.rhs_count() * entry_bytes(trial_.dtype());
+  const Buffer b = Buffer::allocate(rows * row_size);
+  const Status computed = for_each_index(shares, shares, [&](Index share) {
+    pb::ComputeRhs request;
+    *request.mutable_model() = model_;
+    request.set_n(trial_.n());
+    request.set_dtype(trial_.dtype());
+    request.set_rhs_count(trial_.rhs_count());
+    request.set_first_row(first_row + share * each);
+    request.set_rows(std::min(each, rows - share * each));
+    const auto reply =
+        matrix::first_in_turn(std::min(kMostAsked, std::ssize(workers)), patience, [&](Index i) {
+          const Member& worker = workers[(share + i) % workers.size()];
+          const auto got = rpc_.call<pb::ModelTrial>(worker.address, request, timeout_).value();
+          if (got.message.fault().blame() == pb::ModelFault::MACHINE)
+            throw Failure({Code::unavailable, got.message.fault().reason()});
+          return got;
+        });
+    if (reply->message.has_fault()) *trial_.mutable_fault() = reply->message.fault();
+    validate(reply->payload.size() == request.rows() * row_size, "b comes with the rows that were asked for");
+    std::memcpy(b.data() + share * each * row_size, reply->payload.data(), reply->payload.size());
+  });
+  if (trial_.has_fault()) return {};
+  if (!computed)
+    throw Failure(
+        error(Code::unavailable, "the model's b could not be computed: {}", computed.error().message));
+  return b;
+}
+
+}  // namespace farsolve::node
