@@ -177,9 +177,9 @@ paths:
           application/json:
             schema:
               type: object
-              required: [n]
               properties:
-                n: {type: integer, minimum: 1}
+                n: {type: integer, minimum: 1, description: "Required, unless a model computes b."}
+                model: {$ref: "#/components/schemas/Model"}
                 rhs_count: {type: integer, minimum: 1, default: 1}
                 dtype: {$ref: "#/components/schemas/Dtype"}
                 matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
@@ -281,6 +281,18 @@ paths:
         - {$ref: "#/components/parameters/run"}
         - {$ref: "#/components/parameters/expands_to"}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/model/{part}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/part"}]
+    put:
+      summary: Stores one part of the model that the job names. All of the owner's jobs on that model share it.
+      parameters:
+        - {$ref: "#/components/parameters/sha256"}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -662,6 +674,17 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Model:
+      type: object
+      description: >-
+        A program that computes A. Its file is the program followed by the data, at most 256 MiB, cut every 8 MiB.
+        The commit runs it, and if the program is at fault, the job comes back failed.
+      required: [program_bytes, parts]
+      properties:
+        program_bytes: {type: integer, minimum: 1}
+        data_bytes: {type: integer, default: 0}
+        parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        parameter: {type: number, default: 0}
     Dtype: {type: string, enum: [float64, complex128], default: float64, description: Of b and x.}
     MatrixDtype:
       type: string
@@ -873,6 +896,7 @@ components:
         matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
         rows_per_part: {type: integer, description: Depends on n and matrix_dtype alone.}
         rhs_part_bytes: {type: integer}
+        model_parts_missing: {type: array, items: {type: integer}, description: "A hint. After a commit that gets 422, send them all."}
         endpoints:
           type: array
           description: The live workers.
@@ -886,8 +910,9 @@ components:
           items: {type: integer}
     Submission:
       type: object
-      required: [n, rhs_parts]
+      description: It needs n and rhs_parts, unless a model computes b.
       properties:
+        model: {$ref: "#/components/schemas/Model"}
         n: {type: integer, minimum: 1}
         rhs_count: {type: integer, minimum: 1, default: 1}
         dtype: {$ref: "#/components/schemas/Dtype"}
@@ -930,6 +955,14 @@ components:
         matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
         rhs_is_vector: {type: boolean}
         matrix_of: {type: string, nullable: true}
+        model:
+          type: object
+          nullable: true
+          properties:
+            sha256: {type: string, description: "Of the digests of its parts, end to end."}
+            parameter: {type: number}
+            ns_per_entry: {type: number, nullable: true, description: As the commit measured it.}
+            has_points: {type: boolean}
         matrix:
           type: object
           nullable: true
@@ -1197,6 +1230,7 @@ components:
               draining: {type: boolean}
               address: {type: string}
               threads: {type: integer}
+              runs_models: {type: boolean}
               memory_bytes: {type: integer}
               disk_total_bytes: {type: integer}
               disk_free_bytes: {type: integer}

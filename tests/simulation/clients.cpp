@@ -19,12 +19,14 @@ constexpr Index kManyRhs = 30;
 constexpr double kMostEntriesIfCompressible = 0.6;
 
 node::Shape shape_of(const ClientTask& client_task) {
+  if (client_task.model_computes_rhs()) return {1};
   return {client_task.system->n, client_task.system->rhs_count, client_task.system->dtype,
           client_task.system->matrix_dtype};
 }
 
 // As a real client's, it follows from the matrix. At some sizes rivals have the same, as if they began alike.
 std::string private_run_of(const ClientTask& client_task) {
+  if (client_task.model_computes_rhs()) return "";
   const System& system = *client_task.system;
   const Digest sample = system.n % 4 == 0 ? "" : system.part_digests.front();
   const std::string matrix =
@@ -43,7 +45,11 @@ node::Submission submission_of(const ClientTask& client_task) {
                               .user = client_task.user,
                               .rereadable = client_task.stays,
                               .run = private_run_of(client_task)};
-  if (client_task.matrix_of.empty()) submission.matrix_parts = client_task.system->part_digests;
+  if (client_task.as_model) {
+    submission.model = client_task.model().model, submission.computes_rhs = client_task.model_computes_rhs();
+  } else if (client_task.matrix_of.empty()) {
+    submission.matrix_parts = client_task.system->part_digests;
+  }
   return submission;
 }
 
@@ -131,8 +137,9 @@ void Clients::run_client_task(const ClientTask& client_task) {
 
 void Clients::open(const ClientTask& client_task, const std::string& run) {
   insist(client_task.id, [&client_task, run](node::Worker& worker) {
-    return worker.uploads().create(client_task.id, shape_of(client_task), client_task.matrix_of, {}, {},
-                                   {client_task.stays, run});
+    return worker.uploads().create(
+        client_task.id, shape_of(client_task), client_task.matrix_of, {}, {},
+        {.rereadable = client_task.stays, .run = run, .model = submission_of(client_task).model});
   }).value();
 }
 
@@ -243,7 +250,16 @@ void Clients::leave_to_itself(const ClientTask& client_task) {
 
 void Clients::send_parts(const ClientTask& client_task) {
   const System& system = *client_task.system;
-  const Index matrix_parts = client_task.matrix_of.empty() ? std::ssize(system.part_digests) : 0;
+  if (client_task.as_model) {
+    const Status sent =
+        insist(client_task.id, [id = client_task.id, file = client_task.model().file](node::Worker& worker) {
+          return worker.uploads().put_model_part(id, 0, sha256(file.view()), file);
+        });
+    if (!sent && sent.error().code != Code::conflict) sent.value();
+    if (client_task.model_computes_rhs()) return;
+  }
+  const Index matrix_parts =
+      client_task.matrix_of.empty() && !client_task.as_model ? std::ssize(system.part_digests) : 0;
   std::vector<std::string> near;
   for (const Machine& machine : scenario_.machines) {
     if (machine.site == client_task.site) near.push_back(machine.name);

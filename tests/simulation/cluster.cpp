@@ -44,9 +44,17 @@ void Cluster::run_worker(world::Node& machine, const Machine& spec, Settings set
   config.settings = settings;
   config.settings.threads = spec.threads;
   const auto key_value = etcd_.connect(machine);
+  matrix::TabulatedLauncher launcher;
+  launcher.ns_per_entry = spec.ns_per_entry;
+  launcher.meddle = [&spec, requests = Index(0)](matrix::Indices, std::span<double>) mutable {
+    if (spec.kills_model_every > 0 && ++requests % spec.kills_model_every == 0)
+      throw matrix::ModelFailure(pb::ModelFault::MACHINE, "the model was killed");
+  };
   const Status ended = capture([&] {
     wait_until_disk_works(machine.disk());
-    node::Worker worker({machine.runtime(), machine.disk(), machine.rpc(), *key_value}, config, spec.memory);
+    node::Worker worker({machine.runtime(), machine.disk(), machine.rpc(), *key_value,
+                         spec.runs_models ? &launcher : nullptr},
+                        config, spec.memory);
     Scope requests;
     processes_[spec.name] = {&worker, &requests};
     const std::shared_ptr<void> listed(nullptr, [&](void*) { processes_.erase(spec.name); });

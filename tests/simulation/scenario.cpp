@@ -513,8 +513,24 @@ Scenario Scenario::draw_shares(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_models(Seed seed, Index workers) {
+  Random rng(23 * seed);
+  Scenario scenario =
+      rng.pick(std::array{draw, draw_complex, draw_transposed, draw_directed_fault, draw_low_rank,
+                          draw_low_rank, draw_rounds, draw_many_rhs})(seed, workers);
+  for (ClientTask& client_task : scenario.client_tasks) client_task.as_model = client_task.matrix_of.empty();
+  const double ns_per_entry = rng.happens(0.3) ? 100 : 1;
+  for (Machine& machine : scenario.machines)
+    machine.ns_per_entry = ns_per_entry,
+    machine.kills_model_every = rng.happens(0.3) ? rng.from_to(3, 50) : 0;
+  if (scenario.machines.size() >= 10) scenario.machines[rng.below(10)].runs_models = false;
+  return scenario;
+}
+
 const System& Scenario::system_with_matrix_of(const pb::Job& job) const {
   const auto owner = std::ranges::find_if(client_tasks, [&](const ClientTask& client_task) {
+    if (job.matrix().has_computed())
+      return client_task.model().model.file().digests(0) == job.matrix().computed().file().digests(0);
     return node::manifest_of(job.id(), client_task.system->part_digests).digests(0) ==
            job.matrix().manifest().digests(0);
   });

@@ -6,6 +6,7 @@
 
 #include "core/config.hpp"
 #include "farsolve/job.pb.h"
+#include "tests/models/tabulated.hpp"
 #include "tests/simulation/system.hpp"
 #include "tests/world/conditions.hpp"
 
@@ -19,11 +20,21 @@ struct Machine {
   Index threads = 1;
   Bytes memory = 0;
   double slowdown = 1;
+  bool runs_models = true;
+  double ns_per_entry = 1;
+  Index kills_model_every = 0;  // so many requests
 };
 
 // What one client does. Two of them may use the same id.
 struct ClientTask {
   enum class Withdrawal { none, cancel, erase };
+
+  bool model_computes_rhs() const {
+    return as_model && system->dtype == system->matrix_dtype && system->n % 2 == 0;
+  }
+  matrix::TabulatedModel model() const {
+    return {system->n, system->matrix_dtype, system->a, model_computes_rhs() ? system->b : Buffer()};
+  }
 
   std::string id;
   std::shared_ptr<const System> system;
@@ -42,6 +53,7 @@ struct ClientTask {
   bool in_shares = false;
   // Before that, half of this system's matrix is left under its id, and it fails to send its own.
   std::shared_ptr<const System> abandoned = {};
+  bool as_model = false;
 };
 
 enum class FaultLevel {
@@ -87,6 +99,8 @@ struct Scenario {
   static Scenario draw_reshaping(Seed seed, Index workers = 0);
   // Commits without digests, beside rivals and abandoned submissions that have another matrix and the same b.
   static Scenario draw_shares(Seed seed, Index workers = 0);
+  // One of the dense or low-rank worlds, with models for matrices, on machines that may kill their processes.
+  static Scenario draw_models(Seed seed, Index workers = 0);
   // A storm in which half of the faults are disks that return errors.
   static Scenario draw_failing_disks(Seed seed, Index workers = 0);
   // A few jobs end in peace. Then one minority loses its data, and another after the all-clear.

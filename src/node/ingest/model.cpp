@@ -2,6 +2,7 @@
 
 #include "core/api/model.hpp"
 
+#include "core/api/run.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/uploads/model_input.hpp"
 #include "node/uploads/stored_input.hpp"
@@ -52,13 +53,13 @@ Status Uploads::put_model_part(const std::string& id, Index index, const Digest&
     const pb::Job job = claims_.obtain(table_.get(id).value());
     if (!takes_parts(job)) throw Failure(error(Code::conflict, "job {} takes no more parts", id));
     const pb::Blob& file = job.matrix().computed().file();
-    if (index < 0 || index >= file.digests_size() || file.digests(int(index)) != digest ||
-        bytes.size() != blob_block_sizes(file.size()).at(index)) {
-      throw Failure(
-          job.state() != pb::UPLOADING
-              ? taken(id)
-              : error(Code::invalid, "this is not part {} of the model that job {} names", index, id));
-    }
+    const bool is_named = index >= 0 && index < file.digests_size() && file.digests(int(index)) == digest;
+    if (!is_named && job.state() != pb::UPLOADING) throw Failure(taken(id));
+    if (!is_named)
+      throw Failure(error(
+          Code::corrupt, "this is not part {} of the model that job {} names now; open it again", index, id));
+    if (const Bytes size = blob_block_sizes(file.size()).at(index); bytes.size() != size)
+      throw Failure(error(Code::invalid, "part {} of the model must have {} bytes", index, size));
     if (digests_.digest_of(bytes) != digest)
       throw Failure(
           error(Code::corrupt, "part {} of the model does not have the digest given; send it again", index));
@@ -108,6 +109,9 @@ pb::Job Uploads::seal_model(const pb::Job& found, Submission submission) {
     if (trial.rhs_count() == 0)
       throw Failure(
           error(Code::invalid, "the model computes no b, since it has no farsolve_model_rhs; give b"));
+    // An upload of its own, or another client of this id would give it back the shape that says nothing.
+    const Digest meant = input_digest(submission, manifest_of(matrix_of_model(job.id(), *submission.model)));
+    submission.run = kPrivateRunMark + to_hex(meant.substr(0, 8));
     job = open_as(submission.shape = {trial.n(), trial.rhs_count(), trial.dtype()});
     if (job.state() != pb::UPLOADING) return job;
     submission.rhs_is_vector = trial.rhs_count() == 1;

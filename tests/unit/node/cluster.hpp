@@ -122,8 +122,9 @@ class Cluster {
     });
   }
 
-  Settings settings{.founding_workers = 1};  // of the workers that start from now on
-  Bytes memory = kGiB;                       // likewise
+  Settings settings{.founding_workers = 1};                       // of the workers that start from now on
+  Bytes memory = kGiB;                                            // likewise
+  std::map<std::string, const matrix::ModelLauncher*> launchers;  // likewise
   // What it returns lives in the worker's process, as long as the worker does.
   std::function<std::shared_ptr<void>(Worker&)> beside_worker;
   world::World world;
@@ -140,7 +141,8 @@ class Cluster {
     NodeConfig config = etcd.config_for(node);
     config.settings = settings;
     wait_until_disk_works(node.disk());
-    Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, config, memory);
+    Worker worker({node.runtime(), node.disk(), node.rpc(), *connection, launchers[node.name()]}, config,
+                  memory);
     const std::shared_ptr<void> beside = beside_worker ? beside_worker(worker) : nullptr;
     Worker*& entry = workers_[node.name()];
     const std::shared_ptr<void> listed(entry = &worker, [&entry](void*) { entry = nullptr; });

@@ -33,7 +33,8 @@ void ModelReferee::hear(const pb::ModelReport& report) {
     dispute_ = Dispute{report.parts(i), {first->second, Claim{report.worker(), report.checksums(i)}}};
     trouble_ = fmt::format("the model gave {} and {} different bits", first->second.worker, report.worker());
   }
-  if (trouble_) throw changed_.notify(), Failure({Code::unavailable, *trouble_});
+  changed_.notify();
+  if (trouble_) throw Failure({Code::unavailable, *trouble_});
   for (int i = 0; i < report.parts_size(); ++i)
     first_claims_.try_emplace(report.parts(i), Claim{report.worker(), report.checksums(i)});
 }

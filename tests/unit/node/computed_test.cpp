@@ -1,0 +1,189 @@
+// Who is blamed when a model's program goes wrong, and what the store keeps of it.
+#include <gmock/gmock.h>
+
+#include "core/probe.hpp"
+#include "tests/models/tabulated.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using matrix::Indices;
+using matrix::ModelFailure;
+using testing::HasSubstr;
+using world::eventually;
+
+constexpr Index kOrder = 160;
+constexpr Index kUnsampledRow = 20;  // the commit's trial does not ask for it
+
+class Computed : public testing::Test {
+ protected:
+  Computed() {
+    examples::make_example("dam", kOrder, 1).value()->fill(0, a.as<double>(), b.as<double>());
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"})
+      cluster.launchers[name] = &launchers[name];
+  }
+
+  Result<pb::Job> submit(const std::string& id = "job", const pb::JobOptions& more = {}) {
+    const matrix::TabulatedModel tabulated(kOrder, pb::FLOAT64, a, b);
+    Submission submission{
+        .job_id = id, .shape = {1}, .options = more, .model = tabulated.model, .computes_rhs = true};
+    submission.options.set_panel_width(16);  // so that all workers take part
+    return cluster.at("a1", [&](Worker& w) {
+      return capture([&] {
+        const UploadPlan plan = w.uploads().create(id, {1}, {}, {}, {}, {.model = tabulated.model}).value();
+        for (const Index part : plan.missing_model_parts)
+          ++parts_sent,
+              w.uploads().put_model_part(id, part, sha256(tabulated.file.view()), tabulated.file).value();
+        return w.uploads().commit(submission).value();
+      });
+    });
+  }
+
+  pb::Job ending(const std::string& id = "job") {
+    pb::Job job;
+    const auto look = [&](Worker& w) { return w.jobs().status(id, Seconds(3)); };
+    EXPECT_TRUE(eventually([&] { return control::has_ended((job = cluster.at("a1", look)->job).state()); },
+                           Seconds(300)));
+    return job;
+  }
+
+  void expect_solved(const std::string& id = "job") {
+    const pb::Job job = ending(id);
+    ASSERT_EQ(job.state(), pb::SOLVED) << job.reason();
+    const Buffer x = Buffer::copy_of(cluster.result("a1", id).value());
+    for (Index i = 0; i < kOrder; ++i) {
+      double rest = b.as<double>()[i], size = std::abs(rest);
+      for (Index j = 0; j < kOrder; ++j) {
+        const double term = a.as<double>()[i * kOrder + j] * x.as<double>()[j];
+        rest -= term, size += std::abs(term);
+      }
+      EXPECT_LE(std::abs(rest), 1e-13 * size) << "row " << i;
+    }
+  }
+
+  // With every request that has this row.
+  void on_row(const std::string& worker, Index row, std::function<void(double& entry)> deed) {
+    launchers[worker].meddle = [=](Indices rows, std::span<double> entries) {
+      if (std::ranges::count(rows, row) > 0) deed(entries[0]);
+    };
+  }
+  void give_other_bits(const std::string& worker) {
+    launchers[worker].meddle = [](Indices, std::span<double> entries) {
+      for (double& entry : entries) entry *= 1.001;
+    };
+  }
+  void fail_always(const std::string& worker, pb::ModelFault::Blame blame) {
+    launchers[worker].meddle = [blame](Indices, std::span<double>) {
+      throw ModelFailure(blame, "it went wrong");
+    };
+  }
+
+  const Buffer a = Buffer::allocate(kOrder * kOrder * kNumberBytes),
+               b = Buffer::allocate(kOrder * kNumberBytes);
+  std::map<std::string, matrix::TabulatedLauncher> launchers;
+  Index parts_sent = 0;
+  Cluster cluster{1};
+};
+
+class OneWorkerOfEight : public Computed, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Computed, OneWorkerOfEight,
+                         testing::Values("a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"));
+
+TEST_P(OneWorkerOfEight, WhoseBitsDifferIsLeftOut) {
+  give_other_bits(GetParam());
+  cluster.run([&] { submit().value(), expect_solved(); });
+}
+
+TEST_P(OneWorkerOfEight, WithoutASandboxIsLeftOut) {
+  cluster.launchers.erase(GetParam());
+  cluster.settings.low_rank_from_n = 16;  // so that the coordinator samples rows
+  cluster.run([&] { submit().value(), expect_solved(); });
+}
+
+TEST_F(Computed, MachinesThatKillTheProgramOrLackItsInstructionsAreLeftOut) {
+  launchers["d1"].kind = 2;
+  fail_always("d1", pb::ModelFault::PROCESSOR);
+  fail_always("c2", pb::ModelFault::MACHINE);
+  cluster.run([&] {
+    EXPECT_THAT(submit()->matrix().computed().unfit_processors(), testing::ElementsAre(2));
+    expect_solved();
+  });
+}
+
+TEST_F(Computed, AJobIsRefusedUnlessItsWorkersWouldOutliveAMinority) {
+  for (const char* name : {"a1", "b1", "c1"}) cluster.launchers.erase(name);
+  for (const char* name : {"d1", "d2"}) launchers[name].kind = 2, give_other_bits(name);
+  cluster.run([&] { EXPECT_THAT(submit().error().message, HasSubstr("only 3 of the 8 workers")); });
+}
+
+TEST_F(Computed, ACrashDuringTheSolveFailsTheJob) {
+  for (const auto& [name, launcher] : launchers)
+    on_row(name, kUnsampledRow, [](double&) { throw ModelFailure(pb::ModelFault::PROGRAM, "it crashed"); });
+  cluster.run([&] {
+    EXPECT_EQ(submit()->state(), pb::QUEUED);
+    EXPECT_EQ(ending().reason(), "it crashed");
+  });
+}
+
+TEST_F(Computed, AnInstructionThatNoWorkerHasFailsTheJob) {
+  launchers["b2"].kind = 2;
+  for (const auto& [name, launcher] : launchers)
+    on_row(name, kUnsampledRow, [](double&) { throw ModelFailure(pb::ModelFault::PROCESSOR, "it trapped"); });
+  cluster.run([&] {
+    submit().value();
+    EXPECT_EQ(ending().reason(), "it trapped");
+  });
+}
+
+TEST_F(Computed, OneBitThatChangesBetweenPassesFailsTheJob) {
+  Index calls = 0;
+  for (const auto& [name, launcher] : launchers)
+    on_row(name, kUnsampledRow,
+           [&](double& entry) { entry = ++calls == 3 ? std::nextafter(entry, 9) : entry; });
+  cluster.run([&] {
+    submit().value();
+    EXPECT_THAT(ending().reason(), HasSubstr("different bits for rows 20 to 24"));
+  });
+}
+
+TEST_F(Computed, DearRowsAreEvaluatedOnce) {
+  std::map<std::string, Index> calls;
+  for (auto& [name, launcher] : launchers) {
+    launcher.ns_per_entry = 100;
+    on_row(name, kUnsampledRow, [&calls, name = name](double&) { ++calls[name]; });
+  }
+  cluster.run([&] {
+    submit().value(), expect_solved();
+    EXPECT_FALSE(calls.empty());
+    EXPECT_THAT(calls, testing::Each(testing::Pair(testing::_, 1)));
+  });
+}
+
+TEST_F(Computed, AModelIsSentAndChargedOnceAndGoesWithItsLastJob) {
+  cluster.run([&] {
+    pb::JobOptions kept;
+    kept.set_keep_s(86400);
+    const pb::Blob file = submit("one", kept)->matrix().computed().file();
+    submit("two", kept).value();
+    expect_solved("one"), expect_solved("two");
+    EXPECT_EQ(parts_sent, 1);
+    EXPECT_EQ(cluster.at("a1", [](Worker& w) { return w.table().usage("admin"); })->stored_bytes(),
+              file.size() + 2 * b.size());
+
+    const auto is_stored = [&] {
+      const auto look = [&](Worker& w) {
+        return w.store().quorum_inventory(file.bucket(), {}, store::Pin::no);
+      };
+      return !cluster.at("a1", look)->empty();
+    };
+    cluster.at("a1", [](Worker& w) { return w.jobs().erase("one"); }).value();
+    sleep_for(Seconds(30));
+    EXPECT_TRUE(is_stored());
+    cluster.at("a1", [](Worker& w) { return w.jobs().erase("two"); }).value();
+    EXPECT_TRUE(eventually([&] { return sleep_for(Seconds(1)), !is_stored(); }, Seconds(200)));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
