@@ -115,6 +115,11 @@ std::vector<std::string> lenders_of(const pb::Job& job) {
   return lenders.empty() ? std::vector{matrix_id_of(job)} : std::vector(lenders.begin(), lenders.end());
 }
 
+bool has_brought_matrix(const pb::Job& job) {
+  if (job.has_patch()) return job.state() != pb::UPLOADING;
+  return job.matrix().has_computed() ? job.matrix_of().empty() : matrix_id_of(job) == job.id();
+}
+
 bool pins_matrix(const pb::Job& job) {
   return job.options().keep_s() > 0 && (is_acknowledged(job) || awaits_acknowledgement(job));
 }
@@ -141,8 +146,7 @@ std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
   for (const pb::Upload& upload : job.uploads()) {
     if (uploading && job.has_patch()) use.add_patches(patch_number(job.id(), upload.number()));
   }
-  const bool has_made_it = matrix_id_of(job) == job.id() || (job.has_patch() && !uploading);
-  use.set_caches(has_made_it && !job.options().has_keep_s() && job.state() != pb::DELETED);
+  use.set_caches(has_brought_matrix(job) && !job.options().has_keep_s() && job.state() != pb::DELETED);
   if (use.phase() == pb::MatrixUse::DONE && !use.caches() && !pins_matrix(job)) return std::nullopt;
   return use;
 }

@@ -5,8 +5,11 @@
 // What a job asks of its matrix, and what it has found of it.
 namespace farsolve::control {
 
-// Empty until the commit, unless the job is a load case. That of a patched matrix is its root's.
+// Empty until the commit, unless the job is a load case or names a model. That of a patched matrix is its
+// root's.
 std::string matrix_id_of(const pb::Job& job);
+// As a load case has not.
+bool has_brought_matrix(const pb::Job& job);
 // The numbers of those that its matrix is made of.
 std::vector<std::uint64_t> patches_of(const pb::Job& job);
 // See pb::PatchedMatrix. Any other matrix has only the job that brought it.

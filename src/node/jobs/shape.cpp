@@ -15,8 +15,14 @@ Bytes Shape::matrix_size() const { return n * n * entry_bytes(matrix_dtype); }
 Bytes Shape::rhs_size() const { return n * (rhs_count + has_scales) * entry_bytes(dtype); }
 
 Shape shape_of(const pb::Job& job) {
-  return {job.n(),          job.rhs_count(),    job.dtype(),       job.matrix().dtype(),
-          job.has_scales(), job.patch().rows(), job.patch().cols()};
+  return {job.n(),
+          job.rhs_count(),
+          job.dtype(),
+          job.matrix().dtype(),
+          job.has_scales(),
+          job.matrix().computed().file().size(),
+          job.patch().rows(),
+          job.patch().cols()};
 }
 
 void set_shape(pb::Job& job, const Shape& shape) {

@@ -13,6 +13,7 @@ struct Shape {
   Dtype dtype = pb::FLOAT64;  // of b and x
   Dtype matrix_dtype = dtype;
   bool has_scales = false;               // they follow b, as n more entries
+  Bytes model_size = 0;                  // of its file, if the matrix is computed
   Index patch_rows = 0, patch_cols = 0;  // that it lays over another job's matrix
 
   bool operator==(const Shape&) const = default;
@@ -21,9 +22,10 @@ struct Shape {
   PatchParts patch() const { return {n, matrix_dtype, patch_rows, patch_cols}; }
   // For load cases on a stored matrix.
   Shape with_matrix(Dtype stored) const {
-    return {n, rhs_count, common_dtype(dtype, stored), stored, has_scales, patch_rows, patch_cols};
+    return {n, rhs_count, common_dtype(dtype, stored), stored, has_scales, 0, patch_rows, patch_cols};
   }
   Bytes matrix_size() const;
+  Bytes stored_size() const { return model_size > 0 ? model_size : matrix_size(); }
   Bytes rhs_size() const;  // with the scales
 };
 

@@ -85,8 +85,8 @@ Json pause_of(const JobView& view) {
 // Without its record, only the matrix of an unfinished job is known to be kept.
 Json matrix_of(const JobView& view) {
   if (!view.matrix && control::has_ended(view.job.state())) return {};
-  const control::Tenure tenure = view.matrix.value_or(
-      control::Tenure{.stored = view.job.matrix().has_manifest(), .pinned = control::pins_matrix(view.job)});
+  const control::Tenure tenure = view.matrix.value_or(control::Tenure{
+      .stored = view.job.matrix().rows_per_part() > 0, .pinned = control::pins_matrix(view.job)});
   return {{"stored", tenure.stored},
           {"kept_until_s", tenure.kept_until_s ? Json(*tenure.kept_until_s) : Json()},
           {"pinned", tenure.pinned}};
@@ -94,6 +94,15 @@ Json matrix_of(const JobView& view) {
 
 Json patch_of(const pb::Job& job) {
   return job.has_patch() ? Json{{"rows", job.patch().rows()}, {"cols", job.patch().cols()}} : Json();
+}
+
+Json model_of(const pb::Job& job) {
+  if (!job.matrix().has_computed()) return {};
+  const pb::ComputedMatrix& model = job.matrix().computed();
+  return {{"sha256", to_hex(sha256(fmt::to_string(fmt::join(model.file().digests(), ""))))},
+          {"parameter", model.parameter()},
+          {"ns_per_entry", measure(model.ns_per_entry() > 0, model.ns_per_entry())},
+          {"has_points", model.has_points()}};
 }
 
 Json worker_document(const Member& worker, bool joining, bool drained) {
@@ -108,6 +117,7 @@ Json worker_document(const Member& worker, bool joining, bool drained) {
           {"state", worker.live ? working : "down"},
           {"address", worker.api_address},
           {"threads", worker.threads},
+          {"runs_models", worker.processor != 0},
           {"memory_bytes", worker.memory},
           {"disk_total_bytes", worker.disk_total},
           {"disk_free_bytes", worker.disk_free}};
@@ -177,6 +187,7 @@ Json job_document(const JobView& view) {
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
           {"matrix", matrix_of(view)},
           {"patch", patch_of(job)},
+          {"model", model_of(job)},
           {"transpose", job.options().transpose()},
           {"conjugate", job.options().conjugate()},
           {"scales", job.has_scales() || job.matrix().with_scales()},
@@ -259,6 +270,7 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
           {"matrix_dtype", name_of(plan.job.matrix().dtype())},
           {"rows_per_part", shape_of(plan.job).parts().rows_per_part()},
           {"rhs_part_bytes", store::kBlobBlockSize},
+          {"model_parts_missing", plan.missing_model_parts},
           {"endpoints", endpoints},
           {"homes", plan.homes},
           {"room_of_sites", plan.room_of_sites},
