@@ -78,6 +78,23 @@ def test_patches_replace_and_append_and_follow_each_other(cluster: Cluster, scra
     assert model.change([], [])["patch"] is None
 
 
+@pytest.mark.parametrize("name, method", [("dam", "low-rank"), ("helmholtz", "low-rank"), ("random", "dense"),
+                                          ("complex-random", "dense")])
+def test_the_old_factors_serve_small_patches(cluster: Cluster, example: Example, scratch: Path, name: str,
+                                             method: str) -> None:
+    a = np.load(example(name, 600).a)
+    model = Model(cluster, scratch / "model", a[:594, :594], method=method)
+    a[7] = a[7] + a[100] * np.abs(a[7]).max() / np.abs(a[100]).max()
+    a[:, 33] *= -1e6
+    jobs = [model.become(a, np.r_[7, 594:600], np.r_[33, 594:600])]
+    a[594] *= 1 + random(600) / 2
+    jobs += [model.become(a, np.r_[594], np.r_[0:0], transpose=True), model.change([], [])]
+    for job in jobs:
+        assert [(each["method"], each["reused_factors"]) for each in job["attempts"]] == [(method, True)]
+    a[:200] *= 2
+    assert not model.become(a, np.r_[:200], np.r_[0:0])["attempts"][0]["reused_factors"]
+
+
 def test_a_patch_leaves_its_base_as_it_was(cluster: Cluster, scratch: Path) -> None:
     model = Model(cluster, scratch, a := dominant(60))
     base = model.id

@@ -17,6 +17,7 @@
 #include "job/group/rounding.hpp"
 #include "job/protocol/hold_points.hpp"
 #include "job/protocol/stated_accuracy.hpp"
+#include "scheduler/borrowing.hpp"
 #include "scheduler/exposure.hpp"
 #include "scheduler/ladder.hpp"
 #include "scheduler/memory_model.hpp"
@@ -299,6 +300,9 @@ class Coordinator {
   void adopt_earlier_factors(JobJournal& job_journal) {
     wire::FindFactors request;
     request.set_matrix(matrix_key(job_journal.job()));
+    const std::vector<pb::Ancestor> ancestors = ancestors_worth_asking_for(job_journal.job());
+    for (const pb::Ancestor& ancestor : ancestors)
+      request.add_ancestors(matrix_key(job_journal.job(), ancestor.identity()));
     std::map<std::uint64_t, wire::FoundFactors> found;
     const auto workers = services_.directory.workers();
     const auto ask = [&](Index i) {
@@ -330,7 +334,7 @@ class Coordinator {
         [&] { carried_.read_owner(services_, job_journal.job()); });
     add_saved_factors(found);
 
-    for (auto& [id, factors] : found) {
+    for (wire::FoundFactors& factors : nearest_first(found, job_journal.job(), ancestors)) {
       factors.mutable_attempt()->set_reused_factors(true);
       factors.mutable_attempt()->clear_passes();
       const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
@@ -343,10 +347,43 @@ class Coordinator {
     }
   }
 
+  bool is_worth_borrowing(const pb::Job& job, const pb::Ancestor& ancestor, pb::Method method) const {
+    return scheduler::is_worth_borrowing(job, ancestor, method, services_.directory.self().memory);
+  }
+
+  // The nearest first.
+  std::vector<pb::Ancestor> ancestors_worth_asking_for(const pb::Job& job) const {
+    const auto& all = job.matrix().patched().ancestors();
+    std::vector<pb::Ancestor> ancestors;
+    std::copy_if(all.rbegin(), all.rend(), std::back_inserter(ancestors), [&](const pb::Ancestor& ancestor) {
+      return is_worth_borrowing(job, ancestor, pb::LOW_RANK) || is_worth_borrowing(job, ancestor, pb::DENSE);
+    });
+    return ancestors;
+  }
+
+  // Those of the job's own matrix, and then those that it would borrow.
+  std::vector<wire::FoundFactors> nearest_first(const std::map<std::uint64_t, wire::FoundFactors>& found,
+                                                const pb::Job& job,
+                                                std::span<const pb::Ancestor> ancestors) const {
+    std::vector<wire::FoundFactors> all;
+    for (const auto& [id, factors] : found) {
+      if (factors.matrix() == matrix_key(job)) all.emplace_back(factors).mutable_attempt()->clear_borrowed();
+    }
+    for (const pb::Ancestor& ancestor : ancestors) {
+      for (const auto& [id, factors] : found) {
+        if (factors.matrix() == matrix_key(job, ancestor.identity()) &&
+            is_worth_borrowing(job, ancestor, factors.attempt().method()))
+          *all.emplace_back(factors).mutable_attempt()->mutable_borrowed() = ancestor;
+      }
+    }
+    return all;
+  }
+
   void add_saved_factors(std::map<std::uint64_t, wire::FoundFactors>& found) const {
     const std::optional<pb::Job>& owner = carried_.owner;
     if (!owner || !owner->attempts().rbegin()->has_saved_factors()) return;
     wire::FoundFactors& factors = found[owner->attempts().rbegin()->factors()];
+    factors.set_matrix(key_of_factored(*owner));
     *factors.mutable_attempt() = *owner->attempts().rbegin();
     factors.mutable_attempt()->set_outcome("running");
     factors.mutable_attempt()->clear_passes();

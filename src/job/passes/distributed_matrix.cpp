@@ -188,21 +188,42 @@ numeric::ScalingPasses DistributedMatrix::scaling_passes() {
           std::bind_front(&DistributedMatrix::measure_rows, this)};
 }
 
+wire::InputPass DistributedMatrix::request_for(wire::InputPass::Task task, const Deal& deal) const {
+  wire::InputPass request = request_for(task);
+  request.clear_workers();
+  for (const auto& [worker, parts] : deal) {
+    request.add_workers(worker);
+    for (const PlacedPart* part : parts) {
+      if (part->readers[0] == worker) continue;
+      wire::PlacedParts::Part& orphan = *request.mutable_orphans()->add_parts();
+      *orphan.mutable_block() = part->block;
+      orphan.add_readers(worker);
+    }
+  }
+  return request;
+}
+
+numeric::Scaling DistributedMatrix::find_scaling() {
+  numeric::Scaling scaling;
+  sum_over_rows([&](const Deal& deal) {
+    const With<wire::InputRead> done = pass(request_for(wire::InputPass::EQUILIBRATE, deal));
+    check_all_read(done.message);
+    offload(Lane::compute,
+            [&] { scaling = numeric::Equilibration::decode(shape_.n, done.payload).scaling(); });
+  });
+  return scaling;
+}
+
+void DistributedMatrix::share_scaling(const numeric::Scaling& scaling) {
+  sum_over_rows(
+      [&](const Deal& deal) { pass(request_for(wire::InputPass::ADOPT_SCALING, deal), encode(scaling)); });
+}
+
 numeric::ColumnSizes DistributedMatrix::measure_columns(const numeric::Scaling& of_rows) {
   numeric::ColumnSizes columns(shape_.n);
   sum_over_rows([&](const Deal& deal) {
-    wire::InputPass request = request_for(wire::InputPass::MEASURE_COLUMNS);
-    request.clear_workers();
-    for (const auto& [worker, parts] : deal) {
-      request.add_workers(worker);
-      for (const PlacedPart* part : parts) {
-        if (part->readers[0] == worker) continue;
-        wire::PlacedParts::Part& orphan = *request.mutable_orphans()->add_parts();
-        *orphan.mutable_block() = part->block;
-        orphan.add_readers(worker);
-      }
-    }
-    const With<wire::InputRead> done = pass(request, encode(of_rows));
+    const With<wire::InputRead> done =
+        pass(request_for(wire::InputPass::MEASURE_COLUMNS, deal), encode(of_rows));
     check_all_read(done.message);
     columns = numeric::ColumnSizes::decode(shape_.n, done.payload);
   });

@@ -41,6 +41,9 @@ class DistributedMatrix {
                                         numeric::Summation summation);
   // In one pass, which reads only what the workers have not surveyed.
   numeric::Equilibrations equilibrate();
+  // These two are for an attempt with borrowed factors. The products are then in that scaling.
+  numeric::Scaling find_scaling();
+  void share_scaling(const numeric::Scaling& scaling);
   // In two passes. The matrix must have no flaw.
   numeric::TransposedScaling equilibrate_transpose();
   // This must outlive them.
@@ -49,6 +52,7 @@ class DistributedMatrix {
  private:
   using Deal = std::map<WorkerId, std::vector<const PlacedPart*>>;  // to all workers that are not lost
 
+  wire::InputPass request_for(wire::InputPass::Task task, const Deal& deal) const;
   numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
   std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
   std::vector<WorkerId> main_readers() const;

@@ -181,6 +181,11 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal_computed(
   return readers;
 }
 
+std::string key_of_factored(const pb::Job& job) {
+  const pb::Attempt& attempt = *job.attempts().rbegin();
+  return attempt.has_borrowed() ? matrix_key(job, attempt.borrowed().identity()) : matrix_key(job);
+}
+
 std::string matrix_key(const pb::Job& job) { return matrix_key(job, job.matrix().patched().identity()); }
 
 std::string matrix_key(const pb::Job& job, const Digest& patches) {

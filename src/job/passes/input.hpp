@@ -52,5 +52,7 @@ class Input {
 std::string matrix_key(const pb::Job& job);
 // That of the matrix with the same root, and patches of this identity.
 std::string matrix_key(const pb::Job& job, const Digest& patches);
+// That of the matrix which its latest attempt has the factors of.
+std::string key_of_factored(const pb::Job& job);
 
 }  // namespace farsolve::job

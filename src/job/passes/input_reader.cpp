@@ -53,7 +53,7 @@ InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, ma
       peers_(peers),
       epoch_(epoch),
       rows_(std::move(rows)),
-      scaling_(scaling),
+      scaling_(&scaling),
       load_(std::move(load)) {}
 
 void InputReader::read_ahead() {
@@ -66,15 +66,45 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
   const auto branches = branches_of(request, peers_);
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
-  const auto own_share = [&] {
-    const auto found = request.task() == wire::InputPass::MEASURE_COLUMNS ? measure_columns(request, payload)
-                                                                          : load_(request, payload);
-    return rows_.source().vouch(), found;
-  };
   for_each_index(count, count, [&](Index i) {
-    results[i] = i == std::ssize(branches) ? own_share() : pass_on(request, branches[i], payload);
+    results[i] =
+        i == std::ssize(branches) ? own_share(request, payload) : pass_on(request, branches[i], payload);
+    if (i == std::ssize(branches)) rows_.source().vouch();
   }).value();
   return combine(request.task(), results);
+}
+
+With<wire::InputRead> InputReader::own_share(const wire::InputPass& request, const Buffer& payload) {
+  if (request.task() == wire::InputPass::MEASURE_COLUMNS) return measure_columns(request, payload);
+  if (scaling_ != &own_scaling_) return load_(request, payload);
+  if (request.task() == wire::InputPass::EQUILIBRATE) return equilibrate(request);
+  validate(request.task() == wire::InputPass::ADOPT_SCALING, "borrowed factors are not loaded");
+  if (!own_scaling_) own_scaling_ = decode_scaling(payload.view(), rows_.shape().n);
+  return {};
+}
+
+With<wire::InputRead> InputReader::equilibrate(const wire::InputPass& request) const {
+  const matrix::Rows rows = rows_with(request.orphans());
+  Equilibration equilibration(rows.shape().n);
+  With<wire::InputRead> found;
+  Semaphore adding(1);
+  rows.for_each_part([&](const matrix::Part& part) {
+    const Buffer bytes = rows.read(part);
+    const auto turn = adding.acquire();
+    offload(Lane::compute, [&] {
+      with_entry(rows.shape().dtype, [&]<class E>(E) {
+        equilibration.add(rows.shape().first_row(part.index), rows.rows_in<E>(bytes));
+      });
+    });
+    found.message.add_parts(part.index);
+  });
+  offload(Lane::compute, [&] { found.payload = equilibration.encode(); });
+  return found;
+}
+
+const numeric::Scaling& InputReader::scaling() const {
+  validate(scaling_->has_value(), "the input is loaded before it is multiplied");
+  return **scaling_;
 }
 
 With<wire::InputRead> InputReader::pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
@@ -131,19 +161,17 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
 template <numeric::Entry E>
 InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffer& x_bytes,
                                            const wire::ReadParts& request) {
-  validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
   if (x.cols > numeric::kFewColumns || request.shared().stream() != kCoordinatorsStream)
-    return scan_.multiply(rows.parts(), *scaling_, x, request.company());
+    return scan_.multiply(rows.parts(), scaling(), x, request.company());
   Results results;
   rows.for_each_part(
-      [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, *scaling_, x); });
+      [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, scaling(), x); });
   return results;
 }
 
 template <numeric::Entry E>
 InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, const Buffer& x_bytes) const {
-  validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
   Results results;
   rows.for_each_part([&](const matrix::Part& part) {
@@ -151,7 +179,7 @@ InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, con
     const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
     const auto sums = numeric::Products<E>::zeros(block.rows, x.cols, numeric::Summation::doubled);
     offload(Lane::compute, [&] {
-      numeric::multiply_rows_into<E>(*scaling_, {rows.shape().first_row(part.index), block}, x, sums, 0);
+      numeric::multiply_rows_into<E>(scaling(), {rows.shape().first_row(part.index), block}, x, sums, 0);
     });
     results[part.index] = pack(sums);
   });

@@ -28,6 +28,8 @@ class InputReader {
               const std::optional<numeric::Scaling>& scaling, Load load);
 
   const matrix::Rows& rows() const { return rows_; }
+  // Then a pass that equilibrates fills no tile, and the products are in the scaling of an ADOPT_SCALING.
+  void detach_from_factors() { scaling_ = &own_scaling_; }
   // Brings this worker's parts into the page cache, until the first product is asked for.
   void read_ahead();
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
@@ -45,6 +47,9 @@ class InputReader {
   Results find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing) const;
   template <numeric::Entry E>
   Results measure_rows(const matrix::Rows& rows, const Buffer& encoded_scaling) const;
+  With<wire::InputRead> own_share(const wire::InputPass& request, const Buffer& payload);
+  With<wire::InputRead> equilibrate(const wire::InputPass& request) const;
+  const numeric::Scaling& scaling() const;
   With<wire::InputRead> measure_columns(const wire::InputPass& request, const Buffer& encoded_scaling) const;
   template <numeric::Entry E>
   void multiply_adjoint(const matrix::Rows& rows, const wire::ReadParts& request, const Buffer& shared);
@@ -58,7 +63,8 @@ class InputReader {
   Peers& peers_;
   const Epoch epoch_;
   const matrix::Rows rows_;
-  const std::optional<numeric::Scaling>& scaling_;
+  std::optional<numeric::Scaling> own_scaling_;
+  const std::optional<numeric::Scaling>* scaling_;
   const Load load_;
   Broadcast broadcast_{peers_};
   matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};

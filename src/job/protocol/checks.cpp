@@ -36,7 +36,8 @@ void check(const wire::Prepare& plan) {
                (plan.log().first_step() == 0 && plan.log().rows().empty()),
            "a recovery says where every tile starts");
   for (const wire::StoredBlock& part : plan.parts())
-    validate(is_below(part.index(), plan.layout().group_of_part_size()), "a part is in the matrix");
+    validate(plan.source().borrows() || is_below(part.index(), plan.layout().group_of_part_size()),
+             "a part is in the matrix");
   for (const wire::StoredBlock& snapshot : plan.snapshots())
     validate(snapshot.index() >= 0, "a snapshot has a name");
   for (const wire::Migration& migration : plan.migrations()) {

@@ -4,6 +4,7 @@
 
 #include "core/api/dtype.hpp"
 #include "numeric/refinement/remote_system.hpp"
+#include "scheduler/borrowing.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -50,7 +51,8 @@ RefinementMemory::RefinementMemory(Bytes memory, std::function<Bytes()> factor_b
     : memory_(memory),
       capacity_(std::max<Bytes>(1, memory / kMemoryPerCapacity)),
       factor_bytes_(std::move(factor_bytes)),
-      turns_(capacity_) {}
+      turns_(capacity_),
+      corrections_(std::max<Bytes>(1, memory / scheduler::kMemoryPerCorrections)) {}
 
 Bytes RefinementMemory::free() const { return std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory); }
 

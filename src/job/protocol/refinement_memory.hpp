@@ -30,13 +30,15 @@ class RefinementMemory {
   Index most_rhs(const pb::Job& job, const pb::Attempt& attempt) const;
   // Waits for room for one right-hand side or more, up to `wanted`.
   Grant acquire(const pb::Job& job, const pb::Attempt& attempt, Index wanted);
+  // Waits for room to correct borrowed factors. That is apart from the batches', and comes first.
+  Semaphore::Permit acquire_for_correction(Bytes size) { return corrections_.acquire(size); }
 
  private:
   Bytes free() const;
 
   const Bytes memory_, capacity_;
   const std::function<Bytes()> factor_bytes_;
-  Semaphore turns_;
+  Semaphore turns_, corrections_;
 };
 
 }  // namespace farsolve::job

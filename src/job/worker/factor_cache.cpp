@@ -35,12 +35,16 @@ bool is_kept_for_another(const HeldFactors& factors, const std::string& job_id) 
 
 }  // namespace
 
-wire::FoundFactors FactorCache::find_finished(const std::string& matrix) const {
+wire::FoundFactors FactorCache::find_finished(const wire::FindFactors& request) const {
   wire::FoundFactors found;
-  for (const auto& [id, factors] : factors_) {
-    if (factors->matrix != matrix || !factors->complete()) continue;
-    *found.mutable_attempt() = factors->attempt;
-    factors->describe(found);
+  for (int i = -1; i < request.ancestors_size() && !found.has_attempt(); ++i) {
+    const std::string& matrix = i < 0 ? request.matrix() : request.ancestors(i);
+    for (const auto& [id, factors] : factors_) {
+      if (factors->matrix != matrix || !factors->complete()) continue;
+      found.set_matrix(matrix);
+      *found.mutable_attempt() = factors->attempt;
+      factors->describe(found);
+    }
   }
   return found;
 }

@@ -21,7 +21,7 @@ class FactorCache {
   };
 
   const std::map<FactorsId, std::shared_ptr<HeldFactors>>& all() const { return factors_; }
-  wire::FoundFactors find_finished(const std::string& matrix) const;
+  wire::FoundFactors find_finished(const wire::FindFactors& request) const;
 
   // The factors of the plan's attempt, with room made for their tiles. Those of `running` jobs stay.
   // They are in use for as long as the result lives, and until then this throws fenced for them.

@@ -218,7 +218,7 @@ class Worker::State {
                                                   : job_entry->second->timeline.recorded()};
     });
     serve<wire::FindFactors, wire::FoundFactors>(
-        [this](const auto& request, Buffer) { return With{factor_cache_.find_finished(request.matrix())}; });
+        [this](const auto& request, Buffer) { return With{factor_cache_.find_finished(request)}; });
     serve<wire::Fence, wire::SurvivingState>(
         [this](const auto& request, Buffer) { return With{fence(request)}; });
     serve<wire::Prepare, wire::Prepared>(

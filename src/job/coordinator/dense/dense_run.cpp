@@ -61,6 +61,7 @@ std::unique_ptr<EpochRun> DenseRun::begin(const EpochContext& context,
 bool DenseRun::adopt(JobJournal& job_journal, const wire::FoundFactors& found) {
   const lu::Layout layout = decode(found.layout());
   if (2 * found.tiles() <= layout.tiles()) return false;
+  if (found.attempt().has_borrowed() && found.tiles() < layout.tiles()) return false;
   job_journal.start_attempt(found.attempt(), layout.steps(), found.layout());
   return true;
 }
@@ -157,7 +158,7 @@ wire::Prepare DenseRun::common_plan() const {
   *common.mutable_attempt() = job_journal_.attempt();
   common.mutable_attempt()->clear_growth_curve();
   common.set_attempt_number(attempt_number(job));
-  common.set_matrix(matrix_key(job));
+  common.set_matrix(key_of_factored(job));
   *common.mutable_layout() = encode(log_.layout());
   assign(common.mutable_worker_group(), worker_group_.peers().all());
   assign(common.mutable_holders(), plan_.placement.holders);
@@ -172,7 +173,7 @@ wire::Prepare DenseRun::common_plan() const {
 // Returns the tiles that no worker had, with the steps that they start from.
 std::vector<wire::TileState> DenseRun::prepare() {
   const wire::Prepare common = common_plan();
-  const auto parts = input_.readers(log_.layout(), plan_.placement);
+  const auto parts = borrows() ? input_.readers() : input_.readers(log_.layout(), plan_.placement);
   matrix_.set_readers(worker_group_, parts);
 
   std::vector<wire::TileState> restarted;
@@ -187,8 +188,9 @@ std::vector<wire::TileState> DenseRun::prepare() {
     *request.mutable_log() = winners_since(plan_.log, known);
     request.set_known_fingerprint(plan_.log.fingerprint(known));
     request.set_self(worker);
-    request.set_wants_scaling(!carried_.scaling && !has_special_scales() &&
-                              worker == worker_group_.peers().self());
+    request.set_wants_scaling(!carried_.scaling &&
+                              (borrows() ? worker == plan_.placement.holders[0]
+                                         : !has_special_scales() && worker == worker_group_.peers().self()));
     assign(request.mutable_parts(), parts[worker]);
     if (!plan_.snapshots.empty()) assign(request.mutable_snapshots(), plan_.snapshots[worker]);
     if (!plan_.migrations.empty()) assign(request.mutable_migrations(), plan_.migrations[worker]);
@@ -208,6 +210,8 @@ std::vector<wire::TileState> DenseRun::prepare() {
 }
 
 std::optional<AttemptFailure> DenseRun::load(const std::vector<wire::TileState>& restarted) {
+  if (borrows() && (!restarted.empty() || !carried_.scaling)) return lost_what_was_borrowed();
+  if (borrows()) return std::nullopt;
   std::vector<Index> empty;
   for (const wire::TileState& tile : restarted) {
     if (history_of(tile) == 0) empty.push_back(tile.number());
@@ -221,7 +225,7 @@ std::optional<AttemptFailure> DenseRun::load(const std::vector<wire::TileState>&
 }
 
 const numeric::Scaling& DenseRun::scaling() {
-  return has_special_scales() ? special_scales().of_stored : *carried_.scaling;
+  return has_special_scales() && !borrows() ? special_scales().of_stored : *carried_.scaling;
 }
 
 std::optional<EpochRun::Ending> DenseRun::factor(const std::vector<wire::TileState>& restarted) {

@@ -26,7 +26,7 @@ AttemptFailure attempt_failure_of(const numeric::Findings& answer) {
 // The transpose has other norms.
 std::optional<numeric::Certificate> certificate_from(const std::optional<pb::Job>& owner,
                                                      const pb::Job& job) {
-  if (!owner) return std::nullopt;
+  if (!owner || matrix_key(*owner) != matrix_key(job)) return std::nullopt;
   if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
   if (owner->attempts().rbegin()->scales() != job.attempts().rbegin()->scales()) return std::nullopt;
   if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
@@ -39,7 +39,7 @@ void Carried::read_owner(const Services& services, const pb::Job& job) {
   if (owner) return;
   const auto found = services.jobs.get(job.matrix_of());
   if (found && found->state() == pb::SOLVED && !found->attempts().empty() &&
-      matrix_key(found.value()) == matrix_key(job))
+      matrix_key(found.value(), {}) == matrix_key(job, {}))
     owner = found.value();
 }
 
@@ -85,7 +85,9 @@ EpochRun::Ending EpochRun::run() {
   race({do_work, watch, [this] { keep_record(); }}).value();
   update_record();
   const auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending);
-  keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles;
+  keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles || borrows();
+  // They are another matrix's.
+  if (attempt_failure && borrows()) carried_.analysis.reset(), carried_.scaling.reset();
   solved_ = std::holds_alternative<Solution>(*ending);
   if (solved_) complete_checkpoint();
   return std::move(*ending);
@@ -170,6 +172,11 @@ template <numeric::Entry E>
 numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history,
                                         Helpers* helpers) {
   const pb::Job& job = job_journal_.job();
+  if (borrows()) {
+    auto corrected = correct_for_patches(std::move(remote));
+    if (const auto* flaw = std::get_if<AttemptFailure>(&corrected)) return {Verdict::singular, flaw->detail};
+    remote = std::get<0>(std::move(corrected)), helpers = nullptr;
+  }
   remote.multiply = [this](numeric::View<const E> x, numeric::Summation summation) {
     return count_pass(), matrix_.multiply(x, summation);
   };

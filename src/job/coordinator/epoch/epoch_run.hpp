@@ -39,7 +39,7 @@ struct Carried {
   Index analysis_width = 0;
   bool analysis_for_transpose = false;
   std::uint64_t analysis_scales = 0;
-  std::optional<pb::Job> owner;  // of the job's matrix, if that was solved
+  std::optional<pb::Job> owner;  // the job that it names, if that was solved
   ReplyCache reply_cache;
   std::optional<RightHandSides> rhs;
 };
@@ -90,6 +90,10 @@ class EpochRun {
   // Those that the equations are judged in, if the job is transposed or has stated scales.
   // The matrix must have no flaw, and its parts must have readers.
   const numeric::TransposedScaling& special_scales();
+  // Whether the factors are those of an earlier matrix in a chain of patches. What is missing of them cannot
+  // be computed again, since that matrix may be gone.
+  bool borrows() const { return job_journal_.attempt().has_borrowed(); }
+  static AttemptFailure lost_what_was_borrowed();
   void fetch_right_hand_sides();
   // After that. `factors` need only be able to solve. `history` names their pivots.
   template <numeric::Entry E>
@@ -105,12 +109,17 @@ class EpochRun {
   DistributedMatrix matrix_;
 
  private:
+  // The system of the job's own matrix, unless that has a flaw. See borrowed_factors.cpp.
+  template <numeric::Entry E>
+  std::variant<numeric::RemoteSystem<E>, AttemptFailure> correct_for_patches(
+      numeric::RemoteSystem<E> borrowed);
   void restore_right_hand_sides();
   void keep_record();
   void update_record();
   void count_pass();  // for those who watch: the answer brings the final count
 
   std::optional<numeric::Certificate> certificate_;
+  Semaphore::Permit room_for_correction_;
   Instant clock_;  // up to when the phases' times are counted
   bool keep_tiles_ = true;
   bool solved_ = false;

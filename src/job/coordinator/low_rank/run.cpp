@@ -202,7 +202,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   *common.mutable_attempt() = job_journal_.attempt();
   common.mutable_attempt()->clear_growth_curve();
   common.mutable_attempt()->clear_ranks();
-  common.set_matrix(matrix_key(job));
+  common.set_matrix(key_of_factored(job));
   common.set_matrix_bucket(job.matrix().bucket());
   *common.mutable_source() = matrix_plan(services_, job);
   common.set_n(job.n());
@@ -223,8 +223,10 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
 
 // From this coordinator's memory, from a worker, from the checkpoint, or else afresh.
 std::optional<AttemptFailure> Run::obtain_analysis() {
-  const Index n = job_journal_.job().n(), width = job_journal_.attempt().panel_width();
+  const Index n = borrows() ? job_journal_.attempt().borrowed().n() : job_journal_.job().n();
+  const Index width = job_journal_.attempt().panel_width();
   const PanelDigest origin = recovered_.origin;
+  if (borrows() && origin == 0) return lost_what_was_borrowed();
   const bool for_transpose = job_journal_.attempt().scaled_for_transpose();
   const std::uint64_t scales = job_journal_.attempt().scales();
   const bool carried = carried_.analysis && carried_.analysis_for_transpose == for_transpose &&
@@ -281,6 +283,7 @@ Team Run::plan_team() {
 std::optional<AttemptFailure> Run::compress() {
   const bool needed = job_journal_.attempt().compressed_bytes() == 0 || (rounds_ && rounds_->need_strips()) ||
                       needs_strips(plan_team(), recovered_);
+  if (needed && borrows()) return lost_what_was_borrowed();
   if (auto attempt_failure = compression_.run(tiling(), encoded_analysis_, needed)) return attempt_failure;
   compressed_ = true;
   log_time("Compressing", needed);

@@ -36,7 +36,7 @@ void Compressor::adopt(const Buffer& encoded_analysis) {
   Analysis analysis;
   PanelDigest origin = 0;
   offload(Lane::compute, [&] {
-    analysis = decode_analysis(rows_.shape().n, encoded_analysis);
+    analysis = decode_analysis(factors_.n, encoded_analysis);
     origin = origin_of(analysis.tiling);
   });
   factors_.adopt(encoded_analysis, std::move(analysis), origin);

@@ -72,6 +72,7 @@ struct Factors final : HeldFactors {
   std::unique_ptr<Engine> engine;
   std::map<Index, Panel> panels;  // that were finished here, or belong to a slab of this worker's
   KeptIterates iterates;
+  Index n = 0;               // of their matrix, which a job that borrows them may have appended to
   Bytes expected_bytes = 0;  // at the most, while the strips are gathered
   bool solved = false;       // with these factors, of which only the slabs remain
   // Of its worker: drops some ended job's factors, if there are any; and whether other jobs are running.

@@ -34,7 +34,10 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
   validate(is_below(plan.self(), plan.worker_group_size()), "a worker is in its own worker group");
   validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
   validate(is_sketch_width(plan.attempt().samples()), "a sketch has few samples");
-  validate(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
+  const Index n = plan.attempt().has_borrowed() ? plan.attempt().borrowed().n() : plan.n();
+  validate(is_below(n - 1, plan.n()) && (!factors_->analysis || factors_->tiling().n() == n),
+           "an attempt keeps its matrix");
+  factors_->n = n;
   factors_->keep_to(plan.origin(), {plan.links().data(), std::size_t(plan.links_size())},
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());

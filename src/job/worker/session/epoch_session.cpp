@@ -22,7 +22,9 @@ EpochSession::EpochSession(const Services& services, JobLog log, Peers peers, He
              {open_source(services, std::move(shape), source), std::move(parts),
               services.directory.self().threads},
              factors.scaling,
-             [this](const auto& request, const Buffer& payload) { return load(request, payload); }) {}
+             [this](const auto& request, const Buffer& payload) { return load(request, payload); }) {
+  if (source.borrows()) input_.detach_from_factors();
+}
 
 void EpochSession::end_requests() {
   const Shield shield;
