@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "core/units.hpp"
@@ -8,6 +9,10 @@ namespace farsolve {
 
 // While the result lives, at least so many bytes of freed buffers may be kept.
 [[nodiscard]] std::shared_ptr<void> keep_idle_buffers(Bytes size);
+
+// Each phase of a low-rank job frees what the next one needs, and a virtual machine may pay dearly for a
+// fresh page.
+inline Bytes idle_buffers_of_job(Bytes memory) { return std::min(256 * kMiB, memory / 14); }
 
 // Gives the pages of freed buffers, which are kept for the next ones, back to the system.
 void release_idle_buffers();

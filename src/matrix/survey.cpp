@@ -56,15 +56,16 @@ void Surveys::note(const Shape& shape, Index part, const Digest& digest, const B
   survey->parts[part] = digest;
 }
 
-Buffer Surveys::equilibrate(const Rows& rows, std::span<const PartMark> marks) {
+numeric::Equilibrations Surveys::equilibrate(const Rows& rows, const std::map<Index, PartMark>& marks) {
   const Shape& shape = rows.shape();
-  validate(std::ssize(marks) == shape.parts(), "every part has a mark");
   std::optional<numeric::Equilibrations> found;
   std::map<Index, Digest> noted;
   if (const auto survey = find(shape)) {
     const auto turn = survey->turn.acquire();
     // Rows can be taken out of the columns' sums, but not out of their maxima. So they must be the matrix's.
-    const auto is_true = [&](const auto& part) { return marks[part.first] == mark_of(part.second); };
+    const auto is_true = [&](const auto& part) {
+      return marks.contains(part.first) && marks.at(part.first) == mark_of(part.second);
+    };
     if (std::ranges::all_of(survey->parts, is_true)) found = survey->found, noted = survey->parts;
   }
   std::vector<Part> differing;
@@ -85,9 +86,7 @@ Buffer Surveys::equilibrate(const Rows& rows, std::span<const PartMark> marks) {
     add_part(*found, shape, part.index, bytes,
              noted.contains(part.index) ? numeric::Count::out : numeric::Count::in);
   });
-  Buffer encoded;
-  offload(Lane::compute, [&] { encoded = found->encode(); });
-  return encoded;
+  return std::move(*found);
 }
 
 }  // namespace farsolve::matrix

@@ -17,9 +17,9 @@ class Surveys {
  public:
   // A part that has come to its home.
   void note(const Shape& shape, Index part, const Digest& digest, const Buffer& rows);
-  // The encoded Equilibrations of just these rows. It reads the parts by which they differ from those that
-  // were noted. `marks` are of all the matrix's parts.
-  Buffer equilibrate(const Rows& rows, std::span<const PartMark> marks);
+  // Those of just these rows. It reads the parts by which they differ from those that
+  // were noted. `marks` are of the matrix's parts that this worker holds.
+  numeric::Equilibrations equilibrate(const Rows& rows, const std::map<Index, PartMark>& marks);
 
  private:
   struct Survey {

@@ -182,12 +182,14 @@ Equilibration::Column Equilibration::column(Index j) const {
   return {std::max<Wide>(col_max_[j], faint.max), col_sum_[j] + faint.sum};
 }
 
-void Equilibration::add(const Equilibration& other) {
-  require(other.n_ == n_, "the equilibrations are of one matrix");
-  rows_.insert(rows_.end(), other.rows_.begin(), other.rows_.end());
-  for (Index j = 0; j < n_; ++j)
-    col_max_[j] = std::max(col_max_[j], other.col_max_[j]), col_sum_[j] += other.col_sum_[j];
-  for (Index j = 0; const Column& faint : other.faint_) add_to_column(j++, faint);
+void Equilibration::add(const Equilibration& other, Index first) {
+  require(is_below(first, n_ - other.n_ + 1), "the equilibrations are of one matrix");
+  for (const Row& row : other.rows_) rows_.push_back({first + row.index, row.exponent});
+  for (Index j = 0; j < other.n_; ++j) {
+    col_max_[first + j] = std::max(col_max_[first + j], other.col_max_[j]);
+    col_sum_[first + j] += other.col_sum_[j];
+  }
+  for (Index j = first; const Column& faint : other.faint_) add_to_column(j++, faint);
   norm_inf_ = std::max(norm_inf_, other.norm_inf_);
   zero_row_ = first_of(zero_row_, other.zero_row_);
   nonfinite_row_ = first_of(nonfinite_row_, other.nonfinite_row_);
@@ -219,14 +221,16 @@ std::vector<double> Equilibration::column_norms() const {
   return norms;
 }
 
-Buffer Equilibration::encode() const {
+Buffer Equilibration::encode(Index first, Index end) const {
   pb::Equilibration message;
   for (const Row& row : rows_) {
-    message.add_rows(row.index);
+    if (row.index < first || row.index >= end) continue;
+    message.add_rows(row.index - first);
     message.add_row_exponents(row.exponent);
   }
-  message.mutable_col_exponents()->Reserve(int(n_)), message.mutable_col_sums()->Reserve(int(n_));
-  for (Index j = 0; j < n_; ++j) {
+  message.mutable_col_exponents()->Reserve(int(end - first));
+  message.mutable_col_sums()->Reserve(int(end - first));
+  for (Index j = first; j < end; ++j) {
     const bool is_plain = faint_.empty() && col_max_[j] > 0;  // and needs no slow Wide arithmetic
     const int exponent =
         is_plain ? int(magnitude_bits(col_max_[j]) >> 52) - 1023 : exponent_of(column(j).max);
@@ -272,11 +276,11 @@ Equilibration Equilibration::decode(Index n, const Buffer& bytes) {
 }
 
 // The first one's length, and then both.
-Buffer Equilibrations::encode() const {
-  const Buffer first = by_largest.encode();
+Buffer Equilibrations::encode(Index first, Index end) const {
+  const Buffer one = by_largest.encode(first, end);
   const Buffer length = Buffer::allocate(sizeof(Bytes));
-  length.as<Bytes>()[0] = first.size();
-  return concatenate(std::vector{length, first, by_sum.encode()});
+  length.as<Bytes>()[0] = one.size();
+  return concatenate(std::vector{length, one, by_sum.encode(first, end)});
 }
 
 Equilibrations Equilibrations::decode(Index n, const Buffer& bytes) {

@@ -60,14 +60,17 @@ class Equilibration {
   // Returns the rows' exponents.
   template <Entry E>
   std::vector<int> add(Index first_row, RowBlock<E> block);
-  void add(const Equilibration& other);
+  // It may be a slice, which begins at `first`.
+  void add(const Equilibration& other, Index first = 0);
   // Throws Failure unless every row has been added.
   Scaling scaling() const;
   // The 1-norm of each column of S.
   std::vector<double> column_norms() const;
 
   // About five bytes for each column, and for each row that was added.
-  Buffer encode() const;
+  Buffer encode() const { return encode(0, n_); }
+  // A *slice*: these rows and columns, which decode as if they were all of a matrix.
+  Buffer encode(Index first, Index end) const;
   // Throws Failure if the bytes are not an equilibration of an n x n matrix.
   static Equilibration decode(Index n, const Buffer& bytes);
 
@@ -109,9 +112,11 @@ struct Equilibrations {
   explicit Equilibrations(Index n) : by_largest(n), by_sum(n, RowNorm::sum) {}
   template <Entry E>
   void add(Index first_row, RowBlock<E> block, Count count = Count::in);
-  void add(const Equilibrations& other) { by_largest.add(other.by_largest), by_sum.add(other.by_sum); }
+  void add(const Equilibrations& other, Index first = 0) {
+    by_largest.add(other.by_largest, first), by_sum.add(other.by_sum, first);
+  }
 
-  Buffer encode() const;
+  Buffer encode(Index first, Index end) const;
   static Equilibrations decode(Index n, const Buffer& bytes);
 
   Equilibration by_largest, by_sum;

@@ -394,6 +394,8 @@ std::shared_ptr<void> Store::on_drop(DropListener listener) {
 
 std::shared_ptr<void> Store::make_way() { return parts_->pace.make_way(); }
 
+bool Store::has_jobs() const { return parts_->pace.has_jobs(); }
+
 void Store::reconsider(const std::string& bucket) {
   pb::StoreReconsider hint;
   hint.set_bucket(bucket);

@@ -111,6 +111,7 @@ class Store {
   // For as long as the result lives, this worker slows down its scrubbing, and its repair of the blocks that
   // still have over half of their protection.
   std::shared_ptr<void> make_way();
+  bool has_jobs() const;  // that have asked for that
   // Hints to every worker that a bucket's retention has changed. They would find out by themselves.
   void reconsider(const std::string& bucket);
   // Repair, and the puts that yield, leave this much of each disk free. `promised` may wait.

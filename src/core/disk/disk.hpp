@@ -45,7 +45,7 @@ class Disk {
   // into the page cache at the cost of another, or a set a little too large would miss every time. Never
   // waits.
   virtual void add_to_set(const std::string& /*path*/, const std::string& /*set*/) {}
-  // Brings a stretch into the page cache, if it is not there and scan() would let it in.
+  // Brings a stretch into the page cache, if scan() would let it in, and has it count as just used.
   virtual Status read_ahead(const std::string& /*path*/, Bytes /*offset*/, Bytes /*size*/) { return {}; }
   // Atomic and durable.
   virtual Status rename(const std::string& from, const std::string& to) = 0;

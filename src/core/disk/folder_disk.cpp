@@ -178,7 +178,7 @@ Status FolderDisk::read_ahead(const std::string& path, Bytes offset, Bytes size)
   bool is_wanted = false;
   const Status seen = on_io_lane([&] {
     const fs::path file = locate(path);
-    is_wanted = way_to_read(PosixFile(file, O_RDONLY), file, offset, size) == Way::copied;
+    is_wanted = way_to_read(PosixFile(file, O_RDONLY), file, offset, size) != Way::past_the_cache;
   });
   return is_wanted ? scan(path, offset, size, kMiB, [](Bytes, const Buffer&) {}) : seen;
 }

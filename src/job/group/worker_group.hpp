@@ -26,6 +26,7 @@ struct Exclusions {
   std::map<std::string, Instant> absent;   // left out without asking
   std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
   std::set<std::string> recalled;          // that were let in again once, for parts that only they hold
+  Seconds waited_for_senders{};            // in vain, when the last epoch ended for that
   // Of each worker, the processes that have answered a fence.
   std::map<std::string, std::set<std::uint64_t>> incarnations;
 };
@@ -53,6 +54,8 @@ class WorkerGroup {
   void confine_to(const std::vector<std::string>& allocation);
   // It gets no tiles, even if all the others are draining.
   void bar(WorkerId worker);
+  // It gets no new work in this epoch, but for reading its parts.
+  void spare(WorkerId worker) { members_[worker].draining = true; }
   // Lets go of those that get no tiles, have none and are not `readers`, so that their faults end no epoch.
   void release_bystanders(const std::set<WorkerId>& readers);
 

@@ -7,7 +7,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "job/passes/input_reader.hpp"
-#include "matrix/survey.hpp"
+#include "job/passes/scale_sums.hpp"
 
 namespace farsolve::job {
 
@@ -125,9 +125,11 @@ void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& ru
     }
     for (const PlacedPart& part : parts_) {
       const auto reader = std::ranges::find_if(part.readers, is_left);
-      if (reader == part.readers.end())
-        throw Failure(error(Code::unavailable, "no holder of part {} answers", part.block.index()));
-      deal[*reader].push_back(&part);
+      // Any worker can get the part from the store, once it has been sent again or from its parity.
+      const auto stand_in = [&] {
+        return std::next(deal.begin(), part.block.index() % std::ssize(deal))->first;
+      };
+      deal[reader == part.readers.end() ? stand_in() : *reader].push_back(&part);
     }
     const auto add_up = [&] {
       const Status status = capture([&] { run(deal); });
@@ -172,12 +174,9 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
 }
 
 numeric::Equilibrations DistributedMatrix::equilibrate() {
-  const Buffer marks = Buffer::allocate(std::ssize(parts_) * Bytes(sizeof(matrix::PartMark)));
-  for (const PlacedPart& part : parts_)
-    marks.as<matrix::PartMark>()[part.block.index()] = matrix::mark_of(part.block.digest());
-  const Buffer found = pass(request_for(wire::InputPass::EQUILIBRATE_TWICE), marks).payload;
   numeric::Equilibrations both(0);
-  offload(Lane::compute, [&] { both = numeric::Equilibrations::decode(shape_.n, found); });
+  sum_over_rows(
+      [&](const Deal& deal) { both = sum_scales(peers_, stream_.epoch, ++passes_, shape_.n, deal); });
   return both;
 }
 

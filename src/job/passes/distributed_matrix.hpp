@@ -23,6 +23,8 @@ class DistributedMatrix {
   // The same for a helper, in which the `busy` read only what no other worker can.
   wire::PlacedParts readers_sparing(const std::set<WorkerId>& busy) const;
   void set_readers(const wire::PlacedParts& parts);
+  // A part has been sent again, to another worker. It may be called during a pass.
+  void move(const PlacedPart& part) { parts_.at(part.block.index()) = part; }
   // For the next two passes, which every batch makes. Those that make more are in step by then.
   void set_company(Index helpers) { stream_.company = helpers, last_in_company_ = passes_ + 2; }
   // One pass by the whole group.

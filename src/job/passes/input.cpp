@@ -44,13 +44,6 @@ std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {
   return holders;
 }
 
-bool Input::outlives(const std::set<WorkerId>& lost) const {
-  return std::ranges::all_of(parts_, [&](const wire::StoredBlock& part) {
-    const std::vector<WorkerId> holders = holders_of(part);
-    return holders.empty() || !std::ranges::all_of(holders, [&](WorkerId one) { return lost.contains(one); });
-  });
-}
-
 std::set<WorkerId> Input::keepers() const {
   const auto worker_slots = worker_group_.worker_slots();
   std::set<lu::SiteId> working_sites;

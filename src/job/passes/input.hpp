@@ -19,8 +19,6 @@ class Input {
   Input(std::vector<wire::StoredBlock> parts, const WorkerGroup& worker_group)
       : worker_group_(worker_group), parts_(std::move(parts)) {}
 
-  // Whether each part that had a holder in the group has one that is not lost.
-  bool outlives(const std::set<WorkerId>& lost) const;
   // Workers that have a copy of every part between them, as near to the tiles as can be.
   std::set<WorkerId> keepers() const;
   // For each part, the sites that store it, the home copy's first.

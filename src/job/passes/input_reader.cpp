@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/validation.hpp"
+#include "job/passes/reading_pace.hpp"
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
@@ -95,9 +96,7 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
     if (task == wire::InputPass::EQUILIBRATE)
       return void(combined.payload = merge_columns<Equilibration>(n, payloads));
     if (task == wire::InputPass::MEASURE_COLUMNS)
-      return void(combined.payload = merge_columns<numeric::ColumnSizes>(n, payloads));
-    if (task == wire::InputPass::EQUILIBRATE_TWICE)
-      combined.payload = merge_columns<numeric::Equilibrations>(n, payloads);
+      combined.payload = merge_columns<numeric::ColumnSizes>(n, payloads);
   });
   return combined;
 }
@@ -157,12 +156,12 @@ InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, con
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows,
-                                                  const Buffer& encoded_balancing) const {
+InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing) {
   using namespace numeric::low_rank;
   const numeric::Scaling balancing = decode_scaling(encoded_balancing.view(), rows.shape().n);
   const NeighbourSearch search(balancing);
   Results results;
+  ReadingPace pace;
   rows.for_each_part([&](const matrix::Part& part) {
     const Bytes each = Neighbours::record_size(numeric::kRealsIn<E>);
     const Buffer found = results[part.index] = Buffer::allocate(rows.shape().rows_in(part.index) * each);
@@ -171,6 +170,8 @@ InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows,
       search.find(rows.shape().first_row(part.index) + first, block,
                   found.as<std::byte>().subspan(first * each, block.rows * each));
     });
+    pace.note(rows.shape().rows_in(part.index) * rows.shape().row_size());
+    if (rows.parts().size() >= rows_.parts().size()) reading_bytes_per_s_ = pace.bytes_per_s();
   });
   return results;
 }

@@ -34,6 +34,8 @@ class InputReader {
   AdjointSums& adjoint_sums() { return adjoint_sums_; }
   Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
   Broadcast& broadcast() { return broadcast_; }
+  // At which it has searched its own rows for neighbours, but for any pause; or zero.
+  double reading_bytes_per_s() const { return reading_bytes_per_s_; }
 
  private:
   using Results = std::map<Index, Buffer>;  // by part
@@ -42,7 +44,7 @@ class InputReader {
   template <numeric::Entry E>
   Results multiply_doubled(const matrix::Rows& rows, const Buffer& x_bytes) const;
   template <numeric::Entry E>
-  Results find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing) const;
+  Results find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing);
   template <numeric::Entry E>
   Results measure_rows(const matrix::Rows& rows, const Buffer& encoded_scaling) const;
   With<wire::InputRead> measure_columns(const wire::InputPass& request, const Buffer& encoded_scaling) const;
@@ -63,6 +65,7 @@ class InputReader {
   Broadcast broadcast_{peers_};
   matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};
   AdjointSums adjoint_sums_{peers_, rows_.shape()};
+  double reading_bytes_per_s_ = 0;
   Scope reading_ahead_{services_.runtime};
 };
 

@@ -35,6 +35,28 @@ Need need_in(const wire::GetResults& request) {
           {request.items().begin(), request.items().end()}};
 }
 
+const pb::Blob* find_saved(const google::protobuf::RepeatedPtrField<wire::EarlyWork::Piece>& pieces,
+                           std::uint64_t basis, Index number) {
+  for (const wire::EarlyWork::Piece& piece : pieces) {
+    if (piece.basis() == basis && piece.number() == number) return &piece.blob();
+  }
+  return nullptr;
+}
+
+pb::Blob save_group(Peers& peers, Epoch epoch, std::span<const WorkerId> savers, Index number,
+                    bool whole_outcome) {
+  wire::SaveGroup request;
+  request.set_epoch(epoch);
+  request.set_group(number);
+  request.set_whole_outcome(whole_outcome);
+  pb::Blob blob;
+  const auto ask = [&](WorkerId saver) {
+    return blob = peers.call<pb::Blob>(saver, request)->message, Buffer();
+  };
+  peers.ask_any(savers, {kUntilDone}, ask).value();
+  return blob;
+}
+
 HostTable::HostTable(const wire::StartRounds& start, const Peers& peers, const Plan& plan)
     : peers_(peers),
       plan_(plan),

@@ -30,6 +30,18 @@ inline Need factors_of(GroupId id) {
           {lu::skeleton::kDigest, lu::skeleton::kReport, lu::skeleton::kFactors}};
 }
 
+// Null unless that piece of work has been saved.
+const pb::Blob* find_saved(const google::protobuf::RepeatedPtrField<wire::EarlyWork::Piece>& pieces,
+                           std::uint64_t basis, Index number);
+// Of a group's outcome.
+inline std::uint64_t basis_of(const Plan& plan, Index number, const pb::Attempt& attempt) {
+  return plan.digests().at(plan.group_at(number).level) + attempt.rounding_changes();
+}
+// Has the first of the `savers` that can put a group's factors, or its whole outcome, into the store. Throws
+// Failure.
+pb::Blob save_group(Peers& peers, Epoch epoch, std::span<const WorkerId> savers, Index number,
+                    bool whole_outcome);
+
 // The hosts of one epoch's tasks, which every worker derives alike from the same message.
 class HostTable {
  public:

@@ -69,6 +69,7 @@ class Worker::State {
     serve_control();
     serve_session();
     serve_low_rank();
+    serve_parts();
     serve_compression();
     serve_rounds();
     serve_refinement();
@@ -160,6 +161,10 @@ class Worker::State {
   }
   static std::string span_name(const wire::MakeStrip& request) {
     return request.has_twin() ? "" : "compress";
+  }
+  static std::string span_name(const wire::FindScales&) { return "equilibration"; }
+  static std::string span_name(const wire::GetScales& request) {
+    return request.workers().empty() ? "" : "add up scales";
   }
   static std::string span_name(const wire::SumPatches&) { return "add up patches"; }
   static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
@@ -311,6 +316,26 @@ class Worker::State {
         });
   }
 
+  void serve_parts() {
+    using low_rank::Session;
+    serve<wire::AwaitParts, wire::AwaitParts>([this](const auto& request, Buffer) {
+      return With{low_rank::await_parts(services_.store, request)};
+    });
+    serve_bytes<wire::PostParts>([](Session& session, const auto& request, const Buffer&) {
+      return session.part_board().post(request), Buffer();
+    });
+    serve_in_session<wire::FindPart, wire::StoredBlock, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return With{session.part_board().find(request.part())};
+        });
+    serve_bytes<wire::FindScales>([](Session& session, const auto& request, const Buffer&) {
+      return session.scale_sums().find(request), Buffer();
+    });
+    serve_bytes<wire::GetScales>([](Session& session, const auto& request, const Buffer&) {
+      return session.scale_sums().serve(request);
+    });
+  }
+
   void serve_compression() {
     using low_rank::Session;
     serve_bytes<wire::AdoptAnalysis>([](Session& session, const auto& request, const Buffer& analysis) {
@@ -327,14 +352,16 @@ class Worker::State {
         [](Session& session, const auto& request, const Buffer&) {
           return session.compressor().copy(request);
         });
+    serve_in_session<wire::SaveStrip, pb::Blob, Session>(
+        [](Session& session, const auto& request, const Buffer&) { return With{session.save(request)}; });
     serve_bytes<wire::GetStripTiles>([](Session& session, const auto& request, const Buffer&) {
       return session.compressor().tiles(request);
     });
     serve_bytes<wire::GetFineTiles>([](Session& session, const auto& request, const Buffer&) {
-      return session.compressor().fine_tiles(request);
+      return session.yield_to_tasks(), session.compressor().fine_tiles(request);
     });
     serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
-      return session.patches().fill(request), Buffer();
+      return session.yield_to_tasks(), session.patches().fill(request), Buffer();
     });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
       return session.relay().keep(request.slice(), x), Buffer();
@@ -370,9 +397,7 @@ class Worker::State {
                                       : session.shelves().sweep(request, rows);
     });
     serve_in_session<wire::SaveGroup, pb::Blob, Session>(
-        [](Session& session, const auto& request, const Buffer&) {
-          return With{session.save_group(request.group())};
-        });
+        [](Session& session, const auto& request, const Buffer&) { return With{session.save(request)}; });
   }
 
   void serve_refinement() {

@@ -15,12 +15,13 @@ constexpr Bytes kFetchedKept = 96 * kMiB;
 
 class StoredSource final : public Source {
  public:
-  StoredSource(store::Store& store, Shape shape) : store_(store), shape_(std::move(shape)) {}
+  StoredSource(store::Store& store, Shape shape, FindHolders find_holders)
+      : store_(store), shape_(std::move(shape)), find_holders_(std::move(find_holders)) {}
 
   const Shape& shape() const override { return shape_; }
-  Buffer read(const Part& part) const override { return store_.get(id_of(part), part.holders).value(); }
+  Buffer read(const Part& part) const override { return store_.get(id_of(part), holders_of(part)).value(); }
   void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
-    store_.scan(id_of(part), part.holders, stride, scanner).value();
+    store_.scan(id_of(part), holders_of(part), stride, scanner).value();
   }
   void read_ahead(const Part& part) const override { store_.read_ahead(id_of(part)); }
   void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
@@ -36,18 +37,25 @@ class StoredSource final : public Source {
  private:
   // A part that is not on this disk may have to be decoded from parity, and its other rows are wanted soon.
   Buffer fetch(const Part& part) const {
+    const std::vector<std::string> holders = holders_of(part);
     const auto turn = fetching_.acquire();
     const auto kept = std::ranges::find(fetched_, part.digest, &Fetched::first);
     if (kept != fetched_.end()) return kept->second;
     if (std::ssize(fetched_) * shape_.rows_per_part * shape_.row_size() >= kFetchedKept) fetched_.pop_front();
-    const Buffer bytes = read(part);
+    const Buffer bytes = store_.get(id_of(part), holders).value();
     return fetched_.emplace_back(part.digest, bytes).second;
+  }
+
+  std::vector<std::string> holders_of(const Part& part) const {
+    const bool may_have_moved = find_holders_ && !part.holders.empty() && !store_.has_whole_copy(id_of(part));
+    return may_have_moved ? find_holders_(part) : part.holders;
   }
 
   store::BlockId id_of(const Part& part) const { return {shape_.bucket, part.index, part.digest}; }
 
   store::Store& store_;
   const Shape shape_;
+  const FindHolders find_holders_;
   mutable std::map<Digest, std::vector<std::uint64_t>> sums_;  // by which single rows are checked
   mutable std::deque<Fetched> fetched_;
   mutable Semaphore fetching_{1};
@@ -55,8 +63,8 @@ class StoredSource final : public Source {
 
 }  // namespace
 
-std::shared_ptr<const Source> stored_source(store::Store& store, Shape shape) {
-  return std::make_shared<StoredSource>(store, std::move(shape));
+std::shared_ptr<const Source> stored_source(store::Store& store, Shape shape, FindHolders find_holders) {
+  return std::make_shared<StoredSource>(store, std::move(shape), std::move(find_holders));
 }
 
 std::vector<Part> locate_stored(store::Store& store, const pb::StoredMatrix& matrix, Index n,

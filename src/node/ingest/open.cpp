@@ -77,6 +77,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       claims_(rpc, table, members, store, settings),
       shares_(rpc, members, store),
       greeter_(runtime, rpc),
+      warmer_(runtime, store, members),
       touch_interval_(touch_interval(settings)),
       scope_(runtime),
       assembler_(runtime, rpc, disk, members, table, store, digests_,

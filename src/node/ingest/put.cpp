@@ -163,9 +163,10 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
                                      has_other_site ? "" : home->name);
   note_other_version(to, part);
   if (const MatrixParts& parts = to.upload.parts; home->name == members_.self().name) {
-    surveys_.note(
-        {bucket_of(to.job, "matrix", to.upload.number), parts.n, parts.rows_per_part(), parts.dtype},
-        part.index, part.digest, part.bytes);
+    const std::string bucket = bucket_of(to.job, "matrix", to.upload.number);
+    surveys_.note({bucket, parts.n, parts.rows_per_part(), parts.dtype}, part.index, part.digest, part.bytes);
+    if (redundancy != store::Redundancy::full)
+      warmer_.note_part({bucket, part.index, part.digest}, parts.n * parts.row_size() / std::ssize(workers));
   }
   meter_.note_part(part.job_id, part.bytes.size());
   return redundancy;

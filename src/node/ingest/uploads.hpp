@@ -12,6 +12,7 @@
 #include "node/ingest/job_hints.hpp"
 #include "node/ingest/shares.hpp"
 #include "node/ingest/upload.hpp"
+#include "node/ingest/warmer.hpp"
 #include "node/jobs/records.hpp"
 #include "node/uploads/claims.hpp"
 #include "node/uploads/completion.hpp"
@@ -177,6 +178,7 @@ class Uploads {
   Claims claims_;
   Shares shares_;
   Greeter greeter_;
+  Warmer warmer_;
   KnownInput known_input_{store_};
   JobHints hints_{table_};
   DigestQueue digests_{settings_.threads};

@@ -41,7 +41,8 @@ TEST(Equilibrations, RowsThatAreTakenOutCountOnlyWhereTheyAreAddedAgain) {
   first.add(0, rows_of(stored, 0, 200));
   first.add(50, rows_of(stored, 50, 200), Count::out);
   second.add(50, rows_of(stored, 50, kN));
-  second.add(Equilibrations::decode(kN, first.encode()));
+  second.add(Equilibrations::decode(31, first.encode(0, 31)));
+  second.add(Equilibrations::decode(kN - 31, first.encode(31, kN)), 31);
   for (const auto kind : {&Equilibrations::by_largest, &Equilibrations::by_sum}) {
     const Scaling expected = (whole.*kind).scaling(), found = (second.*kind).scaling();
     EXPECT_EQ(found.row_exponents, expected.row_exponents);

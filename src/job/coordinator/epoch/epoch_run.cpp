@@ -69,12 +69,7 @@ EpochRun::Ending EpochRun::run() {
     const Fault fault = worker_group_.watch(
         {[this](WorkerId worker) { return next_poll(worker); },
          [this](WorkerId worker, const wire::PollReply& poll_reply) { on_poll_reply(worker, poll_reply); },
-         [this](const Fault& loss) {
-           // The next epoch has the senders make up for parts that had no other copy.
-           const bool has_input =
-               !job_journal_.job().has_provisional() || input_.outlives(worker_group_.lost());
-           return has_input && carry_on(loss);
-         }});
+         [this](const Fault& loss) { return carry_on(loss); }});
     if (!carried_.fault) carried_.fault = fault;
     throw Failure({Code::unavailable, fault.cause});
   };

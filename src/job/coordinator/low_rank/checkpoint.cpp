@@ -49,11 +49,14 @@ Checkpoint::Checkpoint(const Services& services, JobJournal& job_journal, Worker
     if (bytes && all.ParseFromArray(bytes->data(), int(bytes->size()))) add(all);
     if (head_.has_analysis()) return;
   }
-  for (Index i = 1; i < job_journal.entries(); ++i) add(job_journal.entry<wire::LowRankEntry>(i));
+  for (Index i = 1; i < job_journal.entries(); ++i) {
+    const auto entry = job_journal.entry<wire::LowRankEntry>(i);
+    add(entry), early_.MergeFrom(entry.early());
+  }
 }
 
 void Checkpoint::add(const wire::LowRankEntry& entry) {
-  if (entry.has_analysis()) head_ = entry, head_.clear_panels();
+  if (entry.has_analysis()) head_ = entry, head_.clear_panels(), head_.clear_early();
   for (const wire::SavedPanel& panel : entry.panels()) {
     validate(head_.has_analysis() && panel.report().step() == steps(), "the log has no gaps");
     panels_.push_back(panel);
@@ -133,11 +136,15 @@ Status Checkpoint::commit() {
   for (Index step = steps(); (head_.has_analysis() || entry.has_analysis()) && unlogged_.contains(step);
        ++step)
     *entry.add_panels() = unlogged_.at(step);
-  if (!entry.has_analysis() && entry.panels().empty()) return capture([this] { job_journal_.save(); });
+  const Index early = std::ssize(unlogged_early_);
+  for (const wire::EarlyWork& more : unlogged_early_) entry.mutable_early()->MergeFrom(more);
+  if (!entry.has_analysis() && entry.panels().empty() && early == 0)
+    return capture([this] { job_journal_.save(); });
 
   if (const Status logged = job_journal_.append(entry, steps() + entry.panels_size()); !logged) return logged;
   add(entry);
   unlogged_.erase(unlogged_.begin(), unlogged_.lower_bound(steps()));
+  unlogged_early_.erase(unlogged_early_.begin(), unlogged_early_.begin() + early);
   known_since_.erase(known_since_.begin(), known_since_.lower_bound(steps()));
   return {};
 }

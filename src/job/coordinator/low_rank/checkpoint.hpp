@@ -27,6 +27,9 @@ class Checkpoint {
   const wire::LowRankEntry& head() const { return head_; }
   const std::vector<wire::SavedPanel>& panels() const { return panels_; }
   Index steps() const { return std::ssize(panels_); }
+  // What is logged of the work before the panels, and what is to be.
+  const wire::EarlyWork& early() const { return early_; }
+  void add_early(const wire::EarlyWork& more) { early_.MergeFrom(more), unlogged_early_.push_back(more); }
 
   // Has workers save the panels as `history` gains them. `grown` tells of that. Returns once all are saved.
   void save_all(const Head& head, const Team& team, const History& history, Signal& grown);
@@ -49,6 +52,8 @@ class Checkpoint {
   wire::LowRankEntry head_;
   std::vector<wire::SavedPanel> panels_;
   wire::LowRankEntry unlogged_head_;
+  wire::EarlyWork early_;
+  std::vector<wire::EarlyWork> unlogged_early_;
   std::map<Index, wire::SavedPanel> unlogged_;
   std::map<Index, Instant> known_since_;  // of the panels that are being saved
   bool failing_ = false;

@@ -21,7 +21,8 @@ constexpr Index kCompressorsPerLateOne = 8;
 constexpr double kLateFactor = 1.3;
 constexpr Seconds kLateMargin{1}, kBetweenLooks{0.1};
 // If there are workers to spare, the coordinator is the first of them.
-constexpr double kCoordinatorsShare = 0.6;
+constexpr double kCoordinatorsShare = 0.45;
+constexpr double kMoreForQuickest = 0.2;
 // For a worker whose call has failed.
 constexpr Seconds kTimeToGiveUp{0.5};
 // With so many workers there are so many patches that both holders of one are often paused.
@@ -38,6 +39,14 @@ std::vector<double> shares_of(const std::vector<lu::WorkerSlot>& worker_slots,
     shares.push_back(slot.threads > 0 ? (read[slot.site] + 1) * double(slot.threads) / threads[slot.site]
                                       : 0);
   return shares;
+}
+
+// Only a little, since a pace changes within a minute.
+void favour_the_quick(std::vector<double>& shares, const std::vector<double>& paces) {
+  for (std::size_t worker = 0; worker < shares.size(); ++worker) {
+    const auto slower = std::ranges::count_if(paces, [&](double pace) { return pace < paces[worker]; });
+    shares[worker] *= 1 + kMoreForQuickest * double(slower) / double(paces.size());
+  }
 }
 
 Index fine_copies(const Settings& settings, const WorkerGroup& worker_group) {
@@ -70,11 +79,13 @@ std::string describe_rounds(const std::map<Index, wire::MadeStrip>& strips) {
 }  // namespace
 
 Compression::Compression(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group,
-                         DistributedMatrix& matrix, const RecoveredState& recovered)
+                         DistributedMatrix& matrix, const Checkpoint& checkpoint,
+                         const RecoveredState& recovered)
     : services_(services),
       job_journal_(job_journal),
       worker_group_(worker_group),
       matrix_(matrix),
+      checkpoint_(checkpoint),
       recovered_(recovered) {}
 
 void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt) {
@@ -162,6 +173,7 @@ Holders Compression::deal_strips(const Tiling& tiling, const std::set<Index>& st
   const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
   std::vector<double> shares = shares_of(worker_slots, matrix_.parts());
   if (worker_group_.size() > tiling.blocks()) shares[worker_group_.self()] *= kCoordinatorsShare;
+  favour_the_quick(shares, paces_);
   std::vector<WorkerId> workers(worker_group_.size());
   std::iota(workers.begin(), workers.end(), 0);
   std::vector<Index> dealt(worker_group_.size());
@@ -190,6 +202,8 @@ wire::MakeStrip Compression::request_for(const Tiling& tiling, Index strip) cons
   wire::MakeStrip request;
   request.set_epoch(job_journal_.epoch());
   request.set_strip(strip);
+  if (const pb::Blob* saved = find_saved(checkpoint_.early().strips(), recovered_.origin, strip))
+    *request.mutable_saved() = *saved;
   std::set<Index> parts;
   for (const Index row : std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip)))
     parts.insert(row / matrix_.shape().rows_per_part);
@@ -327,6 +341,25 @@ std::vector<std::vector<Index>> Compression::ranks() const {
   std::vector<std::vector<Index>> ranks(holders_.size());
   for (const auto& [strip, made] : made_) ranks[strip].assign(made.ranks().begin(), made.ranks().end());
   return ranks;
+}
+
+std::vector<Index> Compression::made_strips() const {
+  std::vector<Index> strips;
+  for (const auto& [strip, made] : made_) {
+    if (!made.gave_up()) strips.push_back(strip);
+  }
+  return strips;
+}
+
+pb::Blob Compression::save_strip(Index strip) {
+  wire::SaveStrip request;
+  request.set_epoch(job_journal_.epoch());
+  request.set_strip(strip);
+  Result<With<pb::Blob>> saved = error(Code::unavailable, "nobody has strip {}", strip);
+  for (const WorkerId holder : std::vector(holders_[strip])) {
+    if (!saved) saved = worker_group_.call<pb::Blob>(holder, request);
+  }
+  return saved->message;
 }
 
 bool Compression::survives() const {

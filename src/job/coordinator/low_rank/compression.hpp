@@ -13,11 +13,13 @@ namespace farsolve::job::low_rank {
 class Compression {
  public:
   Compression(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group,
-              DistributedMatrix& matrix, const RecoveredState& recovered);
+              DistributedMatrix& matrix, const Checkpoint& checkpoint, const RecoveredState& recovered);
 
   // Sets the sketches' width and the fine copy's tolerance, for a new attempt.
   static void plan(const Settings& settings, const pb::Job& job, pb::Attempt& attempt);
 
+  // Of two workers with as many strips, the quicker gets the next.
+  void set_paces(std::vector<double> paces) { paces_ = std::move(paces); }
   // Gives every worker the analysis. If the strips are `needed`, returns once each has a holder. The twins'
   // copies follow in the background.
   std::optional<AttemptFailure> run(const Tiling& tiling, const Buffer& encoded_analysis, bool needed);
@@ -31,6 +33,9 @@ class Compression {
   const Holders& holders() const { return holders_; }
   // By strip: its rough tiles' ranks. Likewise.
   std::vector<std::vector<Index>> ranks() const;
+  std::vector<Index> made_strips() const;
+  // Has a holder put one of those into the store. Throws Failure.
+  pb::Blob save_strip(Index strip);
   // Whether every strip can be had without the workers that are lost.
   bool survives() const;
   const std::optional<FineLayout>& fine_layout() const { return fine_layout_; }
@@ -48,7 +53,9 @@ class Compression {
   JobJournal& job_journal_;
   WorkerGroup& worker_group_;
   DistributedMatrix& matrix_;
+  const Checkpoint& checkpoint_;
   const RecoveredState& recovered_;
+  std::vector<double> paces_ = std::vector<double>(worker_group_.size());
   Holders holders_;
   Holders able_;                           // those of the holders that have not failed
   std::map<Index, wire::MadeStrip> made_;  // by strip

@@ -12,9 +12,14 @@ constexpr double kSlabShare = 1.0 / 6, kColumnShare = 1.0 / 3;
 // A root is factored in a second or two, in which its slabs must be filled. Each adds two hops to a solve.
 constexpr Bytes kRootSlabBytes = 64 * kMiB;
 constexpr Index kMostRootSlabs = 3;
+// Of the median. Reading is about half of compressing, so a quick worker makes a second strip sooner than one
+// at this pace makes its first.
+constexpr double kLaggingPace = 0.7;
+constexpr Index kFewestToSpareSome = 24, kWorkersPerLaggard = 4;
 
 PanelDigest best_origin(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
   if (checkpoint.head().has_analysis()) return checkpoint.head().origin();
+  if (checkpoint.early().has_analysis()) return checkpoint.early().analysis().basis();
   std::map<PanelDigest, Index> holdings;
   for (const wire::SurvivingState& surviving : worker_group.surviving()) {
     if (surviving.has_low_rank())
@@ -114,6 +119,19 @@ std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_grou
   return worker_slots;
 }
 
+std::vector<WorkerId> laggards(std::span<const double> paces) {
+  std::vector<WorkerId> known;
+  for (WorkerId worker = 0; worker < std::ssize(paces); ++worker) {
+    if (paces[worker] > 0) known.push_back(worker);
+  }
+  if (std::ssize(known) < kFewestToSpareSome) return {};
+  std::ranges::stable_sort(known, {}, [&](WorkerId worker) { return paces[worker]; });
+  const double least = kLaggingPace * paces[known[known.size() / 2]];
+  known.resize(known.size() / kWorkersPerLaggard);
+  std::erase_if(known, [&](WorkerId worker) { return paces[worker] >= least; });
+  return known;
+}
+
 TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt,
                    Bytes size) {
   const auto memory = double(std::ranges::min(worker_group.members(), {}, &Member::memory).memory);
@@ -146,21 +164,6 @@ bool needs_strips(const Team& team, const RecoveredState& recovered) {
     }
   }
   return false;
-}
-
-Seconds lost_before_team(const pb::Job& job, const pb::Progress& before, const RecoveredState& recovered,
-                         bool knows_analysis) {
-  if (before.step() > 0 || job.attempts().rbegin()->reused_factors()) return {};
-  const auto missing = [&](const auto& held) {
-    return std::max(0.0, 1 - double(held.size()) / double(std::max<Index>(before.steps(), 1)));
-  };
-  // What earlier faults have cost is in the phases' times as well.
-  double spent_s = job.timing().load_s();
-  for (const pb::Recovery& earlier : job.recoveries()) spent_s -= earlier.lost_work_s();
-  const bool has_analysis = knows_analysis || recovered.origin != 0;
-  const double loading_s = std::max(spent_s, 0.0) * (has_analysis ? missing(recovered.strip_holders) : 1);
-  const bool in_rounds = job.attempts().rbegin()->skeleton_levels() > 0;
-  return Seconds(loading_s + (in_rounds ? job.timing().factor_s() * missing(recovered.outcomes) : 0));
 }
 
 // A step costs a column as much as it has blocks below the step's.

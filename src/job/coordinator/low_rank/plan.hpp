@@ -25,6 +25,10 @@ RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Check
 // With those marked that the queue has reserved for the job's team.
 std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_group, const pb::Job& job);
 
+// Every step waits for the slowest reader. So where there are workers enough, those that read far more slowly
+// than most should do nothing else. A pace of zero is not known.
+std::vector<WorkerId> laggards(std::span<const double> paces);
+
 // For a matrix that takes so many bytes, compressed.
 TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt,
                    Bytes size);
@@ -41,9 +45,4 @@ struct Loss {
   Index columns = 0;
 };
 Loss loss_of(const RecoveredState& recovered, Index step, Index columns);
-// What must be done again of the ordering, the compression and the skeleton rounds, after a fault that met
-// the job `before` there. At the most, since a phase's time is known only as a whole.
-Seconds lost_before_team(const pb::Job& job, const pb::Progress& before, const RecoveredState& recovered,
-                         bool knows_analysis);
-
 }  // namespace farsolve::job::low_rank

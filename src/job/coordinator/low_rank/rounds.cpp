@@ -13,7 +13,6 @@ namespace numerics = numeric::low_rank::skeleton;
 using lu::skeleton::Report;
 
 constexpr Seconds kQuiet{0.15}, kRetryInterval{0.2};
-constexpr Patience kOnlyAfterFailure{kUntilDone};
 // In a larger group the coordinator takes no task, since every level waits for it.
 constexpr Index kMostWorkersWithCoordinator = 8;
 constexpr double kRootDensity = 0.5;
@@ -94,6 +93,9 @@ wire::StartRounds Rounds::start(const Holders& strips) {
     validate(number < plan_.groups(), "a saved group is in one of the levels");
     *start.add_checkpoint() = keepers_[number++].empty() ? blob : pb::Blob();
   }
+  *start.mutable_saved_outcomes() = checkpoint_.early().outcomes();
+  start.set_compressed_bytes(job_journal_.attempt().compressed_bytes());
+  for (const auto& [number, workers] : recovered_.outcomes) eliminated_.insert(number);
   hosts_.emplace(start, worker_group_.peers(), plan_);
   return start;
 }
@@ -169,6 +171,7 @@ bool Rounds::eliminate(Index number, Reports& reports, const std::function<void(
   Signal reported;
   const auto ask_for = [&](Index group) {
     reports[group] = report_of({number, group});
+    eliminated_.insert(plan_.number_of({number, group}));
     reported.notify();
   };
   const auto ask_for_all = [&] {
@@ -230,22 +233,11 @@ void Rounds::place_shelves(TeamSize size, Team& team) const {
                               worker_group_.self(), team);
 }
 
-pb::Blob Rounds::save_group(Index number) {
-  wire::SaveGroup request;
-  request.set_epoch(job_journal_.epoch());
-  request.set_group(number);
-  std::vector<Candidate> savers;
-  for (const WorkerId keeper : hosts_->keepers(number)) savers.push_back({keeper, kOnlyAfterFailure});
-  for (const Candidate& host : hosts_->candidates(plan_.group_at(number), kOnlyAfterFailure))
-    savers.push_back({host.worker, kOnlyAfterFailure});
-  pb::Blob blob;
-  worker_group_.peers()
-      .ask_any(savers,
-               [&](WorkerId saver) {
-                 return blob = worker_group_.peers().call<pb::Blob>(saver, request)->message, Buffer();
-               })
-      .value();
-  return blob;
+std::vector<WorkerId> Rounds::savers_of(Index number) {
+  std::vector<WorkerId> savers = hosts_->keepers(number);
+  for (const Candidate& host : hosts_->candidates(plan_.group_at(number), kAtOnce))
+    savers.push_back(host.worker);
+  return savers;
 }
 
 }  // namespace farsolve::job::low_rank

@@ -32,7 +32,9 @@ class Rounds {
   void place_shelves(TeamSize size, Team& team) const;
   // About.
   Bytes root_bytes() const;
-  pb::Blob save_group(Index number);
+  // The groups that have been eliminated, and who can save one.
+  const std::set<Index>& eliminated() const { return eliminated_; }
+  std::vector<WorkerId> savers_of(Index number);
 
  private:
   using Contacts = numeric::low_rank::skeleton::Contacts;
@@ -52,6 +54,7 @@ class Rounds {
   const std::vector<Index> starts_;
   Plan plan_;
   Holders keepers_;  // of each group's factors
+  std::set<Index> eliminated_;
   std::optional<HostTable> hosts_;
 };
 

@@ -66,7 +66,7 @@ Run::Run(const EpochContext& context)
       checkpoint_(services_, job_journal_, worker_group_),
       recovered_(find_recovered_state(worker_group_, checkpoint_, job_journal_.attempt())),
       history_(recovered_.history),
-      compression_(services_, job_journal_, worker_group_, matrix_, recovered_),
+      compression_(services_, job_journal_, worker_group_, matrix_, checkpoint_, recovered_),
       traffic_before_(job_journal_.job().traffic()),
       poll_replies_(worker_group_.size()),
       known_panels_(worker_group_.size()) {
@@ -83,7 +83,8 @@ EpochRun::Ending Run::work() {
   std::optional<Ending> ending;
   const Status status =
       race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); },
-            [&] { ending = await_attempt_failure(); }, [&] { compression_.await_failure(); }});
+            [&] { ending = await_attempt_failure(); }, [&] { compression_.await_failure(); },
+            [&] { part_mender_.run(); }, [&] { save_early_work(), idle(); }});
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   if (auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending)) {
@@ -168,7 +169,10 @@ EpochRun::Ending Run::factor_on_team() {
     if (rounds_)
       changed_.wait_for(Seconds(kMostUnsaved * services_.settings.max_lost_work_s),
                         [this] { return 2 * history_.steps() >= ring_tiling().blocks(); });
-    const auto save_group = [this](Index number) { return rounds_->save_group(number); };
+    const auto save_group = [this](Index number) {
+      return low_rank::save_group(worker_group_.peers(), job_journal_.epoch(), rounds_->savers_of(number),
+                                  number, /*whole_outcome=*/false);
+    };
     checkpoint_.save_all({encoded_analysis_, origin_of(tiling()), plan(), save_group}, *team_, history_,
                          changed_);
   };
@@ -208,6 +212,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   common.set_rows_per_part(job.matrix().rows_per_part());
   assign(common.mutable_worker_group(), worker_group_.peers().all());
   common.set_origin(recovered_.origin);
+  if (job.has_provisional()) common.set_part_tracker(services_.directory.self().address);
   assign(common.mutable_links(), recovered_.links);
   common.set_ring_origin(recovered_.history.origin());
   assign(common.mutable_history(), recovered_.history.digests());
@@ -243,8 +248,10 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
     const WorkerId holder = holders.empty() || std::ranges::count(holders, worker_group_.self()) > 0
                                 ? worker_group_.self()
                                 : holders[0];
+    const pb::Blob saved = checkpoint_.head().has_analysis() ? checkpoint_.head().analysis()
+                                                             : checkpoint_.early().analysis().blob();
     const Result<Buffer> bytes = holders.empty()
-                                     ? services_.store.get_blob(checkpoint_.head().analysis())
+                                     ? services_.store.get_blob(saved)
                                      : worker_group_.peers().call<wire::Done>(holder, request)->payload;
     if (!bytes && bytes.error().code != Code::unavailable) return lost_checkpoint();
     carried_.analysis = decode_analysis(n, bytes.value());
@@ -276,10 +283,27 @@ Team Run::plan_team() {
                    worker_group_.self());
 }
 
+// Returns each worker's pace.
+std::vector<double> Run::spare_laggards() {
+  std::vector<double> paces;
+  for (const lu::WorkerSlot& slot : worker_group_.worker_slots()) {
+    const double pace = poll_replies_[paces.size()].reading_bytes_per_s();
+    paces.push_back(slot.threads > 0 && pace > 0 ? pace : 0);
+  }
+  const std::vector<WorkerId> slow = laggards(paces);
+  for (const WorkerId worker : slow) worker_group_.spare(worker);
+  if (!slow.empty()) {
+    log().info("{} workers only read, since they do so at {:.0f} to {:.0f} MB/s", slow.size(),
+               paces[slow.front()] / 1e6, paces[slow.back()] / 1e6);
+  }
+  return paces;
+}
+
 // Only tasks and new columns need strips.
 std::optional<AttemptFailure> Run::compress() {
   const bool needed = job_journal_.attempt().compressed_bytes() == 0 || (rounds_ && rounds_->need_strips()) ||
                       needs_strips(plan_team(), recovered_);
+  compression_.set_paces(spare_laggards());
   if (auto attempt_failure = compression_.run(tiling(), encoded_analysis_, needed)) return attempt_failure;
   compressed_ = true;
   log_time("Compressing", needed);

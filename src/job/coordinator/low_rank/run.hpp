@@ -2,6 +2,7 @@
 
 #include "job/coordinator/epoch/epoch_run.hpp"
 #include "job/coordinator/low_rank/compression.hpp"
+#include "job/coordinator/low_rank/part_mender.hpp"
 #include "job/coordinator/low_rank/rounds.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
 
@@ -34,6 +35,7 @@ class Run final : public EpochRun {
   void record_recovery(const Fault& fault, const pb::Progress& before);
   Ending solve();
   std::optional<AttemptFailure> obtain_analysis();
+  std::vector<double> spare_laggards();
   std::optional<AttemptFailure> compress();
   void do_without_rounds(std::string_view since_they);
   Ending factor_with_rounds();
@@ -46,6 +48,11 @@ class Run final : public EpochRun {
   void log_time(std::string_view of, bool did_work = true);
   double factored(Index steps, Index rounds) const;
   void estimate_time_left();
+
+  void save_early_work();
+  std::vector<std::function<wire::EarlyWork()>> unsaved_early_work();
+  void count_early_work();
+  Seconds write_off_early_work(const Fault& fault);
   static AttemptFailure lost_checkpoint();
   static AttemptFailure other_skeletons();
   AttemptFailure await_attempt_failure();
@@ -67,6 +74,7 @@ class Run final : public EpochRun {
   const RecoveredState recovered_;
   History history_;
   Compression compression_;
+  PartMender part_mender_{services_, job_journal_, worker_group_, matrix_, carried_.exclusions};
   std::map<Index, wire::PanelReport> reports_;  // by step
   Buffer encoded_analysis_;
   bool compressed_ = false;
@@ -78,6 +86,7 @@ class Run final : public EpochRun {
   const Index recovered_rounds_ = job_journal_.attempt().skeleton_rounds();
   const Instant began_ = now();
   Instant last_logged_ = began_;
+  Instant counted_until_ = began_;
   const bool began_short_of_workers_ = lacks_workers();
   std::vector<wire::PollReply> poll_replies_;
   std::vector<Index> known_panels_;  // by worker

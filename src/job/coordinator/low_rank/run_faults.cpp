@@ -40,7 +40,6 @@ AttemptFailure Run::other_skeletons() {
 void Run::record_recovery(const Fault& fault, const pb::Progress& before) {
   pb::Job& job = job_journal_.job();
   const Index old_step = std::max(before.step(), first_step());
-  const Seconds before_team = lost_before_team(job, before, recovered_, carried_.analysis.has_value());
   pb::Recovery& recovery = carried_.recoveries.add(job, fault, old_step, first_step());
   Index columns = std::max(job.progress().steps(), old_step);
   for (const Holdings& holdings : recovered_.holdings) {
@@ -48,6 +47,8 @@ void Run::record_recovery(const Fault& fault, const pb::Progress& before) {
   }
   validate(columns <= job.n(), "a column is in the matrix");
   const Loss loss = loss_of(recovered_, old_step, columns);
+  // Once the team has its columns, it needs nothing earlier unless it loses some.
+  const Seconds before_team = old_step == 0 || loss.columns > 0 ? write_off_early_work(fault) : Seconds();
   recovery.set_lost_work_s(recovery.lost_work_s() + before_team.count() +
                            loss.share * job.timing().factor_s());
   if (old_step > 0) recovery.set_replayed_tiles(loss.columns * columns);
@@ -153,6 +154,7 @@ bool Run::carry_on(const Fault& fault) {
   // If most are out of reach, the cut is more likely around the coordinator.
   if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
   if (may_need_tiles() && !(compression_.survives() && (!rounds_ || rounds_->survive()))) return false;
+  if (!part_mender_.take_on_loss()) return false;
   probe("low_rank.carried_on");
   JobLog{job_journal_.job().id(), job_journal_.epoch()}.warn("Going on, although {}", fault.cause);
   carried_.recoveries.add(job_journal_.job(), fault, history_.steps(), history_.steps());

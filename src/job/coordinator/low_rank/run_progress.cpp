@@ -56,6 +56,7 @@ void Run::update_progress() {
   pb::Job& job = job_journal_.job();
   pb::Progress& progress = *job.mutable_progress();
   progress.set_step(history_.steps());
+  count_early_work();
   progress.set_triangular_solves(factors_ ? factors_->solves() : 0);
   carried_.recoveries.update(job, history_.steps(), finished());
   Bytes wan_bytes = worker_group_.peers().wan_bytes();

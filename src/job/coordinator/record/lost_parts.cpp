@@ -1,18 +1,11 @@
 #include "job/coordinator/record/lost_parts.hpp"
 
-#include "control/jobs/provisional.hpp"
 #include "core/probe.hpp"
 #include "core/repeated_field.hpp"
-#include "core/runtime/log.hpp"
-#include "farsolve/node.pb.h"
-#include "job/coordinator/record/missing_input.hpp"
+#include "job/coordinator/record/part_request.hpp"
 
 namespace farsolve::job {
 namespace {
-
-constexpr Seconds kLookInterval{0.2};
-// Without a new part. Then the job is paused, and holds up no other.
-constexpr Seconds kPatience{15};
 
 class LostParts {
  public:
@@ -25,15 +18,16 @@ class LostParts {
   }
 
   Wait await(Exclusions& exclusions) {
+    const Seconds waited = std::exchange(exclusions.waited_for_senders, {});
     if (lost_.empty()) return Wait::over;
-    look();
-    for (Instant got_one_at = now(); !lost_.empty();) {
-      if (now() - got_one_at > kPatience) return pause(), Wait::begin_anew;
-      ask_senders();
-      sleep_for(kLookInterval);
+    PartRequest request(services_, job_, worker_group_);
+    for (Instant got_one_at = look() ? now() : now() - waited; !lost_.empty();) {
+      if (now() - got_one_at > kPatienceWithSenders) return job_ = request.give_up(lost_), Wait::begin_anew;
+      request.ask_for(lost_);
+      sleep_for(kBetweenLooksForParts);
       if (look()) got_one_at = now();
     }
-    if (has_asked_) update([](pb::Job& stored) { control::stop_taking_parts(stored); });
+    request.withdraw();
     return reach_outsiders(exclusions);
   }
 
@@ -41,12 +35,6 @@ class LostParts {
   bool is_held_in_group(const wire::StoredBlock& part) const {
     return std::ranges::any_of(
         part.holders(), [this](const std::string& name) { return worker_group_.find(name).has_value(); });
-  }
-
-  void update(const std::function<void(pb::Job&)>& edit) {
-    const auto change = [&](pb::Job& stored) { return edit(stored), Status(); };
-    stored_ =
-        services_.jobs.update_in_epoch(job_.id(), job_.epoch(), control::if_same_input(job_, change)).value();
   }
 
   // Returns whether it has found some.
@@ -60,35 +48,6 @@ class LostParts {
       if (!holding.holders.empty() && !is_held_in_group(parts_[index])) outside_.push_back(holding);
     }
     return lost_.size() < before;
-  }
-
-  // A sender's commit ends the request, even if it has taken some parts on trust.
-  void ask_senders() {
-    if (const auto hint = services_.jobs.peek(job_.id());
-        has_asked_ &&
-        (!hint || hint->takes_parts_again() || hint->parts_requested_at_s() < stored_.parts_requested_at_s()))
-      return;
-    if (!std::exchange(has_asked_, true)) {
-      probe("solve.waited_for_senders");
-      JobLog{job_.id(), job_.epoch()}.warn("Waiting for {} parts of A to be sent again", lost_.size());
-    }
-    update([this](pb::Job& stored) {
-      control::request_parts(stored, {lost_.begin(), lost_.end()});
-      stored.set_reason("Waiting for parts of A that were lost to be sent again.");
-    });
-    pb::JobNews news;  // for the workers at which its senders wait
-    *news.mutable_job() = stored_;
-    for (const Member& worker : worker_group_.members())
-      services_.rpc.tell(worker.address, news, {}, Priority::urgent);
-  }
-
-  void pause() {
-    const std::string reason =
-        reason_for({.matrix_parts = {lost_.begin(), lost_.end()}}, job_, services_.directory);
-    update([&](pb::Job& stored) { control::pause(stored, pb::Pause::MISSING_INPUT, reason); });
-    job_ = stored_;
-    probe("solve.paused_for_input");
-    JobLog{job_.id(), job_.epoch()}.warn("Paused. {}", reason);
   }
 
   // A holder that has only been silent for a while, or has restarted, joins the next epoch. One that is left
@@ -126,8 +85,6 @@ class LostParts {
   std::vector<wire::StoredBlock>& parts_;
   std::set<Index> lost_;
   std::vector<store::Holding> outside_;  // found, but only with workers that are not in the group
-  pb::Job stored_;                       // as last written
-  bool has_asked_ = false;
 };
 
 }  // namespace

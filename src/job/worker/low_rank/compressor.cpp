@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "job/worker/low_rank/run_fetching.hpp"
+#include "job/worker/low_rank/saved_strip.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
@@ -63,7 +64,7 @@ wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {
   validate(is_below(strip, factors_.tiling().blocks()) && is_below(request.twin(), peers_.size()),
            "a strip is in the matrix, and its twin a peer");
   const auto [task, is_new] = tasks_.try_emplace(strip);
-  if (is_new) task->second.parts = request.parts();
+  if (is_new) task->second.parts = request.parts(), task->second.saved = request.saved();
   changed_.notify();
 
   std::optional<Index> foreseen;
@@ -109,10 +110,36 @@ void Compressor::copy_from(WorkerId twin, Index strip) {
   changed_.notify();
 }
 
+// If that fails, the strip is compressed again.
+void Compressor::restore(Index strip) {
+  const pb::Blob& saved = tasks_.at(strip).saved;
+  if (!is_below(saved.size() - 1, services_.directory.self().memory)) return;
+  const auto turn = strips_.acquire(), share = memory_.acquire(saved.size());
+  if (!factors_.has_spare_room(2 * saved.size(), services_.directory.self().memory)) return;
+  const auto bytes = services_.store.get_blob(saved);
+  if (!bytes) return;
+  Strip restored;
+  offload(Lane::io,
+          [&] { restored = decode_strip(factors_.tiling(), rows_.shape().dtype, strip, bytes.value()); });
+  probe("low_rank.restored_strip");
+  keep(strip, std::move(restored));
+}
+
+Buffer Compressor::pack(Index strip) {
+  Strip held{await_strip(strip), {}, factors_.made.at(strip).fine_tolerance()};
+  if (factors_.fine.strips.contains(strip)) held.fine = factors_.fine.strips.at(strip);
+  Buffer bytes;
+  offload(Lane::io, [&] { bytes = encode_strip(held); });
+  return bytes;
+}
+
 std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
   const auto turn = tasks_.at(strip).compressing.acquire();
-  if (purpose == Purpose::fine ? factors_.fine.strips.contains(strip) : factors_.strips.contains(strip))
-    return std::nullopt;
+  const auto has_it = [&] {
+    return purpose == Purpose::fine ? factors_.fine.strips.contains(strip) : factors_.strips.contains(strip);
+  };
+  if (!has_it()) restore(strip);
+  if (has_it()) return std::nullopt;
   return with_entry(rows_.shape().dtype, [&]<class E>(E) { return compress<E>(strip, purpose); });
 }
 

@@ -23,6 +23,8 @@ class Compressor {
   wire::MadeStrip make(const wire::MakeStrip& request);
   With<wire::MadeStrip> copy(const wire::CopyStrip& request);
   Buffer tiles(const wire::GetStripTiles& request);
+  // For the checkpoint.
+  Buffer pack(Index strip);
   Buffer fine_tiles(const wire::GetFineTiles& request);
 
  private:
@@ -30,6 +32,7 @@ class Compressor {
   enum class Purpose { rough, rough_if_it_compresses, fine };
   struct Task {
     wire::PlacedParts parts;
+    pb::Blob saved;
     bool failed = false;
     std::optional<WorkerId> maker;
     std::vector<wire::MadeStrip::Round> rounds;
@@ -37,6 +40,7 @@ class Compressor {
   };
 
   void copy_from(WorkerId twin, Index strip);
+  void restore(Index strip);
   // Returns the foreseen entries if it gives up.
   template <numeric::Entry E>
   std::optional<Index> compress(Index strip, Purpose purpose);

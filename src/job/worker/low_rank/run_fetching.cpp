@@ -13,6 +13,11 @@ constexpr Index kCallsInFlight = 40;
 constexpr Seconds kQuiet{0.2};
 // A reader that answers pings is late after so many times the mean of the calls so far, and a little more.
 constexpr double kLateFactor = 3;
+// Other copies come from disk, and whole parts must be read for single rows, which makes yet more readers
+// late. So a reader first gets as long as its share of A takes at this rate, up to a little over a usual
+// pause.
+constexpr double kBytesPerSecondOfPatience = 800e6;
+constexpr Seconds kMostPatience{2.5};
 
 bool may_pass(const Error& failure) {
   return failure.code == Code::unavailable || failure.code == Code::fenced;
@@ -20,8 +25,12 @@ bool may_pass(const Error& failure) {
 
 class Fetching {
  public:
-  Fetching(Peers& peers, const WantedRuns& wanted, const std::function<void(Index, Buffer)>& take)
-      : peers_(peers), wanted_(wanted), take_(take) {}
+  Fetching(Peers& peers, const WantedRuns& wanted, const std::function<void(Index, Buffer)>& take,
+           Bytes share)
+      : peers_(peers),
+        wanted_(wanted),
+        take_(take),
+        patience_(std::clamp(Seconds(double(share) / kBytesPerSecondOfPatience), kQuiet, kMostPatience)) {}
 
   struct Part {
     const wire::PlacedParts::Part* placed;
@@ -36,8 +45,8 @@ class Fetching {
     bool failed = false;
     const Instant began = now();
     const auto is_late = [&] {
-      const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + 2 * kQuiet;
-      return has_copies && (is_slow || peers_.silence(reader) >= kQuiet);
+      const bool is_slow = answers_ > 0 && now() - began > kLateFactor * waited_ / answers_ + 2 * patience_;
+      return has_copies && (is_slow || peers_.silence(reader) >= patience_);
     };
     Signal changed;
     const auto ask_reader = [&] {
@@ -48,8 +57,9 @@ class Fetching {
       changed.wait([] { return false; });
     };
     const auto ask_others = [&] {
-      while (!changed.wait_for(has_copies ? kQuiet : kUntilDone, [&] { return failed || is_late(); }))
-        peers_.probe(reader, kQuiet);
+      const Seconds look = std::max(kQuiet, patience_ / 2);
+      while (!changed.wait_for(has_copies ? look : kUntilDone, [&] { return failed || is_late(); }))
+        peers_.probe(reader, look);
       if (!failed) probe("low_rank.asked_other_copy_for_runs");
       const Status status =
           for_each_index(std::ssize(parts), kCallsInFlight, [&](Index i) { from_others(parts[i]); });
@@ -102,6 +112,7 @@ class Fetching {
   Peers& peers_;
   const WantedRuns& wanted_;
   const std::function<void(Index, Buffer)>& take_;
+  const Seconds patience_;
   Index answers_ = 0;
   Seconds waited_{};
 };
@@ -142,7 +153,7 @@ void fetch_runs(Peers& peers, const Tiling& tiling, const matrix::Shape& shape,
   std::vector<std::span<const Fetching::Part>> calls;
   for (const auto& [turn, some] : by_turn) calls.push_back(some);
   if (wanted.backwards) std::ranges::reverse(calls);
-  Fetching fetching(peers, wanted, take);
+  Fetching fetching(peers, wanted, take, shape.n * shape.row_size() / peers.size());
   for_each_index(std::ssize(calls), kCallsInFlight, [&](Index i) {
     fetching.from_usual_reader(calls[i]);
   }).value();

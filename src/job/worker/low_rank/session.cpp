@@ -6,15 +6,8 @@
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
-#include "matrix/survey.hpp"
 
 namespace farsolve::job::low_rank {
-namespace {
-
-// Each phase frees what the next one needs, and a virtual machine may pay dearly for a fresh page.
-constexpr Bytes kMostIdleBuffers = 256 * kMiB, kMemoryPerIdleBuffers = 14;
-
-}  // namespace
 
 Session::Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
                  Timeline& timeline)
@@ -25,8 +18,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       job_id_(plan.job_id()),
       factors_(std::move(factors)),
       timeline_(timeline),
-      idle_buffers_(keep_idle_buffers(
-          std::min(kMostIdleBuffers, services.directory.self().memory / kMemoryPerIdleBuffers))),
+      idle_buffers_(keep_idle_buffers(idle_buffers_of_job(services.directory.self().memory))),
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
       patches_(services, peers_, *factors_),
       matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
@@ -143,10 +135,23 @@ Buffer Session::group_factors(Index number) {
   return bytes;
 }
 
-pb::Blob Session::save_group(Index number) {
-  const pb::Blob blob = save_blob(services_.store, job_id_, number, group_factors(number), peers_);
-  probe("rounds.saved_group");
+pb::Blob Session::save(const wire::SaveGroup& request) {
+  const Index number = request.group();
+  const Buffer bytes = request.whole_outcome() ? host().outcome(number) : group_factors(number);
+  const pb::Blob blob = save_blob(services_.store, job_id_, number, bytes, peers_);
+  probe(request.whole_outcome() ? "rounds.saved_outcome" : "rounds.saved_group");
   return blob;
+}
+
+pb::Blob Session::save(const wire::SaveStrip& request) {
+  const pb::Blob blob =
+      save_blob(services_.store, job_id_, request.strip(), compressor_.pack(request.strip()), peers_);
+  probe("low_rank.saved_strip");
+  return blob;
+}
+
+void Session::yield_to_tasks() {
+  if (host_) host_->await_urgent_tasks();
 }
 
 RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
@@ -211,9 +216,8 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   });
 }
 
-With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer& marks) {
-  validate(request.task() == wire::InputPass::EQUILIBRATE_TWICE, "a pass fits the attempt's method");
-  return {{}, services_.surveys.equilibrate(input().rows(), marks.as<const matrix::PartMark>())};
+With<wire::InputRead> Session::load(const wire::InputPass&, const Buffer&) {
+  throw Failure(error(Code::invalid, "a low-rank attempt loads no tiles"));
 }
 
 void Session::adopt(const wire::AdoptAnalysis& request, const Buffer& payload) {
@@ -239,6 +243,7 @@ wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   if (started_.wait_for(interval, [this] { return member_.has_value(); }))
     member_->report(request, std::max<Seconds>(due - now(), {}), poll_reply);
   if (host_) host_->report(poll_reply);
+  poll_reply.set_reading_bytes_per_s(input().reading_bytes_per_s());
   if (shelves_) shelves_->report(poll_reply);
   poll_reply.set_out_of_memory(factors_->shortage != Factors::Shortage::none);
   poll_reply.set_crowded(factors_->shortage == Factors::Shortage::crowded);

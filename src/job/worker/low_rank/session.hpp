@@ -1,8 +1,10 @@
 #pragma once
 
 #include "job/passes/distributed_matrix.hpp"
+#include "job/passes/scale_sums.hpp"
 #include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/part_board.hpp"
 #include "job/worker/low_rank/patch_holder.hpp"
 #include "job/worker/low_rank/product_relay.hpp"
 #include "job/worker/low_rank/shelf_holder.hpp"
@@ -19,6 +21,8 @@ class Session final : public EpochSession {
   ~Session() override;
 
   Compressor& compressor() { return compressor_; }
+  ScaleSums& scale_sums() { return scale_sums_; }
+  PartBoard& part_board() { return part_board_; }
   const Buffer& analysis() const { return factors_->encoded_analysis; }
   void adopt(const wire::AdoptAnalysis& request, const Buffer& payload);
   // Waits for the analysis.
@@ -34,7 +38,10 @@ class Session final : public EpochSession {
   ShelfHolder& shelves();
   wire::SavedPanel save(Index step);
   Buffer group_factors(Index number);  // joined
-  pb::Blob save_group(Index number);
+  pb::Blob save(const wire::SaveGroup& request);
+  pb::Blob save(const wire::SaveStrip& request);
+  // Moving the fine copy can wait for the few tasks that everything else waits for.
+  void yield_to_tasks();
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
   BatchExchange& batches() { return batches_; }
@@ -54,6 +61,8 @@ class Session final : public EpochSession {
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
   const std::shared_ptr<void> idle_buffers_;
+  ScaleSums scale_sums_{peers_, input().rows(), services_.surveys};
+  PartBoard part_board_;
   Compressor compressor_;
   PatchHolder patches_;
   ProductRelay relay_{peers_};

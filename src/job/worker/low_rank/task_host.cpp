@@ -19,6 +19,10 @@ constexpr Seconds kTimeToAnswer{0.06}, kTimeToSend{0.4};
 constexpr Index kWorkersPerRelay = 16;
 // A survey that waits for its pieces takes some ten megabytes.
 constexpr Index kSurveysAheadPerThread = 8;
+// Of a worker's memory, for the rows and columns that are on their way to it. That bounds the senders' too.
+constexpr Bytes kMemoryPerGathering = 16;
+constexpr Index kWorkersPerUrgentGroup = 6;
+constexpr Seconds kLongestUrgency{5};
 
 WorkerId relay_of(const Peers& peers) {
   std::vector<WorkerId> near;
@@ -107,11 +111,13 @@ void TaskHost::fetch_own_columns() {
   std::vector<Index> own;
   for (Index group = 0; group < std::ssize(hosts_.strips()); ++group) {
     if (!is_ready_host({0, group}) || held_.results.contains({Kind::elimination, 0, group})) continue;
+    if (std::ssize(own) * block_bytes(0) > services_.directory.self().memory / kMemoryPerGathering) break;
     own.push_back(group);
     running_.insert({Kind::column, 0, group});
   }
   if (own.empty()) return;
   spawn([this, own] {
+    const auto room = await_room_to_gather(0, std::ssize(own));
     std::vector<Need> needs;
     for (Index strip = 0; strip < plan().blocks(0); ++strip) needs.push_back({{Kind::strip, 0, strip}, own});
     const std::vector<Results> strips = fetch_all(needs);
@@ -262,13 +268,64 @@ Results TaskHost::run(TaskId task) {
   if (task.kind == Kind::elimination) return eliminate(task);
   if (task.kind == Kind::remainder) return remainder(task);
   if (task.kind == Kind::strip) return merge_strip(task);
+  const bool has_tiles = task.kind == Kind::row || task.kind == Kind::column;
+  const auto room = has_tiles ? await_room_to_gather(task.level, 1) : nullptr;
   Results gathered;
   for (const Results& items : fetch_all(needs_of(plan(), task)))
     gathered.insert(gathered.end(), items.begin(), items.end());
   return gathered;
 }
 
+// About, of a block row or column. A later level has far fewer tiles, of higher ranks.
+Bytes TaskHost::block_bytes(Index level) const {
+  const Bytes first = std::clamp<Bytes>(start_.compressed_bytes(), 0, kMaxOrder * kGiB) / plan().blocks(0);
+  return level == 0 ? first : 2 * first;
+}
+
+// Without it, this waits until the coordinator has heard and ends the epoch.
+Semaphore::Permit TaskHost::await_room_to_gather(Index level, Index blocks) {
+  const Bytes memory = services_.directory.self().memory, size = 1 + blocks * block_bytes(level);
+  const auto permit =
+      gathering_.try_emplace(level, 1 + memory / kMemoryPerGathering).first->second.acquire(size);
+  if (!factors_.has_room(arriving_ + size, memory)) changed_.wait([] { return false; });
+  arriving_ += size;
+  return {nullptr, [this, size, permit](void*) { arriving_ -= size; }};
+}
+
+Buffer TaskHost::outcome(Index number) {
+  changed_.wait([&] { return number < plan().groups() || plan().root(); });
+  const Need need{factors_of(plan().group_at(number)).task, {kFirstPiece}};
+  await(need);
+  const Results items = held_.results.at(need.task);
+  Buffer joined;
+  offload(Lane::io, [&] { joined = join_buffers(items); });
+  return joined;
+}
+
+std::optional<Results> TaskHost::restore_outcome(TaskId task) {
+  const Index number = plan().number_of({task.level, task.group});
+  const pb::Blob* const saved =
+      find_saved(start_.saved_outcomes(), basis_of(plan(), number, factors_.attempt), number);
+  if (!saved) return std::nullopt;
+  const auto room = await_room_to_gather(task.level, 1);
+  const auto bytes = services_.store.get_blob(*saved);
+  if (!bytes) return std::nullopt;
+  probe("rounds.restored_outcome");
+  return split_buffers(bytes.value(),
+                       kFirstPiece + 1 + std::ssize(plan().level(task.level).neighbours[task.group]));
+}
+
+void TaskHost::await_urgent_tasks() {
+  changed_.wait_for(kLongestUrgency, [this] {
+    return abandoned_ || std::ranges::none_of(running_, [this](TaskId task) {
+             return task.kind == Kind::elimination && task.level > 0 &&
+                    plan().blocks(task.level) * kWorkersPerUrgentGroup <= peers_.size();
+           });
+  });
+}
+
 Results TaskHost::eliminate(TaskId task) {
+  if (auto restored = restore_outcome(task)) return std::move(*restored);
   const Level& level = plan().level(task.level);
   if (!is_ready_host({task.level, task.group})) probe("rounds.ran_task_at_spare_host");
   if (plan().is_closed(task.level)) probe("rounds.ran_task_of_closed_level");

@@ -29,6 +29,10 @@ class TaskHost {
   Results obtain_factors(Index number, const std::vector<WorkerId>& others = {},
                          std::optional<WorkerId> partner = {});
 
+  // All the results of a group's elimination, joined.
+  Buffer outcome(Index number);
+  // Those of a level that has far fewer groups than there are workers.
+  void await_urgent_tasks();
   // The attempt goes on without the rounds.
   void abandon();
   void report(wire::PollReply& poll_reply) const;
@@ -48,6 +52,9 @@ class TaskHost {
   void keep(TaskId task, Results results);
   Results run(TaskId task);
   std::vector<Results> fetch_all(const std::vector<Need>& needs);
+  Bytes block_bytes(Index level) const;
+  Semaphore::Permit await_room_to_gather(Index level, Index blocks);
+  std::optional<Results> restore_outcome(TaskId task);
   Results eliminate(TaskId task);
   Results remainder(TaskId task);
   Results merge_strip(TaskId task);
@@ -68,6 +75,8 @@ class TaskHost {
   std::set<Index> obtaining_;                                  // factors, by group
   std::multiset<std::pair<Index, Index>> waiting_for_thread_;  // by urgency
   Index free_threads_ = services_.directory.self().threads;
+  std::map<Index, Semaphore> gathering_;  // by level, since one level's tiles wait for those of the last
+  Bytes arriving_ = 0;
   Index surveys_ahead_ = 0;
   bool abandoned_ = false;
   bool differs_ = false;

@@ -1,0 +1,102 @@
+#include "job/coordinator/low_rank/part_mender.hpp"
+
+#include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+#include "farsolve/parts.pb.h"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+constexpr std::size_t kMostParts = 512;
+// In which a worker that answers again is taken back into the epoch, if it can be.
+constexpr Seconds kTimeToReturn{0.2};
+
+}  // namespace
+
+bool PartMender::take_on_loss() {
+  if (!job_.has_provisional()) return true;  // the parts have parity
+  find_missing();
+  changed_.notify();
+  return missing_.size() <= kMostParts;
+}
+
+void PartMender::find_missing() {
+  missing_.clear();
+  for (const PlacedPart& part : matrix_.parts()) {
+    const auto is_lost = [this](WorkerId reader) { return worker_group_.is_lost(reader); };
+    if (!part.block.holders().empty() && std::ranges::all_of(part.readers, is_lost))
+      missing_.insert(part.block.index());
+  }
+}
+
+void PartMender::run() {
+  for (;;) {
+    changed_.wait([this] { return !missing_.empty(); });
+    const Instant began = now();
+    Scope watchers;
+    for (const Member& worker : services_.directory.workers())
+      watchers.spawn([this, worker] { watch(worker); });
+    await_missing();
+    std::ignore = capture([this] { request_.withdraw(); });
+    job_.clear_reason();
+    if (outsider_) {
+      if (exclusions_.recalled.insert(*outsider_).second) exclusions_.absent.erase(*outsider_);
+      throw Failure(error(Code::unavailable, "{} is back, with parts of A that no other has", *outsider_));
+    }
+    probe("low_rank.got_parts_again");
+    JobLog{job_.id(), job_.epoch()}.info("The lost parts are back, after {:.2f} s", (now() - began).count());
+  }
+}
+
+void PartMender::await_missing() {
+  for (Instant got_one_at = now();; sleep_for(kBetweenLooksForParts)) {
+    find_missing();
+    std::vector<Index> changes;
+    std::ranges::set_symmetric_difference(std::exchange(posted_, missing_), missing_,
+                                          std::back_inserter(changes));
+    std::vector<wire::StoredBlock> news;
+    for (const Index part : changes) {
+      news.push_back(matrix_.parts()[part].block);
+      if (missing_.contains(part)) news.back().clear_holders();
+    }
+    if (!news.empty()) post(news), got_one_at = now();
+    if (posted_.empty()) outsider_.reset();
+    if (posted_.empty() || outsider_) return;
+    if (now() - got_one_at > kPatienceWithSenders) {
+      exclusions_.waited_for_senders = now() - got_one_at;
+      throw Failure(
+          error(Code::unavailable, "{} parts of A were lost, and are not sent again", posted_.size()));
+    }
+    job_.set_reason(kWaitingForParts);
+    const Status asked = capture([this] { request_.ask_for(posted_); });
+    if (!asked && asked.error().code != Code::unavailable) asked.value();
+  }
+}
+
+void PartMender::watch(const Member& worker) {
+  const std::optional<WorkerId> id = worker_group_.find(worker.name);
+  for (;; sleep_for(kBetweenLooksForParts)) {
+    wire::AwaitParts request;
+    request.set_bucket(matrix_.shape().bucket);
+    for (const Index part : missing_) *request.add_parts() = matrix_.parts()[part].block;
+    const auto reply = services_.rpc.call<wire::AwaitParts>(worker.address, request, kPatienceWithSenders);
+    if (!reply) continue;
+    const auto is_outside = [&] { return !id || worker_group_.is_lost(*id); };
+    if (is_outside()) sleep_for(kTimeToReturn);
+    for (const wire::StoredBlock& found : reply->message.parts()) {
+      if (!missing_.contains(found.index())) continue;
+      PlacedPart part = matrix_.parts()[found.index()];
+      assign(part.block.mutable_holders(), std::array{worker.name});
+      is_outside() ? void(outsider_ = worker.name) : matrix_.move({part.block, {*id}});
+    }
+  }
+}
+
+void PartMender::post(std::span<const wire::StoredBlock> parts) {
+  wire::PostParts request;
+  request.set_epoch(job_.epoch());
+  assign(request.mutable_parts(), parts);
+  worker_group_.peers().call<wire::Done>(worker_group_.self(), request).value();
+}
+
+}  // namespace farsolve::job::low_rank
