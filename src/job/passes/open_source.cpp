@@ -1,5 +1,7 @@
 #include "job/passes/open_source.hpp"
 
+#include "farsolve/parts.pb.h"
+#include "job/protocol/peers.hpp"
 #include "matrix/sources/computed.hpp"
 #include "matrix/sources/stored.hpp"
 
@@ -14,6 +16,18 @@ matrix::Models::Referee referee_of(const Services& services, const wire::MatrixP
     report.set_epoch(epoch);
     report.set_worker(services.directory.self().name);
     services.rpc.call<pb::ModelReport>(coordinator, report, kTimeToReport).value();
+  };
+}
+
+matrix::FindHolders holder_finder(const Services& services, const wire::MatrixPlan& plan) {
+  if (!plan.parts_may_move()) return {};
+  return [&rpc = services.rpc, coordinator = plan.coordinator(),
+          epoch = plan.epoch()](const matrix::Part& part) {
+    wire::FindPart request;
+    request.set_epoch(epoch);
+    request.set_part(part.index);
+    const wire::StoredBlock found = rpc.call<wire::StoredBlock>(coordinator, request, kUntilDone)->message;
+    return found.holders().empty() ? part.holders : decode(found).holders;
   };
 }
 
@@ -36,7 +50,7 @@ std::shared_ptr<const matrix::Source> open_source(const Services& services, matr
   if (plan.matrix().has_computed())
     return matrix::computed_source(services.models, plan.matrix().computed(), std::move(shape),
                                    referee_of(services, plan));
-  return matrix::stored_source(services.store, std::move(shape));
+  return matrix::stored_source(services.store, std::move(shape), holder_finder(services, plan));
 }
 
 std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job) {

@@ -52,7 +52,7 @@ const std::vector<Aim>& aims() {
 const std::vector<Aim>& low_rank_aims() {
   static const std::vector<Aim> aims{
       at<pb::StoreWrite>(60),     at<wire::Fence>(1),        at<wire::PrepareLowRank>(1),
-      at<wire::InputPass>(4),     at<wire::ReadRuns>(2),     at<wire::StartTeam>(1),
+      at<wire::GetScales>(4),     at<wire::ReadRuns>(2),     at<wire::StartTeam>(1),
       at<wire::GetStripTiles>(2), at<wire::GetPanel>(3),     at<wire::GetPanel>(15),
       at<wire::SavePanel>(1),     at<wire::SavePanel>(1),    at<wire::Poll>(20),
       at<wire::SweepSlab>(1),     at<wire::SweepSlab>(3),    at<wire::EndEpoch>(1),

@@ -213,7 +213,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   common.set_rows_per_part(job.matrix().rows_per_part());
   assign(common.mutable_worker_group(), worker_group_.peers().all());
   common.set_origin(recovered_.origin);
-  if (job.has_provisional()) common.set_part_tracker(services_.directory.self().address);
+  common.mutable_source()->set_parts_may_move(job.has_provisional());
   assign(common.mutable_links(), recovered_.links);
   common.set_ring_origin(recovered_.history.origin());
   assign(common.mutable_history(), recovered_.history.digests());

@@ -164,6 +164,31 @@ TEST_F(OneCopy, AJobThatLosesOnlyCopiesAsksForThoseAndGoesOnWithItsAttempt) {
   EXPECT_EQ(passes("solve.paused_for_input"), 0);
 }
 
+class OneCopyWhile : public OneCopy, public testing::WithParamInterface<const char*> {};
+
+TEST_P(OneCopyWhile, LostOnlyCopiesComeBackWithinTheEpoch) {
+  cluster.settings.sketch_from_n = cluster.settings.skeleton_from_n = 0;
+  system.submission.options.set_panel_width(32);
+  cluster.run([&] {
+    cluster.world.conditions().work_time = Seconds(0.1);
+    start();
+    while (!job().progress().activity().starts_with(GetParam())) sleep_for(Seconds(0.01));
+    const Epoch epoch = job().epoch();
+    cluster.world.node(job().coordinator() == "c2" ? "d2" : "c2").crash();
+    ASSERT_TRUE(world::eventually([&] { return job().takes_parts_again(); }));
+    sleep_for(Seconds(8));
+    send(wanted_parts());
+    cluster.world.conditions().work_time = Seconds(0.001);
+    await_ending();
+    EXPECT_EQ(job().state(), pb::SOLVED);
+    EXPECT_EQ(job().epoch(), epoch);
+  });
+  EXPECT_EQ(passes("low_rank.got_parts_again"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, OneCopyWhile,
+                         testing::Values("ordering", "compressing", "running the skeleton"));
+
 TEST_F(OneCopy, AHolderThatPausesForLongOnlyDelaysAJobWhoseSenderHasGone) {
   cluster.run([&] {
     world::Node& holder = cluster.world.node(start_and_await_factoring());
