@@ -278,7 +278,7 @@ Results TaskHost::run(TaskId task) {
 
 // About, of a block row or column. A later level has far fewer tiles, of higher ranks.
 Bytes TaskHost::block_bytes(Index level) const {
-  const Bytes first = std::clamp<Bytes>(start_.compressed_bytes(), 0, kMaxOrder * kGiB) / plan().blocks(0);
+  const Bytes first = std::clamp<Bytes>(start_.compressed_bytes(), 0, kGiB * kMiB) / plan().blocks(0);
   return level == 0 ? first : 2 * first;
 }
 
