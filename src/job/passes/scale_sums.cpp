@@ -70,6 +70,7 @@ void ScaleSums::find(const wire::FindScales& request) {
   std::map<Index, matrix::PartMark> marks;
   for (int i = 0; i < request.held_size(); ++i) marks[request.held(i)] = request.marks(i);
   const Equilibrations found = surveys_.equilibrate(rows_.others(decode(request.parts())), marks);
+  rows_.source().vouch();
   std::vector<Buffer> slices;
   offload(Lane::compute, [&] {
     for (Index i = 0; i < count; ++i)

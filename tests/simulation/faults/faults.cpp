@@ -7,6 +7,7 @@
 #include "control/etcd/keys.hpp"
 #include "farsolve/compression.pb.h"
 #include "farsolve/history.pb.h"
+#include "farsolve/parts.pb.h"
 #include "farsolve/store.pb.h"
 #include "job/protocol/wire.hpp"
 #include "tests/simulation/expect.hpp"

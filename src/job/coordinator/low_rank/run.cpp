@@ -261,7 +261,9 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   carried_.analysis_width = width;
   carried_.analysis_for_transpose = for_transpose;
   carried_.analysis_scales = scales;
-  offload(Lane::compute, [&] { encoded_analysis_ = encode_analysis(*carried_.analysis); });
+  Buffer encoded;
+  offload(Lane::compute, [&] { encoded = encode_analysis(*carried_.analysis); });
+  encoded_analysis_ = encoded;
   if (first_step() == 0) job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
   log_time("Ordering", !carried && origin == 0);
   return std::nullopt;

@@ -153,7 +153,11 @@ bool Run::carry_on(const Fault& fault) {
   if (team_ && !survives(*team_, worker_group_.lost())) return false;
   // If most are out of reach, the cut is more likely around the coordinator.
   if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
-  if (may_need_tiles() && !(compression_.survives() && (!rounds_ || rounds_->survive()))) return false;
+  const bool is_ordering = encoded_analysis_.empty() && recovered_.origin == 0;
+  const bool can_have_tiles =
+      is_ordering ? std::ranges::any_of(worker_group_.worker_slots(), &lu::WorkerSlot::threads)
+                  : compression_.survives() && (!rounds_ || rounds_->survive());
+  if (may_need_tiles() && !can_have_tiles) return false;
   if (!part_mender_.take_on_loss()) return false;
   probe("low_rank.carried_on");
   JobLog{job_journal_.job().id(), job_journal_.epoch()}.warn("Going on, although {}", fault.cause);

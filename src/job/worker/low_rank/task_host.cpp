@@ -21,7 +21,7 @@ constexpr Index kWorkersPerRelay = 16;
 constexpr Index kSurveysAheadPerThread = 8;
 // Of a worker's memory, for the rows and columns that are on their way to it. That bounds the senders' too.
 constexpr Bytes kMemoryPerGathering = 16;
-constexpr Index kWorkersPerUrgentGroup = 6;
+constexpr Index kWorkersPerUrgentGroup = 3;
 constexpr Seconds kLongestUrgency{5};
 
 WorkerId relay_of(const Peers& peers) {

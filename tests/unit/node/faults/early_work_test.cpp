@@ -14,7 +14,7 @@ constexpr double kBudgetS = 20;
 class EarlyWork : public testing::TestWithParam<int> {
  protected:
   EarlyWork() {
-    cluster.settings.sketch_from_n = cluster.settings.skeleton_from_n = 0;
+    cluster.settings.sketch_from_n = cluster.settings.skeleton_from_n = 1;
     cluster.settings.fine_copy = 2;
     cluster.settings.twins = 0;
     cluster.settings.max_lost_work_s = kBudgetS;
@@ -68,6 +68,9 @@ TEST_P(EarlyWork, StripsAreSavedAndAFaultCostsLessThanTheBudget) {
 }
 
 TEST_P(EarlyWork, OutcomesOfSkeletonTasksAreSavedAndNotMadeAgain) {
+  const auto options = system.submission.options;
+  system = System("job", 1200, 1, "parter");
+  system.submission.options = options;
   cluster.run([&] {
     run_until([&](const pb::EarlyTimes&) { return passes("rounds.saved_outcome") > 0; });
     sleep_for(Seconds(1));

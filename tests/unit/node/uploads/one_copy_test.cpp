@@ -167,12 +167,13 @@ TEST_F(OneCopy, AJobThatLosesOnlyCopiesAsksForThoseAndGoesOnWithItsAttempt) {
 class OneCopyWhile : public OneCopy, public testing::WithParamInterface<const char*> {};
 
 TEST_P(OneCopyWhile, LostOnlyCopiesComeBackWithinTheEpoch) {
-  cluster.settings.sketch_from_n = cluster.settings.skeleton_from_n = 0;
+  cluster.settings.sketch_from_n = cluster.settings.skeleton_from_n = 1;
   system.submission.options.set_panel_width(32);
   cluster.run([&] {
     cluster.world.conditions().work_time = Seconds(0.1);
     start();
-    while (!job().progress().activity().starts_with(GetParam())) sleep_for(Seconds(0.01));
+    while (!(job().progress().phase() + " " + job().progress().activity()).starts_with(GetParam()))
+      sleep_for(Seconds(0.01));
     const Epoch epoch = job().epoch();
     cluster.world.node(job().coordinator() == "c2" ? "d2" : "c2").crash();
     ASSERT_TRUE(world::eventually([&] { return job().takes_parts_again(); }));
@@ -187,7 +188,7 @@ TEST_P(OneCopyWhile, LostOnlyCopiesComeBackWithinTheEpoch) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Phases, OneCopyWhile,
-                         testing::Values("ordering", "compressing", "running the skeleton"));
+                         testing::Values("loading ordering", "loading compressing", "factoring"));
 
 TEST_F(OneCopy, AHolderThatPausesForLongOnlyDelaysAJobWhoseSenderHasGone) {
   cluster.run([&] {
