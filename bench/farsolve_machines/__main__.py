@@ -7,10 +7,11 @@ import socket
 import threading
 import time
 from pathlib import Path
+from typing import Any
 
 from farsolve_bench.table import Table
 
-from . import load_cases, plain_tcp, report
+from . import load_cases, models, plain_tcp, report
 from .day import report as day_report
 from .day.leader import DayLeader
 from .day.participant import Participant
@@ -26,7 +27,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--program", type=Path, default=bundled)
     parser.add_argument("--folder", type=Path, required=True, help="for configuration, logs and records")
     parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the inventory")
-    parser.add_argument("--sender", help="a host without a worker, which leads `day`, `loads` and `tcp`")
+    parser.add_argument("--sender", help="a host without a worker, which leads all but `run`")
     commands = parser.add_subparsers(dest="command", required=True)
     plan = commands.add_parser("plan", help="on one machine only: fill the folder with every node's files")
     plan.add_argument("inventory", type=Path)
@@ -46,7 +47,16 @@ def parse() -> argparse.Namespace:
     run.add_argument("--method", default="auto", choices=["auto", "low-rank", "dense"])
     run.add_argument("--precision", default="auto", choices=["auto", "fp64"])
     run.add_argument("-d", "--panel-width", type=int)
-    for command in run, loads:
+    model = commands.add_parser("model", help="solve or sweep an example model, and check every answer")
+    model.add_argument("id")
+    model.add_argument("model", choices=["dam", "elastodynamics"])
+    model.add_argument("n", type=int)
+    model.add_argument("--mesh", default="dam", help="the example whose mesh it gets")
+    model.add_argument("--seed", type=int, default=1)
+    model.add_argument("--frequencies", type=int, default=0, help="sweep over so many, in equal steps")
+    model.add_argument("--highest-hz", type=float, default=25)
+    model.add_argument("--crash-after-s", type=float, help="one worker is killed then")
+    for command in run, loads, model:
         command.add_argument("--pause-all", action="store_true",
                              help="each worker stops for 2 s in every 30, at its own phase")
     run.add_argument("--pause-at-random", action="store_true", help="the same, at random times and lengths")
@@ -74,6 +84,15 @@ def play_day(machine: Machine, day: Day) -> None:
 def time_load_cases(machine: Machine, options: argparse.Namespace) -> None:
     names = [field.name for field in dataclasses.fields(load_cases.LoadCases)]
     record = load_cases.solve(machine, load_cases.LoadCases(*(getattr(options, name) for name in names)))
+    report_check(machine, options, record)
+
+
+def time_model(machine: Machine, options: argparse.Namespace) -> None:
+    run = models.ModelRun(*(getattr(options, field.name) for field in dataclasses.fields(models.ModelRun)))
+    report_check(machine, options, models.play(machine, run))
+
+
+def report_check(machine: Machine, options: argparse.Namespace, record: dict[str, Any] | None) -> None:
     if record:
         (machine.folder / f"{options.id}.json").write_text(json.dumps(record))
         print(f"independent check: {record['check']}")
@@ -98,6 +117,8 @@ def main() -> None:
         return
     if options.command == "loads":
         return time_load_cases(machine, options)
+    if options.command == "model":
+        return time_model(machine, options)
     if options.command == "send":
         outcome = send_alone(machine, options.id, options.example, options.n, options.seed)
         print(json.dumps(outcome))

@@ -1,6 +1,7 @@
 #include "sandbox/confined_process.hpp"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -54,6 +55,17 @@ ConfinedProcess::~ConfinedProcess() {
 void ConfinedProcess::allow(Seconds allowance) {
   ++renewals_;
   allowance_ = allowance;
+}
+
+std::shared_ptr<void> ConfinedProcess::share_core() {
+  cpu_set_t before, one;
+  const int core = ::sched_getcpu();
+  if (core < 0 || ::sched_getaffinity(0, sizeof before, &before) != 0 || CPU_COUNT(&before) == 1) return {};
+  CPU_ZERO(&one);
+  CPU_SET(core, &one);
+  ::sched_setaffinity(0, sizeof one, &one);
+  if (std::exchange(core_, core) != core) ::sched_setaffinity(id_, sizeof one, &one);
+  return {nullptr, [before](void*) { ::sched_setaffinity(0, sizeof before, &before); }};
 }
 
 Seconds ConfinedProcess::cpu_time() const {

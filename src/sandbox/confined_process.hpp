@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -30,6 +31,10 @@ class ConfinedProcess {
   // Its last lines, as printable ASCII.
   std::string output() const;
 
+  // While the result lives, the calling thread and the program keep to one core. They take turns anyway, and
+  // so the entries stay in its cache, and neither waits for another core to wake.
+  [[nodiscard]] std::shared_ptr<void> share_core();
+
   // From any thread.
   void stop();
   // Waits for it. After this, output() is complete.
@@ -42,6 +47,7 @@ class ConfinedProcess {
   Pipe output_pipe_;
   pid_t id_ = 0;  // only the destructor reaps it, so this never names another process
   clockid_t clock_{};
+  int core_ = -1;
   std::atomic<Seconds> allowance_;
   std::atomic<Index> renewals_ = 0;
   std::atomic<bool> out_of_time_ = false, stopped_ = false;

@@ -221,6 +221,7 @@ const double* ModelProcess::ask(char request, Indices rows, Indices cols) {
   window_->row_count = std::ssize(rows), window_->col_count = std::ssize(cols);
   std::ranges::copy(rows, window_->rows), std::ranges::copy(cols, window_->cols);
   process_->allow(limits_.for_request);
+  const auto core = process_->share_core();
   send(request);
   await_answer();
   return window_->out;

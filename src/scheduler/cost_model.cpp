@@ -157,9 +157,13 @@ Seconds overlapped(std::initializer_list<Seconds> activities) {
 std::optional<ModelCost> model_cost_of(const pb::Job& job) {
   if (!job.matrix().has_computed()) return std::nullopt;
   const pb::ComputedMatrix& model = job.matrix().computed();
-  // The file is held as it came, and sealed for the sandbox.
   return ModelCost{model.ns_per_entry() > 0 ? std::min(model.ns_per_entry(), 1e6) : 0, model.has_points(),
-                   model.process_bytes() + 2 * model.file().size()};
+                   memory_of(model, 1)};
+}
+
+// The file is held as it came, and sealed for the sandbox.
+Bytes memory_of(const pb::ComputedMatrix& model, Index threads) {
+  return threads * std::clamp<Bytes>(model.process_bytes(), 0, 1024 * kGiB) + 2 * model.file().size();
 }
 
 Seconds computed_pass(const Problem& problem, const Team& team) {
@@ -181,8 +185,9 @@ Index holders_of(const pb::Job& job, Index workers) {
 
 // Dense tiles count in FP64, since any job may fall back to it, even from its refinement.
 Bytes memory_of(const Problem& problem, Index workers) {
-  if (problem.method == pb::LOW_RANK) return low_rank::memory_of(problem, workers);
-  return memory_needed(problem.n * problem.n * entry_bytes(problem.dtype), workers) / workers;
+  const Bytes of_model = problem.model ? problem.model->memory : 0;
+  if (problem.method == pb::LOW_RANK) return of_model + low_rank::memory_of(problem, workers);
+  return of_model + memory_needed(problem.n * problem.n * entry_bytes(problem.dtype), workers) / workers;
 }
 
 // Either precision gives the same, since FP64 has half the speed and twice the bytes. A complex element has

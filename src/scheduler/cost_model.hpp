@@ -41,6 +41,8 @@ struct ModelCost {
 };
 
 std::optional<ModelCost> model_cost_of(const pb::Job& job);
+// On one worker. Zero for the empty message of a matrix that is not computed.
+Bytes memory_of(const pb::ComputedMatrix& model, Index threads);
 
 struct Problem {
   Index n = 1;

@@ -239,7 +239,7 @@ Bytes memory_of(const Problem& problem, Index workers) {
           : double(problem.n * problem.n * numbers_per_entry(problem.dtype)) * kPackedNumberBytes;
   const auto held =
       Bytes(std::max(gathered / workers, kRoomForFactors * factor_bytes(problem) / ring_of(workers)));
-  return held + working_memory(0) + (problem.model ? problem.model->memory : 0);
+  return held + working_memory(0);
 }
 
 }  // namespace farsolve::scheduler::low_rank

@@ -12,7 +12,8 @@
 // A matrix: its record, and what its users ask of it. These are the rules, without I/O.
 //
 // Invariants:
-//  1. A use is a function of its job, and is written in the job's transaction.
+//  1. A use is a function of its job, and is written in the job's transaction. A model's go once their time
+//  is over.
 //  2. A record becomes whole, or more durable, only with a job that has just checked every part.
 //  3. It becomes less only while no use holds the matrix.
 //  4. A worker erases pieces only after the record says so, or once the time of every use is over.

@@ -10,6 +10,7 @@ namespace {
 constexpr Folder kMatrices{"matrix/"};
 constexpr std::string_view kRecord = "record", kUse = "use/", kUsed = "used";
 constexpr Index kEntriesPerPage = 1000;
+constexpr std::size_t kErasuresAtOnce = 90;
 
 std::string key_of(const std::string& id, std::string_view name) {
   return kMatrices.key(to_hex(id) + "/").append(name);
@@ -87,6 +88,20 @@ void MatrixTable::record_loss(const std::string& id, const SeenMatrix& seen, con
   pb::Matrix lost = *seen.record;
   lost.set_state(pb::Matrix::LOST);
   if (lessen(id, seen, lost)) probe("control.matrix_lost");
+}
+
+void MatrixTable::forget_spent_uses(const std::string& id, const Settings& settings) {
+  for (bool more = true; more;) {
+    const SeenMatrix seen = get(id);
+    Transaction forget{.conditions = is_unchanged(id, seen)};
+    for (const auto& [job, use] : seen.uses) {
+      const bool is_spent =
+          tenure_of({pb::Matrix(), {{job, use}}}, settings, time_for_expiry_s()).retention == Retention::drop;
+      if (is_spent && use.phase() == pb::MatrixUse::DONE && forget.erasures.size() < kErasuresAtOnce)
+        forget.erasures.push_back(KeyRange::only(use_key(id, job)));
+    }
+    more = !forget.erasures.empty() && etcd_.commit(forget)->held;
+  }
 }
 
 void MatrixTable::forget_if_unused(const std::string& id) {

@@ -46,6 +46,8 @@ class MatrixTable {
                       const Settings& settings);
   // Does nothing if the matrix has changed since get() gave it, or if some use holds it.
   void record_loss(const std::string& id, const SeenMatrix& seen, const Settings& settings);
+  // Every job of every sweep has one on its model, and each status reads them all.
+  void forget_spent_uses(const std::string& id, const Settings& settings);
   void forget_if_unused(const std::string& id);
 
  private:

@@ -3,6 +3,7 @@
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "scheduler/cost_model.hpp"
 #include "scheduler/memory_model.hpp"
 
 namespace farsolve::job {
@@ -61,6 +62,7 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
   validate(factors && factors->attempt.precision() == plan.attempt().precision() &&
                factors->attempt.dtype() == plan.attempt().dtype(),
            "an attempt keeps its method and its precision");
+  factors->model_bytes = scheduler::memory_of(plan.source().matrix().computed(), threads_);
   make_room(*factors, size_of(*factors), running, memory);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
@@ -95,6 +97,7 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
            "a plan has a matrix and a worker group");
   const auto make = [&] {
     const auto factors = std::make_shared<low_rank::Factors>(plan.attempt(), plan.matrix());
+    if (plan.source().matrix().computed().has_points()) return factors;  // no rows are gathered
     factors->expected_bytes = plan.n() * plan.n() * numbers_per_entry(plan.attempt().dtype()) /
                               plan.worker_group_size() * std::clamp<Index>(plan.attempt().bits() / 8, 0, 4);
     return factors;
@@ -133,12 +136,12 @@ bool FactorCache::drop_oldest_cache(const std::set<FactorsId>& running, Instant 
 void FactorCache::make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running,
                             Bytes memory) {
   std::vector<HeldFactors*> idle;
-  current.others_bytes = 0;
+  current.others_bytes = current.model_bytes;
   for (const auto& [id, factors] : factors_) {
     if (factors.get() == &current) continue;
     if (running.contains(id) || in_use(id)) {
       probe("solve.jobs_shared_a_worker");
-      current.others_bytes += factors->memory_while_factoring();
+      current.others_bytes += factors->memory_while_factoring() + factors->model_bytes;
       need.beside += std::max<Bytes>(0, factors->memory_while_refining() - factors->memory_while_factoring());
     } else {
       idle.push_back(factors.get());

@@ -14,6 +14,8 @@ using FactorsId = std::uint64_t;
 // All the tiles in a worker's memory: the running jobs', and the finished factors that there is room for.
 class FactorCache {
  public:
+  explicit FactorCache(Index threads = 1) : threads_(threads) {}
+
   // Of a worker's memory, by one attempt at its peak.
   struct Need {
     Bytes factors;
@@ -50,6 +52,7 @@ class FactorCache {
   void make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running, Bytes memory);
 
   std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;
+  const Index threads_;  // of the worker
 };
 
 }  // namespace farsolve::job

@@ -598,7 +598,7 @@ class Worker::State {
   const Services services_;
   const std::uint64_t incarnation_ = services_.runtime.random();
   LinkTester link_tester_{services_};
-  FactorCache factor_cache_;
+  FactorCache factor_cache_{services_.directory.self().threads};
   WarmMemory warm_{services_.runtime};
   scheduler::PauseMeter pause_meter_{services_.runtime, services_.settings};
   ThreadScheduler turns_;

@@ -31,9 +31,12 @@ std::vector<Address> ancestors_of(const Member& self, std::vector<Member> worker
 }  // namespace
 
 ModelFiles::ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory)
-    : rpc_(rpc), store_(store), directory_(directory), scope_(runtime) {
+    : rpc_(rpc), store_(store), directory_(directory), tidying_(runtime), fetching_ahead_(runtime) {
   service_ = rpc.serve<pb::GetModelFile, pb::GetModelFile>([this](const pb::GetModelFile& request, Buffer) {
     return With<pb::GetModelFile>{{}, get(request.file())};
+  });
+  hints_ = rpc.listen<pb::GetModelFile>([this](const Address&, const pb::GetModelFile& hint, Buffer) {
+    if (fetching_ahead_.size() == 0) fetching_ahead_.spawn([this, hint] { get(hint.file()); });
   });
 }
 
@@ -41,8 +44,8 @@ Buffer ModelFiles::get(const pb::Blob& blob) {
   validate(is_below(blob.size() - 1, kMaxModelBytes) &&
                blob.digests_size() == ceil_div(blob.size(), kModelPartBytes),
            "a model's file has a digest for each part");
-  if (scope_.size() == 0) {
-    scope_.spawn([this] {
+  if (tidying_.size() == 0) {
+    tidying_.spawn([this] {
       while (!files_.empty()) sleep_for(kTidyInterval), forget_unwanted();
     });
   }

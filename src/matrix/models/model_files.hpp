@@ -30,8 +30,8 @@ class ModelFiles {
   store::Store& store_;
   const Directory& directory_;
   std::map<std::string, std::shared_ptr<File>> files_;
-  Scope scope_;
-  Rpc::Registration service_;
+  Scope tidying_, fetching_ahead_;
+  Rpc::Registration service_, hints_;
 };
 
 }  // namespace farsolve::matrix

@@ -22,14 +22,21 @@ std::vector<Tile> sample_of(Index n, Dtype dtype) {
   return sample;
 }
 
-// Zero if the process had to be started again.
-double cpu_seconds(Evaluator& evaluator, const std::function<void()>& work) {
-  Seconds took{};
-  evaluator.with_process([&](ModelProcess& process) { took = -process.cpu_time(); });
-  work();
-  evaluator.with_process([&](ModelProcess& process) { took += process.cpu_time(); });
-  return std::max(0.0, took.count());
-}
+class CpuWatch {
+ public:
+  explicit CpuWatch(Evaluator& evaluator) : evaluator_(evaluator) { lap_s(); }
+
+  // Zero if the process had to be started again.
+  double lap_s() {
+    const Seconds before = time_;
+    evaluator_.with_process([this](ModelProcess& process) { time_ = process.cpu_time(); });
+    return std::max(0.0, (time_ - before).count());
+  }
+
+ private:
+  Evaluator& evaluator_;
+  Seconds time_{};
+};
 
 pb::ModelTrial run_twice(Evaluator& evaluator, const pb::TryModel& request) {
   Description said;
@@ -48,21 +55,23 @@ pb::ModelTrial run_twice(Evaluator& evaluator, const pb::TryModel& request) {
 
   // Backwards, so that an entry which depends on the calls before it shows.
   evaluator.end_process();
-  std::vector<double> ns_per_entry;
   for (Index i = std::ssize(tiles) - 1; i >= 0; --i) {
-    const double took_s = cpu_seconds(evaluator, [&] {
-      if (evaluator.evaluate({&tiles[i], 1}) != sums[i])
-        throw evaluator.fault_of_program(not_deterministic(said.n, tiles[i].first_row / height));
-    });
-    ns_per_entry.push_back(1e9 * took_s / double(tiles[i].rows * tiles[i].cols));
+    if (evaluator.evaluate({&tiles[i], 1}) != sums[i])
+      throw evaluator.fault_of_program(not_deterministic(said.n, tiles[i].first_row / height));
   }
-  trial.set_checksum(evaluator.evaluate(tiles));
+  // Only now has it touched all its pages.
+  std::vector<double> ns_per_entry;
+  CpuWatch watch(evaluator);
+  trial.set_checksum(evaluator.evaluate(tiles, [&](const Tile& tile) {
+    ns_per_entry.push_back(1e9 * watch.lap_s() / double(tile.rows * tile.cols));
+  }));
   // Nearly all of a large matrix is far from the diagonal, where entries are cheapest.
   std::ranges::sort(ns_per_entry);
   trial.set_ns_per_entry(ns_per_entry[ns_per_entry.size() / 4]);
-  if (request.times_rhs() && said.rhs_count > 0)
-    trial.set_s_per_rhs_row(cpu_seconds(evaluator, [&] { evaluator.rhs(0, height, said.rhs_count); }) /
-                            double(height));
+  if (request.times_rhs() && said.rhs_count > 0) {
+    evaluator.rhs(0, height, said.rhs_count);
+    trial.set_s_per_rhs_row(watch.lap_s() / double(height));
+  }
   evaluator.with_process([&](ModelProcess& process) { trial.set_process_bytes(process.memory()); });
   return trial;
 }

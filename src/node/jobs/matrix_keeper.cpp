@@ -33,6 +33,7 @@ void sweep(control::MatrixTable& matrices, store::Store& store, const Directory&
   if (directory.workers().size() != workers.size()) return;
   for (const auto& [id, matrix] : gapped) matrices.record_loss(id, matrix, settings);
   for (const auto& [id, matrix] : matrices.list()) {
+    if (control::is_model_id(id)) matrices.forget_spent_uses(id, settings);
     if (matrix.uses.empty()) matrices.forget_if_unused(id);
   }
 }

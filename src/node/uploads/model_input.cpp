@@ -14,7 +14,9 @@ namespace farsolve::node {
 namespace {
 
 constexpr Index kMostAsked = 4;  // for one thing
-constexpr Seconds kPatienceWithTrial{10}, kLeastPatience{1};
+constexpr Seconds kPatienceWithTrial{10}, kLeastPatience{0.5};
+// From here on a job takes most workers, which fetch the file while the commit goes on.
+constexpr Index kLeastOrderForAll = 50'000;
 // A worker's share of b is worth fetching the model and starting it.
 constexpr double kLeastShareS = 0.2;
 
@@ -84,6 +86,10 @@ ModelInput::ModelInput(Rpc& rpc, const Directory& directory, const Settings& set
   model_.set_has_points(trial_.has_points());
   model_.set_ns_per_entry(trial_.ns_per_entry());
   model_.set_process_bytes(trial_.process_bytes());
+  if (trial_.n() < kLeastOrderForAll) return;
+  pb::GetModelFile hint;
+  *hint.mutable_file() = model_.file();
+  for (const Member& worker : live_from_self(fit_)) rpc_.tell(worker.address, hint, {}, Priority::urgent);
 }
 
 // This worker is not paused, and those after it are mostly at its site.

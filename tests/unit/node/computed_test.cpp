@@ -92,7 +92,9 @@ INSTANTIATE_TEST_SUITE_P(Computed, OneWorkerOfEight,
 
 TEST_P(OneWorkerOfEight, WhoseBitsDifferIsLeftOut) {
   give_other_bits(GetParam());
+  const Index before = probe_counts()["model.left_out_odd_worker"];
   cluster.run([&] { submit().value(), expect_solved(); });
+  EXPECT_EQ(probe_counts()["model.left_out_odd_worker"], before + 1);
 }
 
 TEST_P(OneWorkerOfEight, WithoutASandboxIsLeftOut) {

@@ -28,7 +28,8 @@ struct HeldFactors {
   std::string matrix;
   std::string matrix_bucket;
   std::optional<numeric::Scaling> scaling;
-  Bytes others_bytes = 0;  // of the worker's memory, in use by other running jobs
+  Bytes others_bytes = 0;  // of the worker's memory, in use by other running jobs and by models
+  Bytes model_bytes = 0;   // of its own model's processes, while it is in use
   bool in_use = false;     // by a session
   bool wanted = true;      // until the store drops the matrix
   bool set_aside = false;  // with its job, which will be tried again

@@ -1,0 +1,120 @@
+"""An example model, solved once or swept over frequencies, and an independent check of every answer."""
+
+import json
+import random
+import subprocess
+import sys
+import threading
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .machine import Machine
+from .pauses import PAUSE_PERIOD_S, pausing
+from .rendezvous import Leader, join
+
+ROOT = Path(__file__).parents[2]
+COMPILE = ["cc", "-static", "-s", "-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math",
+           "-Isrc", "-Iclients/model", "-Iclients/c"]
+
+
+@dataclass(frozen=True)
+class ModelRun:
+    id: str
+    model: str
+    n: int
+    mesh: str
+    seed: int
+    frequencies: int  # with none, it is one job
+    highest_hz: float
+    pause_all: bool
+    crash_after_s: float | None
+
+    def parameters(self) -> list[float]:
+        count = max(1, self.frequencies)
+        return [self.highest_hz * (number + 1) / count for number in range(count)]
+
+    def build(self, main: str, program: Path) -> Path:
+        sources = [f"examples/models/{self.model}.c", main]
+        subprocess.run([*COMPILE, *sources, "-lm", "-o", str(program.resolve())], cwd=ROOT, check=True)
+        return program
+
+
+class Part:
+    """What every machine does."""
+
+    def __init__(self, machine: Machine, run: ModelRun) -> None:
+        self.machine, self.run, self.folder = machine, run, machine.folder / run.id
+        machine.ask("example", run.mesh, run.n, self.folder, "--seed", run.seed, "--model")
+        self.mesh = self.folder / "mesh.bin"
+        self.checker = run.build("bench/models/residual.c", self.folder / "residual")
+
+    def disturbed(self) -> ExitStack:
+        machine, run, stack = self.machine, self.run, ExitStack()
+        if run.pause_all and machine.host in machine.workers:
+            phase_s = random.Random(f"{run.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
+            stack.enter_context(pausing(machine.worker_pid, phase_s))
+        victim = random.Random(run.id).choice(sorted(machine.workers))
+        if run.crash_after_s is not None and machine.host == victim:
+            crash = threading.Timer(run.crash_after_s, machine.kill_worker)
+            crash.start()
+            stack.callback(machine.restart_worker)
+            stack.callback(crash.join)
+        return stack
+
+    def check(self, job_ids: list[str]) -> list[tuple[int, int, float]]:
+        """For each share that falls to this machine: the job's number, its rows, and their error."""
+        hosts, x_file, found = sorted(self.machine.workers), self.folder / "checked.npy", []
+        shares = max(1, len(hosts) // len(job_ids))
+        for task in range(len(job_ids) * shares):
+            number, share = divmod(task, shares)
+            if hosts[task % len(hosts)] != self.machine.host:
+                continue
+            self.machine.ask("--via", self.machine.worker, "result", job_ids[number], "-o", x_file)
+            words = self.checker, self.mesh, self.run.parameters()[number], x_file, share, shares
+            rows, error = subprocess.check_output(list(map(str, words))).split()
+            found.append((number, int(rows), float(error)))
+        return found
+
+    def solve_as_client(self, program: Path) -> list[Any]:
+        """Returns the jobs, in the order of their parameters."""
+        run, model = self.run, ("--model", program, "--data", self.mesh)
+        if not run.frequencies:
+            return [self.machine.ask("solve", *model, "--parameter", run.highest_hz, "--id", run.id,
+                                     "-o", self.folder / "x.npy")]
+        listing = self.folder / "frequencies.txt"
+        listing.write_text("".join(f"{hz:.17e}\n" for hz in run.parameters()))
+        group = self.machine.ask("sweep", *model, "--parameters", listing, "--group", run.id,
+                                 "-o", self.folder / "x")
+        return sorted(group["jobs"], key=lambda job: job["model"]["parameter"])
+
+
+def play(machine: Machine, run: ModelRun) -> dict[str, Any] | None:
+    """On every machine. The leader is the client, and returns the record."""
+    part = Part(machine, run)
+    if machine.host != machine.leader:
+        leader = join(machine.leader, machine.host)
+        leader.receive()
+        with part.disturbed():
+            job_ids = leader.receive()
+        leader.send(part.check(job_ids))
+        return None
+
+    program = run.build("clients/model/main.c", part.folder / run.model)
+    participants = Leader(machine.host, len(set(machine.workers) - {machine.host}))
+    participants.announce("begin")
+    with part.disturbed():
+        began_s = time.monotonic()
+        jobs = part.solve_as_client(program)
+        record = {"total_s": time.monotonic() - began_s, "jobs": jobs}
+    print(f"{run.id}: {record['total_s']:.1f} s from the client's start", flush=True)
+    (machine.folder / f"{run.id}.json").write_text(json.dumps(record))
+    job_ids = [job["id"] for job in jobs]
+    participants.announce(job_ids)
+    shares = [share for shares in participants.gather(part.check(job_ids)) for share in shares]
+    error = max(error for _, _, error in shares)
+    is_whole = sum(rows for _, rows, _ in shares) == run.n * len(run.parameters())
+    verified = is_whole and error <= 100 * run.n * sys.float_info.epsilon
+    return record | {"check": {"verified": verified, "componentwise_error": error}}
