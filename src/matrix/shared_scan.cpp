@@ -8,8 +8,6 @@ namespace {
 // With fewer, the time goes on bringing X from memory.
 constexpr Index kRowsPerGroup = 96;
 constexpr Index kMemoryPerScan = 20;
-// A product waits for others for as long as its parts would take at this rate, which is a third of a read's.
-constexpr double kBytesPerSecondOfWaiting = 600e6;
 
 Index parts_per_group(const Shape& shape, Bytes room) {
   return std::max<Index>(1, std::min(kRowsPerGroup, room / shape.row_size()) / shape.rows_per_part);
@@ -26,9 +24,10 @@ SharedScan::SharedScan(const Rows& rows, Index threads, Bytes memory)
 // Until its own product is complete, a caller works for whichever is next.
 template <numeric::Entry E>
 std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
-                                             const numeric::Matrix<E>& x, Index company) {
-  await_company(company, std::ssize(parts) * rows_.shape().rows_per_part * rows_.shape().row_size());
-  const auto own = std::make_shared<Product>(Product{x.buffer()});
+                                             const numeric::Matrix<E>& x, bool only_signed, Company company) {
+  if (parts.empty()) return {};
+  await_company(company);
+  const auto own = std::make_shared<Product>(Product{x.buffer(), only_signed});
   for (const Part& part : parts) own->unclaimed.emplace(part.index, part);
   const auto complete = [&, count = own->unclaimed.size()] { return own->results.size() == count; };
   products_.push_back(own);
@@ -46,19 +45,17 @@ std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const 
   return own->results;
 }
 
-// Products that came one by one would keep the scan going for ever, each with a few columns. Those that are
-// late for one departure leave together when the last of them comes.
-void SharedScan::await_company(Index company, Bytes size) {
-  if (company <= 1) return;
-  const Index before = departures_;
-  if (++arrivals_ >= company) {
-    arrivals_ = 0;
-  } else if (departed_.wait_for(Seconds(double(size) / kBytesPerSecondOfWaiting),
-                                [&] { return departures_ != before; })) {
-    return probe("matrix.waited_for_company");
+// Products that came one by one would keep the scan going for ever, each with a few columns.
+void SharedScan::await_company(Company company) {
+  if (company.size <= 1) return;
+  Arrivals& arrivals = arrivals_[company.departure];
+  arrivals = {arrivals.count + 1, now()};
+  const auto is_whole = [&] { return arrivals.count >= company.size; };
+  if (is_whole()) return arrived_.notify();
+  for (Index seen = 0; std::exchange(seen, arrivals.count) != arrivals.count;) {
+    if (arrived_.wait_for(arrivals.last + company.patience - now(), is_whole))
+      return probe("matrix.waited_for_company");
   }
-  ++departures_;
-  departed_.notify();
 }
 
 bool SharedScan::has_work() const {
@@ -116,7 +113,8 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
       sums.push_back(sums_in<E>(results.emplace_back(Buffer::allocate(rows * x.cols * kSumBytes<E>)), rows));
     }
   }
-  offload(Lane::compute, [&] { numeric::multiply_together<E>(scaling, blocks, xs, sums); });
+  const bool only_signed = std::ranges::all_of(group.products, &Product::only_signed);
+  offload(Lane::compute, [&] { numeric::multiply_together<E>(scaling, blocks, xs, sums, only_signed); });
   for (auto result = results.begin(); const Part& part : group.parts) {
     for (const auto& product : group.products) product->results[part.index] = *result++;
   }
@@ -124,7 +122,7 @@ void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
 
 #define INSTANTIATE(E)                                                                                     \
   template std::map<Index, Buffer> SharedScan::multiply<E>(std::span<const Part>, const numeric::Scaling&, \
-                                                           const numeric::Matrix<E>&, Index);
+                                                           const numeric::Matrix<E>&, bool, Company);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -8,6 +8,12 @@
 
 namespace farsolve::matrix {
 
+// So many products set out together.
+struct Company {
+  Index departure = 0, size = 1;
+  Seconds patience{};  // for the next of them to come
+};
+
 // Products with the same rows, which come at any time. Each read of a part serves all that wait for
 // it.
 class SharedScan {
@@ -16,15 +22,15 @@ class SharedScan {
   SharedScan(const Rows& rows, Index threads, Bytes memory);
 
   // By part: its rows of R·A·X, followed by those of R·|A|·|X|. All callers have one scaling. Waits in a
-  // fiber, and throws Failure. For a few times as long as a read takes, it waits for its `company`: so many
-  // callers, itself included.
+  // fiber, and throws Failure. It waits for its company first.
   template <numeric::Entry E>
   std::map<Index, Buffer> multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
-                                   const numeric::Matrix<E>& x, Index company = 1);
+                                   const numeric::Matrix<E>& x, bool only_signed, Company company);
 
  private:
   struct Product {
     Buffer x;
+    bool only_signed;
     std::map<Index, Part> unclaimed;
     std::map<Index, Buffer> results;
   };
@@ -34,7 +40,12 @@ class SharedScan {
     std::vector<std::shared_ptr<Product>> products;
   };
 
-  void await_company(Index company, Bytes size);
+  struct Arrivals {
+    Index count = 0;
+    Instant last{};
+  };
+
+  void await_company(Company company);
   bool has_work() const;
   Group claim();
   void release(const Group& group);
@@ -46,8 +57,8 @@ class SharedScan {
   std::list<std::shared_ptr<Product>> products_;
   Index groups_ = 0;  // under way
   Index next_part_ = 0;
-  Index arrivals_ = 0, departures_ = 0;  // of callers since the last whole company, and of groups of them
-  Signal changed_, departed_;
+  std::map<Index, Arrivals> arrivals_;  // by departure
+  Signal changed_, arrived_;
 };
 
 }  // namespace farsolve::matrix

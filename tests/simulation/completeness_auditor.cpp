@@ -42,7 +42,8 @@ void CompletenessAuditor::on_event(const Event& event) {
   if (const auto asked = gatherings_.answered_by(event); asked && body_of<wire::Growth>(event).zero_pivot())
     met_zero_pivot_.insert(asked->message.epoch());
   if (const auto asked = message_in<wire::ReadParts>(event);
-      asked && asked->task() == wire::ReadParts::MULTIPLY) {
+      asked &&
+      (asked->task() == wire::ReadParts::MULTIPLY || asked->task() == wire::ReadParts::MULTIPLY_SIGNED)) {
     const wire::Shared& shared = asked->shared();
     Pass& pass = latest_[{shared.epoch(), shared.stream(), event.from}];
     if (shared.pass() > pass.number) {

@@ -76,7 +76,7 @@ With<wire::SumsShape> AdjointSums::serve(const wire::FetchSums& request) {
 
 template <numeric::Entry E>
 Products<E> AdjointSums::own_rows(const wire::FetchSums& request) {
-  validate(is_below(request.stream(), peers_.size() + 1), "a stream is a peer's");
+  validate(is_stream(peers_, request.stream()), "a stream is a peer's");
   Kept& kept = latest_[request.stream()];
   kept_.wait([&] { return kept.pass >= request.pass(); });
   if (kept.pass > request.pass() || kept.rows_left <= 0)

@@ -15,13 +15,11 @@ constexpr Bytes kLargestSize = 4 * kGiB, kSmallestChunk = 64;
 constexpr Index kMostDirectChunks = 4;
 // Enough to fill a link between sites.
 constexpr Index kChunksInFlight = 8;
-// A parent is passed by once another source has had the chunk for so long. That is well above the time that a
-// chunk takes from one level to the next, and well below a pause. Helpers' streams queue behind each other.
-constexpr Seconds kLateParent{0.25}, kLateParentOfHelper{0.8};
+// With a parent, once another source has the chunk. That is well above the time that a chunk takes from one
+// level to the next, and below a pause. Helpers' streams queue behind each other, and fill the relays' cores.
+constexpr Patience kPatience{Seconds(0.04), Seconds(0.25)}, kPatienceOfHelper{Seconds(0.2), Seconds(1.2)};
 // Before that, nobody else is even asked.
 constexpr Seconds kSlowParent{0.1};
-// One that has not answered a ping for so long is passed by at once.
-constexpr Seconds kSilentParent{0.04};
 // A relay that has not heard of a pass by then has lost its request, which is not sent again.
 constexpr Seconds kLostRequest{10};
 
@@ -69,7 +67,7 @@ Failure superseded(Index pass) { return Failure(error(Code::unavailable, "pass {
 
 BroadcastTree::BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes,
                              std::vector<WorkerId> workers, Bytes expanded_size)
-    : bytes_(std::move(bytes)), company_(stream.company) {
+    : bytes_(std::move(bytes)) {
   common_.set_epoch(stream.epoch);
   common_.set_stream(stream.number);
   common_.set_pass(pass);
@@ -104,7 +102,7 @@ Buffer BroadcastTree::address(WorkerId worker, wire::Shared& shared) const {
 }
 
 std::shared_ptr<Broadcast::Vector>& Broadcast::latest_of(Index stream) {
-  validate(is_below(stream, peers_.size() + 1), "a stream is a peer's");
+  validate(is_stream(peers_, stream), "a stream is a peer's");
   return latest_.try_emplace(stream, std::make_shared<Vector>()).first->second;
 }
 
@@ -159,7 +157,7 @@ void Broadcast::fetch(const wire::Shared& request, Vector& x) {
 Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sources) {
   wire::GetChunk question = wanted;
   question.set_only_wait(true);
-  const Seconds timeout = wanted.stream() == kCoordinatorsStream ? kLateParent : kLateParentOfHelper;
+  const Patience patience = wanted.stream() == kCoordinatorsStream ? kPatience : kPatienceOfHelper;
   Index failures = 0;
   return hedged_request(std::ssize(sources), kSlowParent,
                         [&, order = sources](Index i) {
@@ -167,7 +165,7 @@ Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sour
                             const auto has_it = peers_.call<wire::Done>(order[i], question);
                             failures += !has_it;
                             has_it.value();
-                            await_turn(std::span(order).first(i), timeout * ahead);
+                            await_turn(std::span(order).first(i), {patience.quiet, patience.longest * ahead});
                           }
                           const auto reply = peers_.call<wire::Done>(order[i], wanted);
                           failures += !reply;
@@ -180,10 +178,10 @@ Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sour
       .value();
 }
 
-void Broadcast::await_turn(std::span<const WorkerId> ahead, Seconds longest) {
-  for (const Instant end = now() + longest; now() < end; sleep_for(kSilentParent / 2)) {
-    for (const WorkerId worker : ahead) peers_.probe(worker, kSlowParent);
-    if (std::ranges::all_of(ahead, [this](WorkerId one) { return peers_.silence(one) >= kSilentParent; }))
+void Broadcast::await_turn(std::span<const WorkerId> ahead, Patience patience) {
+  for (const Instant end = now() + patience.longest; now() < end; sleep_for(patience.quiet / 2)) {
+    for (const WorkerId worker : ahead) peers_.probe(worker, 2.5 * patience.quiet);
+    if (std::ranges::all_of(ahead, [&](WorkerId one) { return peers_.silence(one) >= patience.quiet; }))
       return;
   }
 }

@@ -9,15 +9,20 @@
 // Each worker pulls the chunks from its parent, and passes by a parent that is late.
 namespace farsolve::job {
 
-// The passes of one root, which follow one another. The coordinator's are stream 0, and each helper has its
-// own.
+// The passes of one root, which follow one another. The coordinator's are stream 0, and each lane of a
+// helper has its own.
 struct Stream {
   Epoch epoch;
   Index number;
   Bytes chunk_size;
-  Index company = 1;  // the streams whose passes come at about the same times, this one too
 };
 inline constexpr Index kCoordinatorsStream = 0;
+// A helper with several threads refines up to so many batches at once.
+inline constexpr Index kMostLanes = 16;
+inline Index stream_of_lane(const Peers& peers, Index lane) { return 1 + peers.self() + lane * peers.size(); }
+inline bool is_stream(const Peers& peers, Index number) {
+  return is_below(number, 1 + kMostLanes * peers.size());
+}
 
 // The root's side.
 class BroadcastTree {
@@ -28,14 +33,12 @@ class BroadcastTree {
 
   Index pass() const { return common_.pass(); }
   Index stream() const { return common_.stream(); }
-  Index company() const { return company_; }
   // Tells `worker` where the bytes come from, and returns its request's payload.
   Buffer address(WorkerId worker, wire::Shared& shared) const;
 
  private:
   wire::Shared common_;
   Buffer bytes_;
-  Index company_;
   // In each tree. The others get the bytes with the request.
   std::array<std::map<WorkerId, std::vector<WorkerId>>, 2> sources_;
 };
@@ -66,7 +69,7 @@ class Broadcast {
   std::shared_ptr<Vector>& latest_of(Index stream);
   void fetch(const wire::Shared& request, Vector& x);
   Buffer fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sources);
-  void await_turn(std::span<const WorkerId> ahead, Seconds longest);
+  void await_turn(std::span<const WorkerId> ahead, Patience patience);
 
   Peers& peers_;
   std::map<Index, std::shared_ptr<Vector>> latest_;  // by stream

@@ -32,14 +32,12 @@ void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
   }
 }
 
-wire::PlacedParts DistributedMatrix::readers_sparing(const std::set<WorkerId>& busy) const {
+wire::PlacedParts DistributedMatrix::readers() const {
   wire::PlacedParts all;
   for (const PlacedPart& part : parts_) {
     wire::PlacedParts::Part& placed = *all.add_parts();
     *placed.mutable_block() = part.block;
     assign(placed.mutable_readers(), part.readers);
-    std::stable_partition(placed.mutable_readers()->begin(), placed.mutable_readers()->end(),
-                          [&](WorkerId reader) { return !busy.contains(reader); });
   }
   return all;
 }
@@ -67,11 +65,10 @@ With<wire::InputRead> DistributedMatrix::pass(const wire::InputPass& request, Bu
 }
 
 BroadcastTree DistributedMatrix::share(Buffer bytes, std::vector<WorkerId> workers, Bytes expanded_size) {
-  if (passes_ >= last_in_company_) stream_.company = 1;
   return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers), expanded_size};
 }
 
-// A worker with few parts has been spared for other work, so it does not relay either.
+// A worker with few parts has been slow, so it does not relay either.
 std::vector<WorkerId> DistributedMatrix::main_readers() const {
   std::vector<Index> counts(peers_.size());
   for (const PlacedPart& part : parts_) {
@@ -91,16 +88,36 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   validate(std::ssize(parts_) == shape_.parts(), "the parts have readers");
   const auto turn = reading_.acquire();
   std::optional<Buffer> narrow;
-  if (task == wire::ReadParts::MULTIPLY) offload(Lane::io, [&] { narrow = compact(shared.view()); });
+  wire::ReadParts common;
+  common.set_task(task);
+  const bool is_product = task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_SIGNED;
+  if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
+  if (is_product && convene_) *common.mutable_company() = convene_();
+  std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
-  run_hedged_pass(peers_, parts_, task, tree, [&](std::span<const Index> parts, Buffer results) {
-    for (const Index part : parts) {
-      const Bytes size = shape_.rows_in(part) * result_row_size;
-      validate(size <= results.size(), "every part has its result");
-      take(part, results.slice(0, size));
-      results = results.slice(size, results.size() - size);
-    }
-  });
+  run_hedged_pass(peers_, parts_, common, tree,
+                  [&](WorkerId reader, std::span<const Index> parts, Buffer results) {
+                    for (const Index part : parts) {
+                      const Bytes size = shape_.rows_in(part) * result_row_size;
+                      validate(size <= results.size(), "every part has its result");
+                      take(part, results.slice(0, size));
+                      results = results.slice(size, results.size() - size);
+                      if (parts_[part].readers.size() > 1 && parts_[part].readers[0] != reader)
+                        taken_over[part] = reader;
+                    }
+                  });
+  if (is_product && !convene_) share_out(taken_over);
+}
+
+// A reader that was late is likely to be so again, and the other copies are in the page cache now. It keeps
+// half of those parts. A company's members must agree on the readers, so they change nothing.
+void DistributedMatrix::share_out(const std::map<Index, WorkerId>& taken_over) {
+  std::vector<Index> seen(peers_.size());
+  for (const auto& [part, reader] : taken_over) {
+    std::vector<WorkerId>& readers = parts_[part].readers;
+    const auto other = std::ranges::find(readers, reader);
+    if (other != readers.end() && ++seen[readers[0]] % 2 == 0) std::iter_swap(readers.begin(), other);
+  }
 }
 
 void DistributedMatrix::check_all_read(const wire::InputRead& read) const {
@@ -225,7 +242,9 @@ numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summ
   const auto take = [&](Index part, const Buffer& result) {
     place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.first_row(part));
   };
-  read_parts(doubled ? wire::ReadParts::MULTIPLY_DOUBLED : wire::ReadParts::MULTIPLY,
+  read_parts(doubled                           ? wire::ReadParts::MULTIPLY_DOUBLED
+             : summation == Summation::working ? wire::ReadParts::MULTIPLY
+                                               : wire::ReadParts::MULTIPLY_SIGNED,
              Matrix<E>::copy_of(x).buffer(), x.cols * bytes_per_sum<E>(summation), take);
   return products;
 }

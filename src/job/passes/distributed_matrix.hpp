@@ -19,11 +19,11 @@ class DistributedMatrix {
   std::span<const PlacedPart> parts() const { return parts_; }
   // For each worker, the parts that it has been told to read.
   void set_readers(const WorkerGroup& worker_group, const std::vector<std::vector<wire::StoredBlock>>& parts);
-  // The same for a helper, in which the `busy` read only what no other worker can.
-  wire::PlacedParts readers_sparing(const std::set<WorkerId>& busy) const;
+  // The same for a helper.
+  wire::PlacedParts readers() const;
   void set_readers(const wire::PlacedParts& parts);
-  // For the next two passes, which every batch makes. Those that make more are in step by then.
-  void set_company(Index helpers) { stream_.company = helpers, last_in_company_ = passes_ + 2; }
+  // Unless it is empty, `convene` waits until a product with A may set out, and gives its company.
+  void keep_company(std::function<wire::Company()> convene) { convene_ = std::move(convene); }
   // One pass by the whole group.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
@@ -52,6 +52,7 @@ class DistributedMatrix {
   numeric::ColumnSizes measure_columns(const numeric::Scaling& of_rows);
   std::vector<numeric::RowSize> measure_rows(const numeric::Scaling& of_columns);
   std::vector<WorkerId> main_readers() const;
+  void share_out(const std::map<Index, WorkerId>& taken_over);
   void sum_over_rows(const std::function<void(const Deal&)>& run);
   void check_all_read(const wire::InputRead& read) const;
 
@@ -60,7 +61,8 @@ class DistributedMatrix {
   const matrix::Shape shape_;
   std::vector<PlacedPart> parts_;
   Semaphore reading_{1};  // a worker keeps only what was shared last
-  Index passes_ = 0, last_in_company_ = 0;
+  Index passes_ = 0;
+  std::function<wire::Company()> convene_;
 };
 
 }  // namespace farsolve::job

@@ -5,39 +5,44 @@
 namespace farsolve::job {
 namespace {
 
-// A reader is late after this much of the time in which half of the parts came, and this much more.
-constexpr double kLateFactor = 1.5;
-constexpr Seconds kLateMargin{0.1};
-// A helper's readers wait for other helpers and work for them, so their times differ much more. If all
-// helpers turned to the other copies, the reading from disk would make yet more readers late.
-constexpr double kLateFactorOfHelper = 4;
-constexpr Seconds kLateMarginOfHelper{0.5};
+// Readers are late after so many times as long as it took until only one part in so many was open, and a
+// little more.
+struct Lateness {
+  Index parts_per_open;
+  double factor;
+  Seconds margin;
+};
+using Rules = std::array<Lateness, 2>;
+constexpr Rules kAlone{{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}}};
+// If all of a company turned to many other copies, the reading from disk would make yet more readers late.
+constexpr Rules kInCompany{{{2, 4, Seconds(0.5)}, {20, 1.15, Seconds(0.2)}}};
 // Few, since the late reader may answer at any moment.
 constexpr Index kPartsPerSubstitute = 2;
 
 class HedgedPass {
  public:
-  HedgedPass(Peers& peers, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
+  HedgedPass(Peers& peers, std::span<const PlacedPart> parts, const wire::ReadParts& common,
              const BroadcastTree& tree, const TakeResults& take)
-      : peers_(peers), parts_(parts), task_(task), tree_(tree), take_(take) {
+      : peers_(peers), parts_(parts), common_(common), tree_(tree), take_(take) {
     for (Index part = 0; part < std::ssize(parts); ++part) open_[part].unasked = parts[part].readers;
   }
 
   void run() {
     const Instant began = now();
-    const bool is_helper = tree_.stream() != kCoordinatorsStream;
     Deal first = deal(false);
     first.try_emplace(peers_.self());  // it is the root of the tree
-    ask(first, tree_.company());
+    ask(first, true);
 
     for (std::optional<Instant> late_at;; news_ = false) {
       const bool early = late_at && now() < *late_at;
       changed_.wait_for(early ? *late_at - now() : kUntilDone, [this] { return news_; });
       status_.value();
       if (open_.empty()) return;
-      if (!late_at && 2 * open_.size() <= parts_.size())
-        late_at = began + (is_helper ? kLateFactorOfHelper * (now() - began) + kLateMarginOfHelper
-                                     : kLateFactor * (now() - began) + kLateMargin);
+      for (const Lateness& rule : common_.has_company() ? kInCompany : kAlone) {
+        const Instant due = began + rule.factor * (now() - began) + rule.margin;
+        if (std::ssize(open_) * rule.parts_per_open <= std::ssize(parts_))
+          late_at = std::min(due, late_at.value_or(due));
+      }
       // To look at every open part after every answer would take a good part of a large pass.
       const bool late = late_at && now() >= *late_at;
       if (late || !last_failure_.empty()) ask(deal(late));
@@ -84,11 +89,11 @@ class HedgedPass {
     return dealt;
   }
 
-  void ask(const Deal& dealt, Index company = 1) {
+  void ask(const Deal& dealt, bool is_first = false) {
     for (const auto& [worker, parts] : dealt) {
       busy_[worker] = true;
-      calls_.spawn([this, company, worker = worker, parts = parts] {
-        const Status status = capture([&] { read(worker, parts, company); });
+      calls_.spawn([this, is_first, worker = worker, parts = parts] {
+        const Status status = capture([&] { read(worker, parts, is_first); });
         if (!status && status_) status_ = status;
         busy_[worker] = false;
         news_ = true;
@@ -97,15 +102,14 @@ class HedgedPass {
     }
   }
 
-  void read(WorkerId worker, const std::vector<Index>& parts, Index company) {
-    wire::ReadParts request;
-    request.set_company(company);
-    request.set_task(task_);
+  void read(WorkerId worker, const std::vector<Index>& parts, bool is_first) {
+    wire::ReadParts request = common_;
+    if (!is_first && request.has_company()) request.mutable_company()->clear_size();
     for (const Index part : parts) *request.add_parts() = parts_[part].block;
     const Buffer payload = tree_.address(worker, *request.mutable_shared());
     const auto reply = peers_.call_unless_lost<wire::Done>(worker, request, payload);
     if (reply) {
-      take_(parts, reply->payload);
+      take_(worker, parts, reply->payload);
       for (const Index part : parts) open_.erase(part);
       return;
     }
@@ -119,7 +123,7 @@ class HedgedPass {
 
   Peers& peers_;
   const std::span<const PlacedPart> parts_;
-  const wire::ReadParts::Task task_;
+  const wire::ReadParts& common_;
   const BroadcastTree& tree_;
   const TakeResults& take_;
   std::map<Index, OpenPart> open_;
@@ -134,9 +138,9 @@ class HedgedPass {
 
 }  // namespace
 
-void run_hedged_pass(Peers& peers, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
+void run_hedged_pass(Peers& peers, std::span<const PlacedPart> parts, const wire::ReadParts& common,
                      const BroadcastTree& tree, const TakeResults& take) {
-  HedgedPass(peers, parts, task, tree, take).run();
+  HedgedPass(peers, parts, common, tree, take).run();
 }
 
 }  // namespace farsolve::job

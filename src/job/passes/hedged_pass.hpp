@@ -10,13 +10,13 @@ struct PlacedPart {
   std::vector<WorkerId> readers;  // the usual one first
 };
 
-// Is given some parts, and their results one after another.
-using TakeResults = std::function<void(std::span<const Index> parts, const Buffer& results)>;
+// Is given some parts, who read them, and their results one after another.
+using TakeResults = std::function<void(WorkerId reader, std::span<const Index> parts, const Buffer& results)>;
 
 // One pass over the stored matrix. Each part is read by its usual reader. The parts of a reader that is late
 // or lost go to the holders of their other copies, so `take` may see a part twice. Returns only once it has
-// seen every part. Throws Failure.
-void run_hedged_pass(Peers& peers, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
+// seen every part. `common` has the task, and any company. Throws Failure.
+void run_hedged_pass(Peers& peers, std::span<const PlacedPart> parts, const wire::ReadParts& common,
                      const BroadcastTree& tree, const TakeResults& take);
 
 }  // namespace farsolve::job

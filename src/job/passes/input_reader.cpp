@@ -115,8 +115,8 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
       if (is_adjoint) return multiply_adjoint<E>(rows, request, shared), Results();
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
       if (request.task() == wire::ReadParts::MULTIPLY_DOUBLED) return multiply_doubled<E>(rows, shared);
-      return request.task() == wire::ReadParts::MULTIPLY ? multiply<E>(rows, shared, request)
-                                                         : find_neighbours<E>(rows, shared);
+      if (request.task() == wire::ReadParts::FIND_NEIGHBOURS) return find_neighbours<E>(rows, shared);
+      return multiply<E>(rows, shared, request);
     });
   };
   race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
@@ -131,8 +131,12 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
                                            const wire::ReadParts& request) {
   validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
-  if (x.cols > numeric::kFewColumns || request.shared().stream() != kCoordinatorsStream)
-    return scan_.multiply(rows.parts(), *scaling_, x, request.company());
+  if (x.cols > numeric::kFewColumns || request.has_company()) {
+    const wire::Company& company = request.company();
+    validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
+    return scan_.multiply(rows.parts(), *scaling_, x, request.task() == wire::ReadParts::MULTIPLY_SIGNED,
+                          {company.departure(), company.size(), Seconds(company.patience_s())});
+  }
   Results results;
   rows.for_each_part(
       [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, *scaling_, x); });

@@ -88,16 +88,6 @@ Buffer BatchExchange::serve(const wire::GetRhsColumns& request) {
   return columns.slice(0, size);
 }
 
-void BatchExchange::certify(numeric::Certificate certificate) {
-  certificate_ = certificate;
-  certified_.notify();
-}
-
-numeric::Certificate BatchExchange::await_certificate() {
-  certified_.wait([this] { return certificate_.has_value(); });
-  return *certificate_;
-}
-
 bool BatchExchange::keep(RhsRange rhs_range, Index n, Index columns, Buffer x) {
   if (x.empty() || solved_bytes_ + x.size() > room()) return false;
   solved_bytes_ += x.size();

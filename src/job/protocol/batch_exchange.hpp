@@ -30,8 +30,6 @@ class BatchExchange {
 
   // As a helper. Its b is column after column.
   Buffer fetch_rhs(const wire::RefineBatch& request);
-  void certify(numeric::Certificate certificate);
-  numeric::Certificate await_certificate();
   // Returns whether there was room.
   bool keep(RhsRange rhs_range, Index n, Index columns, Buffer x);
 
@@ -60,8 +58,6 @@ class BatchExchange {
   std::map<std::pair<Index, Digest>, Block> blocks_;  // of b
   std::map<Index, Solved> solved_;                    // by their first right-hand side
   Bytes block_bytes_ = 0, solved_bytes_ = 0;
-  std::optional<numeric::Certificate> certificate_;
-  Signal certified_;
 };
 
 }  // namespace farsolve::job

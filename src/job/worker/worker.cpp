@@ -394,9 +394,13 @@ class Worker::State {
         [](Session& session, const auto& request, const Buffer& rows) {
           return Done{{}, Buffer::copy_of(session.batches().store(request, rows))};
         });
+    serve_in_session<wire::Convene, wire::Convened, Session>(
+        [](Session& session, const auto& request, const Buffer& parts) {
+          return With{session.lane(request.lane()).convene(request, parts)};
+        });
     serve_in_session<wire::Certify, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {
-          session.batches().certify({request.condition(), request.log2_inverse_norm()});
+          session.lane(request.lane()).certify({request.condition(), request.log2_inverse_norm()});
           return Done{};
         });
     serve_in_session<wire::GetIterates, wire::Done, Session>(

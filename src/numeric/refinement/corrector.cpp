@@ -40,7 +40,7 @@ FineCopy<E> stored_as_copy(const RemoteSystem<E>& system) {
           x(j, k) = E(widened(y(j, k)) * wide_power_of_two(system.scaling.col_exponents[j]));
       }
     });
-    return system.multiply(x, Summation::working).signed_sum;
+    return system.multiply(x, Summation::only_signed).signed_sum;
   };
   return {multiply, kAccuracyWithoutCopy};
 }
@@ -48,20 +48,26 @@ FineCopy<E> stored_as_copy(const RemoteSystem<E>& system) {
 template <Entry E>
 class Corrector<E>::Cycle {
  public:
-  Cycle(Corrector& corrector, Op op, View<const E> residuals, std::span<const Request> requests)
+  // r − F·δ and δ
+  struct State {
+    Matrix<E> left, found;
+  };
+
+  // It works in `start`.
+  Cycle(Corrector& corrector, const State& start, std::span<const Request> requests, double accuracy)
       : ties_(corrector.system_.ties),
-        op_(op),
-        n_(residuals.rows),
-        left_(Matrix<E>::copy_of(residuals)),
-        found_(Matrix<E>::zeros(n_, residuals.cols)),
-        corrections_(n_, residuals.cols) {
+        op_(corrector.op_),
+        n_(start.left.rows),
+        left_(start.left),
+        found_(start.found),
+        closed_{{n_, left_.cols}, {n_, left_.cols}} {
     if (ties_) ties_->mix(op_, false, left_);
     for (const Request& request : requests) {
       const auto group =
           corrector.groups_.try_emplace(request.place / corrector.group_width_, n_, corrector.capacity_)
               .first;
       const Index k = std::ssize(open_);
-      open_.push_back({k, &request, &group->second, {norm2<E>(column(left_, k))}});
+      open_.push_back({k, request.demand(accuracy), &group->second, {norm2<E>(column(left_, k))}});
     }
     each_group([&](Directions<E>& directions, Index first, Index end) {
       directions.reduce(left_.col_range(first, end), found_.col_range(first, end), 0);
@@ -71,6 +77,20 @@ class Corrector<E>::Cycle {
 
   bool is_over() const { return open_.empty(); }
   bool has_stalled() const { return has_stalled_; }
+  bool has_fallen_to(double share) const {
+    return std::ranges::all_of(open_,
+                               [=](const Column& one) { return one.norms.back() <= share * one.norms[0]; });
+  }
+  // A copy, of all columns.
+  State state() const {
+    const State all{{n_, left_.cols}, {n_, left_.cols}};
+    for (Index number = 0, k = 0; number < left_.cols; ++number) {
+      const bool is_open = k < std::ssize(open_) && open_[k].number == number;
+      std::copy_n(is_open ? left_.column(k) : closed_.left.column(number), n_, all.left.column(number));
+      std::copy_n(is_open ? found_.column(k++) : closed_.found.column(number), n_, all.found.column(number));
+    }
+    return all;
+  }
   // What the factors are to solve for next.
   View<const E> loads() const { return loads_; }
 
@@ -89,17 +109,17 @@ class Corrector<E>::Cycle {
   void end_with(View<const E> solved) {
     for (Index k = 0; k < std::ssize(open_); ++k) {
       const double factor = open_[k].stands_still ? 0 : open_[k].load_unit;
-      for (Index i = 0; i < n_; ++i) corrections_(i, open_[k].number) = found_(i, k) + factor * solved(i, k);
+      for (Index i = 0; i < n_; ++i) closed_.found(i, open_[k].number) = found_(i, k) + factor * solved(i, k);
     }
     open_.clear();
   }
 
-  const Matrix<E>& corrections() const { return corrections_; }
+  const Matrix<E>& corrections() const { return closed_.found; }
 
  private:
   struct Column {
     Index number;
-    const Request* request;
+    IsEnough is_enough;
     Directions<E>* directions;
     std::vector<double> norms;  // of its residual, at first and after each step
     double load_unit = 1;
@@ -125,8 +145,7 @@ class Corrector<E>::Cycle {
   bool is_finished(Index k) {
     const std::vector<double>& norms = open_[k].norms;
     if (!(norms.back() > kLeastResidual * norms.front())) return true;
-    if (open_[k].request->is_enough(column(unmixed(left_.col_range(k, k + 1)), 0), column(found_, k)))
-      return true;
+    if (open_[k].is_enough(column(unmixed(left_.col_range(k, k + 1)), 0), column(found_, k))) return true;
     const Index steps = std::ssize(norms) - 1;
     const bool stalls =
         steps == kMostSteps || (steps >= kStepsPerDigit && norms.back() > norms[steps - kStepsPerDigit] / 10);
@@ -141,7 +160,8 @@ class Corrector<E>::Cycle {
     std::vector<Column> open;
     for (Index k = 0; k < std::ssize(open_); ++k) {
       if (is_finished(k)) {
-        std::ranges::copy(column(found_, k), corrections_.column(open_[k].number));
+        std::ranges::copy(column(found_, k), closed_.found.column(open_[k].number));
+        std::ranges::copy(column(left_, k), closed_.left.column(open_[k].number));
         continue;
       }
       const Index place = std::ssize(open);
@@ -166,7 +186,7 @@ class Corrector<E>::Cycle {
   const Op op_;
   const Index n_;
   const Matrix<E> left_, found_;  // r − F·δ, mixed, and δ, of the open columns
-  const Matrix<E> corrections_;   // of the others, by their numbers
+  const State closed_;            // of the others, by their numbers
   Matrix<E> loads_, unmixed_;
   std::vector<Column> open_;
   bool has_stalled_ = false;
@@ -184,37 +204,83 @@ Corrector<E>::Corrector(const RemoteSystem<E>& system, Index columns)
                                   group_width_ + std::min(system.n(), group_width_ * kMostSteps))) {}
 
 template <Entry E>
-Matrix<E> Corrector<E>::correct(View<const E> residuals, std::span<const Request> requests) {
-  return iterate(Op::plain, residuals, requests);
+Matrix<E> Corrector<E>::correct(View<const E> residuals, std::span<const Request> requests,
+                                std::optional<double> check_at) {
+  require(!check_at || !system_.ties, "a check has residuals that are not mixed");
+  return iterate(Op::plain, residuals, requests, check_at);
 }
 
 template <Entry E>
-Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const Request> requests) {
-  const auto solve = [&](View<const E> loads) {
-    const Matrix<E> solved = system_.solve(op, loads);
-    require(solved.rows == loads.rows && solved.cols == loads.cols, "a solve keeps the shape");
-    return solved;
-  };
-  if (!(was_fine_ = has_hope_)) return solve(residuals);
+Matrix<E> Corrector<E>::solve(Op op, View<const E> loads) const {
+  const Matrix<E> solved = system_.solve(op, loads);
+  require(solved.rows == loads.rows && solved.cols == loads.cols, "a solve keeps the shape");
+  return solved;
+}
+
+template <Entry E>
+void Corrector<E>::step(Cycle& cycle) {
+  const Matrix<E> solved = solve(op_, cycle.loads());  // u = M⁻¹·r
+  Matrix<E> directions;
+  system_.compute([&] {
+    if (max_abs<E>(solved) == kInfinity) return;
+    directions = Matrix<E>::copy_of(solved);
+    if (system_.ties) return;  // they would magnify the rounding
+    for (Index k = 0; k < directions.cols; ++k) round_to_low_precision(directions.col_range(k, k + 1));
+  });
+  const auto images = directions.cols > 0 ? copy_->multiply(op_, directions) : std::nullopt;  // F·u
+  system_.compute([&] {
+    was_fine_ = images && images->rows == solved.rows && images->cols == solved.cols &&
+                max_abs<E>(*images) < kInfinity;
+    was_fine_ ? cycle.take(directions, Matrix<E>::copy_of(*images)) : cycle.end_with(solved);
+  });
+}
+
+// The pass takes δ₀, what has been found so far, in single precision. If the cycle then adds δ₁, another
+// begins with δ₀ + δ₁ and r − S·δ₀ − F·δ₁.
+template <Entry E>
+void Corrector<E>::finish_beside_a_pass(std::optional<Cycle>& cycle, View<const E> residuals,
+                                        std::span<const Request> requests, double share) {
+  typename Cycle::State early;
+  Matrix<E> sent, exact;
+  system_.compute([&] {
+    early = cycle->state(), sent = Matrix<E>::copy_of(early.found);
+    if (!(max_abs<E>(sent) < std::numeric_limits<float>::max())) return;
+    for (double& number : sent.buffer().template as<double>()) number = float(number);
+  });
+  system_.both([&] { exact = *stored_as_copy(system_).multiply(Op::plain, sent); },
+               [&] {
+                 while (!cycle->is_over()) step(*cycle);
+               });
+  if (!was_fine_ || cycle->has_stalled()) return;
+  probe("numeric.checked_beside_the_iteration");
+  system_.compute([&] {
+    const typename Cycle::State late = cycle->state();
+    for (Index k = 0; k < sent.cols; ++k) {
+      for (Index i = 0; i < sent.rows; ++i) {
+        late.found(i, k) += sent(i, k) - early.found(i, k);
+        late.left(i, k) += (residuals(i, k) - exact(i, k)) - early.left(i, k);
+      }
+    }
+    early = {}, sent = exact = {};
+    cycle.emplace(*this, late, requests, share * accuracy());
+  });
+}
+
+template <Entry E>
+Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const Request> requests,
+                                std::optional<double> check_at) {
+  if (!(was_fine_ = has_hope_)) return solve(op, residuals);
   if (std::exchange(op_, op) != op) groups_.clear();
   std::optional<Cycle> cycle;
-  system_.compute([&] { cycle.emplace(*this, op, residuals, requests); });
-  while (!cycle->is_over()) {
-    const Matrix<E> solved = solve(cycle->loads());  // u = M⁻¹·r
-    Matrix<E> directions;
-    system_.compute([&] {
-      if (max_abs<E>(solved) == kInfinity) return;
-      directions = Matrix<E>::copy_of(solved);
-      if (system_.ties) return;  // they would magnify the rounding
-      for (Index k = 0; k < directions.cols; ++k) round_to_low_precision(directions.col_range(k, k + 1));
-    });
-    const auto images = directions.cols > 0 ? copy_->multiply(op, directions) : std::nullopt;  // F·u
-    system_.compute([&] {
-      was_fine_ = images && images->rows == solved.rows && images->cols == solved.cols &&
-                  max_abs<E>(*images) < kInfinity;
-      was_fine_ ? cycle->take(directions, Matrix<E>::copy_of(*images)) : cycle->end_with(solved);
-    });
-  }
+  system_.compute([&] {
+    const typename Cycle::State start{Matrix<E>::copy_of(residuals),
+                                      Matrix<E>::zeros(residuals.rows, residuals.cols)};
+    cycle.emplace(*this, start, requests, accuracy());
+  });
+  while (check_at && !cycle->has_fallen_to(*check_at)) step(*cycle);
+  if (check_at && was_fine_ && !cycle->has_stalled())
+    finish_beside_a_pass(cycle, residuals, requests, *check_at);
+  while (!cycle->is_over()) step(*cycle);
   for (const auto& [number, directions] : groups_)
     magnification_ = worst(magnification_, directions.longest());
   if (cycle->has_stalled()) has_hope_ = was_fine_ = false;
@@ -238,7 +304,7 @@ RemoteSystem<E> Corrector<E>::sharpened() {
       const auto is_enough = [load](std::span<const E> left, std::span<const E>) {
         return norm2<E>(left) <= kSharpResidual * norm2<E>(load);
       };
-      requests.push_back({k, is_enough});
+      requests.push_back({k, [=](double) { return is_enough; }});
     }
     return iterate(op, b, requests);
   };

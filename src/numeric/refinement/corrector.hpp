@@ -17,10 +17,11 @@ FineCopy<E> stored_as_copy(const RemoteSystem<E>& system);
 template <Entry E>
 class Corrector {
  public:
+  // Is shown r − F·δ and δ, before every step.
+  using IsEnough = std::function<bool(std::span<const E> left, std::span<const E> correction)>;
   struct Request {
     Index place;  // in its batch. Neighbours share their directions, and keep them for later calls.
-    // Is shown r − F·δ and δ, before every step.
-    std::function<bool(std::span<const E> left, std::span<const E> correction)> is_enough;
+    std::function<IsEnough(double accuracy)> demand;  // of products that are so accurate
   };
 
   // No batch has many more `columns`. The system must outlive this.
@@ -38,7 +39,11 @@ class Corrector {
   double magnification() const { return magnification_; }
 
   // The residuals are near 1, and the requests are in the order of their places.
-  Matrix<E> correct(View<const E> residuals, std::span<const Request> requests);
+  // The copy's error in a product is in proportion to δ. So once the residuals have fallen to `check_at` of
+  // what they were, an exact pass can multiply most of δ, and leave only that part of the error. The
+  // iteration goes on beside it.
+  Matrix<E> correct(View<const E> residuals, std::span<const Request> requests,
+                    std::optional<double> check_at = {});
   // The system, with solves that are good to a few digits in every direction, which rough factors' are not.
   // This must outlive it.
   RemoteSystem<E> sharpened();
@@ -47,7 +52,12 @@ class Corrector {
   class Cycle;
   using Groups = std::map<Index, Directions<E>>;
 
-  Matrix<E> iterate(Op op, View<const E> residuals, std::span<const Request> requests);
+  Matrix<E> iterate(Op op, View<const E> residuals, std::span<const Request> requests,
+                    std::optional<double> check_at = {});
+  Matrix<E> solve(Op op, View<const E> loads) const;
+  void step(Cycle& cycle);
+  void finish_beside_a_pass(std::optional<Cycle>& cycle, View<const E> residuals,
+                            std::span<const Request> requests, double share);
 
   const RemoteSystem<E>& system_;
   const Bytes own_bytes_;

@@ -1,6 +1,7 @@
 #include "numeric/refinement/products.hpp"
 
 #include <cstring>
+#include <functional>
 #include <numeric>
 
 #include "core/vectorize.hpp"
@@ -179,16 +180,32 @@ void multiply_extremes(Index n, std::span<const StoredRow<E>> rows, std::span<co
   }
 }
 
-// All the blocks' rows by all the X's columns. Which kernel gives an entry depends only on its row, its
-// column and the width of its X.
+enum class Kernel { few, wide, wide_and_signed };
+
+// All the blocks' rows by all the X's columns. Whether the chosen kernel gives an entry depends only on its
+// row and its column.
 template <Entry E>
 class Product {
  public:
   Product(const Scaling& scaling, std::span<const PlacedRows<E>> blocks, std::span<const View<const E>> xs,
           std::span<const ProductViews<E>> products)
-      : scaling_(scaling), blocks_(blocks), xs_(xs), products_(products) {}
+      : scaling_(scaling), blocks_(blocks), xs_(xs), products_(products) {
+    require(!products.empty() && products.size() == blocks.size() * xs.size(), "each block meets each X");
+    for (std::size_t i = 0; i < products.size(); ++i) {
+      const auto& [first_row, block] = blocks[i / xs.size()];
+      const View<const E> x = xs[i % xs.size()];
+      require(x.rows == block.n && x.rows == std::ssize(scaling.col_exponents) &&
+                  first_row + block.rows <= std::ssize(scaling.row_exponents),
+              "the rows and x belong to one system");
+      const auto fits = [&, rows = block.rows](const auto& sum) {
+        return sum.rows == rows && sum.cols == x.cols;
+      };
+      require(fits(products[i].signed_sum) && fits(products[i].absolute_sum),
+              "the products have a row for each of the block's");
+    }
+  }
 
-  void run() {
+  void run(Kernel kernel) {
     const auto [least, most] = range_of(scaling_.col_exponents);
     Places ordinary, extreme, few, many, all;
     for (Index b = 0; b < std::ssize(blocks_); ++b) {
@@ -197,7 +214,7 @@ class Product {
             .push_back(row);
     }
     for (Index x = 0; x < std::ssize(xs_); ++x) {
-      const bool is_wide = xs_[x].cols > kFewColumns && -least <= kMaxOrdinaryColExponent;
+      const bool is_wide = kernel != Kernel::few && -least <= kMaxOrdinaryColExponent;
       for (Index k = 0; k < xs_[x].cols; ++k) (is_wide ? many : few).push_back(all.emplace_back(x, k));
     }
     fill(extreme, all, std::bind_front(multiply_extremes<E>, n_));
@@ -205,7 +222,7 @@ class Product {
     for (Index k = 0, groups = ceil_div(std::ssize(ordinary), kWideRows); k < groups; ++k)
       fill_wide({ordinary.begin() + ordinary.size() * k / groups,
                  ordinary.begin() + ordinary.size() * (k + 1) / groups},
-                many);
+                many, kernel == Kernel::wide_and_signed);
   }
 
  private:
@@ -236,10 +253,10 @@ class Product {
     }
   }
 
-  void fill_wide(std::span<const Place> rows, std::span<const Place> columns) const {
+  void fill_wide(std::span<const Place> rows, std::span<const Place> columns, bool only_signed) const {
     Places lost_rows, lost_columns;
     fill(rows, columns, [&](const auto& stored, const auto& starts, View<RowSums<E>> sums) {
-      const OutOfRange lost = multiply_wide<E>(scaling_.col_exponents, stored, starts, sums);
+      const OutOfRange lost = multiply_wide<E>(scaling_.col_exponents, stored, starts, sums, only_signed);
       for (std::size_t i = 0; i < rows.size(); ++i) {
         if (lost.rows[i]) lost_rows.push_back(rows[i]);
       }
@@ -262,26 +279,24 @@ class Product {
 
 template <Entry E>
 void multiply_together(const Scaling& scaling, std::span<const PlacedRows<E>> blocks,
-                       std::span<const View<const E>> xs, std::span<const ProductViews<E>> products) {
-  require(!products.empty() && products.size() == blocks.size() * xs.size(), "each block meets each X");
-  for (std::size_t i = 0; i < products.size(); ++i) {
-    const auto& [first_row, block] = blocks[i / xs.size()];
-    const View<const E> x = xs[i % xs.size()];
-    require(x.rows == block.n && x.rows == std::ssize(scaling.col_exponents) &&
-                first_row + block.rows <= std::ssize(scaling.row_exponents),
-            "the rows and x belong to one system");
-    const auto fits = [&, rows = block.rows](const auto& sum) {
-      return sum.rows == rows && sum.cols == x.cols;
-    };
-    require(fits(products[i].signed_sum) && fits(products[i].absolute_sum),
-            "the products have a row for each of the block's");
-  }
-  Product<E>(scaling, blocks, xs, products).run();
+                       std::span<const View<const E>> xs, std::span<const ProductViews<E>> products,
+                       bool only_signed) {
+  Product<E>(scaling, blocks, xs, products).run(only_signed ? Kernel::wide_and_signed : Kernel::wide);
 }
 
-#define INSTANTIATE(E)                                                               \
-  template void multiply_together<E>(const Scaling&, std::span<const PlacedRows<E>>, \
-                                     std::span<const View<const E>>, std::span<const ProductViews<E>>);
+template <Entry E>
+void multiply_rows(const Scaling& scaling, Index first_row, RowBlock<E> block, In<E> x, View<E> signed_sum,
+                   View<double> absolute_sum) {
+  Product<E>(scaling, std::array{PlacedRows<E>{first_row, block}}, std::array{x},
+             std::array{ProductViews<E>{signed_sum, absolute_sum}})
+      .run(x.cols > kFewColumns ? Kernel::wide : Kernel::few);
+}
+
+#define INSTANTIATE(E)                                                                                 \
+  template void multiply_rows<E>(const Scaling&, Index, RowBlock<E>, In<E>, View<E>, View<double>);    \
+  template void multiply_together<E>(const Scaling&, std::span<const PlacedRows<E>>,                   \
+                                     std::span<const View<const E>>, std::span<const ProductViews<E>>, \
+                                     bool);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

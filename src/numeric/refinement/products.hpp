@@ -5,8 +5,9 @@
 // R·A·X and R·|A|·|X| from the stored rows: what every answer is verified by.
 namespace farsolve::numeric {
 
-// With `doubled`, a signed sum has twice the digits of FP64, and takes several times as long.
-enum class Summation { working, doubled };
+// With `doubled`, a signed sum has twice the digits of FP64, and takes several times as long. With
+// `only_signed`, the absolute sums may be anything.
+enum class Summation { working, doubled, only_signed };
 
 // Some rows of R·A·X and of R·|A|·|X|, with R the scaling's, which keeps them in range.
 template <Entry E>
@@ -38,16 +39,14 @@ struct PlacedRows {
 inline constexpr Index kFewColumns = 4;
 
 // Fills the products of the first block with each X, then those of the second, and so on. Each has the bits
-// that it would have alone. Shares no code with the factorisation.
+// that it would have alone, if its X had many columns. Shares no code with the factorisation.
 template <Entry E>
 void multiply_together(const Scaling& scaling, std::span<const PlacedRows<E>> blocks,
-                       std::span<const View<const E>> xs, std::span<const ProductViews<E>> products);
+                       std::span<const View<const E>> xs, std::span<const ProductViews<E>> products,
+                       bool only_signed = false);
 
 template <Entry E>
 void multiply_rows(const Scaling& scaling, Index first_row, RowBlock<E> block, In<E> x, View<E> signed_sum,
-                   View<double> absolute_sum) {
-  multiply_together<E>(scaling, std::array{PlacedRows<E>{first_row, block}}, std::array{x},
-                       std::array{ProductViews<E>{signed_sum, absolute_sum}});
-}
+                   View<double> absolute_sum);
 
 }  // namespace farsolve::numeric

@@ -1,5 +1,6 @@
 #include "numeric/refinement/refinement.hpp"
 
+#include <functional>
 #include <numeric>
 #include <random>
 #include <utility>
@@ -19,6 +20,8 @@ constexpr double kAmpleResidual = 1e-3;
 constexpr double kFirstResidual = 5e-9, kRowTarget = 2 * kEpsilon;
 // None goes further than this part of the copy's stated accuracy, which is that of its worst strip.
 constexpr double kBeyondCopy = 0.03;
+// A second correction that would fall short is checked on its way, late enough to leave this error.
+constexpr double kErrorAfterCheck = kEpsilon / 8, kEarliestCheck = 1e-2, kLatestCheck = 1e-6;
 // Of ‖y‖∞. A row with smaller terms than this is faint: noise in y is much to it.
 constexpr double kFaintRow = 1e-3;
 // Of a correction's largest entry.
@@ -116,15 +119,19 @@ void Refinement<E>::step(const Tools<E>& tools, std::span<Refinement> batch,
                          std::span<Refinement* const> active) {
   const auto& [system, gate, corrector] = tools;
   const Matrix<E> residuals(system.n(), std::ssize(active));
-  const double accuracy = corrector.accuracy();
+  double foreseen = 0;
   std::vector<typename Corrector<E>::Request> requests;
   system.compute([&] {
     for (Index k = 0; k < residuals.cols; ++k) {
       active[k]->write_residual(residuals.column(k));
-      requests.push_back({active[k] - batch.data(), active[k]->demand(accuracy)});
+      requests.push_back({active[k] - batch.data(), std::bind_front(&Refinement::demand, active[k])});
+      foreseen = std::max(foreseen, active[k]->foreseen_error(corrector.accuracy()));
     }
   });
-  const Matrix<E> corrections = corrector.correct(residuals, requests);  // δy = M⁻¹·r
+  std::optional<double> check_at;
+  if (foreseen > kLoadGoal.tolerable && !system.ties)
+    check_at = std::clamp(kErrorAfterCheck / foreseen, kLatestCheck, kEarliestCheck);
+  const Matrix<E> corrections = corrector.correct(residuals, requests, check_at);  // δy = M⁻¹·r
   const bool fine = corrector.was_fine();
   std::vector<Trial<E>*> trials;
   system.compute([&] {
@@ -170,7 +177,7 @@ bool Refinement<E>::is_acceptable(const Errors& errors, const Gate<E>& gate) con
 
 // When the iteration on the fine copy may stop. It works in the residual's unit.
 template <Entry E>
-auto Refinement<E>::demand(double accuracy) const -> decltype(Corrector<E>::Request::is_enough) {
+typename Corrector<E>::IsEnough Refinement<E>::demand(double accuracy) const {
   using Column = std::span<const E>;
   const double unit = residual_unit_;
   if (is_homogeneous()) {
@@ -203,6 +210,14 @@ auto Refinement<E>::demand(double accuracy) const -> decltype(Corrector<E>::Requ
     }
     return true;
   };
+}
+
+// After a second correction with a copy of few digits, which gains about as much as the first.
+template <Entry E>
+double Refinement<E>::foreseen_error(double accuracy) const {
+  if (!is_rhs() || steps_.size() != 1 || kBeyondCopy * accuracy <= kFirstResidual) return 0;
+  const double first = steps_[0].errors.guarded;
+  return first * std::min(first, kBeyondCopy * accuracy);
 }
 
 template <Entry E>

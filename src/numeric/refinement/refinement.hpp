@@ -80,7 +80,8 @@ class Refinement {
   bool is_homogeneous() const { return goal_.measure == &Errors::size; }
   bool is_acceptable(const Errors& errors, const Gate<E>& gate) const;
   void write_residual(E* out);
-  auto demand(double accuracy) const -> decltype(Corrector<E>::Request::is_enough);
+  typename Corrector<E>::IsEnough demand(double accuracy) const;
+  double foreseen_error(double accuracy) const;
   void correct(const E* correction);
   void correct_finely(const E* correction, bool narrows);
   void round_to_zeros();

@@ -160,8 +160,11 @@ template <Entry E, int Bytes>
 class WideProduct {
  public:
   WideProduct(std::span<const int> col_exponents, std::span<const StoredRow<E>> rows,
-              std::span<const E* const> columns)
-      : col_exponents_(col_exponents), columns_(columns), panels_(ceil_div(std::ssize(rows), kPanelRows)) {
+              std::span<const E* const> columns, bool only_signed)
+      : col_exponents_(col_exponents),
+        columns_(columns),
+        only_signed_(only_signed),
+        panels_(ceil_div(std::ssize(rows), kPanelRows)) {
     for (Index i = 0; i < panels_ * kPanelRows; ++i) {
       const StoredRow<E>& row = rows[std::min(i, std::ssize(rows) - 1)];
       rows_.push_back(reinterpret_cast<const double*>(row.entries));
@@ -206,6 +209,7 @@ class WideProduct {
     for (Index p = 0; p < panels_; ++p) {
       turn_rows(&rows_[p * kPanelRows], &scales_[p * kPanelRows], first * kReals, entries * kReals,
                 packed_.column(p));
+      if (only_signed_) continue;
       measure_panel<kReals>(packed_.column(p), row_factors_, entries, sizes_.column(p),
                             &lost_rows_[p * kPanelRows]);
     }
@@ -215,12 +219,13 @@ class WideProduct {
     const Index cols = right - left;
     const double* parts[kTileColumns * kReals];
     const float* sizes[kTileColumns];
-    double units[kTileColumns];
+    double units[kTileColumns] = {};
     for (Index k = 0; k < cols; ++k) {
       const auto* x =
           reinterpret_cast<const double*>(columns_[std::min(left + k, std::ssize(columns_) - 1)] + first);
-      units[k] =
-          measure_column<kReals>(x, column_factors_, entries, x_sizes_.column(k), lost_columns_[left + k]);
+      if (!only_signed_)
+        units[k] =
+            measure_column<kReals>(x, column_factors_, entries, x_sizes_.column(k), lost_columns_[left + k]);
       for (Index j = 0; j < kRun; j += 8) __builtin_prefetch(x + kRun + j, 0, 2);
       sizes[k] = x_sizes_.column(k);
       if (kReals == 2) split_column(x, entries, x_parts_.column(2 * k), x_parts_.column(2 * k + 1));
@@ -233,7 +238,7 @@ class WideProduct {
       add_exactly(products, cols * kReals * kPanelRows, &sums_(place * kReals, p),
                   &remainders_(place * kReals, p));
     }
-    for (Index p = 0, place = left * kPanelRows; p < panels_; ++p) {
+    for (Index p = 0, place = left * kPanelRows; !only_signed_ && p < panels_; ++p) {
       multiply_panel<float, Bytes>(sizes_.column(p), sizes, cols, entries, size_products);
       add_multiples(size_products, units, cols, &absolute_(place, p));
     }
@@ -241,6 +246,7 @@ class WideProduct {
 
   const std::span<const int> col_exponents_;
   const std::span<const E* const> columns_;
+  const bool only_signed_;
   const Index panels_, width_ = round_up(std::ssize(columns_), 2);  // both padded with their last
   std::vector<const double*> rows_;
   std::vector<double> scales_;
@@ -261,14 +267,14 @@ class WideProduct {
 
 template <Entry E>
 OutOfRange multiply_wide(std::span<const int> col_exponents, std::span<const StoredRow<E>> rows,
-                         std::span<const E* const> columns, View<RowSums<E>> sums) {
-  return avx512_kernels() ? WideProduct<E, 64>(col_exponents, rows, columns).run(sums)
-                          : WideProduct<E, 32>(col_exponents, rows, columns).run(sums);
+                         std::span<const E* const> columns, View<RowSums<E>> sums, bool only_signed) {
+  return avx512_kernels() ? WideProduct<E, 64>(col_exponents, rows, columns, only_signed).run(sums)
+                          : WideProduct<E, 32>(col_exponents, rows, columns, only_signed).run(sums);
 }
 
 #define INSTANTIATE(E)                                                                      \
   template OutOfRange multiply_wide<E>(std::span<const int>, std::span<const StoredRow<E>>, \
-                                       std::span<const E* const>, View<RowSums<E>>);
+                                       std::span<const E* const>, View<RowSums<E>>, bool);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

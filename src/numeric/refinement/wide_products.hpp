@@ -32,6 +32,6 @@ struct OutOfRange {
 // All exponents must be ordinary.
 template <Entry E>
 OutOfRange multiply_wide(std::span<const int> col_exponents, std::span<const StoredRow<E>> rows,
-                         std::span<const E* const> columns, View<RowSums<E>> sums);
+                         std::span<const E* const> columns, View<RowSums<E>> sums, bool only_signed);
 
 }  // namespace farsolve::numeric

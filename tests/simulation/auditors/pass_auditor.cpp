@@ -70,6 +70,7 @@ void PassAuditor::on_event(const Event& event) {
   Product product{shared_.at(name_of(shared)), {}, std::nullopt};
   if (!is_adjoint) product.sums = event.packet->payload;
   product.is_doubled = task == wire::ReadParts::MULTIPLY_DOUBLED;
+  product.has_company = asked->message.has_company();
   product.columns = asked->message.columns();
   for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
   keep(shared.epoch(), event.to, shared.stream() != job::kCoordinatorsStream, std::move(product));
@@ -109,7 +110,13 @@ std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const
         parts.rows(part), x.cols,
         product.is_doubled ? numeric::Summation::doubled : numeric::Summation::working);
     const numeric::RowBlock<E> rows{system.part(part).as<const E>().data(), parts.rows(part), system.n};
-    numeric::multiply_rows_into<E>(scaling, {parts.first_row(part), rows}, x, own, 0);
+    const numeric::PlacedRows<E> placed{parts.first_row(part), rows};
+    if (product.has_company) {
+      numeric::multiply_together<E>(scaling, std::array{placed}, std::array{numeric::View<const E>(x)},
+                                    std::array{numeric::ProductViews<E>{own.signed_sum, own.absolute_sum}});
+    } else {
+      numeric::multiply_rows_into<E>(scaling, placed, x, own, 0);
+    }
     const Buffer expected = job::pack(own);
     return !std::exchange(sums, sums.substr(expected.size())).starts_with(expected.view());
   });

@@ -19,7 +19,7 @@ class PassAuditor {
     Buffer x;
     std::vector<Index> parts;
     std::optional<Buffer> sums;  // not for the adjoint
-    bool is_doubled = false;
+    bool is_doubled = false, has_company = false;
     Index columns = 0;  // of a product with the adjoint, whose scaling follows them
   };
   struct Job {

@@ -45,7 +45,8 @@ void Faults::follow_team(const Event& event) {
   if (const auto team = message_in<wire::StartTeam>(event)) team_ = *team;
   const auto reading = message_in<wire::ReadParts>(event);
   if (reading &&
-      (reading->task() == wire::ReadParts::MULTIPLY || reading->task() == wire::ReadParts::MULTIPLY_ADJOINT))
+      (reading->task() == wire::ReadParts::MULTIPLY || reading->task() == wire::ReadParts::MULTIPLY_SIGNED ||
+       reading->task() == wire::ReadParts::MULTIPLY_ADJOINT))
     cluster_.announce({Event::kind_of(Event::kProduct), event.to, event.to});
 }
 

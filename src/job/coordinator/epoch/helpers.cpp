@@ -13,24 +13,40 @@ constexpr Index kMemoryPerSharedX = 12, kMemoryPerAllSharedX = 3;
 constexpr Index kCopiesOfTransposedX = 4;
 // So little always fits.
 constexpr Bytes kLeastSharedX = kMiB;
-// Helpers and slabs' holders are spared reading, unless they are more than this part of the worker group.
-constexpr Index kWorkersPerSpared = 4;
+// A narrow batch passes its helper's link sooner, but each has its own messages to every holder and reader.
+// With the transpose, each reads A too.
+constexpr Index kBatchesThatPay = 64, kTransposedBatchesThatPay = 8;
+// A batch that is left behind costs a pass of its own, which takes several times as long as a read.
+constexpr double kReadsWorthWaiting = 8, kReadBytesPerS = 2e9;
+constexpr Seconds kLeastPatience{0.1}, kMostPatience{120};
 // A b of fewer full batches passes through the coordinator quickly enough.
 constexpr Index kBatchesWorthSpreading = 2;
 constexpr Index kBlocksPerStorer = 2;  // at once
 // A block takes a second, or a few pauses. After this, the coordinator stores x itself.
 constexpr Seconds kTimeToStoreBlock{10};
 
+Seconds patience_for(const pb::Job& job, const WorkerGroup& worker_group) {
+  if (job.options().transpose()) return {};
+  double threads = 0;
+  for (const Member& member : worker_group.members()) threads += double(member.threads);
+  const Seconds per_entry(double(entry_bytes(job.matrix().dtype())) / kReadBytesPerS +
+                          1e-9 * job.matrix().computed().ns_per_entry());
+  return std::clamp(kReadsWorthWaiting * per_entry * double(job.n() * job.n()) / threads, kLeastPatience,
+                    kMostPatience);
+}
+
 }  // namespace
 
 Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::Job& job,
-                 const DistributedMatrix& matrix, wire::RefineBatch common, std::set<WorkerId> slab_holders)
+                 DistributedMatrix& matrix, wire::RefineBatch common, std::set<WorkerId> slab_holders)
     : services_(services),
       worker_group_(worker_group),
       job_(job),
       matrix_(matrix),
       common_(std::move(common)),
-      slab_holders_(std::move(slab_holders)) {
+      slab_holders_(std::move(slab_holders)),
+      lockstep_(patience_for(job, worker_group)) {
+  common_.set_patience_s(lockstep_.patience().count());
   pb::Job& shape = *common_.mutable_job();
   shape.set_id(job.id());
   shape.set_n(job.n());
@@ -94,32 +110,51 @@ std::optional<WorkerId> Helpers::take_backup(std::vector<WorkerId>& free, Worker
   return backup;
 }
 
-Bytes Helpers::room_for_x() const {
+Bytes Helpers::room_for_x() {
+  if (room_) return *room_;
   const Bytes memory = std::ranges::min(worker_group_.members(), {}, &Member::memory).memory;
   const auto queue = services_.jobs.queue();
   const Index jobs = queue ? std::ranges::count(queue.value(), true, &control::QueuePlace::running) : 1;
-  return std::max(kLeastSharedX, memory / std::max(kMemoryPerSharedX, kMemoryPerAllSharedX * jobs));
+  return room_.emplace(
+      std::max(kLeastSharedX, memory / std::max(kMemoryPerSharedX, kMemoryPerAllSharedX * jobs)) /
+      (job_.options().transpose() ? kCopiesOfTransposedX : 1));
 }
 
-std::vector<Helpers::Pair> Helpers::form_pairs(const std::deque<RhsRange>& batches) const {
-  const Bytes room = room_for_x() / (job_.options().transpose() ? kCopiesOfTransposedX : 1);
-  std::vector<WorkerId> free = candidates();
+// Half of the threads, a lane at a time: the others serve these.
+std::vector<Helpers::Pair> Helpers::places() const {
+  const std::vector<WorkerId> workers = candidates();
+  std::vector<Pair> all;
+  for (Index lane = 0; lane < 2 * kMostLanes; ++lane) {
+    for (const WorkerId worker : workers) {
+      if (lane < worker_group_.members()[worker].threads) all.push_back({worker, std::nullopt, lane});
+    }
+  }
+  all.resize(ceil_div(std::ssize(all), 2));
+  std::erase_if(all, [](const Pair& pair) { return pair.lane >= kMostLanes; });
+  return all;
+}
+
+// In waves of one size, if the readers have no room for all.
+Index Helpers::best_width() {
+  const Bytes column = job_.n() * entry_bytes(job_.dtype());
+  const Index full = std::max<Index>(1, services_.settings.batch_bytes / column), least = ceil_div(full, 3);
+  if (job_.rhs_count() <= least) return least;
+  const Index waves = ceil_div(job_.rhs_count() * column, room_for_x());
+  const Index most = job_.options().transpose() ? kTransposedBatchesThatPay : kBatchesThatPay;
+  return std::clamp(ceil_div(job_.rhs_count(), waves * std::clamp<Index>(std::ssize(places()), 1, most)),
+                    least, full);
+}
+
+std::vector<Helpers::Pair> Helpers::form_pairs(const std::deque<RhsRange>& batches) {
   const Bytes batch_size =
       std::ranges::max(batches, {}, &RhsRange::count).count * job_.n() * entry_bytes(job_.dtype());
-  const Index count = std::min({std::ssize(batches), ceil_div(std::ssize(free), 2), room / batch_size});
-  std::vector<Pair> pairs;
-  for (const WorkerId helper : std::span(free).first(count)) pairs.push_back({helper});
-  free.erase(free.begin(), free.begin() + count);
+  const Index most = std::min(std::ssize(batches), room_for_x() / batch_size);
+  std::vector<Pair> pairs = places();
+  pairs.resize(std::min(std::ssize(pairs), most));
+  std::vector<WorkerId> free = candidates();
+  for (const Pair& pair : pairs) std::erase(free, *pair.helper);
   for (Pair& pair : pairs) pair.backup = take_backup(free, *pair.helper);
   return pairs;
-}
-
-void Helpers::spare(const std::vector<Pair>& pairs) {
-  std::set<WorkerId> busy = slab_holders_;
-  busy.insert(worker_group_.self());
-  for (const Pair& pair : pairs) busy.insert(*pair.helper);
-  if (std::ssize(busy) * kWorkersPerSpared > worker_group_.size()) busy.clear();
-  parts_ = matrix_.readers_sparing(busy).SerializeAsString();
 }
 
 // Whether they read b and store x themselves.
@@ -139,9 +174,9 @@ void Helpers::certify(const numeric::Certificate& certificate) {
 void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const TakeBatch& take) {
   std::vector<Pair> pairs = form_pairs(batches);
   if (pairs.empty()) return;
-  JobLog{job_.id(), common_.epoch()}.info("{} workers refine {} batches of right-hand sides", pairs.size(),
+  JobLog{job_.id(), common_.epoch()}.info("{} helpers refine {} batches of right-hand sides", pairs.size(),
                                           batches.size());
-  spare(pairs);
+  parts_ = Buffer::copy_of(matrix_.readers().SerializeAsString());
   if (spread_bytes()) {
     *common_.mutable_job()->mutable_rhs() = job_.rhs();
     const std::vector<WorkerId> readers = candidates();
@@ -149,20 +184,17 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
   }
   Signal stopped;
   bool goes_on = true;
-  Index asked = 0;
   const auto work = [&](Index i) {
+    Lockstep::Member member(lockstep_);
     for (Pair& pair = pairs[i]; goes_on && pair.helper && !batches.empty();) {
       const RhsRange rhs_range = batches.front();
-      // The last batches have fewer beside them.
-      const Index left = std::ssize(batches) + asked++ % std::ssize(pairs);
-      common_.set_company(std::min(std::ssize(pairs), left));
       batches.pop_front();
-      if (const auto refined = ask(pair, rhs_range, get)) {
+      if (const auto refined = ask(pair, member, rhs_range, get)) {
         goes_on &= take(rhs_range, *refined);
         stopped.notify();
       } else {
         batches.push_front(rhs_range);
-        pair = {pair.backup};
+        pair = {pair.backup, std::nullopt, pair.lane};
       }
     }
   };
@@ -171,10 +203,12 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
       .value();
 }
 
-std::optional<RefinedBatch> Helpers::ask(Pair& pair, RhsRange rhs_range, const GetRhs& get) {
+std::optional<RefinedBatch> Helpers::ask(Pair& pair, Lockstep::Member& member, RhsRange rhs_range,
+                                         const GetRhs& get) {
   wire::RefineBatch request = common_;
   const Buffer b = request.readers().empty() ? get(rhs_range) : Buffer();
-  if (!std::exchange(pair.knows_parts, true)) request.set_parts(parts_);
+  request.set_lane(pair.lane);
+  request.set_ticket(++tickets_);
   if (certificate_) {
     request.set_condition(certificate_->condition);
     request.set_log2_inverse_norm(certificate_->log2_inverse_norm);
@@ -183,11 +217,9 @@ std::optional<RefinedBatch> Helpers::ask(Pair& pair, RhsRange rhs_range, const G
   std::vector<WorkerId>& earlier = backups_[rhs_range];
   assign(request.mutable_earlier_backups(), earlier);
   if (pair.backup) request.set_backup(*pair.backup), earlier.insert(earlier.begin(), *pair.backup);
-  Result<With<wire::RefinedBatch>> reply = error(Code::unavailable, "it could not be sent the certificate");
-  const auto certify_or_fail = [&] {
-    if (request.has_condition() || send_certificate(*pair.helper)) Signal().wait([] { return false; });
-  };
-  race({[&] { reply = worker_group_.call<wire::RefinedBatch>(*pair.helper, request, b); }, certify_or_fail})
+  Result<With<wire::RefinedBatch>> reply = error(Code::unavailable, "a message about its batch was lost");
+  race({[&] { reply = worker_group_.call<wire::RefinedBatch>(*pair.helper, request, b); },
+        [&] { convene(pair, member, request.ticket()); }})
       .value();
   if (reply && reply->message.is_kept()) keepers_[rhs_range] = *pair.helper;
   if (reply) return probe("solve.helper_refined_batch"), decode(reply.value());
@@ -199,14 +231,40 @@ std::optional<RefinedBatch> Helpers::ask(Pair& pair, RhsRange rhs_range, const G
   return std::nullopt;
 }
 
-Status Helpers::send_certificate(WorkerId helper) {
+// Returns only if a call fails.
+void Helpers::convene(Pair& pair, Lockstep::Member& member, Index ticket) {
+  wire::Convene request;
+  request.set_epoch(common_.epoch());
+  request.set_lane(pair.lane);
+  request.set_ticket(ticket);
+  for (;;) {
+    const Buffer parts = std::exchange(pair.knows_parts, true) ? Buffer() : parts_;
+    const auto reply = worker_group_.call<wire::Convened>(*pair.helper, request, parts);
+    if (!reply) return;
+    if (reply->message.wants_pass()) {
+      *request.mutable_company() = member.await_departure();
+      request.set_passes(request.passes() + 1);
+    } else if (member.rest(); !send_certificate(pair)) {
+      return;
+    }
+  }
+}
+
+std::shared_ptr<void> Helpers::join_in() {
+  matrix_.keep_company(
+      [member = std::make_shared<Lockstep::Member>(lockstep_)] { return member->await_departure(); });
+  return {nullptr, [this](void*) { matrix_.keep_company({}); }};
+}
+
+Status Helpers::send_certificate(const Pair& pair) {
   certified_.wait([this] { return certificate_.has_value(); });
   probe("solve.certified_a_batch_under_way");
   wire::Certify message;
   message.set_epoch(common_.epoch());
+  message.set_lane(pair.lane);
   message.set_condition(certificate_->condition);
   message.set_log2_inverse_norm(certificate_->log2_inverse_norm);
-  return capture([&] { worker_group_.call<wire::Done>(helper, message).value(); });
+  return capture([&] { worker_group_.call<wire::Done>(*pair.helper, message).value(); });
 }
 
 // The first source is the coordinator.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "job/coordinator/epoch/lockstep.hpp"
 #include "job/passes/distributed_matrix.hpp"
 #include "job/protocol/batch_exchange.hpp"
 #include "job/protocol/iterate_backup.hpp"
@@ -15,8 +16,8 @@ class Helpers {
   using TakeBatch = std::function<bool(RhsRange, const RefinedBatch&)>;
 
   // `common` needs only its epoch and its history. The others must outlive it.
-  Helpers(const Services& services, WorkerGroup& worker_group, const pb::Job& job,
-          const DistributedMatrix& matrix, wire::RefineBatch common, std::set<WorkerId> slab_holders);
+  Helpers(const Services& services, WorkerGroup& worker_group, const pb::Job& job, DistributedMatrix& matrix,
+          wire::RefineBatch common, std::set<WorkerId> slab_holders);
 
   // For a transposed job, before they refine.
   void transpose(const numeric::TransposedScaling& scaling);
@@ -26,12 +27,14 @@ class Helpers {
   template <numeric::Entry E>
   void use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range, const Buffer& start);
 
-  // So many could work at once, but for their memory.
-  Index count() const { return ceil_div(std::ssize(candidates()), 2); }
+  // Of the batches with which they are done soonest.
+  Index best_width();
   // Whether several would work at once.
-  bool are_worth_asking(const std::deque<RhsRange>& batches) const { return form_pairs(batches).size() > 1; }
+  bool are_worth_asking(const std::deque<RhsRange>& batches) { return form_pairs(batches).size() > 1; }
   // Leaves out the batches that no helper is left for. None ends before certify() is called. Throws Failure.
   void refine(std::deque<RhsRange> batches, const GetRhs& get, const TakeBatch& take);
+  // While the result lives, the coordinator's own passes keep the helpers' company.
+  [[nodiscard]] std::shared_ptr<void> join_in();
   void certify(const numeric::Certificate& certificate);
   bool keep_batches() const { return !keepers_.empty(); }
   // Has the workers put x into the store, with the batches that the helpers kept, and the others from `get`.
@@ -42,26 +45,32 @@ class Helpers {
   // The backup takes over if the helper fails.
   struct Pair {
     std::optional<WorkerId> helper, backup;
+    Index lane = 0;
     bool knows_parts = false;
   };
 
   std::vector<WorkerId> candidates() const;
   std::optional<WorkerId> take_backup(std::vector<WorkerId>& free, WorkerId of) const;
-  Bytes room_for_x() const;
+  Bytes room_for_x();
+  std::vector<Pair> places() const;
   bool spread_bytes() const;
-  std::vector<Pair> form_pairs(const std::deque<RhsRange>& batches) const;
-  void spare(const std::vector<Pair>& pairs);
-  std::optional<RefinedBatch> ask(Pair& pair, RhsRange rhs_range, const GetRhs& get);
-  Status send_certificate(WorkerId helper);
+  std::vector<Pair> form_pairs(const std::deque<RhsRange>& batches);
+  std::optional<RefinedBatch> ask(Pair& pair, Lockstep::Member& member, RhsRange rhs_range,
+                                  const GetRhs& get);
+  void convene(Pair& pair, Lockstep::Member& member, Index ticket);
+  Status send_certificate(const Pair& pair);
   wire::StoreResultBlock request_to_store() const;
 
   const Services& services_;
   WorkerGroup& worker_group_;
   const pb::Job& job_;
-  const DistributedMatrix& matrix_;
+  DistributedMatrix& matrix_;
   wire::RefineBatch common_;
   const std::set<WorkerId> slab_holders_;
-  std::string parts_;  // encoded
+  Buffer parts_;  // encoded
+  std::optional<Bytes> room_;
+  Lockstep lockstep_;
+  Index tickets_ = 0;
   std::optional<numeric::Certificate> certificate_;
   Signal certified_;
   std::map<RhsRange, WorkerId> keepers_;               // of solved batches

@@ -66,7 +66,7 @@ template <numeric::Entry E>
 numeric::Multiply<E> ReplyCache::assisted(std::string_view call, numeric::Multiply<E> multiply) {
   return [this, call = std::string(call), multiply](View<const E> x, numeric::Summation summation) {
     const bool doubled = summation == numeric::Summation::doubled;
-    const Reply sums = recall<E>(doubled ? call + " doubled" : call, x, [&] {
+    const Reply sums = recall<E>(call + char(summation), x, [&] {
       const numeric::Products<E> products = multiply(x, summation);
       return Reply{products.signed_sum.buffer(), products.absolute_sum.buffer(), products.remainder.buffer()};
     });

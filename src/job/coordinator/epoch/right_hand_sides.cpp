@@ -18,8 +18,6 @@ using numeric::Verdict;
 constexpr Index kBlocksAtOnce = 4;
 // Side by side, all the later batches take about so many times as long as the first.
 constexpr double kBatchTimesForHelpers = 2;
-// A narrow batch passes its helper's link sooner, but every batch's products read the whole fine copy.
-constexpr Index kBatchesThatPay = 20;
 constexpr Index kNumbersPerBlock = store::kBlobBlockSize / kNumberBytes;
 
 }  // namespace
@@ -97,7 +95,9 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
 template <numeric::Entry E>
 void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
                                 Helpers* helpers) {
-  const Index width = helpers ? helpers_width(job, *helpers) : count_;
+  const Index width = helpers ? std::min(helpers->best_width(),
+                                         services_.refinement_memory.most_rhs(job, *job.attempts().rbegin()))
+                              : count_;
   for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
     if (solved_ > 0) probe("solve.later_batch"), system.certificate = certificate();
     if (count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
@@ -109,13 +109,6 @@ void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& 
     if (solved_ < count_ && findings_.verdict == Verdict::solved) saved_.save_if_due(rows_);
     reply_cache.forget_replies();
   }
-}
-
-Index RightHandSides::helpers_width(const pb::Job& job, const Helpers& helpers) const {
-  const Index full = std::max<Index>(1, services_.settings.batch_bytes / (rows_.size() / count_));
-  const Index even = ceil_div(count_, std::clamp<Index>(helpers.count(), 1, kBatchesThatPay));
-  return std::min(std::clamp(even, ceil_div(full, 3), full),
-                  services_.refinement_memory.most_rhs(job, *job.attempts().rbegin()));
 }
 
 // Cut at the multiples of `width`, so that every coordinator has the same batches.
@@ -156,8 +149,10 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
   bool may_begin = system.certificate.has_value(), is_taken = false;
   Signal changed;
   const auto refine_first = [&] {
-    if (!system.certificate)
+    if (!system.certificate) {
+      const auto joined = helpers.join_in();
       refine_next(system, job, 1, &helpers, [&] { may_begin = true, changed.notify(); });
+    }
     time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_ + 1));
     findings_.verdict == Verdict::solved ? helpers.certify(system.certificate.value_or(certificate()))
                                          : changed.notify();

@@ -40,7 +40,6 @@ class RightHandSides {
   Buffer block(Index i) const;
   void check_each_block(const std::function<bool(Index, const Buffer&)>& accept);
   void await_load();
-  Index helpers_width(const pb::Job& job, const Helpers& helpers) const;
   numeric::Certificate certificate() const {
     return {findings_.condition_estimate, findings_.log2_inverse_norm};
   }

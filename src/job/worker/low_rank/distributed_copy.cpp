@@ -18,11 +18,13 @@ constexpr Seconds kBetweenPings{0.1};
 }  // namespace
 
 // Helpers begin with different holders, and so share them.
-DistributedCopy::DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis)
-    : peers_(peers), epoch_(epoch), layout_(std::move(layout)), analysis_(analysis) {
+DistributedCopy::DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis,
+                                 Index lane)
+    : peers_(peers), epoch_(epoch), layout_(std::move(layout)), analysis_(analysis), lane_(lane) {
   validate(!layout_.holders.empty(), "patches have holders");
   for (std::vector<WorkerId>& holders : layout_.holders) {
-    if (!holders.empty()) std::ranges::rotate(holders, holders.begin() + peers.self() % std::ssize(holders));
+    if (!holders.empty())
+      std::ranges::rotate(holders, holders.begin() + (peers.self() + lane) % std::ssize(holders));
   }
 }
 
@@ -100,6 +102,7 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     request.mutable_slice()->set_caller(peers_.self());
     request.mutable_slice()->set_product(product);
     request.mutable_slice()->set_group(in);
+    request.mutable_slice()->set_lane(lane_);
     wire::KeepSlice keep;
     keep.set_epoch(epoch_);
     *keep.mutable_slice() = request.slice();

@@ -16,7 +16,7 @@ namespace farsolve::job::low_rank {
 class DistributedCopy {
  public:
   // The analysis must outlive it.
-  DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis);
+  DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis, Index lane = 0);
 
   // This must outlive it.
   template <numeric::Entry E>
@@ -33,6 +33,7 @@ class DistributedCopy {
   const Epoch epoch_;
   FineLayout layout_;
   const Analysis& analysis_;
+  const Index lane_;
   std::optional<TiledProduct> product_;
   Semaphore preparing_{1};
   bool failed_ = false;

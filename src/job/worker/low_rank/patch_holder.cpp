@@ -12,6 +12,11 @@ constexpr Index kStripsInFlight = 3;
 constexpr Patience kPatience{Seconds(3)};
 // The request to fill a patch was sent before any to multiply by it.
 constexpr Seconds kTimeToBegin{3};
+// A product takes turns of a few milliseconds on the threads, since each round of a solve waits behind one.
+// Its work is the patch's bytes times its columns, and decoding counts as so many more.
+constexpr Index kWorkPerTurn = 100'000'000, kColumnsPerDecoding = 12;
+// Among many callers, a patch is decoded no faster than this, so that its holder has time for its other work.
+constexpr double kMostDecodedBytesPerS = 1e9;
 
 }  // namespace
 
@@ -85,14 +90,27 @@ std::vector<Buffer> PatchHolder::multiply(const Patch& patch, bool adjoint, cons
   const Tiling& tiling = factors_.tiling();
   const BlockVectors in{tiling, adjoint ? patch.strips : patch.columns, false};
   const BlockVectors out{tiling, adjoint ? patch.columns : patch.strips, false};
-  const auto x = numeric::Matrix<E>::zeros(width_of(tiling, in.blocks), batch.starts.back());
-  for (std::size_t i = 0; i < batch.packed.size(); ++i)
-    in.add_to<E>(x.col_range(batch.starts[i], batch.starts[i + 1]), batch.packed[i]);
-  const numeric::Matrix<E> z =
-      patch.multiply<E>(tiling, adjoint ? numeric::Op::adjoint : numeric::Op::plain, x);
+  std::optional<PatchProduct<E>> product;
+  offload(Lane::compute, [&] {
+    const auto x = numeric::Matrix<E>::zeros(width_of(tiling, in.blocks), batch.starts.back());
+    for (std::size_t i = 0; i < batch.packed.size(); ++i)
+      in.add_to<E>(x.col_range(batch.starts[i], batch.starts[i + 1]), batch.packed[i]);
+    product.emplace(patch, tiling, adjoint ? numeric::Op::adjoint : numeric::Op::plain, x);
+  });
+  const Index blocks = product->blocks();
+  const Index turns =
+      std::min(blocks, 1 + patch.size() * (kColumnsPerDecoding + batch.starts.back()) / kWorkPerTurn);
+  for_each_index(turns, services_.directory.self().threads, [&](Index turn) {
+    offload(Lane::compute, [&] {
+      for (Index block = turn; block < blocks; block += turns) product->work(block);
+    });
+  }).value();
   std::vector<Buffer> products;
-  for (std::size_t i = 0; i < batch.packed.size(); ++i)
-    products.push_back(out.pack<E>(z.col_range(batch.starts[i], batch.starts[i + 1]), tolerance));
+  offload(Lane::compute, [&] {
+    for (std::size_t i = 0; i < batch.packed.size(); ++i)
+      products.push_back(
+          out.pack<E>(product->result().col_range(batch.starts[i], batch.starts[i + 1]), tolerance));
+  });
   return products;
 }
 
@@ -114,16 +132,17 @@ Buffer PatchHolder::multiply(const wire::MultiplyPatch& request) {
     changed_.wait([&] { return batch->products.has_value(); });
     return batch->products->value()[place];
   }
+  auto& [last_caller, last_time] = last_passes_[request.patch()];
+  const Seconds rest(double(patch->size()) / kMostDecodedBytesPerS /
+                     double(services_.directory.self().threads));
+  if (last_caller != request.slice().caller() && now() < last_time + rest)
+    sleep_for(last_time + rest - now());
   const auto turn = multiplying_.acquire();
+  last_caller = request.slice().caller(), last_time = now();
   if (open_batches_[key].lock() == batch) open_batches_.erase(key);
   batch->products = capture([&] {
-    std::vector<Buffer> products;
-    offload(Lane::compute, [&] {
-      products = with_entry(factors_.attempt.dtype(), [&]<class E>(E) {
-        return multiply<E>(*patch, request.adjoint(), *batch, tolerance);
-      });
-    });
-    return products;
+    return with_entry(factors_.attempt.dtype(),
+                      [&]<class E>(E) { return multiply<E>(*patch, request.adjoint(), *batch, tolerance); });
   });
   changed_.notify();
   probe(request.adjoint() ? "low_rank.multiplied_adjoint_patch" : "low_rank.multiplied_patch");

@@ -36,6 +36,7 @@ class PatchHolder {
   Factors& factors_;
   std::set<Index> begun_, ended_;                                               // the patches' filling
   std::map<std::pair<const Patch*, bool>, std::weak_ptr<Batch>> open_batches_;  // by patch and adjoint
+  std::map<Index, std::pair<WorkerId, Instant>> last_passes_;  // by patch: for whom, and when it began
   Semaphore multiplying_{services_.directory.self().threads};
   Signal changed_;
 };

@@ -1,5 +1,6 @@
 #include "job/worker/low_rank/product_relay.hpp"
 
+#include "job/passes/broadcast.hpp"
 #include "numeric/low_rank/fine/patch.hpp"
 
 namespace farsolve::job::low_rank {
@@ -16,8 +17,9 @@ constexpr Seconds kFirstWait{0.5};
 }  // namespace
 
 void ProductRelay::keep(const wire::Slice& slice, Buffer x) {
-  validate(is_below(slice.caller(), peers_.size()), "a slice is a peer's");
-  std::deque<Product>& products = products_[slice.caller()];
+  validate(is_below(slice.caller(), peers_.size()) && is_below(slice.lane(), kMostLanes),
+           "a slice is a peer's");
+  std::deque<Product>& products = products_[{slice.caller(), slice.lane()}];
   auto product = std::ranges::find(products, slice.product(), &Product::number);
   if (product == products.end()) product = products.insert(product, {slice.product()});
   product->slices[slice.group()] = std::move(x);
@@ -26,7 +28,7 @@ void ProductRelay::keep(const wire::Slice& slice, Buffer x) {
 }
 
 const Buffer* ProductRelay::find(const wire::Slice& slice) {
-  const std::deque<Product>& products = products_[slice.caller()];
+  const std::deque<Product>& products = products_[{slice.caller(), slice.lane()}];
   const auto product = std::ranges::find(products, slice.product(), &Product::number);
   return product != products.end() && product->slices.contains(slice.group())
              ? &product->slices.at(slice.group())
@@ -34,7 +36,8 @@ const Buffer* ProductRelay::find(const wire::Slice& slice) {
 }
 
 Buffer ProductRelay::slice(const wire::Slice& slice) {
-  validate(is_below(slice.caller(), peers_.size()), "a slice is a peer's");
+  validate(is_below(slice.caller(), peers_.size()) && is_below(slice.lane(), kMostLanes),
+           "a slice is a peer's");
   if (kept_.wait_for(kTimeToArrive, [&] { return find(slice) != nullptr; })) return *find(slice);
   throw Failure(error(Code::not_found, "{} lacks a slice of x", peers_[peers_.self()].name()));
 }

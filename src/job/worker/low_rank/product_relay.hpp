@@ -26,8 +26,8 @@ class ProductRelay {
   Buffer ask(const wire::SumPatches::Term& term, Seconds longest);
 
   Peers& peers_;
-  std::map<WorkerId, std::deque<Product>> products_;         // by caller
-  std::map<std::pair<WorkerId, Index>, WorkerId> answered_;  // by caller and patch
+  std::map<std::pair<WorkerId, Index>, std::deque<Product>> products_;  // by caller and lane
+  std::map<std::pair<WorkerId, Index>, WorkerId> answered_;             // by caller and patch
   std::optional<Seconds> usual_;
   Signal kept_;
 };

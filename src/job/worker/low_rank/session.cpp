@@ -28,9 +28,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       idle_buffers_(keep_idle_buffers(
           std::min(kMostIdleBuffers, services.directory.self().memory / kMemoryPerIdleBuffers))),
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
-      patches_(services, peers_, *factors_),
-      matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
-              input().rows().shape()) {
+      patches_(services, peers_, *factors_) {
   validate(is_below(plan.self(), plan.worker_group_size()), "a worker is in its own worker group");
   validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
   validate(is_sketch_width(plan.attempt().samples()), "a sketch has few samples");
@@ -149,24 +147,28 @@ pb::Blob Session::save_group(Index number) {
   return blob;
 }
 
+HelperLane& Session::lane(Index number) {
+  validate(is_below(number, kMostLanes), "a helper has few lanes");
+  const Stream stream{epoch(), stream_of_lane(peers_, number), services_.settings.chunk_bytes};
+  return lanes_.try_emplace(number, peers_, stream, input().rows().shape()).first->second;
+}
+
 RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const pb::Job& job = request.job();
   const RhsRange rhs_range = decode(request.rhs_range());
   const std::vector<Slab>& slabs = member().team().slabs;
-  wire::PlacedParts parts;
   validate(job.n() == factors_->tiling().n() && job.matrix().dtype() == factors_->attempt.dtype() &&
                columns_per_rhs(job) > 0 && rhs_range.count > 0 &&
                is_below(rhs_range.first, job.rhs_count()) &&
                rhs_range.count <= job.rhs_count() - rhs_range.first && job.rhs_count() < kGiB &&
-               request.history_size() == slabs.back().end && parse_bounded(request.parts(), parts),
+               request.history_size() == slabs.back().end,
            "a batch belongs to the attempt");
   validate(is_below(request.backup(), peers_.size()) && all_below(request.earlier_backups(), peers_.size()),
            "backups are peers");
-  const auto turn = refining_.acquire();
+  HelperLane& lane = this->lane(request.lane());
+  const auto turn = lane.begin(request);
   const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, rhs_range.count);
   if (grant.rhs_count < rhs_range.count) throw Failure(error(Code::unavailable, "it is short of memory"));
-  if (!parts.parts().empty()) matrix_.set_readers(parts);
-  matrix_.set_company(request.company());
   if (!request.readers().empty()) b = batches_.fetch_rhs(request);
   const History history(factors_->ring_origin,
                         {request.history().data(), std::size_t(request.history_size())});
@@ -176,7 +178,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   if (request.has_fine_layout()) {
     fine.emplace(peers_, epoch(),
                  FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size()),
-                 *factors_->analysis);
+                 *factors_->analysis, request.lane());
   }
   factors.share_holders(rhs_range.first / rhs_range.count);
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
@@ -185,22 +187,26 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
                              request.has_backup() ? std::optional(request.backup()) : std::nullopt};
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
-    system.multiply = std::bind_front(&DistributedMatrix::multiply<E>, &matrix_);
-    system.multiply_adjoint = [this](numeric::View<const E> y) {
-      return matrix_.multiply_adjoint(factors_->analysis->scaling, y, numeric::Summation::working).signed_sum;
+    system.multiply = [&](numeric::View<const E> x, numeric::Summation summation) {
+      return lane.matrix().multiply(x, summation);
+    };
+    system.multiply_adjoint = [&](numeric::View<const E> y) {
+      return lane.matrix()
+          .multiply_adjoint(factors_->analysis->scaling, y, numeric::Summation::working)
+          .signed_sum;
     };
     if (fine) system.fine = fine->as_remote<E>();
     if (request.has_condition()) {
       system.certificate = {request.condition(), request.log2_inverse_norm()};
     } else {
-      system.await_certificate = [this] { return batches_.await_certificate(); };
+      system.await_certificate = [&] { return lane.await_certificate(); };
     }
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
     if (job.options().transpose()) {
       system = numeric::transposed_system<E>(
           system, decode_scaling(request.scaling_of_transpose(), job.n()), transposition_of(job),
-          std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_,
+          std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &lane.matrix(),
                           decode_scaling(request.scaling_of_stored(), job.n())));
     }
     use_backup(system, job, rhs_range, start, backup, services_.settings);

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "job/passes/distributed_matrix.hpp"
 #include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/helper_lane.hpp"
 #include "job/worker/low_rank/patch_holder.hpp"
 #include "job/worker/low_rank/product_relay.hpp"
 #include "job/worker/low_rank/shelf_holder.hpp"
@@ -37,6 +37,7 @@ class Session final : public EpochSession {
   pb::Blob save_group(Index number);
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
+  HelperLane& lane(Index number);
   BatchExchange& batches() { return batches_; }
   void keep_iterates(RhsRange rhs_range, Buffer iterates) {
     factors_->iterates.keep(job_id_, rhs_range, std::move(iterates));
@@ -60,9 +61,8 @@ class Session final : public EpochSession {
   std::optional<TaskHost> host_;
   std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
-  DistributedMatrix matrix_;
+  std::map<Index, HelperLane> lanes_;
   BatchExchange batches_{services_, peers_, job_id_};
-  Semaphore refining_{1};
   Signal started_;
   bool solved_ = false;
 };

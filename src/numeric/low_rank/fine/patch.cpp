@@ -23,24 +23,42 @@ Bytes Patch::size() const {
   return size;
 }
 
-// Aᴴ·X is the conjugate of Aᵀ times the conjugate of X.
 template <Entry E>
 Matrix<E> Patch::multiply(const Tiling& tiling, Op op, View<const E> x) const {
-  const bool transposed = op == Op::adjoint;
-  const std::vector<Index> of_x = offsets_of(tiling, transposed ? strips : columns),
-                           of_z = offsets_of(tiling, transposed ? columns : strips);
-  require(x.rows == of_x.back() && tiles.size() == strips.size() * columns.size(), "a patch fits its factor");
-  const Matrix<E> spread_x = FineTile::spread<E>(transposed ? adjoint<E>(x) : transpose_of<E>(x));
-  const auto z = Matrix<E>::zeros(of_z.back(), x.cols);
-  for (std::size_t t = 0; t < tiles.size(); ++t) {
-    std::size_t to = t / columns.size(), from = t % columns.size();
-    if (transposed) std::swap(to, from);
-    tiles[t].subtract_product<E>(z.row_range(of_z[to], of_z[to + 1]), transposed,
-                                 spread_x.col_range(of_x[from] * kRealsIn<E>, of_x[from + 1] * kRealsIn<E>));
-  }
-  for (E& entry : z.buffer().template as<E>()) entry = transposed ? -conjugate(entry) : -entry;
-  return z;
+  const PatchProduct<E> product(*this, tiling, op, x);
+  for (Index block = 0; block < product.blocks(); ++block) product.work(block);
+  return product.result();
 }
+
+// Aᴴ·X is the conjugate of Aᵀ times the conjugate of X.
+template <Entry E>
+PatchProduct<E>::PatchProduct(const Patch& patch, const Tiling& tiling, Op op, View<const E> x)
+    : patch_(patch),
+      transposed_(op == Op::adjoint),
+      of_x_(offsets_of(tiling, transposed_ ? patch.strips : patch.columns)),
+      of_z_(offsets_of(tiling, transposed_ ? patch.columns : patch.strips)),
+      spread_x_(FineTile::spread<E>(transposed_ ? adjoint<E>(x) : transpose_of<E>(x))),
+      z_(of_z_.back(), x.cols) {
+  require(x.rows == of_x_.back() && patch.tiles.size() == patch.strips.size() * patch.columns.size(),
+          "a patch fits its factor");
+}
+
+template <Entry E>
+void PatchProduct<E>::work(Index block) const {
+  const auto sums = Matrix<E>::zeros(of_z_[block + 1] - of_z_[block], z_.cols);
+  const Index width = std::ssize(patch_.columns);
+  for (Index from = 0; from + 1 < std::ssize(of_x_); ++from) {
+    patch_.tiles[transposed_ ? from * width + block : block * width + from].template subtract_product<E>(
+        sums, transposed_, spread_x_.col_range(of_x_[from] * kRealsIn<E>, of_x_[from + 1] * kRealsIn<E>));
+  }
+  for (Index j = 0; j < sums.cols; ++j) {
+    for (Index i = 0; i < sums.rows; ++i)
+      z_(of_z_[block] + i, j) = transposed_ ? -conjugate(sums(i, j)) : -sums(i, j);
+  }
+}
+
+template class PatchProduct<double>;
+template class PatchProduct<Complex>;
 
 // But for the permutations, S = (R/R')·W⁻¹·T·Q⁻ᴴ·(C/C').
 TiledProduct::TiledProduct(const Analysis& analysis) : tiling_(analysis.tiling) {

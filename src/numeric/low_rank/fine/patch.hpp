@@ -18,6 +18,24 @@ struct Patch {
   Matrix<E> multiply(const Tiling& tiling, Op op, View<const E> x) const;
 };
 
+// That product, a block of its result at a time. Any number of threads may work on different blocks.
+template <Entry E>
+class PatchProduct {
+ public:
+  // The patch must outlive it.
+  PatchProduct(const Patch& patch, const Tiling& tiling, Op op, View<const E> x);
+
+  Index blocks() const { return std::ssize(of_z_) - 1; }
+  void work(Index block) const;
+  const Matrix<E>& result() const { return z_; }
+
+ private:
+  const Patch& patch_;
+  const bool transposed_;
+  const std::vector<Index> of_x_, of_z_;  // where each block begins
+  const Matrix<E> spread_x_, z_;
+};
+
 // The number of positions in these blocks.
 Index width_of(const Tiling& tiling, std::span<const Index> blocks);
 
