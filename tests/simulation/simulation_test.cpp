@@ -24,6 +24,7 @@ constexpr Seed kRewoundVotersSeeds = 100;
 constexpr Seed kManyRhsSeeds = 60;
 constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kSharesSeeds = 100;
+constexpr Seed kModelSeeds = 80;
 constexpr Seed kLowRankSeeds = 240;
 constexpr Seed kRoundsSeeds = 80;
 constexpr Seed kDifferingTasksSeeds = 30;
@@ -328,6 +329,17 @@ TEST(Simulation, KeepsEveryPromiseForCommitsWithoutDigests) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kSharesSeeds || campaign.workers != 0) return;
   for (const char* path : {"client.committed_shares", "client.shares_refused", "client.told_of_gap"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseForComputedMatrices) {
+  Campaign campaign = chosen_campaign(kModelSeeds);
+  campaign.draw = Scenario::draw_models;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kModelSeeds || campaign.workers != 0) return;
+  for (const char* path : {"audit.x_met_every_row", "model.read_cached_rows", "model.started_again",
+                           "solve.reused_factors", "solve.took_over_job"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

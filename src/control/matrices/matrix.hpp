@@ -12,13 +12,21 @@
 // A matrix: its record, and what its users ask of it. These are the rules, without I/O.
 //
 // Invariants:
-//  1. A use is a function of its job, and is written in the job's transaction.
+//  1. A use is a function of its job, and is written in the job's transaction. A model's go once their time
+//  is over.
 //  2. A record becomes whole, or more durable, only with a job that has just checked every part.
 //  3. It becomes less only while no use holds the matrix.
 //  4. A worker erases pieces only after the record says so, or once the time of every use is over.
 //  5. A record is whole only if what it lets workers erase leaves every part readable.
 // So if a stored matrix lacks a part, that part is on a silent disk or was lost. It was not evicted.
 namespace farsolve::control {
+
+// What the store holds of a computed matrix is its model's file. All the owner's jobs on that file use one
+// record, whatever their parameters. No job can have its id.
+std::string model_id(const std::string& owner, const pb::Blob& file);
+bool is_model_id(const std::string& id);
+// Equal for the jobs that have the same entries, and so may share factors.
+std::string name_of_entries(const pb::StoredMatrix& matrix);
 
 struct Matrix {
   std::optional<pb::Matrix> record;

@@ -419,9 +419,13 @@ class Worker::State {
         [](Session& session, const auto& request, const Buffer& rows) {
           return Done{{}, Buffer::copy_of(session.batches().store(request, rows))};
         });
+    serve_in_session<wire::Convene, wire::Convened, Session>(
+        [](Session& session, const auto& request, const Buffer& parts) {
+          return With{session.lane(request.lane()).convene(request, parts)};
+        });
     serve_in_session<wire::Certify, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {
-          session.batches().certify({request.condition(), request.log2_inverse_norm()});
+          session.lane(request.lane()).certify({request.condition(), request.log2_inverse_norm()});
           return Done{};
         });
     serve_in_session<wire::GetIterates, wire::Done, Session>(
@@ -623,7 +627,7 @@ class Worker::State {
   const Services services_;
   const std::uint64_t incarnation_ = services_.runtime.random();
   LinkTester link_tester_{services_};
-  FactorCache factor_cache_;
+  FactorCache factor_cache_{services_.directory.self().threads};
   WarmMemory warm_{services_.runtime};
   scheduler::PauseMeter pause_meter_{services_.runtime, services_.settings};
   ThreadScheduler turns_;

@@ -3,6 +3,7 @@
 #include "core/api/model.hpp"
 #include "core/validation.hpp"
 #include "farsolve/model.pb.h"
+#include "matrix/models/in_turn.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -30,9 +31,12 @@ std::vector<Address> ancestors_of(const Member& self, std::vector<Member> worker
 }  // namespace
 
 ModelFiles::ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory)
-    : rpc_(rpc), store_(store), directory_(directory), scope_(runtime) {
+    : rpc_(rpc), store_(store), directory_(directory), tidying_(runtime), fetching_ahead_(runtime) {
   service_ = rpc.serve<pb::GetModelFile, pb::GetModelFile>([this](const pb::GetModelFile& request, Buffer) {
     return With<pb::GetModelFile>{{}, get(request.file())};
+  });
+  hints_ = rpc.listen<pb::GetModelFile>([this](const Address&, const pb::GetModelFile& hint, Buffer) {
+    if (fetching_ahead_.size() == 0) fetching_ahead_.spawn([this, hint] { get(hint.file()); });
   });
 }
 
@@ -40,8 +44,8 @@ Buffer ModelFiles::get(const pb::Blob& blob) {
   validate(is_below(blob.size() - 1, kMaxModelBytes) &&
                blob.digests_size() == ceil_div(blob.size(), kModelPartBytes),
            "a model's file has a digest for each part");
-  if (scope_.size() == 0) {
-    scope_.spawn([this] {
+  if (tidying_.size() == 0) {
+    tidying_.spawn([this] {
       while (!files_.empty()) sleep_for(kTidyInterval), forget_unwanted();
     });
   }
@@ -66,21 +70,9 @@ void ModelFiles::forget_unwanted() {
 Buffer ModelFiles::fetch(const pb::Blob& file) {
   const std::vector<Address> ancestors = ancestors_of(directory_.self(), directory_.workers());
   const Seconds patience = kLeastPatience + Seconds(double(file.size()) / kBytesPerSecondOfPatience);
-  Result<Buffer> bytes = Error{Code::unavailable};
-  Index ended = 0;
-  Signal changed;
-  Scope calls;
-  for (Index i = 0; i <= std::ssize(ancestors) && !bytes; ++i) {
-    const bool is_last = i == std::ssize(ancestors);
-    calls.spawn([&, i, is_last] {
-      const auto got =
-          is_last ? store_.get_blob(file) : capture([&] { return fetch_from(ancestors[i], file); });
-      if (!bytes && (got || is_last)) bytes = got;
-      ++ended, changed.notify();
-    });
-    const auto is_settled = [&] { return bytes || ended > i; };
-    is_last ? changed.wait(is_settled) : void(changed.wait_for(patience, is_settled));
-  }
+  const Result<Buffer> bytes = first_in_turn(std::ssize(ancestors) + 1, patience, [&](Index i) {
+    return i < std::ssize(ancestors) ? fetch_from(ancestors[i], file) : store_.get_blob(file).value();
+  });
   if (bytes) return bytes.value();
   throw Failure(error(Code::unavailable, "the model cannot be read: {}", bytes.error().message));
 }
