@@ -20,8 +20,14 @@ constexpr double kMostEntriesIfCompressible = 0.6;
 
 node::Shape shape_of(const ClientTask& client_task) {
   if (client_task.model_computes_rhs()) return {1};
-  return {client_task.system->n, client_task.system->rhs_count, client_task.system->dtype,
-          client_task.system->matrix_dtype};
+  return {client_task.system->n,
+          client_task.system->rhs_count,
+          client_task.system->dtype,
+          client_task.system->matrix_dtype,
+          false,
+          0,
+          std::ssize(client_task.patch.rows),
+          std::ssize(client_task.patch.cols)};
 }
 
 // As a real client's, it follows from the matrix. At some sizes rivals have the same, as if they began alike.
@@ -45,6 +51,9 @@ node::Submission submission_of(const ClientTask& client_task) {
                               .user = client_task.user,
                               .rereadable = client_task.stays,
                               .run = private_run_of(client_task)};
+  submission.patch = client_task.patch;
+  for (const Buffer& part : client_task.system->parts_of(client_task.patch))
+    submission.patch_parts.push_back(sha256(part.view()));
   if (client_task.as_model) {
     submission.model = client_task.model().model, submission.computes_rhs = client_task.model_computes_rhs();
   } else if (client_task.matrix_of.empty()) {
@@ -117,6 +126,7 @@ void Clients::run_client_task(const ClientTask& client_task) {
         !client_task.matrix_of.empty() && advises_sending_matrix(job.error())) {
       probe("client.sent_shared_matrix_itself");
       later_client_tasks_.emplace_back(client_task).matrix_of.clear();
+      later_client_tasks_.back().patch = {};
       return run_client_task(later_client_tasks_.back());
     }
     if (job) {
@@ -257,6 +267,13 @@ void Clients::send_parts(const ClientTask& client_task) {
         });
     if (!sent && sent.error().code != Code::conflict) sent.value();
     if (client_task.model_computes_rhs()) return;
+  }
+  for (Index index = 0; const Buffer& bytes : system.parts_of(client_task.patch)) {
+    node::Part part{client_task.id, shape_of(client_task),      index++, sha256(bytes.view()),
+                    bytes,          private_run_of(client_task)};
+    const Status sent = insist(
+        client_task.id, [part](node::Worker& worker) { return worker.uploads().put_patch_part(part); });
+    if (!sent && sent.error().code != Code::conflict) sent.value();
   }
   const Index matrix_parts =
       client_task.matrix_of.empty() && !client_task.as_model ? std::ssize(system.part_digests) : 0;

@@ -527,6 +527,49 @@ Scenario Scenario::draw_models(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_patches(Seed seed, Index workers) {
+  Random rng(29 * seed);
+  Scenario scenario = rng.pick(std::array{draw, draw_low_rank, draw_deferred_parity})(seed, workers);
+  scenario.forks_history = scenario.haunts_next_epoch = scenario.twins_differ = scenario.has_tiny_worker =
+      false;
+  scenario.directed_fault = DirectedFault::none;
+  for (Machine& machine : scenario.machines) machine.memory = 4 * kGiB;
+  const auto [name, dtype] =
+      rng.pick(std::array{std::pair("parter", pb::FLOAT64), std::pair("dominant", pb::FLOAT64),
+                          std::pair("dam", pb::FLOAT64), std::pair("helmholtz", pb::COMPLEX128)});
+  // All matrices of the chain have parts of one height, as the auditors expect.
+  System system(family_named(name, dtype), 32 * rng.from_to(1, 3) + rng.from_to(20, 31), rng.from_to(1, 2),
+                rng);
+  std::vector<ClientTask>& chain = scenario.client_tasks = std::vector<ClientTask>(rng.from_to(2, 5));
+  for (Index link = std::ssize(chain) - 1; link >= 0; --link) {
+    ClientTask& task = chain[link] = {.id = fmt::format("link{}", link), .stays = scenario.defers_parity};
+    task.options.set_transpose(rng.happens(0.2));
+    task.system = std::make_shared<System>(task.options.transpose() ? system.transposed(false, rng) : system);
+    task.options.set_panel_width(12);
+    if (scenario.low_rank) task.options.set_method(pb::LOW_RANK);
+    if (rng.happens(0.3))
+      task.withdrawal = ClientTask::Withdrawal::erase,
+      task.withdraws_after = Seconds(rng.between(3, 10) * (link + 1));
+    if (link == 0) break;
+    task.matrix_of = fmt::format("link{}", link - 1);
+    if (rng.happens(0.15)) continue;
+    const Index base_n = system.n - (rng.happens(0.5) ? rng.from_to(1, 4) : 0);
+    for (std::vector<Index>* indices : {&task.patch.rows, &task.patch.cols}) {
+      const double share = rng.pick(std::array{0.0, 0.02, 0.02, 0.02, 0.02, 0.3, 1.0});
+      for (Index i = system.n - 1; i >= 0; --i) {
+        if (i >= base_n || rng.happens(share)) indices->push_back(i);
+      }
+    }
+    system = system.before(task.patch, base_n, rng);
+  }
+  return scenario;
+}
+
+const System& Scenario::system_with_entries_of(const pb::Job& job) const {
+  if (!job.matrix().has_patched()) return system_with_matrix_of(job);
+  return *std::ranges::find(client_tasks, job.id(), &ClientTask::id)->system;
+}
+
 const System& Scenario::system_with_matrix_of(const pb::Job& job) const {
   const auto owner = std::ranges::find_if(client_tasks, [&](const ClientTask& client_task) {
     if (job.matrix().has_computed())

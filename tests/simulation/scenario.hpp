@@ -54,6 +54,7 @@ struct ClientTask {
   // Before that, half of this system's matrix is left under its id, and it fails to send its own.
   std::shared_ptr<const System> abandoned = {};
   bool as_model = false;
+  PatchIndices patch = {};  // that makes its matrix of matrix_of's
 };
 
 enum class FaultLevel {
@@ -101,6 +102,8 @@ struct Scenario {
   static Scenario draw_shares(Seed seed, Index workers = 0);
   // One of the dense or low-rank worlds, with models for matrices, on machines that may kill their processes.
   static Scenario draw_models(Seed seed, Index workers = 0);
+  // Likewise with a chain of patches, whose earlier jobs may be deleted at any time.
+  static Scenario draw_patches(Seed seed, Index workers = 0);
   // A storm in which half of the faults are disks that return errors.
   static Scenario draw_failing_disks(Seed seed, Index workers = 0);
   // A few jobs end in peace. Then one minority loses its data, and another after the all-clear.
@@ -111,6 +114,8 @@ struct Scenario {
   static Scenario draw_rewound_voters(Seed seed, Index workers = 0);
   std::string describe() const;
   const System& system_with_matrix_of(const pb::Job& job) const;
+  // Which differs from that if the matrix is patched.
+  const System& system_with_entries_of(const pb::Job& job) const;
 
   Seed world_seed;
   Seed fault_seed;

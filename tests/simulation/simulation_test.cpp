@@ -25,6 +25,7 @@ constexpr Seed kManyRhsSeeds = 60;
 constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kSharesSeeds = 100;
 constexpr Seed kModelSeeds = 80;
+constexpr Seed kPatchSeeds = 80;
 constexpr Seed kLowRankSeeds = 240;
 constexpr Seed kRoundsSeeds = 80;
 constexpr Seed kDifferingTasksSeeds = 30;
@@ -329,6 +330,18 @@ TEST(Simulation, KeepsEveryPromiseForCommitsWithoutDigests) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kSharesSeeds || campaign.workers != 0) return;
   for (const char* path : {"client.committed_shares", "client.shares_refused", "client.told_of_gap"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseForPatchedMatrices) {
+  Campaign campaign = chosen_campaign(kPatchSeeds);
+  campaign.draw = Scenario::draw_patches;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kPatchSeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"audit.x_met_every_row", "client.deleted", "patch.corrected_borrowed_factors", "solve.took_over_job"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

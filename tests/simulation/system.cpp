@@ -73,13 +73,47 @@ System::System(const examples::Family& of, Index order, Index columns, Random& r
   a = Buffer::allocate(n * n * entry_bytes(dtype));
   b = Buffer::allocate(n * entry_bytes(dtype));
   example->fill(0, a.as<double>(), b.as<double>());
-  for (Index index = 0; index < MatrixParts{n, dtype}.count(); ++index)
+  describe_matrix();
+  if (columns > 1) *this = with_other_rhs(columns, rng);
+}
+
+void System::describe_matrix() {
+  part_digests.clear();
+  for (Index index = 0; index < MatrixParts{n, matrix_dtype}.count(); ++index)
     part_digests.push_back(sha256(part(index).view()));
   const auto keep = [this](const auto& matrix) {
     scaled = matrix.buffer(), condition = condition_of(matrix);
   };
-  dtype == pb::COMPLEX128 ? keep(equilibrated<Complex>(a, n)) : keep(equilibrated<double>(a, n));
-  if (columns > 1) *this = with_other_rhs(columns, rng);
+  matrix_dtype == pb::COMPLEX128 ? keep(equilibrated<Complex>(a, n)) : keep(equilibrated<double>(a, n));
+}
+
+System System::before(const PatchIndices& patch, Index order, Random& rng) const {
+  const Index width = numbers_per_entry(matrix_dtype);
+  System base = *this;
+  base.n = order;
+  base.a = Buffer::allocate(order * order * entry_bytes(matrix_dtype));
+  base.b = b.slice(0, order * rhs_count * entry_bytes(dtype));
+  for (Index i = 0; i < order; ++i) {
+    for (Index k = 0; k < order * width; ++k) {
+      const bool differs = std::ranges::count(patch.rows, i) + std::ranges::count(patch.cols, k / width) > 0;
+      base.a.as<double>()[i * order * width + k] =
+          a.as<double>()[i * n * width + k] * (differs ? rng.between(2, 3) : 1);
+    }
+  }
+  base.describe_matrix();
+  return base;
+}
+
+std::vector<Buffer> System::parts_of(const PatchIndices& patch) const {
+  const Bytes each = entry_bytes(matrix_dtype);
+  std::string rows, cols;
+  for (const Index i : patch.rows) rows += a.view().substr(i * n * each, n * each);
+  for (Index i = 0; i < n; ++i) {
+    for (const Index j : patch.cols) cols += a.view().substr((i * n + j) * each, each);
+  }
+  std::vector<Buffer> parts{Buffer::copy_of(rows), Buffer::copy_of(cols)};
+  std::erase_if(parts, std::mem_fn(&Buffer::empty));
+  return parts;
 }
 
 // Each equation's load keeps its order of magnitude, so that x stays within range.

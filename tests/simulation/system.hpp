@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/api/patch.hpp"
 #include "core/buffer.hpp"
 #include "core/digest.hpp"
 #include "examples/example.hpp"
@@ -14,6 +15,9 @@ struct System {
   System(const examples::Family& family, Index n, Index rhs_count, Random& rng);
   System with_other_rhs(Index rhs_count, Random& rng) const;
   System with_doubled_matrix() const;
+  // Of order n, such that the patch makes this matrix of it.
+  System before(const PatchIndices& patch, Index n, Random& rng) const;
+  std::vector<Buffer> parts_of(const PatchIndices& patch) const;
   // Leaves the matrix as it is.
   System with_complex_rhs(Random& rng) const;
 
@@ -46,6 +50,9 @@ struct System {
   std::vector<Digest> part_digests;
   Buffer scaled;         // the equilibrated A, column after column, which is what gets factored
   double condition = 0;  // of that, by LAPACK
+
+ private:
+  void describe_matrix();
 };
 
 }  // namespace farsolve::simulation

@@ -201,6 +201,8 @@ class PatchedSource final : public Source {
 
 std::shared_ptr<const Source> patched_source(PatchReader& reader, const pb::StoredMatrix& matrix, Shape shape,
                                              const pb::PatchHolders& holders) {
+  validate(!matrix.patched().patches().empty(), "a patched matrix has a patch");
+  shape.n = matrix.patched().patches().rbegin()->n();
   return std::make_shared<PatchedSource>(reader, matrix, shape, holders);
 }
 

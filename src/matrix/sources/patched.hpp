@@ -9,7 +9,7 @@
 // lie. Their readers fetch the patches' entries once, and keep them.
 namespace farsolve::matrix {
 
-// The reader must outlive it.
+// Its order is that of its last patch, whatever the shape says. The reader must outlive it.
 std::shared_ptr<const Source> patched_source(PatchReader& reader, const pb::StoredMatrix& matrix, Shape shape,
                                              const pb::PatchHolders& holders);
 

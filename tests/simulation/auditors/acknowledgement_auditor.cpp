@@ -4,6 +4,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "farsolve/control.pb.h"
 #include "tests/simulation/expect.hpp"
 
@@ -57,14 +58,19 @@ void AcknowledgementAuditor::check(const pb::Job& job) const {
              holders, block, bucket);
     }
   };
-  const Index parts = MatrixParts{job.n(), job.matrix().dtype()}.count();
+  const Index parts = MatrixParts{root_order(job), job.matrix().dtype()}.count();
+  for (const pb::MatrixPatch& patch : job.matrix().patched().patches()) {
+    if (job.has_patch() || !control::has_ended(job.state()))
+      expect_parity(patch_bucket(job.matrix(), patch.number()),
+                    parts_of(patch, job.matrix().dtype()).count() + 1);
+  }
   expect_parity(job.rhs().bucket(), job.rhs().digests_size());
   // A job that has only just ended may be acknowledged for the parity that was found before.
   const auto has_parity = [&](Index part) {
     return std::ssize(possible_holders(job.matrix().bucket(), part)) > minority;
   };
   if (control::has_ended(job.state()) && control::pins_matrix(job)) probe("audit.acknowledged_pin_after_end");
-  const bool by_outcome = !control::pins_matrix(job) && control::has_ended(job.state()) &&
+  const bool by_outcome = !control::pins_matrix(job) && !job.has_patch() && control::has_ended(job.state()) &&
                           !std::ranges::all_of(std::views::iota(Index(0), parts), has_parity);
   probe(by_outcome ? "audit.acknowledged_outcome" : "audit.acknowledged_input");
   if (!by_outcome) return expect_parity(job.matrix().bucket(), parts);

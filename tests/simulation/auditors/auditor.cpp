@@ -63,7 +63,8 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
   passes_.on_record(job);
   completeness_.on_record(job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
-  systems_[job.attempts().rbegin()->factors()] = &scenario_.system_with_matrix_of(job);
+  if (const pb::Attempt& attempt = *job.attempts().rbegin(); !attempt.has_borrowed())
+    systems_[attempt.factors()] = &scenario_.system_with_entries_of(job);
   check_checkpoint(job);
 }
 

@@ -15,8 +15,11 @@ constexpr Seconds kLookInterval{0.1};
 constexpr Seconds kLongestDelay{30};
 constexpr double kFastestClock = 1.1;
 
+// Borrowed factors are another job's cache, and none of this job's work.
 Index lost_checkpoints(const pb::Job& job) {
-  return std::ranges::count(job.attempts(), "checkpoint_lost", &pb::Attempt::outcome);
+  return std::ranges::count_if(job.attempts(), [](const pb::Attempt& attempt) {
+    return attempt.outcome() == "checkpoint_lost" && !attempt.has_borrowed();
+  });
 }
 
 }  // namespace

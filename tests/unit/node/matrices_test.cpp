@@ -38,6 +38,32 @@ class Matrices : public testing::Test {
     return status(id).job;
   }
 
+  // It doubles some rows of the dam, and `bucket` becomes the patch's.
+  void patch(const std::string& id, const std::string& base, const std::vector<Index>& rows) {
+    System system{id, 160, 1, "dam"};
+    Submission& submission = system.submission;
+    submission.matrix_parts.reset(), submission.matrix_of = base, submission.rereadable = true;
+    submission.patch.rows = rows, submission.shape.patch_rows = std::ssize(rows);
+    const Buffer entries = Buffer::allocate(std::ssize(rows) * kX);
+    for (auto to = entries.as<double>().begin(); const Index row : rows) {
+      for (const double entry : system.parts[row / 5].bytes.as<double>().subspan(row % 5 * 160, 160))
+        *to++ = 2 * entry;
+    }
+    submission.patch_parts = {sha256(entries.view())};
+    const auto send = [&](Worker& w) {
+      return capture([&] {
+        w.uploads().create(id, submission.shape, base, {}, {}, {true}).value();
+        w.uploads().put_rhs_part(system.rhs).value();
+        w.uploads().put_patch_part({id, submission.shape, 0, submission.patch_parts[0], entries}).value();
+      });
+    };
+    cluster.at("a1", send).value();
+    const pb::StoredMatrix patched = cluster.commit("a1", system)->matrix();
+    bucket = patch_bucket(patched, patched.patched().patches().rbegin()->number());
+    cluster.result("a1", id).value();
+    EXPECT_TRUE(eventually([&] { return status(id).is_acknowledged(); }));
+  }
+
   JobView status(const std::string& id) {
     return cluster.at("a1", [&](Worker& w) { return w.jobs().status(id); }).value();
   }
@@ -83,6 +109,53 @@ TEST_F(Matrices, ACacheIsShownAsStoredUntilItsTimeIsOver) {
     sleep_for(Seconds(1001));
     EXPECT_FALSE(matrix().stored);
     EXPECT_TRUE(parts_go());
+  });
+}
+
+TEST_F(Matrices, APatchGivesItsRootParityAndKeepsItUntilTheLastUserGoes) {
+  cluster.run([&] {
+    const std::string root = solve("job").matrix().bucket();
+    EXPECT_FALSE(std::ranges::all_of(parts(), &store::Holding::protected_fully));
+    patch("patched", "job", {3});
+    const std::string of_patch = std::exchange(bucket, root);
+    EXPECT_TRUE(std::ranges::all_of(parts(), &store::Holding::protected_fully));
+    erase("job");
+    sleep_for(Seconds(200));
+    EXPECT_EQ(parts().size(), kParts);
+    erase("patched");
+    EXPECT_TRUE(parts_go());
+    bucket = of_patch;
+    EXPECT_TRUE(parts_go());
+  });
+}
+
+TEST_F(Matrices, ADeletedJobsPatchStaysUntilItIsOverwritten) {
+  cluster.run([&] {
+    solve("job");
+    patch("first", "job", {3, 4});
+    const std::string of_first = bucket;
+    patch("second", "first", {4});
+    patch("third", "second", {3, 9});
+    erase("first");
+    sleep_for(Seconds(200));
+    bucket = of_first;
+    EXPECT_EQ(parts().size(), 2u);
+    erase("second");
+    EXPECT_TRUE(parts_go());
+    patch("fourth", "third", {20});
+  });
+}
+
+TEST_F(Matrices, TheEvictionOfAPatchIsRecordedAndSparesAPinnedRoot) {
+  cluster.run([&] {
+    solve("job", 5000);
+    patch("patched", "job", {3});
+    EXPECT_TRUE(matrix("patched").stored);
+    EXPECT_FALSE(matrix("patched").pinned);
+    fill_for_a_while({"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"});
+    EXPECT_FALSE(matrix("patched").stored);
+    EXPECT_TRUE(parts_go());
+    EXPECT_TRUE(matrix().stored);
   });
 }
 

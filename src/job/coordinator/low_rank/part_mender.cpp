@@ -16,6 +16,7 @@ constexpr Seconds kTimeToReturn{0.2};
 bool PartMender::take_on_loss() {
   if (!job_.has_provisional()) return true;  // the parts have parity
   find_missing();
+  if (job_.matrix().has_patched()) return std::exchange(missing_, {}).empty();  // its root has no sender
   changed_.notify();
   return missing_.size() <= kMostParts;
 }
