@@ -10,6 +10,7 @@ namespace {
 
 constexpr Seconds kKeptFor{60}, kTidyInterval{1};
 constexpr Index kMostIdle = 1;
+constexpr Index kRhsRowsInOneTurn = 960;  // on a compute thread, which running jobs want too
 // A trial holds one of the few threads for blocking calls, and a program that hangs holds it until its limit.
 constexpr Index kMostTrials = 3, kMostTrialsOfOneUser = 2;
 
@@ -97,16 +98,30 @@ With<pb::ModelTrial> Models::try_out(const pb::TryModel& request) {
 
 With<pb::ModelTrial> Models::compute_rhs(const pb::ComputeRhs& request) {
   validate(request.n() <= kMaxOrder && is_below(request.first_row(), request.n()) &&
-               request.rhs_count() > 0 && is_below(request.rows() - 1, request.n() - request.first_row()),
+               request.rhs_count() > 0 && request.timeout_s() > 0 &&
+               is_below(request.rows() - 1, request.n() - request.first_row()),
            "the rows of b are in the model");
   With<pb::ModelTrial> reply;
-  try {
-    open(request.model(), request.n(), request.dtype())->run([&](Evaluator& evaluator) {
-      reply.payload = evaluator.rhs(request.first_row(), request.rows(), request.rhs_count());
-    });
-  } catch (const ModelFailure& failure) {
-    *reply.message.mutable_fault() = failure.fault;
-  }
+  const auto compute = [&] {
+    try {
+      const auto model = open(request.model(), request.n(), request.dtype());
+      std::vector<Buffer> pieces;
+      for (Index done = 0; done < request.rows(); done += kRhsRowsInOneTurn) {
+        const Index rows = std::min(kRhsRowsInOneTurn, request.rows() - done);
+        model->run([&](Evaluator& evaluator) {
+          pieces.push_back(evaluator.rhs(request.first_row() + done, rows, request.rhs_count()));
+        });
+      }
+      reply.payload = concatenate(pieces);
+    } catch (const ModelFailure& failure) {
+      *reply.message.mutable_fault() = failure.fault;
+    }
+  };
+  const auto until_nobody_waits = [&] {
+    sleep_for(Seconds(request.timeout_s()));
+    throw Failure(error(Code::unavailable, "the model takes too long"));
+  };
+  race({compute, until_nobody_waits}).value();
   return reply;
 }
 

@@ -31,6 +31,33 @@ bool outlive_covered_faults(const std::vector<Member>& some, Index all) {
   return std::ssize(some) == all || (std::ssize(some) > (all - 1) / 2 && sites.size() > 1);
 }
 
+// A machine's fault is a reason to ask another.
+With<pb::ModelTrial> call(Rpc& rpc, const Member& worker, const auto& request, Seconds timeout) {
+  const With<pb::ModelTrial> reply = rpc.call<pb::ModelTrial>(worker.address, request, timeout).value();
+  if (reply.message.fault().blame() != pb::ModelFault::MACHINE) return reply;
+  throw Failure({Code::unavailable, reply.message.fault().reason()});
+}
+
+// A fault can cost a whole pass, and b is computed while the client waits.
+void check_speed(const pb::ModelTrial& trial, const std::vector<Member>& workers, const Settings& settings) {
+  double threads = 0;
+  for (const Member& worker : workers) threads += double(worker.threads);
+  const double n = double(trial.n()), pass_s = 1e-9 * trial.ns_per_entry() * n * n / threads;
+  if (pass_s > settings.max_lost_work_s) {
+    throw Failure(error(Code::invalid,
+                        "the model is too slow for this cluster: at {:.3g} ns an entry, one pass over A "
+                        "takes {:.0f} s, and a "
+                        "fault may cost {:g} s; add workers, or raise max_lost_work_s",
+                        trial.ns_per_entry(), pass_s, settings.max_lost_work_s));
+  }
+  const double rhs_s = trial.s_per_rhs_row() * n / double(workers.size());
+  if (rhs_s <= settings.model_open_cpu_s) return;
+  throw Failure(error(
+      Code::invalid,
+      "the model's b would take each worker {:.0f} s, and may take {:g} s; give b, or raise model_open_cpu_s",
+      rhs_s, settings.model_open_cpu_s));
+}
+
 }  // namespace
 
 ModelInput::ModelInput(Rpc& rpc, const Directory& directory, const Settings& settings,
@@ -83,6 +110,7 @@ ModelInput::ModelInput(Rpc& rpc, const Directory& directory, const Settings& set
   for (std::size_t i = 0; i < kinds.size(); ++i) {
     if (!agree(i, trial_)) model_.add_unfit_processors(kinds[i].first);
   }
+  check_speed(trial_, fit_, settings);
   model_.set_has_points(trial_.has_points());
   model_.set_ns_per_entry(trial_.ns_per_entry());
   model_.set_process_bytes(trial_.process_bytes());
@@ -105,12 +133,8 @@ Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
   pb::TryModel request;
   *request.mutable_model() = model_;
   request.set_times_rhs(needs_rhs_);
-  return matrix::first_in_turn(std::min(kMostAsked, std::ssize(workers)), kPatienceWithTrial, [&](Index i) {
-    const pb::ModelTrial trial = rpc_.call<pb::ModelTrial>(workers[i].address, request, timeout_)->message;
-    if (trial.fault().blame() == pb::ModelFault::MACHINE)
-      throw Failure({Code::unavailable, trial.fault().reason()});
-    return trial;
-  });
+  return matrix::first_in_turn(std::min(kMostAsked, std::ssize(workers)), kPatienceWithTrial,
+                               [&](Index i) { return call(rpc_, workers[i], request, timeout_).message; });
 }
 
 Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
@@ -123,22 +147,28 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
   const Seconds patience = kLeastPatience + Seconds(1.5 * trial_.s_per_rhs_row() * double(each));
   const Bytes row_size = trial_.rhs_count() * entry_bytes(trial_.dtype());
   const Buffer b = Buffer::allocate(rows * row_size);
+  Index done = 0;
+  Signal changed;
   const Status computed = for_each_index(shares, shares, [&](Index share) {
     pb::ComputeRhs request;
     *request.mutable_model() = model_;
     request.set_n(trial_.n());
     request.set_dtype(trial_.dtype());
     request.set_rhs_count(trial_.rhs_count());
+    request.set_timeout_s(timeout_.count());
     request.set_first_row(first_row + share * each);
     request.set_rows(std::min(each, rows - share * each));
-    const auto reply =
-        matrix::first_in_turn(std::min(kMostAsked, std::ssize(workers)), patience, [&](Index i) {
-          const Member& worker = workers[(share + i) % workers.size()];
-          const auto got = rpc_.call<pb::ModelTrial>(worker.address, request, timeout_).value();
-          if (got.message.fault().blame() == pb::ModelFault::MACHINE)
-            throw Failure({Code::unavailable, got.message.fault().reason()});
-          return got;
-        });
+    Index failures = 0;
+    // If all are late, they are only busy, and asking more would make that worse.
+    const auto ask = [&](Index i) {
+      changed.wait([&] { return failures >= i || 2 * done >= shares - 1; });
+      const auto got =
+          capture([&] { return call(rpc_, workers[(share + i) % workers.size()], request, timeout_); });
+      failures += !got, changed.notify();
+      return got.value();
+    };
+    const auto reply = matrix::first_in_turn(std::min(kMostAsked, std::ssize(workers)), patience, ask);
+    ++done, changed.notify();
     if (reply->message.has_fault()) *trial_.mutable_fault() = reply->message.fault();
     validate(reply->payload.size() == request.rows() * row_size, "b comes with the rows that were asked for");
     std::memcpy(b.data() + share * each * row_size, reply->payload.data(), reply->payload.size());

@@ -119,6 +119,11 @@ TEST_F(Computed, AJobIsRefusedUnlessItsWorkersWouldOutliveAMinority) {
   cluster.run([&] { EXPECT_THAT(submit().error().message, HasSubstr("only 3 of the 8 workers")); });
 }
 
+TEST_F(Computed, AModelIsRefusedIfOnePassIsMoreThanAFaultMayCost) {
+  for (auto& [name, launcher] : launchers) launcher.ns_per_entry = 1e9;
+  cluster.run([&] { EXPECT_THAT(submit().error().message, HasSubstr("one pass over A takes 3200 s")); });
+}
+
 TEST_F(Computed, ACrashDuringTheSolveFailsTheJob) {
   for (const auto& [name, launcher] : launchers)
     on_row(name, kUnsampledRow, [](double&) { throw ModelFailure(pb::ModelFault::PROGRAM, "it crashed"); });
@@ -159,6 +164,23 @@ TEST_F(Computed, DearRowsAreEvaluatedOnce) {
     submit().value(), expect_solved();
     EXPECT_FALSE(calls.empty());
     EXPECT_THAT(calls, testing::Each(testing::Pair(testing::_, 1)));
+  });
+}
+
+TEST_F(Computed, TheUsesOfAModelDoNotPileUp) {
+  cluster.settings.cache_retention_s = 20;
+  cluster.run([&] {
+    const std::string model = control::matrix_id_of(submit().value());
+    const auto uses = [&] {
+      return cluster
+          .at("a1", [&](Worker& w) { return capture([&] { return w.table().matrices().get(model); }); })
+          ->uses.size();
+    };
+    expect_solved();
+    EXPECT_EQ(uses(), 1u);
+    sleep_for(Seconds(30));
+    cluster.world.node("d2").restart();  // or the next look would be in an hour
+    EXPECT_TRUE(eventually([&] { return sleep_for(Seconds(1)), uses() == 0; }, Seconds(100)));
   });
 }
 
