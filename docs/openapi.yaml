@@ -141,6 +141,11 @@ paths:
       parameters:
         - {name: limit, in: query, description: "At most so many, in pages that go by id. Each page is sorted by itself.", schema: {type: integer}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: group, in: query, description: "Only the jobs of the caller's group NAME, or of OWNER/NAME.", schema: {type: string}}
+        - {name: label, in: query, description: Only those with this text in their label., schema: {type: string}}
+        - {name: matrix_of, in: query, description: "Only this job, and those on its matrix that the caller manages.", schema: {type: string}}
+        - {name: since_s, in: query, description: Only those created from this Unix time on., schema: {type: number}}
+        - {name: until_s, in: query, description: Only those created before this one., schema: {type: number}}
         - {name: withhold, in: query, description: "With 1, a job whose record finds no room is named in `withheld`. Otherwise it fails the request, with unavailable.", schema: {type: integer, default: 0}}
       responses:
         "200":
@@ -193,6 +198,7 @@ paths:
                 admit_only: {type: boolean, default: false, description: "Creates the job and opens no upload, for a sender that does not know its run yet. The reply is no plan."}
                 dense: {type: boolean, default: false, description: "The commit will rule out the low-rank method, so a job that fits only compressed is refused now."}
                 label: {$ref: "#/components/schemas/Label"}
+                group: {$ref: "#/components/schemas/Group"}
       responses:
         "200":
           description: How to upload.
@@ -670,6 +676,7 @@ components:
         Of A; by default the same as dtype. A real matrix may have complex load cases, but a complex one takes
         no real ones. With matrix_of it is the stored matrix's, and the plan says which dtype b must have.
     Label: {type: string, maxLength: 200, description: The user's own words for a job. One line of up to 200 bytes.}
+    Group: {type: string, pattern: "^[A-Za-z0-9._-]{0,44}$", description: "A name that some of an owner's jobs share, or empty."}
     Measure: {type: number, nullable: true, description: "Null if unknown or not finite."}
     Error:
       type: object
@@ -798,6 +805,7 @@ components:
       type: object
       properties:
         admin: {type: boolean}
+        models: {type: boolean, description: Whether the user may send models. An admin always may.}
         quota: {$ref: "#/components/schemas/Amounts"}
     User:
       type: object
@@ -805,6 +813,7 @@ components:
       properties:
         name: {type: string}
         admin: {type: boolean}
+        models: {type: boolean, description: Whether the user may send models. An admin always may.}
         had_token: {type: boolean, description: "Whether the user has a token, or ever had one."}
         quota: {$ref: "#/components/schemas/Amounts"}
         usage: {$ref: "#/components/schemas/Amounts"}
@@ -919,6 +928,7 @@ components:
         transpose: {type: boolean, default: false, description: Solve A^T x = b.}
         conjugate: {type: boolean, default: false, description: "With transpose: solve A^H x = b."}
         label: {$ref: "#/components/schemas/Label"}
+        group: {$ref: "#/components/schemas/Group"}
     Job:
       type: object
       required: [id, n, state, reason, step, steps, checkpoint_step, stored_at_sites, seconds, attempts, recoveries]
@@ -944,6 +954,7 @@ components:
         scales: {type: boolean, description: "Whether it has scales; during an upload with matrix_of, also whether that job has."}
         entry_error: {type: number, description: The relative error that A's entries are taken to have.}
         label: {$ref: "#/components/schemas/Label"}
+        group: {$ref: "#/components/schemas/Group"}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
         acknowledged: {type: boolean, description: "It is saved. A large job may start, and even end, before that."}
         input_sha256: {type: string, nullable: true, description: "Names A, b and the transposition, from the commit on."}
@@ -1124,6 +1135,7 @@ components:
         started_at_s: {type: number}
         id: {type: string}
         label: {$ref: "#/components/schemas/Label"}
+        group: {$ref: "#/components/schemas/Group"}
         reason: {type: string}
         backward_error: {$ref: "#/components/schemas/Measure"}
         warning: {type: string}

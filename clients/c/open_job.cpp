@@ -9,6 +9,7 @@
 #include "client/rows/viewed_rows.hpp"
 #include "client/upload/scales.hpp"
 #include "core/api/accuracy.hpp"
+#include "core/api/group.hpp"
 #include "core/api/keep.hpp"
 #include "core/api/label.hpp"
 #include "core/api/run.hpp"

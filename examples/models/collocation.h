@@ -51,6 +51,11 @@ INLINE void append(Run* run, int k, int64_t e) {
 static void gather(Run* run, const int64_t* indices, int64_t available) {
   const int most = available < 3 * RUN ? available : 3 * RUN;
   int width = 0, count = 0, supported = 0;
+  for (; width + 3 <= most; width += 3) {
+    const int64_t e = (uint64_t)indices[width] / 3;
+    if (indices[width] != 3 * e || indices[width + 1] != 3 * e + 1 || indices[width + 2] != 3 * e + 2) break;
+    append(run, count++, e), supported += body.supported[e];
+  }
   bool is_whole = true;
   for (int64_t first = -3; width < most; ++width) {
     if ((uint64_t)(indices[width] - first) >= 3) {
@@ -194,6 +199,20 @@ VECTORISED void write_row(const Run* restrict run, double from[restrict 3][PARTS
   }
 }
 
+static void write_column(const Run* restrict run, const Tensors* restrict from, int j, double* restrict to,
+                         int64_t stride) {
+  if (run->is_whole) {
+    for (int k = 0; k < run->points.count; ++k, to += 3 * stride) {
+      for (int i = 0; i < 3 * PARTS; ++i)
+        to[i / PARTS * stride + i % PARTS] = from->of[i / PARTS][j][i % PARTS][k];
+    }
+    return;
+  }
+  for (int r = 0; r < run->width; ++r) {
+    for (int p = 0; p < PARTS; ++p) to[r * stride + p] = from->of[run->axis[r]][j][p][run->slot[r]];
+  }
+}
+
 /* With vectors along the rows. */
 static void fill_across(const int64_t* rows, int64_t row_count, const int64_t* cols, int64_t col_count,
                         double* out) {
@@ -219,10 +238,7 @@ static void fill_down(const int64_t* rows, int64_t row_count, const int64_t* col
     for (int64_t c = 0; c < col_count; ++c) {
       const int64_t e = cols[c] / 3, j = cols[c] % 3;
       if (c == 0 || e != cols[c - 1] / 3) integrate_down(of_unknowns[body.supported[e]], &run, e, &tensors);
-      for (int r = 0; r < run.width; ++r) {
-        for (int p = 0; p < PARTS; ++p)
-          out[PARTS * ((top + r) * col_count + c) + p] = tensors.of[run.axis[r]][j][p][run.slot[r]];
-      }
+      write_column(&run, &tensors, j, out + PARTS * (top * col_count + c), PARTS * col_count);
     }
   }
 }

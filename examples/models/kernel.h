@@ -4,7 +4,7 @@
  *   U = (ψ·I − χ·e⊗e) / 4πr,      T = (a·(e·n·I + n⊗e) + b·(e·n)·e⊗e + c·e⊗n) / 4πr².
  *
  * A model defines PARTS, which is 2 if it is complex, and after including this, prepare() and radial(). Every
- * entry comes from the one loop here, in which no lane depends on another. So its bits are always the same.
+ * entry comes from the loops here, in which no lane depends on another. So its bits are always the same.
  */
 #pragma once
 
@@ -74,20 +74,28 @@ INLINE void put(Tensors* out, int part, int k, Kind kind, Radial f, Vec e, Vec n
   out->of[2][0][part][k] = z.x, out->of[2][1][part][k] = z.y, out->of[2][2][part][k] = z.z + own;
 }
 
+INLINE Vec separation(Vec origin, double sign, const Points* p, int64_t k) {
+  return minus(times(sign, (Vec){p->x[k], p->y[k], p->z[k]}), times(sign, origin));
+}
+
+/* In two loops, since a processor cannot overlap enough roots and quotients if much else waits for each. */
 INLINE bool evaluate_as(Kind kind, Vec origin, double sign, const Points* restrict p, Tensors* restrict out) {
   const int count = p->count, padded = (count + LANES - 1) & -LANES;
   int64_t near = 0;
+  _Alignas(64) double inverses[RUN];
+  for (int64_t k = 0; k < padded; ++k) {
+    const double distance = norm(separation(origin, sign, p, k));
+    out->distance[k] = distance, inverses[k] = 1 / distance;
+    near += (distance < p->reach[k]) & (k < count);
+  }
 #pragma GCC ivdep
   for (int64_t k = 0; k < padded; ++k) {
-    const Vec r = minus(times(sign, (Vec){p->x[k], p->y[k], p->z[k]}), times(sign, origin));
-    const double distance = norm(r), inverse = 1 / distance;
-    const Vec e = times(inverse, r), n = {p->nx[k], p->ny[k], p->nz[k]};
+    const double inverse = inverses[k];
+    const Vec e = times(inverse, separation(origin, sign, p, k)), n = {p->nx[k], p->ny[k], p->nz[k]};
     const double scale = p->weight[k] * (0.25 / M_PI) * (kind == MINUS_U ? inverse : inverse * inverse);
-    const Radials f = kind == T_AT_REST ? (Radials){.re = at_rest} : radial(distance);
+    const Radials f = kind == T_AT_REST ? (Radials){.re = at_rest} : radial(out->distance[k]);
     put(out, 0, k, kind, f.re, e, n, scale);
     if (PARTS == 2) put(out, PARTS - 1, k, kind, f.im, e, n, scale);
-    out->distance[k] = distance;
-    near += (distance < p->reach[k]) & (k < count);
   }
   return near > 0;
 }

@@ -24,6 +24,8 @@ inline constexpr std::uint64_t kDefaultSeed = 1;  // of examples
 
 void add_submit_commands(CLI::App& app, Invocation& invocation);
 void add_job_commands(CLI::App& app, Invocation& invocation);
+void add_list_command(CLI::App& app, Invocation& invocation);
+void add_model_command(CLI::App& app, Invocation& invocation);
 void add_example_command(CLI::App& app, Invocation& invocation);
 void add_cluster_commands(CLI::App& app, Invocation& invocation);
 void add_estimate_command(CLI::App& app, Invocation& invocation);

@@ -1,5 +1,6 @@
-// status, wait, result, logs, timeline, cancel, delete and list.
+// status, wait, result, logs, timeline, cancel and delete.
 
+#include "cli/group_commands.hpp"
 #include "cli/report.hpp"
 #include "cli/session.hpp"
 #include "client/jobs.hpp"
@@ -7,12 +8,10 @@
 namespace farsolve::cli {
 namespace {
 
-constexpr Index kJobsPerPage = 1000;
-
 struct Options {
   std::string id;
   std::string output;
-  std::vector<std::string> states;
+  std::optional<std::string> group;
   bool details = false;
 };
 
@@ -21,11 +20,8 @@ void status(Invocation& invocation, const Options& options) {
   print_outcome(invocation, job, job_report(job));
 }
 
-void wait(Invocation& invocation, const Options& options) {
-  report_ending(invocation, follow(*connect(invocation), options.id));
-}
-
 void result(Invocation& invocation, const Options& options) {
+  if (options.group) return write_results_of_group(invocation, *options.group, options.output);
   client::ArrayWriter output(options.output);
   finish_with(output.file());
   advise_on_interrupt("it is safe to repeat the command");
@@ -56,47 +52,27 @@ void timeline(Invocation& invocation, const Options& options) {
 }
 
 void cancel(Invocation& invocation, const Options& options) {
+  if (options.group) return cancel_group(invocation, *options.group);
   const Json job = client::cancel(*connect(invocation), options.id).value();
   print_outcome(invocation, job, job_report(job));
 }
 
 void erase(Invocation& invocation, const Options& options) {
+  if (options.group) return erase_group(invocation, *options.group);
   client::erase(*connect(invocation), options.id).value();
   print_outcome(invocation, {{"id", options.id}, {"deleted", true}},
                 fmt::format("job {}: deleted\n", options.id));
 }
 
-void list(Invocation& invocation, const Options& options) {
-  const auto cluster = connect(invocation);
-  Json reply, jobs = Json::array(), withheld = Json::array();
-  for (std::string after;; after = reply.at("next")) {
-    reply = cluster
-                ->call({"GET", fmt::format("/v1/jobs?withhold=1&limit={}&after={}", kJobsPerPage,
-                                           client::escape(after))})
-                .value();
-    for (const Json& job : reply.at("jobs")) {
-      if (options.states.empty() ||
-          std::ranges::count(options.states, job.at("state").get<std::string>()) > 0)
-        jobs.push_back(job);
-    }
-    for (const Json& job : reply.value("withheld", Json::array())) withheld.push_back(job);
-    if (!reply.value("next", Json()).is_string()) break;
-  }
-  std::ranges::stable_sort(jobs.get_ref<Json::array_t&>(), {},
-                           [](const Json& job) { return job.value("created_at_s", 0.0); });
-  const Json& queue = reply.at("queue");
-  const std::string others = queue.is_null()
-                                 ? ""
-                                 : fmt::format("Of all users' jobs, {} are running and {} are queued.\n",
-                                               number_in(queue, "running"), number_in(queue, "queued"));
-  const std::string report = job_list_report(jobs) + others;
-  for (const Json& job : withheld) {
-    const std::string id = job.at("id"), reason = job.at("reason");
-    remark(fmt::format("job {} is not shown: {}\n", id, reason));
-    // Or a script would take it for deleted.
-    if (options.states.empty()) jobs.push_back({{"id", id}, {"state", nullptr}, {"reason", reason}});
-  }
-  print_outcome(invocation, jobs, report);
+void wait(Invocation& invocation, const Options& options) {
+  if (options.group) return wait_for_group(invocation, *options.group);
+  report_ending(invocation, follow(*connect(invocation), options.id));
+}
+
+CLI::App* or_of_a_group(CLI::App* command, Options& options) {
+  CLI::Option* id = command->get_option("id")->required(false);
+  command->add_option("--group", options.group, "In place of a job, all those of this group")->excludes(id);
+  return command;
 }
 
 }  // namespace
@@ -106,23 +82,24 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
   const auto add = [&](const char* name, const char* help, void (*run)(Invocation&, const Options&)) {
     CLI::App* command = app.add_subcommand(name, help);
     command->add_option("id", options->id, "The job")->required();
-    return command->callback([=, &invocation] { run(invocation, *options); });
+    return command->callback([=, &invocation] {
+      if (command->count("id") == 0 && !options->group) throw CLI::RequiredError("id or --group");
+      run(invocation, *options);
+    });
   };
   add("status", "Show a job", status);
-  add("wait", "Wait until a job has ended", wait);
+  or_of_a_group(add("wait", "Wait until a job has ended", wait), *options);
   add("logs", "Tell a job's story, from all workers", logs)
       ->add_flag("--details", options->details, "Show every worker's part even in a job of more than 32");
-  for (CLI::App* command : {add("result", "Write a solved job's x", result),
-                            add("timeline", "Write what each worker did for a recent job", timeline)}) {
-    command->add_option("-o,--output", options->output, "The file to write")->required();
-  }
-  add("cancel", "Stop a job", cancel);
-  add("delete", "Drop a job's data and result; its id stays taken", erase);
-  app.add_subcommand("list", "Show your jobs and those shared with you; an admin sees all")
-      ->callback([=, &invocation] { list(invocation, *options); })
-      ->add_option("--state", options->states, "Only those in these states, such as queued,running")
-      ->delimiter(',')
-      ->check(CLI::IsMember({"uploading", "queued", "running", "paused", "solved", "failed", "cancelled"}));
+  or_of_a_group(add("result", "Write a solved job's x", result), *options)
+      ->add_option("-o,--output", options->output,
+                   "The file to write; for a group, the folder for each ID.npy")
+      ->required();
+  add("timeline", "Write what each worker did for a recent job", timeline)
+      ->add_option("-o,--output", options->output, "The file to write")
+      ->required();
+  or_of_a_group(add("cancel", "Stop a job", cancel), *options);
+  or_of_a_group(add("delete", "Drop a job's data and result; its id stays taken", erase), *options);
 }
 
 }  // namespace farsolve::cli

@@ -147,8 +147,8 @@ std::string job_report(const Json& job) {
   const auto if_complex = [&](const char* key) { return text(job, key) == "complex128" ? "complex " : ""; };
   std::string report =
       fmt::format("job {}: {}\n", text(job, "id"), state) + line("label", text(job, "label")) +
-      line("reason", text(job, "reason")) + line("starts", expected_start(job)) +
-      line("user", text(job, "user")) +
+      line("group", job.value("group", "")) + line("reason", text(job, "reason")) +
+      line("starts", expected_start(job)) + line("user", text(job, "user")) +
       line("shared with",
            fmt::format("{}", fmt::join(job.at("shared_with").get<std::vector<std::string>>(), ", "))) +
       line("WARNING", text(job, "warning")) +

@@ -1,13 +1,16 @@
-// solve, submit, and for a matrix that several machines put together: rows, upload and commit.
+// solve, submit, sweep, and for a matrix that several machines put together: rows, upload and commit.
 
 #include <optional>
 
+#include "cli/group_commands.hpp"
 #include "cli/report.hpp"
 #include "cli/rhs_shares.hpp"
 #include "cli/session.hpp"
 #include "cli/share.hpp"
 #include "client/jobs.hpp"
 #include "client/rows/generated_rows.hpp"
+#include "client/sweep/sweep.hpp"
+#include "client/upload/model_file.hpp"
 #include "client/upload/piped_upload.hpp"
 #include "core/api/keep.hpp"
 #include "core/api/parts.hpp"
@@ -36,6 +39,12 @@ struct Options {
   std::string keep;
   bool transpose = false;
   bool conjugate = false;
+  std::string group;
+
+  std::optional<std::string> model;
+  std::string data;
+  double parameter = 0;
+  std::string parameters;
 
   Index n = 0;
   std::string dtype = name_of(pb::FLOAT64);
@@ -65,32 +74,41 @@ bool looks_dense(const RowSource& a) {
   });
 }
 
-Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource& b) {
-  const auto scales = options.scales ? client::open_array(*options.scales, Wanted::rhs).value() : nullptr;
+std::unique_ptr<RowSource> open_scales(const Options& options) {
+  return options.scales ? client::open_array(*options.scales, Wanted::rhs).value() : nullptr;
+}
+
+// Without its id and its numbers.
+client::Submission submission_of(const Options& options) {
+  return {.matrix_of = options.matrix_of,
+          .run = options.run.value_or(""),
+          .fp64_only = options.precision == "fp64",
+          .panel_width = options.panel_width,
+          .user = options.user,
+          .id_is_generated = !options.id,
+          .transpose = options.transpose,
+          .conjugate = options.conjugate,
+          .label = options.label,
+          .keep = options.keep,
+          .only_needs_result = !options.output.empty(),
+          .method = options.method,
+          .entry_error = options.entry_error,
+          .group = options.group,
+          .parameter = options.parameter};
+}
+
+Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource* b,
+                 const client::ModelFile* model = nullptr) {
+  const auto scales = open_scales(options);
   ProgressBar bar;
-  const std::string id = options.id.value_or(client::generate_job_id());
+  client::Submission submission = submission_of(options);
+  const std::string& id = submission.id = options.id.value_or(client::generate_job_id());
   advise_to_repeat(id);
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
-  const client::Submission submission{.id = id,
-                                      .matrix = a,
-                                      .matrix_of = options.matrix_of,
-                                      .run = options.run.value_or(""),
-                                      .rhs = &b,
-                                      .rhs_comes_with_rows = a && !options.example.empty(),
-                                      .fp64_only = options.precision == "fp64",
-                                      .panel_width = options.panel_width,
-                                      .user = options.user,
-                                      .id_is_generated = !options.id,
-                                      .transpose = options.transpose,
-                                      .conjugate = options.conjugate,
-                                      .label = options.label,
-                                      .keep = options.keep,
-                                      .only_needs_result = !options.output.empty(),
-                                      .method = options.method,
-                                      .looks_dense = a && options.method == "auto" && looks_dense(*a),
-                                      .scales = scales.get(),
-                                      .entry_error = options.entry_error};
+  submission.matrix = a, submission.model = model, submission.rhs = b, submission.scales = scales.get();
+  submission.rhs_comes_with_rows = a && !options.example.empty();
+  submission.looks_dense = a && options.method == "auto" && looks_dense(*a);
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
@@ -99,9 +117,17 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
 // The system of `solve` and `submit`.
 struct Input {
   explicit Input(const Options& options) {
+    if (options.model) {
+      if (options.files.size() > 1) misuse("a model is the matrix, so give only b.npy, or no file");
+      model = std::make_unique<client::ModelFile>(*options.model, options.data);
+      if (!options.files.empty()) b = client::open_array(options.files.back(), Wanted::rhs).value();
+      return;
+    }
     const bool own_matrix = options.matrix_of.empty();
     if (options.files.size() != (!options.example.empty() ? 0 : own_matrix ? 2 : 1))
-      misuse("give A.npy and b.npy, or --matrix-of ID and b.npy, or --example NAME and --n N");
+      misuse(
+          "give A.npy and b.npy, or --matrix-of ID and b.npy, or --model PROGRAM, or --example NAME and --n "
+          "N");
     if (!options.example.empty()) {
       const auto rows = std::make_shared<client::GeneratedRows>(
           examples::make_example(options.example, options.n, options.seed).value());
@@ -113,12 +139,15 @@ struct Input {
   }
 
   std::shared_ptr<RowSource> a, b;
+  std::unique_ptr<client::ModelFile> model;
 };
 
 void submit(Invocation& invocation, const Options& options) {
   const Input input(options);
   const auto cluster = connect(invocation);
-  const Json job = acknowledge(*cluster, options, input.a.get(), *input.b);
+  const Json job = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
+  if (input.model && job.at("state") == "failed")
+    return report_ending(invocation, job);  // at its first trial
   print_outcome(invocation, job, job_report(job));
 }
 
@@ -131,7 +160,11 @@ void solve(Invocation& invocation, const Options& options) {
   const Input input(options);
   client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
   finish_with(output.file());
-  output.check_columns(input.b->cols());
+  if (input.b) output.check_columns(input.b->cols());
+  for (const std::string& file : {options.model.value_or(""), options.data}) {
+    if (std::error_code missing; std::filesystem::equivalent(file, output.file().name(), missing))
+      misuse(fmt::format("{} is part of the model; write x to a file of its own", options.output));
+  }
   if (options.files.size() == 2 && same_file(options.files.front(), options.output))
     misuse(fmt::format("{} holds A; write x to a file of its own", options.output));
   if (!options.files.empty() && same_file(options.files.back(), options.output))
@@ -139,7 +172,7 @@ void solve(Invocation& invocation, const Options& options) {
   if (options.scales && same_file(*options.scales, options.output))
     misuse(fmt::format("{} holds the scales; write x to a file of its own", options.output));
   const auto cluster = connect(invocation);
-  const Json queued = acknowledge(*cluster, options, input.a.get(), *input.b);
+  const Json queued = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
   // Once the job is acknowledged or has ended, no outage is a reason to give up.
   for (;;) {
     const Json job = follow(*cluster, queued.at("id"), options.output, queued.at("input_sha256"));
@@ -148,6 +181,30 @@ void solve(Invocation& invocation, const Options& options) {
     written.value();
     return report_ending(invocation, job);
   }
+}
+
+void sweep(Invocation& invocation, const Options& options) {
+  if (options.output.empty()) misuse("give the folder for the results");
+  const Input input(options);
+  const auto scales = open_scales(options),
+             parameters = client::open_array(options.parameters, Wanted::rhs).value();
+  client::Sweep plan{submission_of(options), parameters.get(), options.output};
+  plan.each.model = input.model.get(), plan.each.rhs = input.b.get(), plan.each.scales = scales.get();
+  advise_on_interrupt(
+      fmt::format("the jobs that were submitted carry on. The same command goes on with the sweep, and "
+                  "`farsolve cancel --group {}` stops it",
+                  options.group));
+  const Json jobs = [&] {
+    ProgressBar bar;
+    client::SweepObserver observer{show_upload_on(bar), show_group_on(bar),
+                                   [&](double parameter, const Json& job) {
+                                     bar.say(fmt::format("parameter {:.10g} has no result: {}", parameter,
+                                                         job.at("reason").get<std::string>()));
+                                   }};
+    observer.of_model.on_created = [](const Json&) {};
+    return client::run_sweep(*connect(invocation), plan, observer);
+  }();
+  report_group(invocation, options.group, jobs, options.output);
 }
 
 void print_rows(Invocation& invocation, const Options& options) {
@@ -264,7 +321,7 @@ void commit(Invocation& invocation, const Options& options) {
   const auto b = options.example.empty()
                      ? join_rhs_shares(options.files)
                      : generate_rhs(options, client::status(*cluster, *options.id)->at("n"));
-  const Json job = acknowledge(*cluster, options, nullptr, *b);
+  const Json job = acknowledge(*cluster, options, nullptr, b.get());
   print_outcome(invocation, job, job_report(job));
 }
 
@@ -309,6 +366,8 @@ void add_solver_options(CLI::App& command, Options& options) {
   command.add_flag("--conjugate", options.conjugate, "Solve A^H x = b, with the conjugate transpose")
       ->needs(transpose);
   command.add_option("--label", options.label, "Your own words for the job, shown wherever it is listed");
+  command.add_option("--group", options.group,
+                     "A name for several jobs, which wait, result, cancel, delete and list take too");
   command
       .add_option("--keep", options.keep,
                   "For how long A stays stored after the job's end, against your quota, as in 12h or 7d; "
@@ -326,6 +385,28 @@ CLI::Option* add_example_options(CLI::App& command, Options& options, const std:
   return example;
 }
 
+CLI::Option* add_model_options(CLI::App& command, Options& options) {
+  CLI::Option* model = command.add_option(
+      "--model", options.model, "In place of A, a static program that computes it, and b if none is given");
+  command.add_option("--data", options.data, "The file that the model opens")->needs(model);
+  return model;
+}
+
+void add_sweep_options(CLI::App& command, Options& options) {
+  command.add_option("file", options.files, "b, unless the model computes it")->expected(0, 1);
+  add_model_options(command, options)->required();
+  command
+      .add_option("--parameters", options.parameters,
+                  "A file of numbers, such as frequencies: one for each job")
+      ->required();
+  command
+      .add_option("-o,--output", options.output,
+                  "The folder for x-0000.npy and so on, in the parameters' order")
+      ->required();
+  add_solver_options(command, options);
+  command.get_option("--group")->required();
+}
+
 void add_input_options(CLI::App& command, Options& options) {
   command.add_option(
       "files", options.files,
@@ -339,6 +420,10 @@ void add_input_options(CLI::App& command, Options& options) {
   CLI::Option* order =
       command.add_option("--n", options.n, "The example's order")->check(CLI::Range(Index(1), kMaxOrder));
   order->needs(example->needs(order)->excludes(lender));
+  CLI::Option* model = add_model_options(command, options)->excludes(lender, example);
+  command.add_option("--parameter", options.parameter, "The number that the model gets; by default 0")
+      ->check(CLI::Number)
+      ->needs(model);
   add_solver_options(command, options);
 }
 
@@ -393,6 +478,10 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
       ->required();
 
   add_input_options(add("submit", "Upload a system and return once it is acknowledged", submit), *options);
+
+  add_sweep_options(
+      add("sweep", "Solve a model at many parameters; repeat it to go on after an interruption", sweep),
+      *options);
 
   CLI::App& rows = add("rows", "Print which rows are one machine's share of an upload", print_rows);
   rows.add_option("--n", options->n, "The order of the matrix")

@@ -20,7 +20,7 @@ using client::Failover;
 
 struct Options {
   std::string name;
-  std::optional<bool> admin;
+  std::optional<bool> admin, models;
   std::optional<double> max_stored_gb;
   std::optional<Index> max_jobs;
   std::string output;
@@ -47,8 +47,10 @@ std::string amounts(const Json& both, const char* otherwise) {
 std::string user_report(const Json& user) {
   std::string report =
       fmt::format("user {}{}\n  quota   {}\n  in use  {}\n", user.at("name").get<std::string>(),
-                  user.at("admin") ? ", an admin" : "", amounts(user.at("quota"), "none"),
-                  amounts(user.at("usage"), "unknown without a quorum"));
+                  user.at("admin")              ? ", an admin"
+                  : user.value("models", false) ? ", who may send models"
+                                                : "",
+                  amounts(user.at("quota"), "none"), amounts(user.at("usage"), "unknown without a quorum"));
   for (const Json& token : user.at("tokens")) {
     const Json& created = token.at("created_at_s");
     report += fmt::format("  token   {}  {}{}\n", token.at("id").get<std::string>(),
@@ -61,6 +63,7 @@ Json put_user(Failover& cluster, const Options& options) {
   const auto limit = [](double most) { return most > 0 ? Json(Index(std::ceil(most))) : Json(); };
   Json changes = Json::object();
   if (options.admin) changes["admin"] = *options.admin;
+  if (options.models) changes["models"] = *options.models;
   if (options.max_stored_gb) changes["quota"]["stored_bytes"] = limit(*options.max_stored_gb * 1e9);
   if (options.max_jobs) changes["quota"]["unfinished_jobs"] = limit(double(*options.max_jobs));
   return client::change(cluster, "user", options.name,
@@ -149,7 +152,10 @@ void list_users(Invocation& invocation, const Options&) {
   const Json users = connect(invocation)->call({"GET", "/v1/users"})->at("users");
   std::string report = fmt::format(kRow, "NAME", "ROLE", "TOKENS", "QUOTA");
   for (const Json& user : users) {
-    report += fmt::format(kRow, user.at("name").get<std::string>(), user.at("admin") ? "admin" : "user",
+    report += fmt::format(kRow, user.at("name").get<std::string>(),
+                          user.at("admin")              ? "admin"
+                          : user.value("models", false) ? "models"
+                                                        : "user",
                           user.at("tokens").size(), amounts(user.at("quota"), "none"));
   }
   print_outcome(invocation, users, report);
@@ -233,6 +239,10 @@ void add_rights_options(CLI::App& command, Options& options) {
       "--admin", [&] { options.admin = true; }, "May see and manage every job, user and worker");
   command.add_flag_callback(
       "--no-admin", [&] { options.admin = false; }, "May not");
+  command.add_flag_callback(
+      "--models", [&] { options.models = true; }, "May send models, which are programs that the workers run");
+  command.add_flag_callback(
+      "--no-models", [&] { options.models = false; }, "May not");
   command
       .add_option("--max-stored-gb", options.max_stored_gb, "Of unfinished jobs and results; 0 is no limit")
       ->check(CLI::Range(0.0, 1e9));

@@ -43,9 +43,10 @@ Dtype result_dtype(const Json& job);
 Status stream_result(Failover& cluster, const Json& job, const Request::Sink& sink);
 
 // Fetches a solved job's x, and publishes the file if it has the job's digest.
-inline Status download_result(Failover& cluster, const Json& job, ArrayWriter& file) {
+inline Status download_result(Failover& cluster, const Json& job, ArrayWriter& file,
+                              std::string_view note = {}) {
   return capture([&] {
-    file.set_shape(result_shape(job), result_dtype(job));
+    file.set_shape(result_shape(job), result_dtype(job), note);
     stream_result(cluster, job, [&](Bytes offset, std::string_view piece) {
       file.write(offset, piece);
     }).value();

@@ -7,11 +7,10 @@
 #include "client/rows/complex_rows.hpp"
 #include "client/rows/parallel.hpp"
 #include "client/rows/steady_rows.hpp"
+#include "client/upload/job_options.hpp"
+#include "client/upload/model_upload.hpp"
 #include "client/upload/scales.hpp"
 #include "client/upload/uploader.hpp"
-#include "core/api/accuracy.hpp"
-#include "core/api/label.hpp"
-#include "core/api/method.hpp"
 #include "core/api/parts.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
@@ -76,9 +75,7 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
 
 // Finds what is wrong with the input before the job exists, short of reading all of A. Returns A's dtype.
 Dtype check_input(Failover& cluster, const Submission& submission) {
-  check_label(submission.label).value();
-  parse_method(submission.method, submission.fp64_only).value();
-  check_entry_error(submission.entry_error.value_or(0)).value();
+  check_options(submission);
   const RowSource& b = *submission.rhs;
   const auto [n, matrix_dtype] = describe_matrix(cluster, submission);
   if (b.rows() != n) {
@@ -87,9 +84,7 @@ Dtype check_input(Failover& cluster, const Submission& submission) {
   if (const Index count = submission.scales ? std::ssize(read_scales(*submission.scales)) : n; count != n)
     throw Failure(error(Code::invalid, "there are {} scales, and A has {} unknowns", count, n));
   if (submission.rhs_comes_with_rows) return matrix_dtype;
-  read_through(b, [&](Index first_row, std::span<const double> rows) {
-    check_finite("b", b.cols(), first_row * b.cols(), rows, b.dtype()).value();
-  });
+  check_rhs_is_finite(b);
   return matrix_dtype;
 }
 
@@ -110,9 +105,8 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
                 {"rereadable", !is_dense && is_rereadable(submission)},
-                {"run", submission.run},
-                {"user", submission.user},
-                {"label", submission.label}};
+                {"run", submission.run}};
+  shape.update(names_of(submission));
   if (is_dense) shape["dense"] = true;
   if (has_scales) shape["scales"] = true;
   if (submission.matrix) shape["matrix_rounding"] = submission.matrix->rounding();
@@ -125,15 +119,7 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, bool has_
   Json document = shape_of(submission, matrix_dtype, has_scales);
   document.erase("dense");
   document["rereadable"] = is_rereadable(submission);
-  document["rhs_is_vector"] = submission.rhs->is_vector();
-  if (!submission.keep.empty()) document["keep"] = submission.keep;
-  document["rhs_rounding"] = submission.rhs->rounding();
-  if (submission.entry_error) document["entry_error"] = *submission.entry_error;
-  document["method"] = submission.method;
-  document["precision"] = submission.fp64_only ? "fp64" : "auto";
-  document["panel_width"] = submission.panel_width;
-  document["transpose"] = submission.transpose;
-  document["conjugate"] = submission.conjugate;
+  document.update(options_of(submission));
   for (const Part& part : parts) document[part.kind + "_parts"].push_back(part.sha256);
   return document;
 }
@@ -313,6 +299,7 @@ bool has_senders_that_stay(Failover& cluster, const Submission& submission) {
 
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
   return capture([&] {
+    if (submission.model) return submit_model(cluster, submission, observer);
     // A submission that has nothing at stake yet is refused promptly.
     const bool has_rows_at_stake = !submission.matrix && submission.matrix_of.empty();
     const auto patience = has_rows_at_stake ? cluster.ride_out_outages() : nullptr;

@@ -24,6 +24,8 @@ struct UploadObserver {
 
 using PartDigests = std::map<Index, std::string>;
 
+class ModelFile;
+
 struct Submission {
   std::string id;
   // Without `matrix` or `matrix_of`, the matrix is the one that upload_rows() and BlockUpload have put
@@ -54,6 +56,10 @@ struct Submission {
   // those of `matrix_of`.
   const RowSource* scales = nullptr;
   std::optional<double> entry_error = {};
+  std::string group = {};
+  // In place of any other matrix. Without `rhs`, it computes b too.
+  const ModelFile* model = nullptr;
+  double parameter = 0;
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged, or

@@ -5,6 +5,7 @@
 #include "client/jobs.hpp"
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
+#include "client/upload/model_file.hpp"
 #include "core/api/compact.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
@@ -17,6 +18,7 @@ namespace {
 constexpr char kNumbers[] = "application/octet-stream";
 // Once fewer parts than this are left, a worker that has died would hold up the whole job.
 constexpr Index kLastFewParts = 4;
+constexpr Index kModelPartsAtOnce = 8;
 
 Buffer record_of(const Part& rows, std::string_view bytes) {
   const Index n = rows.source->cols();
@@ -27,8 +29,8 @@ Buffer record_of(const Part& rows, std::string_view bytes) {
 
 bool is_plan_for(const Json& plan, const Json& shape) {
   const Json& part_bytes = plan.at("rhs_part_bytes");
-  return plan.at("n") == shape.at("n") && !plan.at("homes").empty() && part_bytes.is_number_integer() &&
-         part_bytes >= kPageSize && part_bytes <= kMaxPartBytes;
+  return (shape.contains("model") || plan.at("n") == shape.at("n")) && !plan.at("homes").empty() &&
+         part_bytes.is_number_integer() && part_bytes >= kPageSize && part_bytes <= kMaxPartBytes;
 }
 
 }  // namespace
@@ -237,6 +239,24 @@ void Uploader::send_pieces(const Buffer& all) {
   const std::lock_guard lock(pieces_mutex_);
   for (const PieceRecord& record : records)
     piece_headers_ += record.bytes().view().substr(0, record.kHeaderSize);
+}
+
+void Uploader::send_model(const ModelFile& model) {
+  const auto missing = plan_.at("model_parts_missing").get<std::vector<std::size_t>>();
+  Bytes done = 0, total = 0;
+  for (const std::size_t part : missing) {
+    if (part >= model.digests().size()) throw Failure(unexpected_reply());
+    total += std::ssize(model.part(part));
+  }
+  in_parallel(std::ssize(missing), kModelPartsAtOnce, [&](Index k) {
+    const std::string_view bytes = model.part(missing[k]);
+    call_while_open(
+        {"PUT", fmt::format("{}/model/{}?sha256={}", path_, missing[k], model.digests()[missing[k]]), bytes,
+         kNumbers},
+        {});
+    const std::lock_guard lock(observer_mutex_);
+    observer_.on_progress(done += std::ssize(bytes), total);
+  });
 }
 
 std::vector<std::string> Uploader::share(const PartDigests& whole) const {

@@ -70,6 +70,8 @@ class Uploader {
   void send(const Part& part, const Body& body);
   // Sends those that are needed of piece records that have the same home.
   void send_pieces(const Buffer& records);
+  // Sends the parts of it that the cluster lacked when the job was opened.
+  void send_model(const ModelFile& model);
 
   // Its sender has taken on numbers that it had not sent before.
   void extend_share() { finished_in_.clear(), found_in_.clear(); }

@@ -70,20 +70,23 @@ void spare_first_admin(const std::string& name) {
   throw Failure(error(Code::invalid, "the user {} is always an admin; revoke its tokens instead", name));
 }
 
-// A removal counts as one.
+// Takes the rights that `other` has seen taken more often. A removal counts as once.
 bool demote_too(pb::Accounts& accounts, const pb::Accounts& other) {
-  std::map<std::string_view, std::int64_t> demotions;
-  for (const std::string& name : other.former_names()) demotions[name] = 1;
-  for (const pb::User& user : other.users()) demotions[user.name()] = user.demotions();
+  std::map<std::string_view, std::pair<std::int64_t, std::int64_t>> losses;
+  for (const std::string& name : other.former_names()) losses[name] = {1, 1};
+  for (const pb::User& user : other.users()) losses[user.name()] = {user.demotions(), user.model_bans()};
   bool any = false;
   for (pb::User& user : *accounts.mutable_users()) {
-    if (demotions[user.name()] <= user.demotions()) continue;
-    user.set_demotions(demotions[user.name()]);
-    user.set_admin(false);
-    any = true;
+    const auto [demotions, model_bans] = losses[user.name()];
+    if (demotions > user.demotions()) user.set_demotions(demotions), user.set_admin(false), any = true;
+    if (model_bans > user.model_bans())
+      user.set_model_bans(model_bans), user.set_sends_models(false), any = true;
   }
   return any;
 }
+
+// The name of one who never had a token may go to somebody else.
+bool keeps_the_name(const pb::User& user) { return user.tokens_size() > 0 || user.lost_a_token(); }
 
 }  // namespace
 
@@ -135,13 +138,19 @@ pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
 
 void set_admin(pb::Accounts& accounts, const std::string& name, bool admin) {
   pb::User& user = existing(accounts, name);
-  // The name of one who never had a token may go to somebody else.
-  if (user.admin() && !admin && (user.tokens_size() > 0 || user.lost_a_token()))
-    user.set_demotions(user.demotions() + 1);
+  if (user.admin() && !admin && keeps_the_name(user)) user.set_demotions(user.demotions() + 1);
   user.set_admin(admin);
   if (admin) return;
   spare_first_admin(name);
   keep_a_way_in(accounts);
+}
+
+void allow_models(pb::Accounts& accounts, const std::string& name, bool allowed) {
+  pb::User& user = existing(accounts, name);
+  if (user.admin() && !allowed)
+    throw Failure(error(Code::invalid, "{} is an admin, and so may send models", name));
+  if (user.sends_models() && !allowed && keeps_the_name(user)) user.set_model_bans(user.model_bans() + 1);
+  user.set_sends_models(allowed);
 }
 
 void remove_user(pb::Accounts& accounts, const std::string& name) {

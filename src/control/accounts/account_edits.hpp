@@ -22,6 +22,7 @@ bool retire_too(pb::Accounts& accounts, const pb::Accounts& other);
 // Adds the user if need be, but never under a former user's name.
 pb::User& enrol(pb::Accounts& accounts, const std::string& name);
 void set_admin(pb::Accounts& accounts, const std::string& name, bool admin);
+void allow_models(pb::Accounts& accounts, const std::string& name, bool allowed);
 void remove_user(pb::Accounts& accounts, const std::string& name);
 void add_token(pb::Accounts& accounts, const std::string& name, const pb::Token& token);
 void revoke_token(pb::Accounts& accounts, const std::string& name, const std::string& id);

@@ -41,7 +41,8 @@ void add_founder(pb::Accounts& accounts, const Digest& token) {
 std::map<Digest, Caller> callers_in(const pb::Accounts& accounts) {
   std::map<Digest, Caller> callers;
   for (const pb::User& user : accounts.users()) {
-    for (const pb::Token& token : user.tokens()) callers[token.sha256()] = {user.name(), user.admin()};
+    for (const pb::Token& token : user.tokens())
+      callers[token.sha256()] = {user.name(), user.admin(), user.sends_models()};
   }
   return callers;
 }

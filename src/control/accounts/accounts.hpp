@@ -15,6 +15,7 @@ namespace farsolve::control {
 struct Caller {
   std::string name;  // empty for a stranger
   bool admin = false;
+  bool sends_models = false;  // even if not an admin
 };
 
 // One worker's copy of the users and their tokens' digests. etcd orders the changes, and the workers' looks

@@ -72,10 +72,11 @@ std::string without_tokens(std::string text, Worker& worker, std::string_view pr
 // For the audit log.
 std::string summary_of(const Json& document) {
   Json summary = Json::object();
-  for (const char* key : {"n", "rhs_count", "matrix_of", "user", "admin", "quota"}) {
+  for (const char* key : {"n", "rhs_count", "matrix_of", "user", "admin", "models", "quota"}) {
     if (document.contains(key) && document[key].size() <= 2 && document[key] != "")
       summary[key] = document[key];
   }
+  if (document.contains("model")) summary["model"] = true;
   return summary.dump();
 }
 
@@ -244,7 +245,8 @@ Api::Document Api::read_document(const HttpRequest& request) {
   }
   offload(Lane::io, [&] { document.json = parse_document(body.view()); });
   request.remark(summary_of(document.json));
-  for (const char* key : {"matrix_of", "user", "label", "run"}) {
+  if (document.json.contains("model")) check_may_send_models(request.caller);
+  for (const char* key : {"matrix_of", "user", "label", "group", "run"}) {
     if (const auto text = document.json.find(key); text != document.json.end() && text->is_string())
       refuse_token_in(text->get_ref<const std::string&>(), worker_);
   }

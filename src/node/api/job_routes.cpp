@@ -10,6 +10,7 @@
 #include "job/protocol/stated_accuracy.hpp"
 #include "job/protocol/timeline.hpp"
 #include "node/api/api.hpp"
+#include "node/api/documents/job_filter.hpp"
 #include "node/api/documents/trace.hpp"
 
 namespace farsolve::node {
@@ -107,10 +108,10 @@ HttpReply Api::list(const HttpRequest& request) {
   const auto limit =
       parse_number<Index>("limit", parameter(request, "limit", std::to_string(kLargestNumber)));
   if (limit == 0) throw Failure(error(Code::invalid, "limit must be above 0"));
-  const auto is_readable = [&](const pb::Job& job) { return may_read(request.caller, job); };
+  const auto is_wanted = job_filter_of(request, worker_.jobs());
   // A client that does not know of `withheld` would take those jobs for deleted.
   const bool may_withhold = parameter(request, "withhold") == "1";
-  JobPage page = worker_.jobs().list(is_readable, parameter(request, "after"), limit, may_withhold).value();
+  JobPage page = worker_.jobs().list(is_wanted, parameter(request, "after"), limit, may_withhold).value();
   measure_uploads(page.views);
   const Json queue = queue_counts_at(worker_);
   HttpReply reply;
@@ -139,13 +140,14 @@ HttpReply Api::create(const HttpRequest& request) {
   const Shape shape = parse_shape(json);
   const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
                     label = json.value("label", "");
-  const Sender sender{json.value("rereadable", false),
-                      json.value("run", ""),
-                      json.value("dense", false),
-                      json.value("by_homes", false),
-                      json.value("admit_only", false),
-                      request.check_client_waits,
-                      parse_rounding(json, "matrix_rounding").value_or(0)};
+  Sender sender{json.value("rereadable", false),
+                json.value("run", ""),
+                json.value("dense", false),
+                json.value("by_homes", false),
+                json.value("admit_only", false),
+                request.check_client_waits,
+                parse_rounding(json, "matrix_rounding").value_or(0)};
+  sender.group = json.value("group", "");
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {

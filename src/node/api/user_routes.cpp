@@ -26,6 +26,7 @@ Json user_document(const pb::User& user) {
   }
   return {{"name", user.name()},
           {"admin", user.admin()},
+          {"models", user.admin() || user.sends_models()},
           {"quota", amounts(limit(user.max_stored_bytes()), limit(user.max_unfinished_jobs()))},
           {"tokens", tokens},
           {"had_token", user.lost_a_token() || !tokens.empty()}};
@@ -44,6 +45,7 @@ void apply_user_document(const Json& document, const std::string& name, pb::Acco
   if (quota.contains("stored_bytes")) user.set_max_stored_bytes(parse_limit(quota["stored_bytes"]));
   if (quota.contains("unfinished_jobs")) user.set_max_unfinished_jobs(parse_limit(quota["unfinished_jobs"]));
   if (document.contains("admin")) control::set_admin(accounts, name, document["admin"]);
+  if (document.contains("models")) control::allow_models(accounts, name, document["models"]);
 }
 
 // Before data format 3 a removed user's name was not recorded, so only the jobs can tell of it.

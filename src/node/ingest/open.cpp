@@ -2,6 +2,7 @@
 
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
+#include "core/api/group.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/label.hpp"
 #include "core/api/run.hpp"
@@ -46,6 +47,7 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   set_shape(job, shape_of(fresh));
   job.set_matrix_of(fresh.matrix_of());
   if (!fresh.label().empty()) job.set_label(fresh.label());
+  if (!fresh.group().empty()) job.set_group(fresh.group());
   *job.mutable_matrix() = fresh.matrix();
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
@@ -106,6 +108,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     check_job_id(id).value();
     check_run(sender.run).value();
     check_label(label).value();
+    check_group(sender.group).value();
     check_user(user).value();
     check_shape(shape).value();
     members_.quorum().check().value();
@@ -187,6 +190,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   fresh.set_id(id);
   fresh.set_user(user);
   fresh.set_label(label);
+  fresh.set_group(sender.group);
   fresh.set_rereadable(sender.rereadable);
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);

@@ -63,6 +63,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   if (input.has_parity) job.mutable_claim()->clear_shared_size();
   job.set_user(submission.user);
   if (!submission.label.empty()) job.set_label(submission.label);
+  if (!submission.group.empty()) job.set_group(submission.group);
   set_shape(job, submission.shape);
   job.set_rhs_is_vector(submission.rhs_is_vector);
   job.set_matrix_of(submission.matrix_of);

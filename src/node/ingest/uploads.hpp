@@ -42,6 +42,7 @@ struct Sender {
   // Throws Failure if it has hung up, and so may have opened another upload since.
   std::function<void()> check_waits = [] {};
   double rounding = 0;  // of its entries of A, before they were widened
+  std::string group = {};
 };
 
 // What a request says of the upload that it is for.

@@ -2,6 +2,7 @@
 
 #include "core/api/accuracy.hpp"
 #include "core/api/buckets.hpp"
+#include "core/api/group.hpp"
 #include "core/api/label.hpp"
 #include "node/jobs/admission.hpp"
 
@@ -16,6 +17,7 @@ Status check_submission(const Submission& submission) {
     return error(Code::invalid, "conjugate needs transpose");
   if (const Status stated = check_entry_error(submission.options.entry_error()); !stated) return stated;
   if (const Status label = check_label(submission.label); !label) return label;
+  if (const Status group = check_group(submission.group); !group) return group;
   if (const Status user = check_user(submission.user); !user) return user;
   if (submission.matrix_parts && !submission.matrix_of.empty())
     return error(Code::invalid, "give matrix_parts or matrix_of, not both");

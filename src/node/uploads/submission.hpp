@@ -21,6 +21,7 @@ struct Submission {
   std::vector<Digest> rhs_parts;
   std::string user = {};
   std::string label = {};  // if empty, the upload keeps its own
+  std::string group = {};  // likewise
   bool rereadable =
       false;  // its client stays until the acknowledgement, so the commit need not wait for that
   std::string run = {};

@@ -76,6 +76,13 @@ std::string turn_for(const Caller& caller, const std::string& job_id, const std:
   throw Failure(error(Code::denied, "only an admin may give a job another user's turn in the queue"));
 }
 
+void check_may_send_models(const Caller& caller) {
+  if (caller.admin || caller.sends_models) return;
+  throw Failure(error(Code::denied,
+                      "{0} may not send models; an admin can allow it with `farsolve user set {0} --models`",
+                      caller.name));
+}
+
 std::string name_for(const Caller& caller, const std::string& job_id) {
   return owner_of(job_id) == caller.name ? own_id(job_id) : owner_of(job_id) + "/" + own_id(job_id);
 }

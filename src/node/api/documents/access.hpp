@@ -23,6 +23,9 @@ std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jo
 // Whose turn in the queue the job takes, if the caller `asked` for that one, or for none. Throws Failure.
 std::string turn_for(const Caller& caller, const std::string& job_id, const std::string& asked);
 
+// Throws Failure.
+void check_may_send_models(const Caller& caller);
+
 // What the caller calls the job.
 std::string name_for(const Caller& caller, const std::string& job_id);
 // In the caller's names, and without word of other jobs or readers unless the caller manages this one.

@@ -165,6 +165,7 @@ Json job_document(const JobView& view) {
   return {{"id", job.id()},
           {"user", job.user()},
           {"label", job.label()},
+          {"group", job.group()},
           {"n", job.n()},
           {"rhs_count", job.rhs_count()},
           {"rhs_is_vector", job.rhs_is_vector()},

@@ -136,6 +136,7 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
   submission.user = document.value("user", "");
   submission.rereadable = document.value("rereadable", false);
   submission.label = document.value("label", "");
+  submission.group = document.value("group", "");
   if (document.contains("keep"))
     submission.options.set_keep_s(parse_keep(document.value("keep", "")).value());
   submission.options.set_transpose(document.value("transpose", false));

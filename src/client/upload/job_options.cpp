@@ -1,0 +1,43 @@
+#include "client/upload/job_options.hpp"
+
+#include "client/rows/steady_rows.hpp"
+#include "core/api/accuracy.hpp"
+#include "core/api/group.hpp"
+#include "core/api/label.hpp"
+#include "core/api/method.hpp"
+
+namespace farsolve::client {
+
+void check_options(const Submission& submission) {
+  check_label(submission.label).value();
+  check_group(submission.group).value();
+  parse_method(submission.method, submission.fp64_only).value();
+  check_entry_error(submission.entry_error.value_or(0)).value();
+}
+
+void check_rhs_is_finite(const RowSource& b) {
+  read_through(b, [&](Index first_row, std::span<const double> rows) {
+    check_finite("b", b.cols(), first_row * b.cols(), rows, b.dtype()).value();
+  });
+}
+
+Json names_of(const Submission& submission) {
+  return {{"user", submission.user}, {"label", submission.label}, {"group", submission.group}};
+}
+
+Json options_of(const Submission& submission) {
+  Json options = {{"method", submission.method},
+                  {"precision", submission.fp64_only ? "fp64" : "auto"},
+                  {"panel_width", submission.panel_width},
+                  {"transpose", submission.transpose},
+                  {"conjugate", submission.conjugate}};
+  if (!submission.keep.empty()) options["keep"] = submission.keep;
+  if (submission.entry_error) options["entry_error"] = *submission.entry_error;
+  if (submission.rhs) {
+    options["rhs_is_vector"] = submission.rhs->is_vector();
+    options["rhs_rounding"] = submission.rhs->rounding();
+  }
+  return options;
+}
+
+}  // namespace farsolve::client

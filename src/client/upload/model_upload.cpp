@@ -1,0 +1,86 @@
+#include "client/upload/model_upload.hpp"
+
+#include "client/jobs.hpp"
+#include "client/rows/complex_rows.hpp"
+#include "client/upload/job_options.hpp"
+#include "client/upload/model_file.hpp"
+#include "client/upload/scales.hpp"
+#include "client/upload/uploader.hpp"
+#include "core/api/run.hpp"
+
+namespace farsolve::client {
+namespace {
+
+// How often to send again what the cluster has lost before the commit.
+constexpr int kMostRounds = 6;
+
+// Returns the scales.
+std::vector<double> check_loads(const Submission& submission) {
+  const RowSource* const b = submission.rhs;
+  if (b) check_rhs_is_finite(*b);
+  if (!submission.scales) return {};
+  if (!b) throw Failure(error(Code::invalid, "scales can be stated only together with b"));
+  std::vector<double> scales = read_scales(*submission.scales);
+  if (std::ssize(scales) == b->rows()) return scales;
+  throw Failure(error(Code::invalid, "there are {} scales, and b has {} rows", scales.size(), b->rows()));
+}
+
+Json opening_of(const Submission& submission) {
+  Json document = {{"model", submission.model->document(submission.parameter)}, {"run", ""}};
+  if (const RowSource* const b = submission.rhs) {
+    document.update({{"n", b->rows()},
+                     {"rhs_count", b->cols()},
+                     {"dtype", name_of(b->dtype())},
+                     {"scales", submission.scales != nullptr}});
+    document["run"] = kPrivateRunMark + to_hex(sha256(encode(document)).substr(0, 8));
+  }
+  document.update(names_of(submission));
+  return document;
+}
+
+Json send_and_commit(Uploader& uploader, const Submission& submission, std::span<const double> scales) {
+  Json document = opening_of(submission);
+  document.update(options_of(submission));
+  uploader.send_model(*submission.model);
+  if (const RowSource* const b = submission.rhs) {
+    const RhsAndScales with_scales(*b, scales);
+    std::vector<Part> parts = uploader.rhs_parts(scales.empty() ? *b : with_scales);
+    uploader.send(parts, submission.least_memory);
+    b->check_unchanged();
+    for (const Part& part : parts) document["rhs_parts"].push_back(part.sha256);
+  }
+  return uploader.commit(document).value();
+}
+
+}  // namespace
+
+Json submit_model(Failover& cluster, const Submission& given, const UploadObserver& observer) {
+  check_options(given);
+  const std::vector<double> scales = check_loads(given);
+  Submission submission = given;
+  // A complex matrix needs a complex b, and only the cluster runs the model.
+  std::optional<ComplexRows> complex_rhs;
+  const auto widen_rhs = [&] {
+    const bool is_real = submission.rhs && submission.rhs->dtype() == pb::FLOAT64;
+    if (is_real) submission.rhs = &complex_rhs.emplace(*given.rhs);
+    return is_real;
+  };
+  Uploader uploader(cluster, submission.id, observer);
+  for (int round = 1;; ++round) {
+    uploader.open(opening_of(submission));
+    const bool is_known_complex =
+        uploader.job().at("state") != "uploading" && uploader.matrix_dtype() == pb::COMPLEX128;
+    if (is_known_complex && widen_rhs()) continue;
+    const auto job = capture([&] { return send_and_commit(uploader, submission, scales); });
+    if (job) return job.value();
+    const Error& problem = job.error();
+    if (problem.code == Code::invalid && problem.message.starts_with("b must be complex128") && widen_rhs())
+      continue;
+    if (problem.code == Code::invalid && submission.id_is_generated)
+      std::ignore = erase(cluster, submission.id);
+    if (problem.code != Code::corrupt && !is_unknown(problem)) throw Failure(problem);
+    if (round >= kMostRounds) throw Failure({Code::unavailable, problem.message});
+  }
+}
+
+}  // namespace farsolve::client
