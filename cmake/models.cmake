@@ -31,3 +31,11 @@ endfunction()
 
 add_example_model(dam dam.c)
 add_example_model(elastodynamics elastodynamics.c)
+foreach(name dam elastodynamics)
+  add_example_model(${name}-fortran fortran/material.f90 fortran/${name}.f90 fortran/integrals.f90
+                    fortran/collocation.f90)
+  target_compile_options(${name}-fortran_model PRIVATE -Wno-unused-dummy-argument)
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)  # gfortran cannot choose among vector units as a program starts
+    target_compile_options(${name}-fortran_model PRIVATE -mavx2)
+  endif()
+endforeach()

@@ -191,6 +191,16 @@ int farsolve_open_on(const char* id, const char* matrix_of, farsolve_job* job) {
   });
 }
 
+int farsolve_open_model(const char* id, const char* program, const char* data, double parameter,
+                        farsolve_job* job) {
+  return as_code([&] {
+    handles().add(job, [&] {
+      check(program && *program, "give the name of the model's program");
+      return OpenJob::of_model(text_or_empty(id), {program, text_or_empty(data)}, parameter);
+    });
+  });
+}
+
 int farsolve_attach(const char* id, farsolve_job* job) {
   return as_code([&] {
     handles().add(job, [&] {
@@ -265,6 +275,10 @@ int farsolve_set_scales(farsolve_job job, farsolve_array scales) {
 
 int farsolve_commit(farsolve_job job, farsolve_array b) {
   return as_code([&] { handles()[job]->commit([&] { return view_of(b); }); });
+}
+
+int farsolve_commit_model(farsolve_job job) {
+  return as_code([&] { handles()[job]->commit_model(); });
 }
 
 int farsolve_solve(farsolve_job job, farsolve_array a, farsolve_array b, farsolve_array x) {

@@ -59,6 +59,10 @@ typedef int64_t farsolve_job;
 int farsolve_open(const char* id, int64_t n, int type, farsolve_job* job);
 /* A job for new right-hand sides on the stored matrix of another. It takes no blocks. */
 int farsolve_open_on(const char* id, const char* matrix_of, farsolve_job* job);
+/* A job whose matrix a model computes. `program` and `data` name files, which are read now; `data` may be
+ * NULL. It takes no blocks. See farsolve_model.h. */
+int farsolve_open_model(const char* id, const char* program, const char* data, double parameter,
+                        farsolve_job* job);
 /* A job that exists, to wait for it or to get its x. */
 int farsolve_attach(const char* id, farsolve_job* job);
 /* Flushes a job that has not been committed, and frees the handle even if that fails. The job stays.
@@ -104,6 +108,7 @@ int farsolve_flush(farsolve_job job);
  *   entry_error  the relative error of the entries of A and b, such as 6e-8 if they were floats
  *   keep         for how long after the job's end A stays stored, such as 7d, or none
  *   label        your own words for the job
+ *   group        a name that it shares with other jobs
  *   stays        yes if the program keeps its blocks, and hands them over again whenever the commit is
  *                FARSOLVE_INCOMPLETE. If all its processes say so before their first block, a large job
  * starts sooner. A single crash can then cause that until        acknowledged, or ended: a commit then also
@@ -116,6 +121,8 @@ int farsolve_set_scales(farsolve_job job, farsolve_array scales);
  * From then on it cannot be lost. A gap in A, or an overlap with different numbers, is named by rows and
  * columns. */
 int farsolve_commit(farsolve_job job, farsolve_array b);
+/* The same, with the b that the job's model computes. */
+int farsolve_commit_model(farsolve_job job);
 
 /* Waits until the job has ended, through any outage, and returns FARSOLVE_OK if it is solved. After about
  * `seconds`, unless that is negative, it gives up with FARSOLVE_UNAVAILABLE. */

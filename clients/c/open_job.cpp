@@ -80,6 +80,13 @@ std::shared_ptr<OpenJob> OpenJob::on_matrix_of(const std::string& id, const std:
   return job;
 }
 
+std::shared_ptr<OpenJob> OpenJob::of_model(const std::string& id, client::ModelFile model, double parameter) {
+  const auto job = std::make_shared<OpenJob>(id);
+  job->submission_.model = &job->model_.emplace(std::move(model));
+  job->submission_.parameter = parameter;
+  return job;
+}
+
 std::shared_ptr<OpenJob> OpenJob::existing(const std::string& id) {
   const auto job = std::make_shared<OpenJob>(id);
   job->status();
@@ -206,6 +213,9 @@ void OpenJob::set(std::string_view option, const std::string& value) {
   } else if (option == "label") {
     check_label(value).value();
     submission_.label = value;
+  } else if (option == "group") {
+    check_group(value).value();
+    submission_.group = value;
   } else if (option == "stays") {
     if (value != "yes" && value != "no") refuse("stays is yes or no, and not '{}'", value);
     stays_ = value == "yes";
@@ -220,7 +230,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
   } else {
     refuse(
         "there is no option '{}'; there are run, method, precision, panel_width, entry_error, transpose, "
-        "keep, label, stays and until",
+        "keep, label, group, stays and until",
         option);
   }
 }
@@ -255,12 +265,20 @@ void OpenJob::commit_whole(const std::function<std::array<ArrayView, 2>()>& chec
   });
 }
 
-void OpenJob::try_to_commit(const ArrayView& b, const client::RowSource* a) {
-  if (b.rows == 0 || b.cols == 0) refuse("b is empty: it is {} x {}", b.rows, b.cols);
-  const client::ViewedRows rhs(b);
+void OpenJob::commit_model() {
+  note_failure_in(commit_failed_, [&] {
+    if (!model_) refuse("job {} needs a b, since it was not opened by farsolve_open_model", id_);
+    try_to_commit(std::nullopt);
+    committed_ = true;
+  });
+}
+
+void OpenJob::try_to_commit(const std::optional<ArrayView>& b, const client::RowSource* a) {
+  if (b && (b->rows == 0 || b->cols == 0)) refuse("b is empty: it is {} x {}", b->rows, b->cols);
+  const auto rhs = b ? std::make_unique<client::ViewedRows>(*b) : nullptr;
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   const auto scales = (std::lock_guard(mutex_), scales_);
-  submission.rhs = &rhs, submission.scales = scales.get();
+  submission.rhs = rhs.get(), submission.scales = scales.get();
   if (a) {
     submission.matrix = a, submission.only_needs_result = true;
     submission.least_memory = client::kLeastUploadMemory;
@@ -316,6 +334,7 @@ void OpenJob::check_meant(const Json& ended) {
               id_, why));
   };
   if (commit_failed_) doubt("the latest commit of this handle has failed, and must be repeated");
+  if (model_ && !committed_) doubt("this handle has not committed its model");
   if (blocks_ && broken_off_) doubt("the latest block of this handle was refused");
   if (!committed_ && !lender_.empty() && ended.at("matrix_of") != lender_ && ended.at("id") != lender_)
     doubt("it was not committed on the matrix that this handle was opened on");

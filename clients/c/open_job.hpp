@@ -3,6 +3,7 @@
 #include <semaphore>
 
 #include "client/upload/block_upload.hpp"
+#include "client/upload/model_file.hpp"
 
 namespace farsolve::c_library {
 
@@ -22,6 +23,7 @@ class OpenJob {
   // An empty id is made up.
   static std::shared_ptr<OpenJob> for_upload(const std::string& id, MatrixParts matrix);
   static std::shared_ptr<OpenJob> on_matrix_of(const std::string& id, const std::string& owner);
+  static std::shared_ptr<OpenJob> of_model(const std::string& id, client::ModelFile model, double parameter);
   static std::shared_ptr<OpenJob> existing(const std::string& id);
   explicit OpenJob(const std::string& id);
 
@@ -40,6 +42,7 @@ class OpenJob {
   void commit(const std::function<ArrayView()>& checked_b);
   // In place of the blocks and the commit. It returns once the job is acknowledged or has ended.
   void commit_whole(const std::function<std::array<ArrayView, 2>()>& checked_a_and_b);
+  void commit_model();  // with its own b
 
   Json status();
   // Returns the job once it has ended. Fails with conflict if it may have other numbers than this handle
@@ -54,12 +57,13 @@ class OpenJob {
   void check_place(const StridedRange& rows, const StridedRange& columns);
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
   void fill_again();
-  void try_to_commit(const ArrayView& b, const client::RowSource* a = nullptr);
+  void try_to_commit(const std::optional<ArrayView>& b, const client::RowSource* a = nullptr);
   void check_meant(const Json& ended);
 
   const std::string id_;
   std::string lender_;  // of the matrix, as the service spells its id
   client::Failover cluster_;
+  std::optional<client::ModelFile> model_;
   std::optional<client::BlockUpload> blocks_;
   std::optional<std::counting_semaphore<>> fill_buffers_;
   std::atomic<bool> takes_blocks_ = false;

@@ -9,6 +9,7 @@ module farsolve
   use, intrinsic :: iso_fortran_env, only: compiler_version, error_unit
   implicit none
   private
+  public :: farsolve_open_model, farsolve_commit_model
   public :: farsolve_open, farsolve_open_on, farsolve_attach, farsolve_close, farsolve_put, farsolve_put_cyclic, &
             farsolve_fill_real, farsolve_fill_complex, farsolve_flush, farsolve_set, farsolve_set_scales, &
             farsolve_commit, farsolve_wait, farsolve_result, farsolve_get, farsolve_cancel, farsolve_delete, &
@@ -118,6 +119,16 @@ module farsolve
       character(c_char), intent(in) :: id(*), matrix_of(*)
       integer(long), intent(out) :: job
     end function
+    integer(c_int) function c_open_model(id, program, data, parameter, job) bind(c, name="farsolve_open_model")
+      import
+      character(c_char), intent(in) :: id(*), program(*), data(*)
+      real(c_double), value :: parameter
+      integer(long), intent(out) :: job
+    end function
+    integer(c_int) function c_commit_model(job) bind(c, name="farsolve_commit_model")
+      import
+      integer(long), value :: job
+    end function
     integer(c_int) function c_attach(id, job) bind(c, name="farsolve_attach")
       import
       character(c_char), intent(in) :: id(*)
@@ -212,6 +223,21 @@ contains
     character(*), intent(in) :: id, matrix_of
     integer, intent(out), optional :: info
     call report(c_open_on(trim(id)//c_null_char, trim(matrix_of)//c_null_char, job%handle), info)
+  end subroutine
+
+  subroutine farsolve_open_model(job, id, program, data, parameter, info)
+    type(farsolve_job), intent(out) :: job
+    character(*), intent(in) :: id, program, data
+    real(c_double), intent(in) :: parameter
+    integer, intent(out), optional :: info
+    call report(c_open_model(trim(id)//c_null_char, trim(program)//c_null_char, trim(data)//c_null_char, parameter, &
+                             job%handle), info)
+  end subroutine
+
+  subroutine farsolve_commit_model(job, info)
+    type(farsolve_job), intent(in) :: job
+    integer, intent(out), optional :: info
+    call report(c_commit_model(job%handle), info)
   end subroutine
 
   subroutine farsolve_attach(job, id, info)

@@ -18,13 +18,17 @@ client::GroupProgress print_group(const Invocation& invocation, const std::strin
   return progress;
 }
 
-std::string line_of_unsolved(const Json& job) {
-  const std::string state = job.at("state"), reason = job.at("reason");
-  return fmt::format("  {}: {}{}\n",
+// Nothing for one that is solved without a warning.
+std::string line_of(const Json& job) {
+  const std::string state = job.at("state"), reason = job.at("reason"), warning = job.value("warning", "");
+  if (state == "solved" && warning.empty()) return "";
+  return fmt::format("  {}: {}\n",
                      job.contains("parameter")
                          ? fmt::format("parameter {:.10g}", job["parameter"].get<double>())
                          : "job " + job.at("id").get<std::string>(),
-                     state, state == "failed" ? ": " + reason : "");
+                     state == "solved"   ? "WARNING: " + warning
+                     : state == "failed" ? "failed: " + reason
+                                         : state);
 }
 
 }  // namespace
@@ -44,7 +48,7 @@ client::GroupObserver show_group_on(ProgressBar& bar) {
 void report_group(Invocation& invocation, const std::string& group, const Json& jobs,
                   const std::string& folder) {
   std::string details;
-  for (const Json& job : jobs) details += job.at("state") == "solved" ? "" : line_of_unsolved(job);
+  for (const Json& job : jobs) details += line_of(job);
   if (!folder.empty()) details += fmt::format("The results are in {}.\n", folder);
   const client::GroupProgress progress = print_group(invocation, group, jobs, details);
   if (progress.solved == progress.all) return;

@@ -5,9 +5,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from farsolve_audit.trial import Trial
-from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab import Cluster, System, program, wait_until
 
 ROOT = Path(__file__).parents[2]
+MODELS = program().parents[1] / "share/farsolve/models"
+WAYWARD = program().with_name("wayward")  # see tests/models/wayward.c
 
 # The fixtures that make things.
 Example = Callable[..., System]

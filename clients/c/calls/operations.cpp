@@ -3,6 +3,8 @@
 #include <cstring>
 
 #include "client/jobs.hpp"
+#include "client/sweep/sweep.hpp"
+#include "client/upload/model_file.hpp"
 #include "client/upload/upload.hpp"
 #include "clients/c/calls/inputs.hpp"
 #include "core/api/keep.hpp"
@@ -37,32 +39,84 @@ client::UploadObserver reporter(Call& call, const Json& request) {
           .poll_interval = poll_interval(request)};
 }
 
-// Without A or matrix_of, it commits the rows that were uploaded.
+std::string path_in(const Json& request, const char* key) {
+  const auto bytes = request.at(key).get<std::vector<unsigned char>>();
+  return {bytes.begin(), bytes.end()};
+}
+
+// What one job and a sweep have in common.
+struct Order {
+  Order(Call& call, const Json& request) {
+    if (request.contains("b")) submission.rhs = (b = open_input(call, request, "b", Wanted::rhs)).get();
+    if (request.contains("scales"))
+      submission.scales = (scales = open_input(call, request, "scales", Wanted::rhs)).get();
+    if (request.contains("program")) {
+      submission.model = &model.emplace(path_in(request, "program"), path_in(request, "data"));
+      submission.parameter = request.at("parameter");
+    }
+    if (!b && !model) throw Failure(error(Code::invalid, "give b, which only a model can compute"));
+    submission.method = text(request, "method");
+    submission.fp64_only = text(request, "precision") == "fp64";
+    submission.panel_width = request.at("panel_width");
+    submission.transpose = request.at("transpose");
+    submission.conjugate = request.at("conjugate");
+    if (const Json& stated = request.at("entry_error"); !stated.is_null())
+      submission.entry_error = stated.get<double>();
+    submission.keep = text(request, "keep");
+    if (!submission.keep.empty()) parse_keep(submission.keep).value();
+    submission.label = text(request, "label");
+    submission.group = text(request, "group");
+  }
+
+  std::unique_ptr<client::RowSource> b, scales;
+  std::optional<client::ModelFile> model;
+  client::Submission submission;
+};
+
+// Without A, a model or matrix_of, it commits the rows that were uploaded.
 Json submit(Call& call, const Json& given) {
   Json request = given;
-  const auto b = open_input(call, request, "b", Wanted::rhs);
-  if (request.contains("A")) request["A"].emplace("shape", Json{b->rows(), b->rows()});
+  Order order(call, request);
+  if (request.contains("A")) request["A"].emplace("shape", Json{order.b->rows(), order.b->rows()});
   const auto a = request.contains("A") ? open_input(call, request, "A", Wanted::matrix) : nullptr;
-  const auto scales = request.contains("scales") ? open_input(call, request, "scales", Wanted::rhs) : nullptr;
-  client::Submission submission{.id = text(request, "id")};
+  client::Submission& submission = order.submission;
+  submission.id = text(request, "id");
   submission.id_is_generated = request.at("id_is_generated");
   submission.matrix = a.get();
   submission.matrix_of = text(request, "matrix_of");
   submission.run = text(request, "run");
-  submission.rhs = b.get();
-  submission.method = text(request, "method");
-  submission.fp64_only = text(request, "precision") == "fp64";
-  submission.panel_width = request.at("panel_width");
-  submission.transpose = request.at("transpose");
-  submission.conjugate = request.at("conjugate");
-  submission.scales = scales.get();
-  if (const Json& stated = request.at("entry_error"); !stated.is_null())
-    submission.entry_error = stated.get<double>();
-  submission.keep = text(request, "keep");
-  if (!submission.keep.empty()) parse_keep(submission.keep).value();
-  submission.label = text(request, "label");
   submission.only_needs_result = request.at("only_needs_result");
   return client::submit(call.cluster(), submission, reporter(call, request)).value();
+}
+
+client::GroupObserver group_reporter(Call& call) {
+  return [&call](const client::GroupProgress& progress) {
+    call.report({{"group", progress.text()}, {"fraction", progress.fraction()}});
+  };
+}
+
+Json sweep(Call& call, const Json& request) {
+  const Order order(call, request);
+  const auto parameters = open_input(call, request, "parameters", Wanted::rhs);
+  return client::run_sweep(call.cluster(), {order.submission, parameters.get(), path_in(request, "folder")},
+                           {reporter(call, request), group_reporter(call)});
+}
+
+Json list(Call& call, const Json& request) {
+  client::JobFilter filter;
+  const auto take = [&]<class T>(const char* key, std::optional<T>& field) {
+    if (!request.at(key).is_null()) field = request[key].get<T>();
+  };
+  take("group", filter.group), take("label", filter.label), take("matrix_of", filter.matrix_of);
+  take("since_s", filter.since_s), take("until_s", filter.until_s);
+  return client::list_jobs(call.cluster(), filter);
+}
+
+Json group(Call& call, const Json& request) {
+  const std::string name = text(request, "name"), verb = text(request, "verb");
+  if (verb == "list") return client::jobs_of_group(call.cluster(), name);
+  if (verb == "wait") return client::wait_for_group(call.cluster(), name, group_reporter(call));
+  return client::end_group(call.cluster(), name, verb == "delete" ? client::erase : client::cancel);
 }
 
 Json upload(Call& call, const Json& request) {
@@ -155,7 +209,8 @@ constexpr std::pair<std::string_view, Json (*)(Call&, const Json&)> kOperations[
     {"submit", submit}, {"upload", upload}, {"describe", describe}, {"rows_per_part", rows_per_part},
     {"new_id", new_id}, {"caller", caller}, {"close", close},       {"get", get},
     {"status", status}, {"wait", wait},     {"result", result},     {"cancel", cancel},
-    {"delete", erase},  {"share", share}};
+    {"delete", erase},  {"share", share},   {"sweep", sweep},       {"list", list},
+    {"group", group}};
 
 }  // namespace
 

@@ -8,17 +8,20 @@ The functions here use the cluster that $FARSOLVE_CONFIG names. A Client can nam
 from numpy.linalg import LinAlgError
 from scipy.linalg import LinAlgWarning
 
-from .client import Client, attach, estimate, share_of_rows, solve, submit
+from .client import Client, attach, estimate, share_of_rows, solve, submit, sweep
 from .errors import (Error, IdTaken, Inaccurate, InvalidInput, JobCancelled, JobFailed, NoSuchJob, NotAllowed,
                      OverQuota, SingularMatrix, Timeout, Unavailable)
+from .group import Group
 from .job import Job
+from .model import Model
+from .outcome import Outcome
 from .status import Attempt, MatrixStatus, Recovery, Status
 
 __version__ = "0.1.0"
 
 __all__ = [
-    "solve", "submit", "attach", "estimate", "share_of_rows",
-    "Client", "Job", "Status", "Attempt", "Recovery", "MatrixStatus",
+    "solve", "submit", "sweep", "attach", "estimate", "share_of_rows",
+    "Client", "Job", "Model", "Outcome", "Group", "Status", "Attempt", "Recovery", "MatrixStatus",
     "Error", "InvalidInput", "JobFailed", "SingularMatrix", "Inaccurate", "JobCancelled", "Unavailable",
     "Timeout", "IdTaken", "NoSuchJob", "NotAllowed", "OverQuota", "LinAlgError", "LinAlgWarning",
 ]

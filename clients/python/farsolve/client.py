@@ -5,6 +5,8 @@ from __future__ import annotations  # or help() would spell out every alias
 import secrets
 from collections.abc import Iterator
 from contextlib import ExitStack
+from datetime import datetime
+from typing import Any
 from urllib.parse import urlencode
 
 import numpy as np
@@ -14,21 +16,28 @@ from . import library
 from .arrays import Array, travels_as
 from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, concerning
-from .inputs import Matrix, Numbers, open_loads, open_matrix
-from .job import Job, Method, Precision, acknowledge, job_options
+from .group import Group
+from .inputs import Matrix, Numbers, open_columns, open_loads, open_matrix
+from .job import (Job, Method, Precision, acknowledge, check_none_is_empty, job_of, job_options,
+                  warn_the_caller)
+from .model import Model, request_for
+from .outcome import Outcome
 from .session import Session
 from .sources import PathLike, Source
 from .status import Json, Status, status_of_withheld
-
-JOBS_PER_PAGE = 1000
 
 
 def _new_run() -> str:
     return "unnamed-" + secrets.token_hex(8)
 
 
-def _open_system(a: Matrix, b: Numbers, scales: Numbers | None, open_files: ExitStack) -> dict[str, Source]:
-    return {"A": open_matrix(a, open_files), **open_loads(b, scales, open_files)}
+def _open_system(a: Matrix | Model, b: Numbers | None, scales: Numbers | None, options: Json,
+                 open_files: ExitStack) -> dict[str, Source]:
+    """The library reads a model itself, so that goes into the options."""
+    if not isinstance(a, Model):
+        return {"A": open_matrix(a, open_files), **open_loads(b, scales, open_files)}
+    options |= request_for(a)
+    return open_loads(b, scales, open_files)
 
 
 def _empty_answer(a: Source, b: Source, shape: tuple[int, ...], deadline: Deadline) -> Array:
@@ -49,30 +58,65 @@ class Client:
         self._own_runs: dict[str, str] = {}  # by id, for rows that name no run and do not stay
         self._owed_rows: dict[str, set[int]] = {}  # by such a run: those whose latest upload did not finish
 
-    def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
+    def solve(self, a: Matrix | Model, b: Numbers | None = None, *,
+              id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
               conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-              keep: str | None = None, label: str = "", timeout: float | None = None) -> Array:
+              keep: str | None = None, label: str = "", group: str = "",
+              timeout: float | None = None) -> Array:
         """As farsolve.solve."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
+                              group)
         with ExitStack() as open_files:
-            system = _open_system(a, b, scales, open_files)
-            if 0 in (shape := system["b"].shape or ()):
+            system = _open_system(a, b, scales, options, open_files)
+            if {"A", "b"} <= system.keys() and 0 in (shape := system["b"].shape or ()):
                 return _empty_answer(system["A"], system["b"], shape, deadline)
             job = acknowledge(self._session, id, system, options, deadline, only_needs_result=True)
         return job.result(deadline.remaining_s())
 
-    def submit(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
+    def submit(self, a: Matrix | Model, b: Numbers | None = None, *,
+               id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
                conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-               keep: str | None = None, label: str = "", timeout: float | None = None) -> Job:
+               keep: str | None = None, label: str = "", group: str = "",
+               timeout: float | None = None) -> Job:
         """As farsolve.submit."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
+                              group)
         with ExitStack() as open_files:
-            job = acknowledge(self._session, id, _open_system(a, b, scales, open_files), options, deadline)
+            system = _open_system(a, b, scales, options, open_files)
+            job = acknowledge(self._session, id, system, options, deadline)
         return job
+
+    def sweep(self, model: Model, parameters: Numbers, b: Numbers | None = None, *, group: str,
+              folder: PathLike | None = None, method: Method = "auto", precision: Precision = "auto",
+              panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
+              scales: Numbers | None = None, entry_error: float | None = None, keep: str | None = None,
+              label: str = "", timeout: float | None = None) -> list[Outcome]:
+        """Solves the model at each parameter, and returns their outcomes once all have ended.
+
+        One that fails stops no other. With a folder, each x is written there as it comes. The same call goes
+        on after an interruption."""
+        deadline = Deadline(timeout)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
+                              group) | request_for(model)
+        with ExitStack() as open_files:
+            sources = open_loads(b, scales, open_files)
+            sources["parameters"] = open_columns(parameters, "parameters", open_files)
+            check_none_is_empty(sources)
+            jobs = self._session.call("sweep", sources=sources, folder=list(os.fsencode(folder or "")),
+                                      deadline=deadline, progress=self._session.progress, **options)
+        for job in jobs:
+            if job["state"] == "solved" and job.get("warning"):
+                warn_the_caller(f"parameter {job['parameter']}: {job['warning']}")
+        return [Outcome(job["parameter"], job["state"], job["reason"],
+                        job["id"] and job_of(self._session, job), job["file"]) for job in jobs]
+
+    def group(self, name: str) -> Group:
+        """Your jobs that were submitted with this group. Another user's is OWNER/NAME."""
+        return Group(self._session, name)
 
     def attach(self, id: str) -> Job:
         """As farsolve.attach."""
@@ -124,10 +168,12 @@ class Client:
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
                scales: Numbers | None = None, entry_error: float | None = None, run: str | None = None,
-               keep: str | None = None, label: str = "", timeout: float | None = None) -> Job:
+               keep: str | None = None, label: str = "", group: str = "",
+               timeout: float | None = None) -> Job:
         """Adds b to the rows that were uploaded in `run`, and returns once the job is acknowledged."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
+                              group)
         options["run"] = run or self._own_runs.get(id, "")
         # The run may hold an earlier version of them.
         if (owed := self._owed_rows.get(options["run"])) and self.attach(id).status().state == "uploading":
@@ -143,21 +189,15 @@ class Client:
             raise
         return job
 
-    def jobs(self) -> list[Status]:
-        """Your jobs and those shared with you, oldest first.
+    def jobs(self, *, group: str | None = None, label: str | None = None, matrix_of: str | None = None,
+             since: datetime | None = None, until: datetime | None = None) -> list[Status]:
+        """Your jobs and those shared with you, oldest first. `label` is any part of one.
 
         On full disks, those whose state cannot be put on record come last, as "unknown", with only a reason.
         """
-        jobs: list[Json] = []
-        withheld: list[Status] = []
-        after: str | None = ""
-        while after is not None:
-            query = urlencode({"limit": JOBS_PER_PAGE, "after": after, "withhold": 1})
-            page = self._get(f"/v1/jobs?{query}")
-            jobs += page["jobs"]
-            withheld += map(status_of_withheld, page.get("withheld", []))
-            after = page.get("next")
-        return [Status.of(job) for job in sorted(jobs, key=lambda job: job["created_at_s"])] + withheld
+        listing = self._session.call("list", group=group, label=label, matrix_of=matrix_of,
+                                     since_s=since and since.timestamp(), until_s=until and until.timestamp())
+        return [*map(Status.of, listing["jobs"]), *map(status_of_withheld, listing["withheld"])]
 
     def cluster(self) -> Json:
         """Sites, nodes, quorum, protection and disk."""
@@ -177,10 +217,11 @@ class Client:
         self.close()
 
 
-def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
+def solve(a: Matrix | Model, b: Numbers | None = None, *,
+          id: str | None = None, method: Method = "auto",
           precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
           conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-          keep: str | None = None, label: str = "", timeout: float | None = None,
+          keep: str | None = None, label: str = "", group: str = "", timeout: float | None = None,
           progress: bool | None = None) -> Array:
     """Solves Ax = b on the cluster, and returns the verified x.
 
@@ -235,19 +276,27 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "aut
     with Client(progress=progress) as client:
         return client.solve(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
                             transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                            keep=keep, label=label, timeout=timeout)
+                            keep=keep, label=label, group=group, timeout=timeout)
 
 
-def submit(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
+def submit(a: Matrix | Model, b: Numbers | None = None, *,
+           id: str | None = None, method: Method = "auto",
            precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
            conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-           keep: str | None = None, label: str = "", timeout: float | None = None,
+           keep: str | None = None, label: str = "", group: str = "", timeout: float | None = None,
            progress: bool | None = None) -> Job:
     """Uploads as solve does, and returns once the job is acknowledged. From then on it cannot be lost."""
     with Client(progress=progress) as client:
         return client.submit(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
                              transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                             keep=keep, label=label, timeout=timeout)
+                             keep=keep, label=label, group=group, timeout=timeout)
+
+
+def sweep(model: Model, parameters: Numbers, b: Numbers | None = None, *, group: str,
+          progress: bool | None = None, **options: Any) -> list[Outcome]:
+    """Solves one model at many parameters, as one group. Client.sweep has the options."""
+    with Client(progress=progress) as client:
+        return client.sweep(model, parameters, b, group=group, **options)
 
 
 def attach(id: str, *, progress: bool | None = None) -> Job:

@@ -18,18 +18,19 @@ class Group:
 
     def jobs(self) -> list[Job]:
         """Its jobs, oldest first."""
-        return [job_of(self._session, job) for job in self._session.call("jobs_of_group", group=self.name)]
+        jobs = self._session.call("group", name=self.name, verb="list")
+        return [job_of(self._session, job) for job in jobs]
 
     def wait(self, timeout: float | None = None) -> list[Status]:
         """Returns once all have ended, in whatever way. It waits through outages."""
-        jobs = self._session.call("wait_for_group", group=self.name, deadline=Deadline(timeout),
+        jobs = self._session.call("group", name=self.name, verb="wait", deadline=Deadline(timeout),
                                   progress=self._session.progress)
         return [Status.of(job) for job in jobs]
 
     def cancel(self) -> None:
         """Stops those that have not ended."""
-        self._session.call("cancel_group", group=self.name)
+        self._session.call("group", name=self.name, verb="cancel")
 
     def delete(self) -> None:
         """Drops the data and results of all."""
-        self._session.call("delete_group", group=self.name)
+        self._session.call("group", name=self.name, verb="delete")

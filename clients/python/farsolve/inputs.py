@@ -31,16 +31,16 @@ def _open(given: Any, name: str, open_files: ExitStack) -> Source:
     return InMemory(np.atleast_2d(array) if name == "A" else np.atleast_1d(array), name)
 
 
-def _open_columns(given: Numbers, name: str, open_files: ExitStack) -> Source:
+def open_columns(given: Numbers, name: str, open_files: ExitStack) -> Source:
     source = _open(given, name, open_files)
     if source.shape is not None and len(source.shape) not in (1, 2):
         raise InvalidInput(f"{name} must be a vector or a matrix, and its shape is {source.shape}")
     return source
 
 
-def open_loads(b: Numbers, scales: Numbers | None, open_files: ExitStack) -> dict[str, Source]:
-    given = {"b": b} if scales is None else {"b": b, "scales": scales}
-    return {name: _open_columns(numbers, name, open_files) for name, numbers in given.items()}
+def open_loads(b: Numbers | None, scales: Numbers | None, open_files: ExitStack) -> dict[str, Source]:
+    given = {name: numbers for name, numbers in (("b", b), ("scales", scales)) if numbers is not None}
+    return {name: open_columns(numbers, name, open_files) for name, numbers in given.items()}
 
 
 def open_matrix(given: Matrix, open_files: ExitStack, share: tuple[int, int] | None = None) -> Source:

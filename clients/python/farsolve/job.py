@@ -99,7 +99,7 @@ class Job:
                 raise failure
             x = self._download(status, deadline)
         if status.warning:
-            _warn_the_caller(f"job {self.id}: {status.warning}")
+            warn_the_caller(f"job {self.id}: {status.warning}")
         return x
 
     def cancel(self) -> Status:
@@ -121,10 +121,12 @@ class Job:
     def submit(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
                precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
                conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-               keep: str | None = None, label: str = "", timeout: float | None = None) -> Job:
+               keep: str | None = None, label: str = "", group: str = "",
+               timeout: float | None = None) -> Job:
         """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again."""
         deadline = Deadline(timeout)
-        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
+                              group)
         options["matrix_of"] = self.id
         with self._concerned():
             status = self._status(deadline)
@@ -138,12 +140,13 @@ class Job:
     def solve(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
               conjugate: bool = False, scales: Numbers | None = None, entry_error: float | None = None,
-              keep: str | None = None, label: str = "", timeout: float | None = None) -> Array:
+              keep: str | None = None, label: str = "", group: str = "",
+              timeout: float | None = None) -> Array:
         """submit, and then its result."""
         deadline = Deadline(timeout)
         job = self.submit(b, id=id, method=method, precision=precision, panel_width=panel_width,
                           transpose=transpose, conjugate=conjugate, scales=scales, entry_error=entry_error,
-                          keep=keep, label=label, timeout=timeout)
+                          keep=keep, label=label, group=group, timeout=timeout)
         return job.result(deadline.remaining_s())
 
     def _concerned(self) -> AbstractContextManager[None]:
@@ -183,7 +186,7 @@ class Job:
 
 
 def job_options(method: Method, precision: Precision, panel_width: int | None, transpose: bool,
-                conjugate: bool, entry_error: float | None, keep: str | None, label: str) -> Json:
+                conjugate: bool, entry_error: float | None, keep: str | None, label: str, group: str) -> Json:
     """Checked here, since the service sees them only after the upload."""
     if precision not in ("auto", "fp64"):
         raise InvalidInput(f"precision is 'auto' or 'fp64', and not {precision!r}")
@@ -204,15 +207,19 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
         raise InvalidInput(f"entry_error is relative: from 0 to under 1, such as 1e-6, and not {entry_error}")
     return {"method": method, "precision": precision, "panel_width": int(panel_width or 0),
             "transpose": bool(transpose), "conjugate": bool(conjugate), "keep": keep, "label": label,
-            "entry_error": None if entry_error is None else float(entry_error)}
+            "group": group, "entry_error": None if entry_error is None else float(entry_error)}
+
+
+def check_none_is_empty(sources: dict[str, Source]) -> None:
+    for name, source in reversed(sources.items()):
+        if 0 in (source.shape or ()):
+            raise InvalidInput(f"{name} is empty: its shape is {source.shape}")
 
 
 def acknowledge(session: Session, id: str | None, sources: dict[str, Source], options: Json,
                 deadline: Deadline, only_needs_result: bool = False) -> Job:
     """With `only_needs_result`, it also returns once the job has ended."""
-    for name, source in reversed(sources.items()):
-        if 0 in (source.shape or ()):
-            raise InvalidInput(f"{name} is empty: its shape is {source.shape}")
+    check_none_is_empty(sources)
     upload = Job(session, session.call("new_id") if id is None else id)
     with concerning(upload.id, f"Repeat the call with id={upload.id!r}, and it sends only what is missing."):
         try:
@@ -229,10 +236,14 @@ def acknowledge(session: Session, id: str | None, sources: dict[str, Source], op
             elif not isinstance(problem, Error):
                 problem.add_note(f"What was sent is kept, and may be acknowledged: attach({upload.id!r}).")
             raise
-    return Job(session, job["id"], _Origin.of(job))
+    return job_of(session, job)
 
 
-def _warn_the_caller(message: str) -> None:
+def job_of(session: Session, document: Json) -> Job:
+    return Job(session, document["id"], _Origin.of(document))
+
+
+def warn_the_caller(message: str) -> None:
     """Python shows a warning once for each place, so the place must be in the user's code."""
     level, frame = 1, inspect.currentframe()
     while frame and frame.f_globals.get("__package__") == __package__:

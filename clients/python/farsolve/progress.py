@@ -30,6 +30,8 @@ class ProgressBar:
             self.show("uploading", sent / total, f"{total / 1e9:.3g} GB at {rate / 1e6:.0f} MB/s")
         elif "waiting" in progress:
             self.show("waiting", self._fraction, progress["waiting"])
+        elif "group" in progress:
+            self.show("solving", progress["fraction"], progress["group"])
         elif self.visible:
             self._show_job(Status.of(progress["job"]))
 

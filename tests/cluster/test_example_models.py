@@ -1,0 +1,91 @@
+"""`model check`, and the example models. None of this needs a cluster."""
+
+import ctypes
+import os
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from common import BAD_INPUT, MODELS, ROOT, WAYWARD
+
+from farsolve_lab import farsolve, program
+
+
+def check(model, data, **options):
+    return farsolve("model", "check", model, data=data, json=True, **options)
+
+
+def build(scratch, command):
+    flags = "$(pkg-config --cflags --libs farsolve-model)"
+    subprocess.run(["bash", "-ec", f"{command} {flags} -o model"], check=True, cwd=scratch,
+                   env={**os.environ, "PKG_CONFIG_PATH": str(program().parents[1] / "lib/pkgconfig")})
+    return scratch / "model"
+
+
+@pytest.mark.parametrize("name", ["dam", "elastodynamics", "dam-fortran", "elastodynamics-fortran"])
+def test_an_example_has_the_same_bits_in_every_request(name, scratch):
+    for n in 602, 5000:
+        farsolve("example", "dam", n, scratch, model=True).checked()
+        found = check(MODELS / name, scratch / "mesh.bin", parameter=4).checked().json
+        assert (found["n"], found["rhs_count"], found["has_points"], found["warning"]) == (n, 1, True, "")
+        assert found["dtype"] == ("float64" if name.startswith("dam") else "complex128")
+        assert found["ns_per_entry"] > 0
+
+
+@pytest.mark.parametrize("deed, reason", [
+    ("nan", "NaN for row 2999"), ("crash", "element 7 has no area"), ("nan-rhs", "of b"),
+    ("nan-point", "of its points"), ("unsteady", "the second time"), ("by-shape", "another shape"),
+    ("by-process", "started again")])
+def test_the_check_names_what_would_fail_a_job(deed, reason, scratch):
+    (scratch / "data").write_text(f"3000 {deed}")
+    reply = check(WAYWARD, scratch / "data")
+    assert reply.code == 1 and reason in reply.json["error"]
+
+
+def test_the_documented_command_builds_a_model_and_others_are_refused(scratch):
+    (scratch / "data").write_text("100 one-point")
+    source = ROOT / "tests/models/wayward.c"
+    found = check(build(scratch, f"cc -static {source}"), scratch / "data").checked().json
+    assert "only 1 points" in found["warning"]
+    for model, reason in (build(scratch, f"cc {source}"), "-static"), (source, "not a program"):
+        reply = check(model, scratch / "data")
+        assert reply.code == BAD_INPUT and reason in reply.stderr
+    os.truncate(scratch / "data", 1 << 40)
+    assert check(WAYWARD, scratch / "data").code == BAD_INPUT
+
+
+def cube(across: int, young_pa: float, poisson: float, density: float, damping: float, given):
+    """A unit cube whose face z = 0 is supported. `given` takes an element's centre and normal."""
+    facets = []
+    for axis, side in np.ndindex(3, 2):
+        normal, s, t = np.roll(np.eye(3), -axis, 0)
+        s, t = (s, t) if side else (t, s)
+        for i, j in np.ndindex(across, across):
+            corners = np.array([side * normal + ((i + di) * s + (j + dj) * t) / across
+                                for di, dj in ((0, 0), (1, 0), (1, 1), (0, 1))])
+            supported = (axis, side) == (2, 0)
+            load = np.zeros(3) if supported else given(corners.mean(0), normal * (2 * side - 1))
+            facets.append([*corners.flat, supported, *load])
+    return np.array([3 * len(facets), young_pa, poisson, density, damping, .5, .5, .5, *np.ravel(facets)])
+
+
+def solve_in_this_process(library: Path, mesh, hertz: float):
+    model, n, functions = ctypes.create_string_buffer(64), int(mesh[0]), ctypes.CDLL(str(library))
+    a, b, every, count = np.empty((n, n), complex), np.empty(n, complex), np.arange(n), ctypes.c_int64(n)
+    size = ctypes.c_size_t(mesh.nbytes)
+    assert functions.farsolve_model_open(mesh.ctypes, size, ctypes.c_double(hertz), model) == 0
+    functions.farsolve_model_fill(model, every.ctypes, count, every.ctypes, count, a.ctypes)
+    functions.farsolve_model_rhs(model, every.ctypes, count, b.ctypes)
+    return np.linalg.solve(a, b).reshape(-1, 3)
+
+
+def test_elastodynamics_converges_to_a_standing_pressure_wave(scratch):
+    """u = (0, 0, sin kz), in a solid with λ = 1.5 and μ = 1. At rest, the same loads give far less."""
+    library = build(scratch, f"cc -shared -fPIC {ROOT}/examples/models/elastodynamics.c")
+    k, errors = 1.0, []
+    for across, speed in (5, 3.5**0.5), (10, 3.5**0.5), (10, 0):
+        mesh = cube(across, 2.6, 0.3, 1, 0, lambda at, n: k * np.cos(k * at[2]) * n * [1.5, 1.5, 3.5])
+        u = solve_in_this_process(library, mesh, k * speed / (2 * np.pi))
+        errors.append(abs(u[-across**2:] - [0, 0, np.sin(k)]).max())
+    assert errors[1] < min(0.03, 0.6 * errors[0]) and errors[2] > 0.3
