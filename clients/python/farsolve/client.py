@@ -2,6 +2,7 @@
 
 from __future__ import annotations  # or help() would spell out every alias
 
+import os
 import secrets
 from collections.abc import Iterator
 from contextlib import ExitStack
