@@ -14,6 +14,8 @@
 module farsolve_model
   use, intrinsic :: iso_c_binding
   implicit none
+  private
+  public :: farsolve_model_t, FARSOLVE_REAL, FARSOLVE_COMPLEX
 
   integer(c_int), parameter :: FARSOLVE_REAL = 1, FARSOLVE_COMPLEX = 2
 

@@ -54,6 +54,7 @@ static void gather(Run* run, const int64_t* indices, int64_t available) {
   for (; width + 3 <= most; width += 3) {
     const int64_t e = (uint64_t)indices[width] / 3;
     if (indices[width] != 3 * e || indices[width + 1] != 3 * e + 1 || indices[width + 2] != 3 * e + 2) break;
+    for (int axis = 0; axis < 3; ++axis) run->slot[width + axis] = count, run->axis[width + axis] = axis;
     append(run, count++, e), supported += body.supported[e];
   }
   bool is_whole = true;
@@ -289,7 +290,7 @@ int farsolve_model_open(const void* data, size_t size, double parameter, farsolv
   if (!prepare(mesh, parameter)) return 1;
 
   model->n = mesh->n, model->type = PARTS == 2 ? FARSOLVE_COMPLEX : FARSOLVE_REAL;
-  body.count = model->n / 3, body.facets = mesh->facets;
+  body.count = model->n / 3, body.loaded_count = 0, body.facets = mesh->facets;
   body.elements = for_each_element(sizeof(Element)), body.supported = for_each_element(sizeof(bool));
   body.all = for_each_element(sizeof(int64_t)), body.loaded = for_each_element(sizeof(int64_t));
   body.others = for_each_element(sizeof(Tensor)), body.state_of_others = for_each_element(1);

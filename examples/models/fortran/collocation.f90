@@ -1,6 +1,7 @@
 ! The three procedures that farsolve calls, as collocation.h explains them. Elements count from 0, as indices do, and
 ! the last is the gauge.
 module collocation
+  use, intrinsic :: iso_c_binding
   use farsolve_model
   use integrals
   implicit none
@@ -13,7 +14,7 @@ module collocation
   end type
 
   type element
-    real(dp) :: centre(3), normal(3) = 0, area = 0, reach = tiny(1.0_dp)
+    real(dp) :: centre(3) = 0, normal(3) = 0, area = 0, reach = tiny(1.0_dp)
   end type
 
   integer :: gauge

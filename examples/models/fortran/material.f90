@@ -1,7 +1,7 @@
 ! The models of the folder above, in Fortran. They take the same data, and kernel.h has the equations.
 !   gfortran -static -mavx2 material.f90 dam.f90 integrals.f90 collocation.f90 $(pkg-config --cflags --libs farsolve-model)
 module material
-  use, intrinsic :: iso_c_binding, only: dp => c_double
+  use, intrinsic :: iso_fortran_env, only: dp => real64
   implicit none
 
   integer, parameter :: run = 64  ! pairs of points that are computed together

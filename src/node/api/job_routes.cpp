@@ -148,7 +148,8 @@ HttpReply Api::create(const HttpRequest& request) {
                       json.value("admit_only", false),
                       request.check_client_waits,
                       parse_rounding(json, "matrix_rounding").value_or(0),
-                      parse_model(json), json.value("group", "")};
+                      parse_model(json),
+                      json.value("group", "")};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {
