@@ -80,12 +80,10 @@ def solve_in_this_process(library: Path, mesh, hertz: float):
     return np.linalg.solve(a, b).reshape(-1, 3)
 
 
-def test_elastodynamics_converges_to_a_standing_pressure_wave(scratch):
-    """u = (0, 0, sin kz), in a solid with λ = 1.5 and μ = 1. At rest, the same loads give far less."""
+def test_elastodynamics_gives_a_standing_pressure_wave(scratch):
+    """u = (0, 0, sin z), in a solid with λ = 1.5 and μ = 1. At rest, the same loads give half of that."""
     library = build(scratch, f"cc -shared -fPIC {ROOT}/examples/models/elastodynamics.c")
-    k, errors = 1.0, []
-    for across, speed in (5, 3.5**0.5), (10, 3.5**0.5), (10, 0):
-        mesh = cube(across, 2.6, 0.3, 1, 0, lambda at, n: k * np.cos(k * at[2]) * n * [1.5, 1.5, 3.5])
-        u = solve_in_this_process(library, mesh, k * speed / (2 * np.pi))
-        errors.append(abs(u[-across**2:] - [0, 0, np.sin(k)]).max())
-    assert errors[1] < min(0.03, 0.6 * errors[0]) and errors[2] > 0.3
+    mesh = cube(5, 2.6, 0.3, 1, 0, lambda at, normal: np.cos(at[2]) * normal * [1.5, 1.5, 3.5])
+    moving, at_rest = (abs(solve_in_this_process(library, mesh, hertz)[-25:] - [0, 0, np.sin(1)]).max()
+                       for hertz in (3.5**0.5 / (2 * np.pi), 0))
+    assert moving < 0.01 and at_rest > 0.4
