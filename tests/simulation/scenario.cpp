@@ -552,6 +552,13 @@ Scenario Scenario::draw_many_rhs(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_coarse_copy(Seed seed, Index workers) {
+  Scenario scenario = seed % 3 == 0 ? draw_many_rhs(seed, workers) : draw_rounds(seed, workers);
+  scenario.settings.fine_copy = 3;
+  scenario.settings.chunk_bytes = 512;
+  return scenario;
+}
+
 Scenario Scenario::draw_failing_disks(Seed seed, Index workers) {
   Scenario scenario = draw(seed, workers);
   scenario.fault_level = FaultLevel::storm;

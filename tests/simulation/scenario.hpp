@@ -95,6 +95,8 @@ struct Scenario {
   static Scenario draw_one_copy(Seed seed, Index workers = 0);
   // Low-rank jobs with so many right-hand sides that helpers refine them.
   static Scenario draw_many_rhs(Seed seed, Index workers = 0);
+  // Refinement as at a large order: the fine copy has six digits, and vectors count as long.
+  static Scenario draw_coarse_copy(Seed seed, Index workers = 0);
   // One job, in a cluster that drains many workers or grows, and then loses a minority.
   static Scenario draw_reshaping(Seed seed, Index workers = 0);
   // Commits without digests, beside rivals and abandoned submissions that have another matrix and the same b.

@@ -22,6 +22,7 @@ constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kDirectedFaultSeeds = 60;
 constexpr Seed kRewoundVotersSeeds = 100;
 constexpr Seed kManyRhsSeeds = 60;
+constexpr Seed kCoarseCopySeeds = 40;
 constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kSharesSeeds = 100;
 constexpr Seed kModelSeeds = 80;
@@ -275,11 +276,24 @@ TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kManyRhsSeeds || campaign.workers != 0) return;
   for (const char* path :
-       {"audit.x_met_every_row", "matrix.shared_a_read", "solve.helper_failed", "solve.helper_refined_batch",
+       {"audit.x_met_every_row", "matrix.shared_a_read", "matrix.waited_for_company",
+        "solve.pass_left_a_batch_behind", "solve.helper_failed", "solve.helper_refined_batch",
         "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job",
         "solve.certified_a_batch_under_way", "solve.helper_fetched_its_columns", "solve.workers_stored_x"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
+}
+
+TEST(Simulation, KeepsEveryPromiseWithACopyOfSixDigits) {
+  Campaign campaign = chosen_campaign(kCoarseCopySeeds);
+  campaign.draw = Scenario::draw_coarse_copy;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kCoarseCopySeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"audit.x_met_every_row", "numeric.checked_beside_the_iteration", "rounds.neighbour_solved_columns"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
 TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {

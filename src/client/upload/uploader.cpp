@@ -188,7 +188,8 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
   const std::shared_ptr<void> on_exit(nullptr, [&, homes = homes_](void*) {
     if (ticket) homes->give_back(*ticket, stored);
   });
-  const Endpoint home = ticket ? endpoint(ticket->home) : Endpoint{};
+  // Whoever takes a part of b makes its parity, so a large b goes to many.
+  const Endpoint home = ticket ? endpoint(ticket->home) : part.index > 0 ? home_of(part.index) : Endpoint{};
   Request request{.method = "PUT", .content_type = kNumbers, .lent_size = body.bytes.size()};
   request.target_at = [&, query = body.query()](const std::string& keeper) {
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)

@@ -16,74 +16,76 @@ template <class T>
 constexpr Index kLanes = 128 / sizeof(T);
 
 // Otherwise memory stands still while the lanes in hand go through B's columns.
-template <class T>
+template <class T, Index Streams>
 [[gnu::always_inline]] inline void prefetch_streams(View<const T> a, Index row) {
   const Index ahead = row + 4 * kLanes<T>;
-  for (Index j = 0; j < kStreams; ++j) {
+  for (Index j = 0; j < Streams; ++j) {
     __builtin_prefetch(&a(ahead, j));
     __builtin_prefetch(&a(ahead + kLanes<T> / 2, j));
   }
 }
 
-// In this function and the next, A has kStreams columns, and whole runs of lanes.
-template <class T>
+// In this function and the next, A has Streams columns, and whole runs of lanes.
+template <class T, Index Streams>
 FARSOLVE_VECTORIZED void subtract_streams(View<T> c, View<const T> a, View<const T> b) {
   for (Index i = 0; i < a.rows; i += kLanes<T>) {
-    prefetch_streams(a, i);
+    prefetch_streams<T, Streams>(a, i);
     for (Index k = 0; k < b.cols; ++k) {
       T* to = &c(i, k);
 #pragma GCC ivdep
 #pragma GCC unroll 1
       for (Index lane = 0; lane < kLanes<T>; ++lane) {
         T sum = 0;
-#pragma GCC unroll kStreams
-        for (Index j = 0; j < kStreams; ++j) sum += a(i + lane, j) * b(j, k);
+#pragma GCC unroll 8
+        for (Index j = 0; j < Streams; ++j) sum += a(i + lane, j) * b(j, k);
         to[lane] -= sum;
       }
     }
   }
 }
 
-template <class T>
+template <class T, Index Streams>
 FARSOLVE_VECTORIZED void subtract_adjoint_streams(View<T> c, View<const T> a, View<const T> b) {
-  T sums[kMostColumns][kStreams][kLanes<T>];
-  std::fill_n(&sums[0][0][0], b.cols * kStreams * kLanes<T>, T(0));
+  T sums[kMostColumns][Streams][kLanes<T>];
+  std::fill_n(&sums[0][0][0], b.cols * Streams * kLanes<T>, T(0));
   for (Index i = 0; i < a.rows; i += kLanes<T>) {
-    prefetch_streams(a, i);
+    prefetch_streams<T, Streams>(a, i);
     for (Index k = 0; k < b.cols; ++k) {
 #pragma GCC ivdep
 #pragma GCC unroll 1
       for (Index lane = 0; lane < kLanes<T>; ++lane) {
-#pragma GCC unroll kStreams
-        for (Index j = 0; j < kStreams; ++j) sums[k][j][lane] += a(i + lane, j) * b(i + lane, k);
+#pragma GCC unroll 8
+        for (Index j = 0; j < Streams; ++j) sums[k][j][lane] += a(i + lane, j) * b(i + lane, k);
       }
     }
   }
   for (Index k = 0; k < b.cols; ++k) {
-    for (Index j = 0; j < kStreams; ++j) c(j, k) -= std::reduce(sums[k][j], sums[k][j] + kLanes<T>);
+    for (Index j = 0; j < Streams; ++j) c(j, k) -= std::reduce(sums[k][j], sums[k][j] + kLanes<T>);
   }
 }
 
 template <std::floating_point T>
 void subtract_real(View<T> c, Op op, In<T> a, In<T> b) {
-  const Index rows = a.rows - a.rows % kLanes<T>, cols = a.cols - a.cols % kStreams;
-  if (b.cols > kMostColumns || rows == 0 || cols == 0) return subtract_product<T>(c, op, a, b);
+  constexpr auto kKernels = []<Index... Less>(std::integer_sequence<Index, Less...>) {
+    return std::array{std::pair(&subtract_streams<T, Less + 1>, &subtract_adjoint_streams<T, Less + 1>)...};
+  }
+  (std::make_integer_sequence<Index, kStreams>());
+  const Index rows = a.rows - a.rows % kLanes<T>;
+  if (b.cols > kMostColumns || rows == 0) return subtract_product<T>(c, op, a, b);
   const bool plain = op == Op::plain;
   require(c.rows == (plain ? a.rows : a.cols) && b.rows == (plain ? a.cols : a.rows) && b.cols == c.cols,
           "the shapes of a product agree");
   [[maybe_unused]] const SubnormalMode<T> mode{};
-  for (Index j = 0; j < cols; j += kStreams) {
-    const View<const T> streams = a.block(0, j, rows, kStreams);
-    plain ? subtract_streams<T>(c, streams, b.row_range(j, j + kStreams))
-          : subtract_adjoint_streams<T>(c.row_range(j, j + kStreams), streams, b);
+  for (Index j = 0; j < a.cols; j += kStreams) {
+    const View<const T> streams = a.clipped(0, j, rows, kStreams);
+    const auto& kernels = kKernels[streams.cols - 1];
+    plain ? kernels.first(c, streams, b.row_range(j, j + streams.cols))
+          : kernels.second(c.row_range(j, j + streams.cols), streams, b);
   }
-  const auto subtract_edge = [&](Index first_row, Index first_col, Index end_row) {
-    const View<const T> edge = a.row_range(first_row, end_row).col_range(first_col, a.cols);
-    plain ? subtract_product<T>(c.row_range(first_row, end_row), op, edge, b.row_range(first_col, a.cols))
-          : subtract_product<T>(c.row_range(first_col, a.cols), op, edge, b.row_range(first_row, end_row));
-  };
-  if (cols < a.cols) subtract_edge(0, cols, rows);
-  if (rows < a.rows) subtract_edge(rows, 0, a.rows);
+  if (rows == a.rows) return;
+  const View<const T> edge = a.row_range(rows, a.rows);
+  plain ? subtract_product<T>(c.row_range(rows, a.rows), op, edge, b)
+        : subtract_product<T>(c, op, edge, b.row_range(rows, a.rows));
 }
 
 // A is read as it lies, as a real matrix of twice the height. A·B = A·Re B + i·(A·Im B).

@@ -24,6 +24,14 @@ FARSOLVE_VECTORIZED double sum_of_squares(std::span<const double> a) {
   return std::reduce(sums, sums + kLanes);
 }
 
+// Complex columns count twice in a narrow product.
+template <Entry E>
+void subtract(View<E> c, Op op, In<E> a, In<E> b) {
+  constexpr Index kWidth = 8 / kRealsIn<E>;
+  for (Index k = 0; k < b.cols; k += kWidth)
+    subtract_narrow_product<E>(c.clipped(0, k, kAll, kWidth), op, a, b.clipped(0, k, kAll, kWidth));
+}
+
 template <Entry E>
 double length_of(View<E> column) {
   return norm2<E>({column.data, std::size_t(column.rows)});
@@ -65,20 +73,20 @@ template <Entry E>
 void Directions<E>::orthogonalise(View<E> u, View<E> images, Index first) const {
   if (first == size()) return;
   const auto overlaps = Matrix<E>::zeros(size() - first, u.cols);
-  subtract_narrow_product<E>(overlaps, Op::adjoint, images_.col_range(first, size()), images);
+  subtract<E>(overlaps, Op::adjoint, images_.col_range(first, size()), images);
   for (E& overlap : overlaps.buffer().template as<E>()) overlap = -overlap;
-  subtract_narrow_product<E>(images, Op::plain, images_.col_range(first, size()), overlaps);
-  subtract_narrow_product<E>(u, Op::plain, u_.col_range(first, size()), overlaps);
+  subtract<E>(images, Op::plain, images_.col_range(first, size()), overlaps);
+  subtract<E>(u, Op::plain, u_.col_range(first, size()), overlaps);
 }
 
 template <Entry E>
 void Directions<E>::reduce(View<E> residuals, View<E> solutions, Index first) const {
   if (first == size()) return;
   const auto shares = Matrix<E>::zeros(size() - first, residuals.cols);
-  subtract_narrow_product<E>(shares, Op::adjoint, images_.col_range(first, size()), residuals);
-  subtract_narrow_product<E>(solutions, Op::plain, u_.col_range(first, size()), shares);
+  subtract<E>(shares, Op::adjoint, images_.col_range(first, size()), residuals);
+  subtract<E>(solutions, Op::plain, u_.col_range(first, size()), shares);
   for (E& share : shares.buffer().template as<E>()) share = -share;
-  subtract_narrow_product<E>(residuals, Op::plain, images_.col_range(first, size()), shares);
+  subtract<E>(residuals, Op::plain, images_.col_range(first, size()), shares);
 }
 
 // The long ones are the model's soft motions, in which rough factors are furthest off.

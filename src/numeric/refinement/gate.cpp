@@ -3,19 +3,30 @@
 namespace farsolve::numeric {
 namespace {
 
-std::vector<Wide> powers_of_two(const std::vector<int>& exponents, int sign) {
-  std::vector<Wide> powers;
-  for (const int exponent : exponents) powers.push_back(wide_power_of_two(sign * exponent));
-  return powers;
+// Within these powers of two, FP64 holds every product and square of a comparison, and is much the quicker.
+constexpr int kModestScale = 100;
+constexpr double kModestNorm = 0x1p200;
+
+bool are_modest(const std::vector<int>& exponents) {
+  return std::ranges::all_of(exponents, [](int exponent) { return std::abs(exponent) <= kModestScale; });
 }
 
+bool is_modest(double norm) { return norm == 0 || (1 / kModestNorm <= norm && norm <= kModestNorm); }
+
+template <class Real>
+Real power(int exponent) {
+  if constexpr (std::same_as<Real, double>) return power_of_two(exponent);
+  return Real(wide_power_of_two(exponent));
+}
+
+template <class Real>
 struct Norms {
-  Wide one = 0;
-  Wide squares = 0;
-  Wide inf = 0;
+  Real one = 0;
+  Real squares = 0;
+  Real inf = 0;
 
   Wide two() const { return std::sqrt(squares); }
-  void add(Wide magnitude) {
+  void add(Real magnitude) {
     one += magnitude;
     squares += magnitude * magnitude;
     inf = std::max(inf, magnitude);
@@ -28,19 +39,15 @@ template <Entry E>
 Gate<E>::Gate(const RemoteSystem<E>& system)
     : system_(system),
       n_(system.n()),
-      row_scale_(powers_of_two(system.scaling.row_exponents, 1)),
-      row_unscale_(powers_of_two(system.scaling.row_exponents, -1)),
-      col_scale_(powers_of_two(system.scaling.col_exponents, 1)),
-      col_unscale_(powers_of_two(system.scaling.col_exponents, -1)),
-      unmended_row_scale_(powers_of_two(system.scaling.unmended_row_exponents, 1)) {}
+      has_modest_scales_(are_modest(rows_) && are_modest(cols_) && are_modest(unmended_rows_)) {}
 
 template <Entry E>
 Trial<E> Gate<E>::scale(std::span<const E> b) const {
   Wide largest = 0;
-  for (Index i = 0; i < n_; ++i) largest = std::max(largest, modulus(widened(b[i])) * row_scale_[i]);
+  for (Index i = 0; i < n_; ++i) largest = std::max(largest, modulus(widened(b[i])) * power<Wide>(rows_[i]));
   Trial<E> trial{.c = Vector<E>(n_), .unit = wide_power_of_two(std::ilogb(largest)), .y = Vector<E>(n_)};
   const Wide per_unit = 1 / trial.unit;
-  for (Index i = 0; i < n_; ++i) trial.c[i] = E(widened(b[i]) * row_scale_[i] * per_unit);
+  for (Index i = 0; i < n_; ++i) trial.c[i] = E(widened(b[i]) * power<Wide>(rows_[i]) * per_unit);
   return trial;
 }
 
@@ -50,8 +57,8 @@ bool Gate<E>::round_through(Vector<E>& y, Wide unit, std::span<E> x) const {
   const Wide per_unit = 1 / unit;
   bool exact = true;
   for (Index j = 0; j < n_; ++j) {
-    x[j] = E(widened(y[j]) * col_scale_[j] * unit);
-    const E rounded = E(widened(x[j]) * per_unit * col_unscale_[j]);
+    x[j] = E(widened(y[j]) * power<Wide>(cols_[j]) * unit);
+    const E rounded = E(widened(x[j]) * per_unit * power<Wide>(-cols_[j]));
     exact &= rounded == y[j];
     y[j] = rounded;
   }
@@ -68,7 +75,8 @@ template <Entry E>
 Wide Gate<E>::fit_into_range(Trial<E>& trial, std::span<E> x) const {
   constexpr int kHighest = 1000;
   Wide largest = 1;
-  for (Index j = 0; j < n_; ++j) largest = std::max(largest, modulus(widened(trial.y[j])) * col_scale_[j]);
+  for (Index j = 0; j < n_; ++j)
+    largest = std::max(largest, modulus(widened(trial.y[j])) * power<Wide>(cols_[j]));
   const Wide unit = std::isinf(largest) ? 1 : wide_power_of_two(std::min(0, kHighest - std::ilogb(largest)));
   round_through(trial.y, unit, x);
   return unit;
@@ -89,55 +97,64 @@ std::vector<Measurement<E>> Gate<E>::measure(std::span<Trial<E>* const> trials, 
           "the products have the shape of x");
   std::vector<Measurement<E>> measurements;
   system_.compute([&] {
-    for (Index k = 0; k < x.cols; ++k) measurements.push_back(compare(*trials[k], products, k, units[k]));
+    for (Index k = 0; k < x.cols; ++k) {
+      auto quick =
+          has_modest_scales_ && units[k] == 1 ? compare<double>(*trials[k], products, k, 1) : std::nullopt;
+      measurements.push_back(quick ? std::move(*quick) : *compare<Wide>(*trials[k], products, k, units[k]));
+    }
   });
   return measurements;
 }
 
 // The products are S·y·unit and |S|·|y|·unit. The trial's own unit cancels in every ratio.
 template <Entry E>
-Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& products, Index column,
-                                Wide unit) const {
+template <class Real>
+std::optional<Measurement<E>> Gate<E>::compare(const Trial<E>& trial, const Products<E>& products,
+                                               Index column, Real unit) const {
   const E* const product = products.signed_sum.column(column);
   const double* const magnitude = products.absolute_sum.column(column);
-  Norms y, x, c, b, r, unscaled_r, sizes, unmended_r, unmended_c;
+  using Number = std::conditional_t<std::floating_point<E>, Real, std::complex<Real>>;
+  Norms<Real> y, x, c, b, r, unscaled_r, sizes, unmended_r, unmended_c;
   for (Index i = 0; i < n_; ++i) {
-    const Wide unknown = modulus(widened(trial.y[i])), rhs = modulus(widened(trial.c[i]));
-    y.add(unknown), x.add(unknown * col_scale_[i]);
-    c.add(rhs), b.add(rhs * row_unscale_[i]);
+    const Real unknown = modulus(Number(trial.y[i])), rhs = modulus(Number(trial.c[i]));
+    y.add(unknown), x.add(unknown * power<Real>(cols_[i]));
+    c.add(rhs), b.add(rhs * power<Real>(-rows_[i]));
   }
 
   // Arioli, Demmel and Duff (1989) measure a row whose terms all vanish beside ‖y‖ against ‖y‖ instead.
   // We do so only if its residual is below the rounding of y too.
-  const Wide vanishing_size = 1000 * n_ * kEpsilon * y.inf, vanishing_residual = kEpsilon * y.inf;
-  const Wide per_unit = 1 / unit;
-  Wide unguarded = 0, guarded = 0, rounded_size = 0;
+  const Real vanishing_size = 1000 * n_ * kEpsilon * y.inf, vanishing_residual = kEpsilon * y.inf;
+  const Real per_unit = 1 / unit;
+  Real unguarded = 0, guarded = 0, rounded_size = 0;
   bool any_vanishes = false;
   Measurement<E> result{
       .residual = Vector<E>(n_), .row_errors = std::vector<float>(n_), .terms = std::vector<double>(n_)};
   for (Index i = 0; i < n_; ++i) {
-    auto residual = widened(trial.c[i]) - widened(product[i]) * per_unit;
-    if (products.remainder.cols > 0) residual -= widened(products.remainder(i, column)) * per_unit;
+    auto residual = Number(trial.c[i]) - Number(product[i]) * per_unit;
+    if (products.remainder.cols > 0) residual -= Number(products.remainder(i, column)) * per_unit;
     result.terms[i] = double(magnitude[i] * per_unit);
-    const Wide error = modulus(residual);
-    const Wide size = magnitude[i] * per_unit + modulus(widened(trial.c[i]));
+    const Real error = modulus(residual);
+    const Real size = magnitude[i] * per_unit + modulus(Number(trial.c[i]));
     result.residual[i] = E(residual);
     if (trial.c[i] != E(0) || products.remainder.cols == 0) rounded_size = std::max(rounded_size, size);
-    r.add(error), unscaled_r.add(error * row_unscale_[i]), sizes.add(size);
-    if (!unmended_row_scale_.empty()) {
-      const Wide factor = unmended_row_scale_[i] * row_unscale_[i];
+    r.add(error), unscaled_r.add(error * power<Real>(-rows_[i])), sizes.add(size);
+    if (!unmended_rows_.empty()) {
+      const Real factor = power<Real>(unmended_rows_[i]) * power<Real>(-rows_[i]);
       unmended_r.add(factor * (error + (products.remainder.cols == 0 ? kEpsilon * size : 0)));
-      unmended_c.add(factor * modulus(widened(trial.c[i])));
+      unmended_c.add(factor * modulus(Number(trial.c[i])));
     }
     if (error == 0) continue;
     const bool vanishes = size <= vanishing_size && error <= vanishing_residual;
-    const Wide ratio = std::abs(error / size);
+    const Real ratio = std::abs(error / size);
     result.row_errors[i] = float(ratio);
     any_vanishes |= vanishes;
     result.needs_zeros |= trial.c[i] == E(0) && ratio > 0.1;
     unguarded = std::max(unguarded, ratio);
     guarded = std::max(guarded, vanishes ? error / (size + y.inf) : ratio);
   }
+  if (std::same_as<Real, double> &&
+      !std::ranges::all_of(std::array{y.one, c.one, r.one, sizes.one}, is_modest))
+    return std::nullopt;
   if (!std::isfinite(y.one + r.one + sizes.one)) return result;
 
   const Scaling& scaling = system_.scaling;
@@ -146,10 +163,12 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
   // A user who checks x with plain sums sees √n times more, and should not see a large residual either.
   // The cap keeps a condition of 1e12 solvable at any n. A row with no load, such as a sum of reactions,
   // needs no such allowance once its residual is known exactly.
-  const Wide rounding = std::clamp(std::sqrt(n_) / 6, 0.5, 25.0) * kEpsilon * std::sqrt(y.inf * rounded_size);
+  const Wide rounding =
+      std::clamp(std::sqrt(n_) / 6, 0.5, 25.0) * kEpsilon * std::sqrt(Wide(y.inf) * rounded_size);
   const Wide relative = std::max((r.inf + rounding) / c.inf, (r.two() + rounding) / c.two());
-  const Wide unmended =
-      unmended_c.inf > 0 ? std::max(unmended_r.inf / unmended_c.inf, unmended_r.two() / unmended_c.two()) : 0;
+  const Wide unmended = unmended_c.inf > 0 ? std::max<Wide>(unmended_r.inf / unmended_c.inf,
+                                                            unmended_r.two() / unmended_c.two())
+                                           : 0;
   result.errors = {.normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
                    .unguarded = double(unguarded),
                    .guarded = double(guarded),

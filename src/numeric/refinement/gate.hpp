@@ -87,12 +87,16 @@ class Gate {
  private:
   Wide fit_into_range(Trial<E>& trial, std::span<E> x) const;
   bool round_through(Vector<E>& y, Wide unit, std::span<E> x) const;
-  Measurement<E> compare(const Trial<E>& trial, const Products<E>& products, Index column, Wide unit) const;
+  // Nothing, if the range of Real is too small.
+  template <class Real>
+  std::optional<Measurement<E>> compare(const Trial<E>& trial, const Products<E>& products, Index column,
+                                        Real unit) const;
 
   const RemoteSystem<E>& system_;
   Index n_;
-  std::vector<Wide> row_scale_, row_unscale_, col_scale_, col_unscale_;
-  std::vector<Wide> unmended_row_scale_;  // or empty
+  const std::vector<int>&rows_ = system_.scaling.row_exponents, &cols_ = system_.scaling.col_exponents;
+  const std::vector<int>& unmended_rows_ = system_.scaling.unmended_row_exponents;
+  bool has_modest_scales_;
 };
 
 }  // namespace farsolve::numeric

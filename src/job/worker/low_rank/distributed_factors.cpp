@@ -13,6 +13,9 @@ using numeric::View;
 
 // A helper's sweeps queue behind those of others, and its workers are busier.
 constexpr Patience kPatience{Seconds(0.04), Seconds(3)}, kPatienceInQueue{Seconds(0.2)};
+constexpr Patience kPatienceWithNeighbour{Seconds(0.08), Seconds(3)};
+// Each share of the columns has its own sweeps, so a large root would take longer than the bytes do.
+constexpr Index kMostNeighbours = 3, kMostSlabsToSpread = 2;
 // To copy fewer takes less time than to pass the work to a thread.
 constexpr Index kMostEntriesOnLoop = 1 << 19;
 
@@ -51,6 +54,19 @@ DistributedFactors::DistributedFactors(Peers& peers, Epoch epoch, const Team& te
 
 void DistributedFactors::share_holders(Index turn) { turn_ = turn, patience_ = kPatienceInQueue; }
 
+void DistributedFactors::spread_columns(Bytes least) {
+  if (!rounds_ || std::ssize(team_.slabs) > kMostSlabsToSpread) return;
+  least_spread_ = least;
+  for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+    if (worker != peers_.self() && peers_.is_near(worker)) neighbours_.push_back(worker);
+  }
+  std::ranges::stable_partition(neighbours_, [this](WorkerId worker) {
+    return std::ranges::none_of(team_.shelves,
+                                [&](const auto& holders) { return std::ranges::count(holders, worker) > 0; });
+  });
+  neighbours_.resize(std::min(std::ssize(neighbours_), kMostNeighbours));
+}
+
 // Turns go round the holders at this site, if it has several, or else round all of them.
 std::vector<WorkerId> DistributedFactors::in_order(std::vector<WorkerId> holders) const {
   const Index near =
@@ -88,10 +104,49 @@ Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
   Matrix<T> y;
   side_by_side([this] { learn_footprints(); },
                [&] { offload(Lane::compute, [&] { y = analysis_.to_positions<E>(op, b); }); });
-  solve_level<T>(0, op, y);
+  Index rows = 0;  // that a column moves
+  for (const lu::skeleton::Footprint& group : footprints_) rows += 2 * (group.rows(false) + group.rows(true));
+  const Index shares =
+      rows * Bytes(sizeof(T)) < least_spread_ ? 1 : std::min(y.cols, 1 + std::ssize(neighbours_));
+  for_each_index(shares, shares, [&](Index i) {
+    const View<T> share = y.col_range(y.cols * i / shares, y.cols * (i + 1) / shares);
+    i == 0 ? solve_level<T>(0, op, share) : solve_on<T>(neighbours_[i - 1], op, share);
+  }).value();
   Matrix<E> x;
   offload(Lane::compute, [&] { x = analysis_.from_positions<E>(op, y); });
   return x;
+}
+
+// Whoever solves them, the columns have the same bits.
+template <numeric::Scalar T>
+void DistributedFactors::solve_on(WorkerId neighbour, Op op, View<T> y) {
+  wire::SolveColumns request;
+  request.set_epoch(epoch_);
+  assign(request.mutable_history(), history_.digests());
+  request.set_adjoint(op == Op::adjoint);
+  request.set_columns(y.cols);
+  const auto ask_one = [&](WorkerId worker) {
+    const auto rows = Matrix<T>::copy_of(y);
+    if (worker == peers_.self()) return solve_level<T>(0, op, rows), rows.buffer();
+    const Buffer solved = peers_.call<wire::Done>(worker, request, rows.buffer())->payload;
+    return probe("rounds.neighbour_solved_columns"), solved;
+  };
+  const Buffer solved =
+      peers_.ask_any(std::array{neighbour, peers_.self()}, kPatienceWithNeighbour, ask_one).value();
+  numeric::copy<T>(Matrix<T>(solved, y.rows, y.cols), y);
+}
+
+Buffer DistributedFactors::solve(Dtype dtype, const wire::SolveColumns& request, const Buffer& rows) {
+  validate(request.columns() > 0 && std::ranges::equal(request.history(), history_.digests()),
+           "an epoch's solves have columns, and one history");
+  turn_ = peers_.self();
+  learn_footprints();
+  return with_entry(dtype, [&]<class E>(E) {
+    using T = numeric::LowPrecision<E>;
+    const auto y = Matrix<T>::copy_of(Matrix<T>(rows, analysis_.tiling.n(), request.columns()));
+    solve_level<T>(0, request.adjoint() ? Op::adjoint : Op::plain, y);
+    return y.buffer();
+  });
 }
 
 template <numeric::Scalar T>

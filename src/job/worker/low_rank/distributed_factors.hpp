@@ -1,5 +1,6 @@
 #pragma once
 
+#include "farsolve/helpers.pb.h"
 #include "job/protocol/rounds_wire.hpp"
 #include "lu/skeleton/sweeps.hpp"
 #include "numeric/refinement/remote_system.hpp"
@@ -17,6 +18,12 @@ class DistributedFactors {
   // For one of many helpers, whose sweeps queue at the holders. Every other `turn` goes to the twins.
   void share_holders(Index turn);
 
+  // For the coordinator. A column's rows pass its caller's link many times, so if they are over `least`,
+  // idle workers of its site take a column each.
+  void spread_columns(Bytes least);
+  // For one of those.
+  Buffer solve(Dtype dtype, const wire::SolveColumns& request, const Buffer& rows);
+
   // It cannot multiply yet. This must outlive it.
   template <numeric::Entry E>
   numeric::RemoteSystem<E> as_remote();
@@ -27,6 +34,8 @@ class DistributedFactors {
 
   template <numeric::Entry E>
   numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b);
+  template <numeric::Scalar T>
+  void solve_on(WorkerId neighbour, numeric::Op op, numeric::View<T> y);
   template <numeric::Scalar T>
   void solve_level(Index level, numeric::Op op, numeric::View<T> y);
   template <numeric::Scalar T>
@@ -50,6 +59,8 @@ class DistributedFactors {
   std::vector<std::vector<Round>> levels_;
   std::vector<lu::skeleton::Footprint> footprints_;  // by group, from the first solve on
   Semaphore learning_{1};
+  std::vector<WorkerId> neighbours_;  // that may take columns
+  Bytes least_spread_ = 0;
   Index turn_ = 0;
   Patience patience_;
   Index solves_ = 0;

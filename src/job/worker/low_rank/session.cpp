@@ -4,7 +4,6 @@
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
-#include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
 #include "matrix/survey.hpp"
 
@@ -145,6 +144,16 @@ pb::Blob Session::save_group(Index number) {
   const pb::Blob blob = save_blob(services_.store, job_id_, number, group_factors(number), peers_);
   probe("rounds.saved_group");
   return blob;
+}
+
+Buffer Session::solve(const wire::SolveColumns& request, const Buffer& rows) {
+  const Team& team = member().team();
+  validate(shelves_ && request.history_size() == team.slabs.back().end, "a solve is through all the factors");
+  if (!solver_) {
+    history_.emplace(factors_->ring_origin, std::span(request.history().data(), request.history_size()));
+    solver_.emplace(peers_, epoch(), team, &host_->plan(), *factors_->analysis, *history_);
+  }
+  return solver_->solve(factors_->attempt.dtype(), request, rows);
 }
 
 HelperLane& Session::lane(Index number) {

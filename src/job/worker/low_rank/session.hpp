@@ -2,6 +2,7 @@
 
 #include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/helper_lane.hpp"
 #include "job/worker/low_rank/patch_holder.hpp"
 #include "job/worker/low_rank/product_relay.hpp"
@@ -35,6 +36,7 @@ class Session final : public EpochSession {
   wire::SavedPanel save(Index step);
   Buffer group_factors(Index number);  // joined
   pb::Blob save_group(Index number);
+  Buffer solve(const wire::SolveColumns& request, const Buffer& rows);
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
   HelperLane& lane(Index number);
@@ -61,6 +63,8 @@ class Session final : public EpochSession {
   std::optional<TaskHost> host_;
   std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
+  std::optional<History> history_;
+  std::optional<DistributedFactors> solver_;  // for the coordinator's columns
   std::map<Index, HelperLane> lanes_;
   BatchExchange batches_{services_, peers_, job_id_};
   Signal started_;

@@ -55,6 +55,27 @@ TEST(FineCopy, LetsTheFirstPassOfManyLoadsCarrySinglePrecision) {
   EXPECT_EQ(narrow, std::vector({true, false}));
 }
 
+template <Entry E>
+void expect_a_light_middle_pass(const ProblemOf<E>& problem) {
+  RemoteSystem<E> system = with_copy(problem, 1e-3, 5e-7);
+  std::vector<Summation> passes;
+  system.multiply = [&, multiply = system.multiply](View<const E> x, Summation summation) {
+    passes.push_back(summation);
+    const Products<E> products = multiply(x, summation);
+    if (summation != Summation::only_signed) return products;
+    for (const double number : as_reals(std::span(x.data, x.rows * x.cols))) EXPECT_EQ(number, float(number));
+    std::ranges::fill(products.absolute_sum.buffer().template as<double>(), NAN);
+    return products;
+  };
+  expect_right(problem, find_answer(system, problem.b), 3);
+  EXPECT_EQ(passes, std::vector({Summation::working, Summation::only_signed, Summation::working}));
+}
+
+TEST(FineCopy, OfSixDigitsNeedsOnlyALightPassBeforeTheGate) {
+  expect_a_light_middle_pass(Problem("dam", 600));
+  expect_a_light_middle_pass(ComplexProblem("helmholtz", 500));
+}
+
 TEST(FineCopy, RefinesBeforeItNeedsTheCertificateAndTakesNoDoubtfulOne) {
   const Problem problem("dam", 300), body("unsupported-balanced", 300);
   RemoteSystem<double> system = with_copy(problem);
@@ -104,9 +125,9 @@ TEST(FineCopy, MakesFactorsServeThatAreTooRoughWithoutIt) {
   EXPECT_EQ(find_answer(system, problem.b).verdict, Verdict::too_rough);
 }
 
-TEST(FineCopy, ThatIsWrongOrGoesAwayCostsOnlyPasses) {
+void expect_damage_to_cost_only_passes(double accuracy) {
   const Problem problem("dam", 300);
-  const RemoteSystem<double> healthy = with_copy(problem);
+  const RemoteSystem<double> healthy = with_copy(problem, 1e-3, accuracy);
   const Answer<double> expected = find_answer(healthy, problem.b);
   using Product = std::optional<Matrix<double>>;
   const auto times = [](double factor) {
@@ -140,6 +161,10 @@ TEST(FineCopy, ThatIsWrongOrGoesAwayCostsOnlyPasses) {
       EXPECT_NEAR(std::log2(answer.condition_estimate / expected.condition_estimate), 0, 1);
     }
   }
+}
+
+TEST(FineCopy, ThatIsWrongOrGoesAwayCostsOnlyPasses) {
+  for (const double accuracy : {1e-9, 1e-6}) expect_damage_to_cost_only_passes(accuracy);
 }
 
 // The copy and the factors are those of a regular matrix.

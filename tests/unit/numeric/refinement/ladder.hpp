@@ -17,6 +17,7 @@ struct JobOptions {
   std::vector<double> scales = {};
   EntryErrors entry_errors = {};
   bool fine_copy = false;  // beside the low-rank factors
+  double copy_accuracy = 1e-9;
 };
 
 template <Entry E>
@@ -59,7 +60,7 @@ class Ladder {
     const Index tile = std::min(a_.n, std::max<Index>(8, a_.n / 8));
     const low_rank::ReferenceLu<E> lu(a, special_ ? analyse(a, tile, *special_) : analyse(a, tile), {});
     RemoteSystem<E> system = lu.as_system();
-    if (options_.fine_copy) system.fine = perturbed_copy(system.scaling, a_);
+    if (options_.fine_copy) system.fine = perturbed_copy(system.scaling, a_, options_.copy_accuracy);
     return judge(system);
   }
 

@@ -98,8 +98,10 @@ class Campaign {
         counts["systems that LAPACK trusts"] += trusted;
     std::optional<ExactSolution<E>> exact;
     std::vector<bool> solved;
-    for (const std::string_view way : {"", ", low-rank", ", low-rank with a fine copy"}) {
+    for (const std::string_view way :
+         {"", ", low-rank", ", low-rank with a fine copy", ", low-rank with a six-digit copy"}) {
       options.low_rank = !way.empty(), options.fine_copy = way.ends_with("copy");
+      if (way.ends_with("six-digit copy")) options.copy_accuracy = 5e-7;
       const std::string name =
           fmt::format("{}{}{}{}{}{}", drawn.name, kRealsIn<E> == 2 ? ", complex" : "",
                       options.transpose ? ", transposed" : "", options.scales.empty() ? "" : ", scales",
@@ -153,7 +155,7 @@ TEST(Verdict, ReturnsNoWrongXAndSolvesWhatLapackTrusts) {
 TEST(Verdict, IsNotMisledByNoiseInAnUnknownWithAHugeWeight) {
   Campaign campaign;
   campaign.check(1004752);
-  EXPECT_EQ(campaign.counts["jobs refused: is not determined"], 3);
+  EXPECT_EQ(campaign.counts["jobs refused: is not determined"], 4);
 }
 
 std::vector<JobOptions> every_way(EntryErrors entry_errors = {}) {

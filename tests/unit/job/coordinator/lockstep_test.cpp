@@ -1,0 +1,50 @@
+#include "job/coordinator/epoch/lockstep.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/world/world.hpp"
+
+namespace farsolve::job {
+namespace {
+
+// Each member works for these seconds before each of its passes, and then leaves. A pass is told as
+// "second:company".
+std::vector<std::string> departures(const std::vector<std::vector<double>>& work_s) {
+  std::vector<std::string> told(work_s.size());
+  world::World world(1);
+  world.run([&] {
+    Lockstep all(Seconds(10));
+    std::list<Lockstep::Member> members;
+    while (members.size() < work_s.size()) members.emplace_back(all);
+    const Instant began = now();
+    auto next = members.begin();
+    for_each_index(std::ssize(work_s), std::ssize(work_s), [&](Index i) {
+      const auto member = next++;
+      for (const double seconds : work_s[i]) {
+        sleep_for(Seconds(seconds));
+        const Index company = member->await_departure().size();
+        told[i] += fmt::format(" {:.0f}:{}", Seconds(now() - began).count(), company);
+      }
+      sleep_for(Seconds(3));
+      members.erase(member);
+    }).value();
+  });
+  return told;
+}
+
+using Told = std::vector<std::string>;
+
+TEST(Lockstep, APassDepartsWithItsLastMember) {
+  EXPECT_EQ(departures({{1, 4}, {5, 1}, {2, 2}}), Told(3, " 5:3 9:3"));
+}
+
+TEST(Lockstep, AMemberThatLeavesIsNotWaitedFor) {
+  EXPECT_EQ(departures({{1}, {1, 1}}), Told({" 1:2", " 1:2 4:1"}));
+}
+
+TEST(Lockstep, AStragglerCostsTheOthersTheirPatienceOnlyOnceAndThenJoinsThemAgain) {
+  EXPECT_EQ(departures({{1, 1, 20}, {30}}), Told({" 11:1 12:1 32:2", " 32:2"}));
+}
+
+}  // namespace
+}  // namespace farsolve::job
