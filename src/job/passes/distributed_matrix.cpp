@@ -92,7 +92,8 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   common.set_task(task);
   const bool is_product = task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_SIGNED;
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
-  if (is_product && convene_) *common.mutable_company() = convene_();
+  // A copy, since it may be replaced while it waits.
+  if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene();
   std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
   run_hedged_pass(peers_, parts_, common, tree,
@@ -106,7 +107,7 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
                         taken_over[part] = reader;
                     }
                   });
-  if (is_product && !convene_) share_out(taken_over);
+  if (is_product && !common.has_company()) share_out(taken_over);
 }
 
 // A reader that was late is likely to be so again, and the other copies are in the page cache now. It keeps

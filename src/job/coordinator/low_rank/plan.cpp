@@ -131,9 +131,11 @@ TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, co
 
 std::set<WorkerId> holders_of(const Team& team) {
   std::set<WorkerId> holders;
-  for (const Slab& slab : team.slabs) holders.insert(slab.holders.begin(), slab.holders.end());
-  for (const std::vector<WorkerId>& shelf : team.shelves)
-    holders.insert(shelf.begin(), shelf.begin() + std::min(std::ssize(shelf), lu::skeleton::kEagerHolders));
+  for (const Slab& slab : team.slabs) {
+    holders.insert(slab.holders.begin(), slab.holders.end());
+    holders.insert(slab.deputies.begin(), slab.deputies.end());
+  }
+  for (const std::vector<WorkerId>& shelf : team.shelves) holders.insert(shelf.begin(), shelf.end());
   return holders;
 }
 

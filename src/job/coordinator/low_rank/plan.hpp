@@ -29,7 +29,7 @@ std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_grou
 TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt,
                    Bytes size);
 
-// Of its slabs, and of its shelves from the start.
+// Of its slabs and shelves.
 std::set<WorkerId> holders_of(const Team& team);
 
 // Whether some holder has yet to load a column from A.
