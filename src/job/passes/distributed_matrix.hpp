@@ -22,6 +22,8 @@ class DistributedMatrix {
   // The same for a helper.
   wire::PlacedParts readers() const;
   void set_readers(const wire::PlacedParts& parts);
+  // A part has been sent again, to another worker. It may be called during a pass.
+  void move(const PlacedPart& part) { parts_.at(part.block.index()) = part; }
   // Unless it is empty, `convene` waits until a product with A may set out, and gives its company.
   void keep_company(std::function<wire::Company()> convene) { convene_ = std::move(convene); }
   // One pass by the whole group.
