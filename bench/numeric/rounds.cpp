@@ -16,8 +16,10 @@ Options options_of(const std::string& variant) {
       {"levels", &o.levels},       {"colours", &o.colours}, {"neighbours", &o.most_neighbours},
       {"most_halo", &o.most_halo}, {"width", &o.width},     {"fewest_groups", &o.fewest_groups},
       {"bits", &o.tiles.bits}};
-  const std::map<std::string, double*> sizes{
-      {"tolerance", &o.tolerance}, {"tiles", &o.tiles.tolerance}, {"halo", &o.halo}};
+  const std::map<std::string, double*> sizes{{"tolerance", &o.tolerance},
+                                             {"tiles", &o.tiles.tolerance},
+                                             {"halo", &o.halo},
+                                             {"rank_of_waves", &o.rank_of_waves}};
   std::istringstream words(variant);
   for (std::string name, value; std::getline(words, name, '=') && std::getline(words, value, ',');)
     counts.contains(name) ? void(*counts.at(name) = std::stol(value))

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <random>
 
+#include "core/median.hpp"
 #include "farsolve/skeleton.pb.h"
 
 namespace farsolve::numeric::low_rank::skeleton {
@@ -16,6 +17,8 @@ constexpr double kFaintestContact = 1.0 / 64;
 constexpr double kLeastTolerance = 1e-6;
 constexpr Index kHotSweeps = 60, kColdSweeps = 8;
 constexpr Index kMostColours = 64;
+constexpr Index kFewestGroupsToLoosen = 32;
+constexpr double kUsualWidth = 512, kLooserForWaves = 10;
 
 std::vector<Index> closest_contacts(const Contacts& contacts) {
   std::vector<Index> closest(contacts.groups());
@@ -64,6 +67,26 @@ std::vector<std::vector<Index>> find_neighbours(const Contacts& contacts, std::s
   }
   for (std::vector<Index>& list : neighbours) std::ranges::sort(list);
   return neighbours;
+}
+
+// Few or narrow groups leave a small root in any case.
+Options loosened_for_waves(Options options, Index n, const Contacts& contacts) {
+  const double width = double(n) / double(contacts.groups());
+  if (contacts.groups() < kFewestGroupsToLoosen || width < kUsualWidth / 2) return options;
+  std::vector<Index> closest, usual;  // twice the squares of ranks
+  for (Index g = 0; g < contacts.groups(); ++g) {
+    std::vector<Index> own;
+    for (Index h = 0; h < contacts.groups(); ++h) own.push_back(contacts.between(g, h));
+    std::ranges::sort(own, std::greater{});
+    closest.push_back(own[Options().most_neighbours]), usual.push_back(own[own.size() / 2]);
+  }
+  // Walls that face each other have high ranks too, but only nearby.
+  const double least = 2 * std::norm(options.rank_of_waves) * width / kUsualWidth;
+  if (double(std::min(median(closest), 4 * median(usual))) <= least) return options;
+  options.levels = 1;
+  options.tolerance *= kLooserForWaves;
+  options.tiles.tolerance *= kLooserForWaves;
+  return options;
 }
 
 void write(const Options& options, pb::SkeletonLevel::Options& message) {
@@ -189,6 +212,7 @@ Level plan_level(const Options& options, Index number, std::vector<Index> starts
   require(is_sound(options), "a level's options are in range");
   require(std::ssize(starts) == contacts.groups() + 1, "the contacts are those of the blocks");
   Level level{options, number, std::move(starts), paint(contacts, options.colours)};
+  if (number == 0) level.options = loosened_for_waves(options, level.starts.back(), contacts);
   level.neighbours = find_neighbours(contacts, level.colours, options.most_neighbours);
   return level;
 }

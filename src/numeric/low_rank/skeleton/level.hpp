@@ -23,6 +23,9 @@ struct Options {
   double halo = 6;  // times the group's size, for the first colour
   Index most_halo = 4000;
   Index width = 1024;  // of the next matrix's blocks, at most; the root's are about half as wide
+  // Short waves give a group of 512 a higher rank than this with the closest that is no neighbour. Then
+  // iterations are cheaper than digits: there is one level, with looser tolerances (journal/1532).
+  double rank_of_waves = 42;
 };
 
 // For tiles of this accuracy. The root is factored with `tiles`.

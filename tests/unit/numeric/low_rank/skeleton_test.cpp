@@ -292,6 +292,25 @@ TEST_F(SkeletonTask, HasOutputsThatAreDecodedOnlyWholeAndWithTheirOwnLevel) {
   EXPECT_THROW(Merger::decode(other, merger), Failure);
 }
 
+TEST(SkeletonLevel, IsLooseAndTheOnlyOneIfRanksAreHighNearAndFar) {
+  const auto options_at = [](Index near_rank, Index far_rank) {
+    constexpr Index kGroups = 64;
+    Contacts contacts(kGroups);
+    std::vector<Index> starts{0};
+    for (Index g = 0; g < kGroups; ++g) {
+      std::vector<Index> ranks;
+      for (Index h = 0; h < kGroups; ++h) ranks.push_back(std::abs(g - h) <= 10 ? near_rank : far_rank);
+      contacts.add_strip(g, ranks);
+      starts.push_back(starts.back() + 512);
+    }
+    return plan_level({}, 0, starts, contacts).options;
+  };
+  EXPECT_EQ(options_at(53, 27).levels, 1);
+  EXPECT_GT(options_at(53, 27).tolerance, Options().tolerance);
+  EXPECT_EQ(options_at(53, 12).tolerance, Options().tolerance);
+  EXPECT_EQ(options_at(35, 30).tolerance, Options().tolerance);
+}
+
 // Whatever is accepted is then computed with.
 TEST_F(SkeletonTask, HasOutputsThatSurviveAnyChangedBitOfTheirHeaders) {
   const auto forge = [](const Buffer& bytes, const auto& use) {
