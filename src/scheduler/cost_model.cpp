@@ -38,7 +38,8 @@ constexpr double kMostErrorLearnt = 4, kLargestCorrection = 20;
 class Model {
  public:
   Model(const Problem& problem, const Team& team, const Hardware& hardware)
-      : hardware_(hardware),
+      : problem_(problem),
+        hardware_(hardware),
         team_(team),
         n_(problem.n),
         d_(std::min(team.panel_width, problem.n)),
@@ -72,6 +73,7 @@ class Model {
     return Seconds(elements * scalar_ / hardware_.link_bytes_per_s * correction(Hardware::links));
   }
   Seconds input_pass(double bytes_per_s) const {
+    if (problem_.model) return computed_pass(problem_, team_);
     return Seconds(n_ * n_ * entry_ / hardware_.workers / bytes_per_s);
   }
   Seconds hop() const { return team_.sites > 1 ? hardware_.round_trip / 2 : Seconds(0); }
@@ -118,6 +120,7 @@ class Model {
            kRoundTripsToPublish * hardware_.round_trip;
   }
 
+  const Problem& problem_;
   const Hardware& hardware_;
   const Team& team_;
   const double n_, d_, p_, q_, entry_, scalar_, flops_per_s_;
@@ -151,6 +154,24 @@ Seconds overlapped(std::initializer_list<Seconds> activities) {
   return Seconds(std::cbrt(cubes));
 }
 
+std::optional<ModelCost> model_cost_of(const pb::Job& job) {
+  if (!job.matrix().has_computed()) return std::nullopt;
+  const pb::ComputedMatrix& model = job.matrix().computed();
+  return ModelCost{model.ns_per_entry() > 0 ? std::min(model.ns_per_entry(), 1e6) : 0, model.has_points(),
+                   memory_of(model, 1)};
+}
+
+// The file is held as it came, and sealed for the sandbox.
+Bytes memory_of(const pb::ComputedMatrix& model, Index threads) {
+  return threads * std::clamp<Bytes>(model.process_bytes(), 0, 1024 * kGiB) + 2 * model.file().size();
+}
+
+Seconds computed_pass(const Problem& problem, const Team& team) {
+  constexpr double kNsPerNumber = 0.6;  // for the checksum and the product
+  const double ns = problem.model->ns_per_entry + kNsPerNumber * double(numbers_per_entry(problem.dtype));
+  return Seconds(1e-9 * ns * double(problem.n) * double(problem.n) / double(team.workers) / team.threads);
+}
+
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware) {
   if (problem.method == pb::LOW_RANK) return low_rank::cost_of(problem, team, hardware);
   return Model(problem, team, hardware).cost();
@@ -164,8 +185,9 @@ Index holders_of(const pb::Job& job, Index workers) {
 
 // Dense tiles count in FP64, since any job may fall back to it, even from its refinement.
 Bytes memory_of(const Problem& problem, Index workers) {
-  if (problem.method == pb::LOW_RANK) return low_rank::memory_of(problem, workers);
-  return memory_needed(problem.n * problem.n * entry_bytes(problem.dtype), workers) / workers;
+  const Bytes of_model = problem.model ? problem.model->memory : 0;
+  if (problem.method == pb::LOW_RANK) return of_model + low_rank::memory_of(problem, workers);
+  return of_model + memory_needed(problem.n * problem.n * entry_bytes(problem.dtype), workers) / workers;
 }
 
 // Either precision gives the same, since FP64 has half the speed and twice the bytes. A complex element has

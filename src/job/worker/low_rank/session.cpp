@@ -6,15 +6,8 @@
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
-#include "matrix/survey.hpp"
 
 namespace farsolve::job::low_rank {
-namespace {
-
-// Each phase frees what the next one needs, and a virtual machine may pay dearly for a fresh page.
-constexpr Bytes kMostIdleBuffers = 256 * kMiB, kMemoryPerIdleBuffers = 14;
-
-}  // namespace
 
 Session::Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
                  Timeline& timeline)
@@ -25,12 +18,9 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       job_id_(plan.job_id()),
       factors_(std::move(factors)),
       timeline_(timeline),
-      idle_buffers_(keep_idle_buffers(
-          std::min(kMostIdleBuffers, services.directory.self().memory / kMemoryPerIdleBuffers))),
+      idle_buffers_(keep_idle_buffers(idle_buffers_of_job(services.directory.self().memory))),
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
-      patches_(services, peers_, *factors_),
-      matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
-              input().rows().shape()) {
+      patches_(services, peers_, *factors_) {
   validate(is_below(plan.self(), plan.worker_group_size()), "a worker is in its own worker group");
   validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
   validate(is_sketch_width(plan.attempt().samples()), "a sketch has few samples");
@@ -143,30 +133,47 @@ Buffer Session::group_factors(Index number) {
   return bytes;
 }
 
-pb::Blob Session::save_group(Index number) {
-  const pb::Blob blob = save_blob(services_.store, job_id_, number, group_factors(number), peers_);
-  probe("rounds.saved_group");
+pb::Blob Session::save(const wire::SaveGroup& request) {
+  const Index number = request.group();
+  const Buffer bytes = request.whole_outcome() ? host().outcome(number) : group_factors(number);
+  const pb::Blob blob = save_blob(services_.store, job_id_, number, bytes, peers_);
+  probe(request.whole_outcome() ? "rounds.saved_outcome" : "rounds.saved_group");
   return blob;
+}
+
+pb::Blob Session::save(const wire::SaveStrip& request) {
+  const pb::Blob blob =
+      save_blob(services_.store, job_id_, request.strip(), compressor_.pack(request.strip()), peers_);
+  probe("low_rank.saved_strip");
+  return blob;
+}
+
+void Session::yield_to_tasks() {
+  if (host_) host_->await_urgent_tasks();
+}
+
+HelperLane& Session::lane(Index number) {
+  validate(is_below(number, kMostLanes), "a helper has few lanes");
+  const Stream stream{epoch(), stream_of_lane(peers_, number), services_.settings.chunk_bytes};
+  return lanes_.try_emplace(number, peers_, stream, input().rows().shape()).first->second;
 }
 
 RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const pb::Job& job = request.job();
   const RhsRange rhs_range = decode(request.rhs_range());
   const std::vector<Slab>& slabs = member().team().slabs;
-  wire::PlacedParts parts;
   validate(job.n() == factors_->tiling().n() && job.matrix().dtype() == factors_->attempt.dtype() &&
                columns_per_rhs(job) > 0 && rhs_range.count > 0 &&
                is_below(rhs_range.first, job.rhs_count()) &&
                rhs_range.count <= job.rhs_count() - rhs_range.first && job.rhs_count() < kGiB &&
-               request.history_size() == slabs.back().end && parse_bounded(request.parts(), parts),
+               request.history_size() == slabs.back().end,
            "a batch belongs to the attempt");
   validate(is_below(request.backup(), peers_.size()) && all_below(request.earlier_backups(), peers_.size()),
            "backups are peers");
-  const auto turn = refining_.acquire();
+  HelperLane& lane = this->lane(request.lane());
+  const auto turn = lane.begin(request);
   const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, rhs_range.count);
   if (grant.rhs_count < rhs_range.count) throw Failure(error(Code::unavailable, "it is short of memory"));
-  if (!parts.parts().empty()) matrix_.set_readers(parts);
-  matrix_.set_company(request.company());
   if (!request.readers().empty()) b = batches_.fetch_rhs(request);
   const History history(factors_->ring_origin,
                         {request.history().data(), std::size_t(request.history_size())});
@@ -176,7 +183,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   if (request.has_fine_layout()) {
     fine.emplace(peers_, epoch(),
                  FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size()),
-                 *factors_->analysis);
+                 *factors_->analysis, request.lane());
   }
   factors.share_holders(rhs_range.first / rhs_range.count);
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
@@ -185,22 +192,26 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
                              request.has_backup() ? std::optional(request.backup()) : std::nullopt};
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
-    system.multiply = std::bind_front(&DistributedMatrix::multiply<E>, &matrix_);
-    system.multiply_adjoint = [this](numeric::View<const E> y) {
-      return matrix_.multiply_adjoint(factors_->analysis->scaling, y, numeric::Summation::working).signed_sum;
+    system.multiply = [&](numeric::View<const E> x, numeric::Summation summation) {
+      return lane.matrix().multiply(x, summation);
+    };
+    system.multiply_adjoint = [&](numeric::View<const E> y) {
+      return lane.matrix()
+          .multiply_adjoint(factors_->analysis->scaling, y, numeric::Summation::working)
+          .signed_sum;
     };
     if (fine) system.fine = fine->as_remote<E>();
     if (request.has_condition()) {
       system.certificate = {request.condition(), request.log2_inverse_norm()};
     } else {
-      system.await_certificate = [this] { return batches_.await_certificate(); };
+      system.await_certificate = [&] { return lane.await_certificate(); };
     }
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
     if (job.options().transpose()) {
       system = numeric::transposed_system<E>(
           system, decode_scaling(request.scaling_of_transpose(), job.n()), transposition_of(job),
-          std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_,
+          std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &lane.matrix(),
                           decode_scaling(request.scaling_of_stored(), job.n())));
     }
     use_backup(system, job, rhs_range, start, backup, services_.settings);
@@ -211,9 +222,8 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   });
 }
 
-With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer& marks) {
-  validate(request.task() == wire::InputPass::EQUILIBRATE_TWICE, "a pass fits the attempt's method");
-  return {{}, services_.surveys.equilibrate(input().rows(), marks.as<const matrix::PartMark>())};
+With<wire::InputRead> Session::load(const wire::InputPass&, const Buffer&) {
+  throw Failure(error(Code::invalid, "a low-rank attempt loads no tiles"));
 }
 
 void Session::adopt(const wire::AdoptAnalysis& request, const Buffer& payload) {
@@ -239,6 +249,7 @@ wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   if (started_.wait_for(interval, [this] { return member_.has_value(); }))
     member_->report(request, std::max<Seconds>(due - now(), {}), poll_reply);
   if (host_) host_->report(poll_reply);
+  poll_reply.set_reading_bytes_per_s(input().reading_bytes_per_s());
   if (shelves_) shelves_->report(poll_reply);
   poll_reply.set_out_of_memory(factors_->shortage != Factors::Shortage::none);
   poll_reply.set_crowded(factors_->shortage == Factors::Shortage::crowded);
