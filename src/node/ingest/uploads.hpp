@@ -47,6 +47,7 @@ struct Sender {
   std::function<void()> check_waits = [] {};
   double rounding = 0;                           // of its entries of A, before they were widened
   std::optional<pb::ComputedMatrix> model = {};  // which it sends in place of A
+  std::string group = {};
 };
 
 // What a request says of the upload that it is for.
