@@ -13,6 +13,7 @@ namespace {
 constexpr double kMostUnsaved = 0.02;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
+constexpr Index kChunksWorthSpreading = 6;  // of a column's rows in a solve
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -158,6 +159,7 @@ EpochRun::Ending Run::factor_on_team() {
     throw Failure(error(Code::unavailable, "a worker was lost with tiles that no other has"));
   team_ = std::move(team);
   factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_);
+  factors_->spread_columns(kChunksWorthSpreading * services_.settings.chunk_bytes);
   update_progress();
   log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
              double(job_journal_.attempt().compressed_bytes()) / 1e6, job_journal_.job().progress().workers(),
@@ -352,7 +354,9 @@ EpochRun::Ending Run::refine() {
     *common.mutable_fine_layout() = layout->encode();
     fine.emplace(worker_group_.peers(), job_journal_.epoch(), *layout, *carried_.analysis);
   }
-  Helpers helpers(services_, worker_group_, job_journal_.job(), matrix_, common, holders_of(*team_));
+  std::set<WorkerId> sweepers = holders_of(*team_);
+  for (const std::vector<WorkerId>& shelf : team_->shelves) sweepers.insert(shelf.begin(), shelf.end());
+  Helpers helpers(services_, worker_group_, job_journal_.job(), matrix_, common, sweepers);
   const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors_->as_remote<E>();
     if (fine) system.fine = fine->as_remote<E>();
