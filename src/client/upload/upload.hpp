@@ -27,6 +27,8 @@ struct UploadObserver {
 
 using PartDigests = std::map<Index, std::string>;
 
+class ModelFile;
+
 struct Submission {
   std::string id;
   // Without `matrix` or `matrix_of`, the matrix is the one that upload_rows() and BlockUpload have put
@@ -57,6 +59,10 @@ struct Submission {
   // those of `matrix_of`.
   const RowSource* scales = nullptr;
   std::optional<double> entry_error = {};
+  std::string group = {};
+  // In place of any other matrix. Without `rhs`, it computes b too.
+  const ModelFile* model = nullptr;
+  double parameter = 0;
   const Patch* patch = nullptr;  // for the matrix of `matrix_of`
 };
 
