@@ -93,5 +93,6 @@ def test_the_rows_of_a_machine_lost_in_the_check_are_checked_by_another(
     assert "verified: 1 of 1" in report and "machines lost: 1" in report
 
 
-def test_machines_check_every_answer_of_a_sweep(on_every_machine: OnEveryMachine) -> None:
+def test_machines_check_every_answer_of_a_model(on_every_machine: OnEveryMachine) -> None:
     assert "'verified': True" in on_every_machine("model", "sweep", "elastodynamics", 300, "--frequencies", 2)
+    assert "'verified': True" in on_every_machine("model", "one", "dam", 900, "--crash-after-s", 0)

@@ -41,9 +41,16 @@ Retention of_matrix(const std::string& bucket, const BucketName& name, const pb:
   return matrix.record && matrix.record->stored().bucket() == bucket ? std::min(sealed, unsealed) : unsealed;
 }
 
+// The others could only ask for more.
+Tenure tenure_by_some_uses(const std::string& id, const Look& look, const Settings& settings) {
+  return tenure_of(matrix_in(look({some_of_matrix(id)}).reads[0]), settings, time_for_expiry_s());
+}
+
 // Of what serves only those who come back to the job's matrix.
 Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& settings) {
   if (job.state() == pb::DELETED || job.input_digest().empty()) return Retention::drop;
+  if (job.matrix().has_computed() && tenure_by_some_uses(matrix_id_of(job), look, settings).stored)
+    return Retention::cache;
   const Outcome seen = look({{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(matrix_id_of(job))}});
   const Tenure tenure = tenure_of(matrix_in(seen.reads[1]), settings, time_for_expiry_s());
   return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
@@ -81,6 +88,9 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
 Retention judge(const std::string& bucket, const BucketName& name, const Look& look,
                 const Settings& settings) {
   const bool is_matrix = name.kind == "matrix" || name.kind == "manifest";
+  if (is_model_id(name.job_id) &&
+      tenure_by_some_uses(name.job_id, look, settings).retention == Retention::keep)
+    return Retention::keep;
   std::vector<Read> reads{{KeyRange::only(kJobs.key(name.job_id))}};
   if (is_matrix)
     reads.insert(reads.end(), {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}});

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Folder kMatrices{"matrix/"};
 constexpr std::string_view kRecord = "record", kUse = "use/", kUsed = "used";
-constexpr Index kEntriesPerPage = 1000;
+constexpr Index kEntriesPerPage = 1000, kEntriesAtAGlance = 128;
 constexpr std::size_t kErasuresAtOnce = 90;
 
 std::string key_of(const std::string& id, std::string_view name) {
@@ -30,6 +30,8 @@ void take(const Entry& entry, SeenMatrix& matrix) {
 }  // namespace
 
 KeyRange keys_of_matrix(const std::string& id) { return KeyRange::under(key_of(id, "")); }
+
+Read some_of_matrix(const std::string& id) { return {keys_of_matrix(id), kEntriesAtAGlance}; }
 
 std::string record_key(const std::string& id) { return key_of(id, kRecord); }
 
@@ -56,7 +58,7 @@ SeenMatrix MatrixTable::get(const std::string& id) {
 }
 
 SeenMatrix MatrixTable::peek(const std::string& id) {
-  return matrix_in(etcd_.peek({{keys_of_matrix(id)}})->reads[0]);
+  return matrix_in(etcd_.peek({is_model_id(id) ? some_of_matrix(id) : Read{keys_of_matrix(id)}})->reads[0]);
 }
 
 std::map<std::string, SeenMatrix> MatrixTable::list() {

@@ -15,6 +15,8 @@ namespace farsolve::control {
 inline constexpr char kMatricesAgreeKey[] = "matrices", kMatricesAgree[] = "agree";
 
 KeyRange keys_of_matrix(const std::string& id);
+// Its record and its first uses. The model of a sweep may have ten thousand.
+Read some_of_matrix(const std::string& id);
 std::string record_key(const std::string& id);
 std::string use_key(const std::string& id, const std::string& job_id);
 void put_use(const std::string& id, const std::string& job_id, const pb::MatrixUse& use,
@@ -46,7 +48,7 @@ class MatrixTable {
                       const Settings& settings);
   // Does nothing if the matrix has changed since get() gave it, or if some use holds it.
   void record_loss(const std::string& id, const SeenMatrix& seen, const Settings& settings);
-  // Every job of every sweep has one on its model, and each status reads them all.
+  // Every job of every sweep leaves one on its model.
   void forget_spent_uses(const std::string& id, const Settings& settings);
   void forget_if_unused(const std::string& id);
 
