@@ -98,6 +98,26 @@ std::string recovery_summary(const Json& recovery) {
                      format_duration(number_in(recovery, "lost_work_s")));
 }
 
+std::string troubles_report(const Json& cluster) {
+  std::string report;
+  for (const Json& link : cluster.value("links", Json::array())) {
+    const std::string state = text(link, "state");
+    if (state == "good") continue;
+    std::string detail;
+    if (state == "slow") detail = fmt::format(", at {}/s", format_bytes(number_in(link, "bytes_per_s")));
+    if (state == "lossy")
+      detail = fmt::format(", losing {:.0f}% of its packets", 100 * number_in(link, "loss"));
+    report += line("bad link",
+                   fmt::format("{} to {} is {}{}", text(link, "from"), text(link, "to"), state, detail));
+  }
+  for (const Json& disk : cluster.value("slow_disks", Json::array()))
+    report += line("slow disk", fmt::format("{}, at {}/s", text(disk, "worker"),
+                                            format_bytes(number_in(disk, "bytes_per_s"))));
+  for (const Json& site : cluster.value("flapping_sites", Json::array()))
+    report += line("flapping site", site.get<std::string>());
+  return report;
+}
+
 std::string node_summary(const Json& node) {
   std::string summary = fmt::format("  {:<16}{:<12}{:<8}{:<10}", text(node, "name"), text(node, "site"),
                                     text(node, "role"), text(node, "state"));
@@ -218,7 +238,7 @@ std::string cluster_report(const Json& cluster) {
                    fmt::format("{} of {} workers and {} of {} voters are live", text(site, "live_workers"),
                                text(site, "workers"), text(site, "live_voters"), text(site, "voters")));
   }
-  report += "nodes\n";
+  report += troubles_report(cluster) + "nodes\n";
   for (const Json& node : cluster.at("nodes")) report += node_summary(node);
   return report;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/error.hpp"
+#include "core/troubles.hpp"
 #include "core/units.hpp"
 
 namespace farsolve {
@@ -56,6 +57,10 @@ class Directory {
   virtual std::vector<Member> workers() const = 0;
   // The cluster's configured sites, sorted, whether or not they have workers.
   virtual const std::vector<std::string>& sites() const = 0;
+  virtual const Troubles& troubles() const {
+    static const Troubles none;
+    return none;
+  }
   // Returns once workers() lists everyone who had joined when it was called. Only this call waits.
   virtual Status refresh() const { return {}; }
 };

@@ -42,7 +42,27 @@ void expect(bool holds, std::string_view complaint) {
   if (!holds) throw Failure({Code::corrupt, std::string(complaint)});
 }
 
+using LabelSize = boost::endian::little_uint16_buf_t;
+
+void split_label(Packet& packet) {
+  std::string& header = packet.header;
+  LabelSize size;
+  expect(header.size() >= sizeof size, "a frame has no label");
+  const std::size_t end = header.size() - sizeof size;
+  header.copy(reinterpret_cast<char*>(size.data()), sizeof size, end);
+  expect(size.value() <= end, "a frame's label is too large");
+  packet.label = header.substr(end - size.value(), size.value());
+  header.resize(end - size.value());
+}
+
 }  // namespace
+
+Frame frame_of(Packet packet) {
+  if (packet.label.empty()) return {FrameKind::packet, std::move(packet)};
+  const std::string label = std::exchange(packet.label, {});
+  packet.header.append(label).append(bytes_of(LabelSize(std::uint16_t(label.size()))));
+  return {FrameKind::labelled, std::move(packet)};
+}
 
 Bytes FrameWriter::memory_of(const Frame& frame) {
   return Bytes(sizeof frame) + std::ssize(frame.packet.header) + frame.packet.payload.size();
@@ -142,7 +162,8 @@ void FrameReader::begin_frame() {
     expect(kind == FrameKind::hello && header_size <= kLargestHello && payload_size == 0,
            "it does not speak farsolve's protocol");
   } else {
-    expect(kind == FrameKind::packet || kind == FrameKind::goodbye, "a frame's kind is damaged");
+    expect(kind == FrameKind::packet || kind == FrameKind::labelled || kind == FrameKind::goodbye,
+           "a frame's kind is damaged");
   }
   expect(prefix.check.value() == prefix.proper_check(), "a frame's sizes are damaged");
   expect(header_size <= kLargestHeader && payload_size <= kLargestPayload, "a frame is too large");
@@ -151,6 +172,7 @@ void FrameReader::begin_frame() {
 
 void FrameReader::end_frame(const std::function<void(Frame)>& on_frame) {
   expect(std::bit_cast<Trailer>(trailer_).value() == std::exchange(checksum_, 0), "a frame is damaged");
+  if (frame_.kind == FrameKind::labelled) split_label(frame_.packet);
   on_frame(std::move(frame_));
 }
 

@@ -22,13 +22,16 @@ inline constexpr Bytes kLargestPayload = kGiB;
 enum class FrameKind : std::uint32_t {
   hello = 0x504e5346,  // "FSNP". Comes first; see hello.hpp.
   packet = 1,
-  goodbye = 2,  // nothing follows, and nothing was lost
+  goodbye = 2,   // nothing follows, and nothing was lost
+  labelled = 3,  // a packet whose header is followed by its label, and the size of that (2)
 };
 
 struct Frame {
   FrameKind kind;
   Packet packet = {};
 };
+
+Frame frame_of(Packet packet);
 
 class FrameWriter {
  public:

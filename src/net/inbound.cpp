@@ -47,6 +47,7 @@ void Inbound::take(Frame frame) {
     case FrameKind::hello:
       return greet(frame);
     case FrameKind::packet:
+    case FrameKind::labelled:
       return tell([this, from = *peer_, packet = std::move(frame.packet)]() mutable {
         listener_.on_packet(from, std::move(packet));
       });

@@ -79,7 +79,7 @@ void Outbound::resolve() {
 }
 
 void Outbound::connect(const Tcp::resolver::results_type& endpoints, int tries_left) {
-  after(options_.connect_limit, [this] { reset(stream_); });
+  after(options_.connect_limit, [this] { drop_socket(); });
   asio::async_connect(stream_.lowest_layer(), endpoints,
                       guarded([=, this](ErrorCode problem, const Tcp::endpoint&) {
                         cancel_timer();
@@ -90,9 +90,12 @@ void Outbound::connect(const Tcp::resolver::results_type& endpoints, int tries_l
                         probe("net.retried_connect");
                         connect(endpoints, tries_left - 1);
                       }));
+  // With more, Asio closes sockets by itself.
+  if (endpoints.size() == 1) meter_.watch(stream_.lowest_layer().native_handle());
 }
 
 void Outbound::shake_hands() {
+  meter_.watch(stream_.lowest_layer().native_handle());
   watch_for_silence(stream_, options_.silence_limit);
   if (probed_) probe_when_idle(stream_, options_.silence_limit / 2);
   tune_for_sending(stream_, link_ ? Priority::bulk : Priority::urgent);
@@ -135,11 +138,28 @@ void Outbound::hear_answer() {
 
 bool Outbound::send(Packet packet) {
   if (queued_ > options_.queue_limit) return false;
-  push({FrameKind::packet, std::move(packet)});
+  was_used_ = true;
+  push(frame_of(std::move(packet)));
   return true;
 }
 
 void Outbound::say_goodbye() { push({FrameKind::goodbye}); }
+
+void Outbound::abandon() {
+  asio::post(context_, guarded([this] {
+               drop_socket();
+               close();
+               on_end_(false);
+             }));
+}
+
+std::optional<Carriage> Outbound::take_carriage() {
+  if (!was_used_) return {};
+  Carriage carriage{peer_};
+  const bool has_more = !idle_since(steady_now());
+  was_used_ = meter_.read(carriage, steady_now()) || has_more;
+  return carriage;
+}
 
 void Outbound::push(Frame frame) {
   queued_ += FrameWriter::memory_of(frame);
@@ -206,13 +226,19 @@ void Outbound::fail(const ErrorCode& problem) {
 void Outbound::give_up(std::string_view why) {
   probe(connected_ ? "net.lost_connection" : "net.could_not_connect");
   spdlog::log(connected_ ? spdlog::level::info : spdlog::level::debug, "no connection to {}: {}", peer_, why);
-  reset(stream_);
+  drop_socket();
   close();
   on_end_(true);
 }
 
+void Outbound::drop_socket() {
+  meter_.watch(SocketMeter::kNoSocket);
+  reset(stream_);
+}
+
 void Outbound::close() {
   closed_ = true;
+  meter_.watch(SocketMeter::kNoSocket);
   flow_.reset();
   timer_.cancel();
   resolver_.cancel();

@@ -5,6 +5,7 @@
 
 #include "net/frame.hpp"
 #include "net/pacing/link.hpp"
+#include "net/socket_meter.hpp"
 #include "net/stream.hpp"
 #include "net/tcp_network.hpp"
 
@@ -28,9 +29,13 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   bool send(Packet packet);
   // Ends once the peer has confirmed that everything arrived. Send nothing afterwards.
   void say_goodbye();
+  // Drops the queue, and ends as if nothing had been lost.
+  void abandon();
   void close();  // on its thread, or once that has stopped. No callback follows
 
   bool idle_since(Instant moment) const { return idle_since_.load() <= moment; }
+  // Nothing if it has been idle since the last call.
+  std::optional<Carriage> take_carriage();
 
  private:
   // Wraps a completion handler: it keeps this alive, and does not run after close().
@@ -64,6 +69,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   void follow_up();
   void fail(const ErrorCode& problem);
   void give_up(std::string_view why);
+  void drop_socket();
 
   asio::io_context& context_;
   const tls::Context tls_;
@@ -73,6 +79,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   const OnEnd on_end_;
   Tcp::resolver resolver_;
   Stream stream_;
+  SocketMeter meter_;
+  bool was_used_ = false;  // belongs to the calling thread
   std::optional<pacing::Flow> flow_;
   FrameWriter writer_;
   FrameWriter::Batch unwritten_;

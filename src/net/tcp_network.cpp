@@ -42,7 +42,8 @@ class TcpNetwork final : public Network {
   void attach(Receiver receiver) override { receiver_ = std::move(receiver); }
 
   void send(const Address& to, Packet packet, Priority priority) override {
-    if (std::ssize(packet.header) > kLargestHeader || packet.payload.size() > kLargestPayload) {
+    const Bytes label_size = packet.label.empty() ? 0 : std::ssize(packet.label) + 2;
+    if (std::ssize(packet.header) + label_size > kLargestHeader || packet.payload.size() > kLargestPayload) {
       spdlog::error("dropped a packet to {}: it is larger than a frame can be", to);
       return report_loss(to);
     }
@@ -58,6 +59,24 @@ class TcpNetwork final : public Network {
   }
 
   std::shared_ptr<void> keep_connections() override { return keepers_; }
+
+  std::vector<Carriage> take_carriages() override {
+    std::vector<Carriage> carriages;
+    for (const auto& [priority, routes] : routes_) {
+      for (const auto& [peer, route] : routes) {
+        if (auto carriage = route.connection ? route.connection->take_carriage() : std::nullopt)
+          carriages.emplace_back(std::move(*carriage)).priority = priority;
+      }
+    }
+    return carriages;
+  }
+
+  void abandon(const Address& peer) override {
+    for (auto& [priority, routes] : routes_) {
+      if (const auto route = routes.extract(peer); route && route.mapped().connection)
+        route.mapped().connection->abandon();
+    }
+  }
 
  private:
   using Id = std::uint64_t;

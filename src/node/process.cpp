@@ -24,6 +24,7 @@
 #include "job/worker/session/held_factors.hpp"
 #include "job/worker/session/process_memory.hpp"
 #include "net/hello.hpp"
+#include "net/paths/router.hpp"
 #include "net/tcp_network.hpp"
 #include "net/tls/authority.hpp"
 #include "net/tls/expiry.hpp"
@@ -146,9 +147,10 @@ class RealWorker {
                                  {.threads = config.settings.threads,
                                   .site_of = [this](const Address& peer) { return site_of(peer); }})
                      .value()),
-        rpc_(loop, *network_),
+        router_(loop, *network_),
+        rpc_(loop, router_),
         etcd_(control::connect_to_etcd(loop, config)),
-        worker_({loop, capped_disk_ ? *capped_disk_ : disk_, rpc_, *etcd_}, config,
+        worker_({loop, capped_disk_ ? *capped_disk_ : disk_, rpc_, *etcd_, &router_}, config,
                 spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
@@ -187,6 +189,7 @@ class RealWorker {
   FolderDisk disk_;
   std::unique_ptr<Disk> capped_disk_;
   std::unique_ptr<Network> network_;
+  net::Router router_;
   Rpc rpc_;
   std::unique_ptr<control::KeyValue> etcd_;
   Worker worker_;

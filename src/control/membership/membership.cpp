@@ -54,6 +54,11 @@ Error half_cut() {
       "This worker reaches too few of the other sites, so it takes no part until its links are back.");
 }
 
+Error flapping() {
+  return error(Code::unavailable,
+               "This worker's site keeps losing its links, so it takes no part until they are steady.");
+}
+
 // So many workers that their retries alone would keep the voters from ever catching up.
 bool is_crowd(Index workers) { return workers > 160; }
 
@@ -109,6 +114,7 @@ class Membership::State {
     if (!quorum.refusal) quorum.refusal = name_guard_.objection();
     if (!quorum.refusal) quorum.refusal = kept_out_;
     if (!quorum.refusal && voters_.is_half_cut()) quorum.refusal = half_cut();
+    if (!quorum.refusal && sits_out_flapping()) quorum.refusal = flapping();
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
@@ -227,6 +233,7 @@ class Membership::State {
   const std::vector<std::string> sites;
   const HeartbeatTiming timing;
   WorkerRegistry registry;
+  Troubles troubles;
   bool joined = false;
   Instant aside_until{};
   std::string crashed;  // a coordinator, as reported since the last look
@@ -281,7 +288,7 @@ class Membership::State {
   bool must_beat() const {
     if (holds_back()) return false;
     // A newcomer's watcher needs some time to learn of it.
-    const bool unseen = !failure_detector_.is_watched() && !voters_.is_half_cut() &&
+    const bool unseen = !failure_detector_.is_watched() && !voters_.is_half_cut() && !sits_out_flapping() &&
                         now() - beaten_at_ > timing.beat && now() - joined_at_ > first_contact(size());
     return !joined || failures_ > 0 || role_.mine() || !crashed.empty() || clock_.in_doubt() || unseen;
   }
@@ -373,16 +380,25 @@ class Membership::State {
   }
 
   // If it stayed listed as live, it would be given parts and tiles, and the others would wait for its pieces.
-  void step_back() {
+  void step_back(bool is_half_cut) {
     if (const Member* listed = registry.find(self.name); !listed || !listed->live) return;
     registry.edit(self.name,
-                  [](pb::WorkerRecord& record) { record.set_down(true), record.set_half_cut(true); });
-    probe("control.half_cut_worker_left");
-    spdlog::warn("{}: {}", self.name, half_cut().message);
+                  [&](pb::WorkerRecord& record) { record.set_down(true), record.set_half_cut(is_half_cut); });
+    probe(is_half_cut ? "control.half_cut_worker_left" : "control.flapping_worker_left");
+    spdlog::warn("{}: {}", self.name, (is_half_cut ? half_cut() : flapping()).message);
+  }
+
+  // Only if the steady sites can do all the work, with some to spare.
+  bool sits_out_flapping() const {
+    if (!troubles.flapping_sites.contains(self.site) || !joined || history.awaits_founding()) return false;
+    const Index steady = std::ranges::count_if(registry.workers(), [&](const Member& worker) {
+      return can_serve(worker) && !troubles.flapping_sites.contains(worker.site);
+    });
+    return 3 * steady >= 2 * std::ssize(registry.workers());
   }
 
   void stay_listed(bool saw_jobs) {
-    if (voters_.is_half_cut()) return step_back();
+    if (voters_.is_half_cut() || sits_out_flapping()) return step_back(voters_.is_half_cut());
     measure_disk();
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
@@ -494,7 +510,7 @@ class Membership::State {
   }
 
   bool wants_role() const {
-    if (now() < aside_until || voters_.is_half_cut() || kept_out_) return false;
+    if (now() < aside_until || voters_.is_half_cut() || sits_out_flapping() || kept_out_) return false;
     if (candidacy_.expired()) return false;
     if (!self.draining && !self.shares_core_with_voter) return true;
     const std::vector<Member> workers = sparing_voters(registry.workers());
@@ -575,6 +591,8 @@ Membership::~Membership() = default;
 
 const Member& Membership::self() const { return state_->self; }
 const std::vector<std::string>& Membership::sites() const { return state_->sites; }
+const Troubles& Membership::troubles() const { return state_->troubles; }
+void Membership::set_troubles(const Troubles& troubles) { state_->troubles = troubles; }
 Ballot Membership::generation() const { return state_->history.current(); }
 bool Membership::is_coordinator() const {
   const Quorum latest = quorum();

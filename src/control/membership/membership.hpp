@@ -30,6 +30,9 @@ class Membership final : public Directory {
   const Member& self() const override;
   std::vector<Member> workers() const override;
   const std::vector<std::string>& sites() const override;
+  const Troubles& troubles() const override;
+  // While its site flaps, this worker stays listed as down, if the others are enough.
+  void set_troubles(const Troubles& troubles);
   Status refresh() const override;
   Quorum quorum() const;        // never waits
   bool is_coordinator() const;  // as far as it knows, and with a quorum

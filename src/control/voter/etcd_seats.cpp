@@ -58,6 +58,12 @@ pb::SeatOffer EtcdSeats::change(const SeatChange& change) const {
   return {};
 }
 
+void EtcdSeats::hand_over(std::uint64_t seat) const {
+  pb::etcd::MemberId request;
+  request.set_id(seat);
+  etcd_.call("/etcdserverpb.Maintenance/MoveLeader", request, kTimeout);
+}
+
 pb::SeatOffer EtcdSeats::add_learner(int voter) const {
   pb::etcd::AddMember request;
   request.add_peer_urls(peer_urls_.at(voter));

@@ -18,6 +18,7 @@ class EtcdSeats {
   std::vector<pb::Seat> list() const;
   // A promotion fails until the learner has caught up.
   pb::SeatOffer change(const SeatChange& change) const;
+  void hand_over(std::uint64_t seat) const;
 
  private:
   pb::Seat seat_of(const pb::etcd::Member& member) const;

@@ -41,6 +41,8 @@ class MemberHost {
   virtual std::vector<pb::Seat> seats() = 0;
   // Returns, for a new seat, an offer without a ticket.
   virtual pb::SeatOffer change(const SeatChange& change) = 0;
+  // Makes that seat the leader.
+  virtual void hand_over(std::uint64_t /*seat*/) {}
 
   // One at a time. No member runs from the start of the call until the result is destroyed.
   virtual std::unique_ptr<OldDatabase> open_old_database() = 0;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/probe.hpp"
+#include "net/paths/speed_table.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -13,6 +14,8 @@ using News = pb::VoterNews;
 constexpr Seconds kComplainEvery{10};
 constexpr Seconds kRestPerFailure{0.5}, kLongestRest{30};
 constexpr Seconds kBetweenChanges{0.05}, kBetweenLooksAtSeats{0.5};
+// The links of a site that is cut off, or is back, are not all judged at the same moment.
+constexpr Seconds kTroublesSettle{0.5}, kBetweenHandovers{5};
 constexpr Seconds kShowsOwnPause{2};  // between two looks at the others
 
 std::uint64_t draw_nonzero() { return this_runtime().random() | 1; }
@@ -24,7 +27,11 @@ VoterSupervisor::VoterSupervisor(Rpc& rpc, const VoterList& voters, MemberHost& 
       host_(host),
       gossip_(rpc, voters),
       seeds_(rpc, voters, gossip_, host),
-      next_complaint_(now() + kComplainEvery / 4) {}
+      next_complaint_(now() + kComplainEvery / 4),
+      bulletins_(rpc.listen<pb::TroubleBulletin>([this](const Address&, const auto& bulletin, Buffer) {
+        troubles_ = net::from_bulletin(bulletin), has_bulletin_ = true;
+        told_.notify();
+      })) {}
 
 void VoterSupervisor::run() {
   for (leave();; gossip_.await_change()) {
@@ -111,7 +118,8 @@ void VoterSupervisor::start_member(const pb::Charter& charter, const std::option
     const MemberHost::Start start{
         charter, offer, [&](Bytes offset, Bytes size) { return seeds_.read_seed(charter, offset, size); },
         [&](const MemberHost::Report& report) { note(report); }};
-    const Status ending = race({[&] { host_.run(start); }, [&] { tend_seats(); }});
+    const Status ending =
+        race({[&] { host_.run(start); }, [&] { tend_seats(); }, [&] { keep_leader_off_bad_links(); }});
     spdlog::warn("{} needs a new etcd member: {}", voters_.self().name,
                  ending ? "etcd has ended." : ending.error().message);
     rest();
@@ -144,6 +152,22 @@ void VoterSupervisor::tend_seats() {
   for (;;) {
     const auto is_busy = capture([&] { return own_.leads() && change_a_seat(); });
     sleep_for(!is_busy || is_busy.value() ? kBetweenChanges : kBetweenLooksAtSeats);
+  }
+}
+
+void VoterSupervisor::keep_leader_off_bad_links() {
+  for (has_bulletin_ = false;;) {
+    told_.wait([this] { return has_bulletin_; });
+    has_bulletin_ = false;
+    if (!own_.leads() || !better_leader(gossip_.view(own_), troubles_)) continue;
+    sleep_for(kTroublesSettle);
+    const VoterView view = gossip_.view(own_);
+    const News* successor = better_leader(view, troubles_);
+    if (!own_.leads() || !successor) continue;
+    probe("control.leader_moved");
+    spdlog::info("{} is behind a bad link, and lets {} lead", voters_.self().name,
+                 voters_.all[successor->voter()].name);
+    if (capture([&] { host_.hand_over(successor->seat()); })) sleep_for(kBetweenHandovers);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/voter/leader_choice.hpp"
 #include "control/voter/seed_exchange.hpp"
 #include "control/voter/voter_rules.hpp"
 
@@ -23,6 +24,7 @@ class VoterSupervisor {
   void rest();
   [[noreturn]] void tend_seats();
   bool change_a_seat();
+  [[noreturn]] void keep_leader_off_bad_links();
   void complain(const VoterView& view);
 
   const VoterList& voters_;
@@ -33,6 +35,10 @@ class VoterSupervisor {
   std::uint64_t used_ticket_ = 0;
   Index failures_ = 0;  // of members in a row, before they voted
   Instant entered_at_, not_adrift_at_, not_behind_at_, looked_at_, next_complaint_;
+  Troubles troubles_;
+  bool has_bulletin_ = false;  // that it has not acted on
+  Signal told_;
+  Rpc::Registration bulletins_;
   Scope activity_;  // closes the charter, or runs the member and then rests
 };
 

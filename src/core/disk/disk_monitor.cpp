@@ -120,17 +120,25 @@ Result<T> DiskMonitor::noted(Call call, Result<T> outcome) {
 
 Status DiskMonitor::write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) {
   if (path.starts_with(kControl) && offset == 0 && pieces.size() == 1) control_files_[path] = pieces.front();
+  Bytes size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  const auto timed = gauge_.note(DiskGauge::Call::write, size);
   return noted(Call::change, disk_.write(path, offset, std::move(pieces), reuse));
 }
 
-Status DiskMonitor::sync(const std::string& path) { return noted(Call::change, disk_.sync(path)); }
+Status DiskMonitor::sync(const std::string& path) {
+  const auto timed = gauge_.note(DiskGauge::Call::sync, 0);
+  return noted(Call::change, disk_.sync(path));
+}
 
 Result<Buffer> DiskMonitor::read(const std::string& path, Bytes offset, Bytes size) {
+  const auto timed = gauge_.note(DiskGauge::Call::read, size);
   return noted(Call::read, disk_.read(path, offset, size));
 }
 
 Status DiskMonitor::scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
                          const Scanner& scanner) {
+  const auto timed = gauge_.note(DiskGauge::Call::read, size);
   return noted(Call::read, disk_.scan(path, offset, size, stride, scanner));
 }
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/disk/disk.hpp"
+#include "core/disk/disk_gauge.hpp"
 #include "core/runtime/fiber.hpp"
 
 namespace farsolve {
@@ -21,6 +21,7 @@ class DiskMonitor final : public Disk {
 
   // Tests the disk after each error and regularly. Returns when it has failed for longer than a pause.
   Error wait_until_dead();
+  DiskGauge& gauge() { return gauge_; }
 
   Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override;
   Status sync(const std::string& path) override;
@@ -47,6 +48,7 @@ class DiskMonitor final : public Disk {
   void restore_control_files();
 
   Disk& disk_;
+  DiskGauge gauge_{disk_};
   bool suspect_ = false;
   std::optional<Error> failed_change_;  // since the last test
   Signal erred_;

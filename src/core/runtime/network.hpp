@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "core/buffer.hpp"
 
@@ -15,6 +16,20 @@ enum class Priority { urgent, bulk, background };
 struct Packet {
   std::string header;
   Buffer payload;
+  std::string label = {};  // a router's, of under 64 KiB
+};
+
+// What one connection has carried since it was last asked. The peer's kernel acknowledges, so a busy or
+// paused process at either end does not show here.
+struct Carriage {
+  Address peer;
+  Priority priority = Priority::urgent;
+  Bytes delivered = 0;
+  Bytes in_flight = 0;
+  Index segments = 0, lost = 0;  // but for those of an outage, which may be the peer's
+  double best_bytes_per_s = 0;   // within a round trip
+  Seconds least_round_trip{}, round_trip{};
+  Seconds silence{};  // for which nothing has been acknowledged that should have been
 };
 
 // The seam between nodes. A packet arrives intact or not at all, at most once, in no promised order.
@@ -35,6 +50,10 @@ class Network {
   virtual void send(const Address& to, Packet packet, Priority priority) = 0;
   // While the result lives, idle connections stay open.
   [[nodiscard]] virtual std::shared_ptr<void> keep_connections() { return {}; }
+  // Of the connections that have been in use since the last call.
+  virtual std::vector<Carriage> take_carriages() { return {}; }
+  // Drops what is on its way to the peer. Only the peer may hear of a loss.
+  virtual void abandon(const Address& /*peer*/) {}
 };
 
 }  // namespace farsolve

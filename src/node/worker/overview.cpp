@@ -20,7 +20,7 @@ std::string_view WorkerView::state() const {
 }
 
 Overview::Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, RequiredData& required_data,
-                   UnfinishedJobs& unfinished, JobCache job_cache)
+                   UnfinishedJobs& unfinished, JobCache job_cache, std::function<pb::Speeds()> read_speeds)
     : rpc_(rpc),
       members_(members),
       required_data_(required_data),
@@ -31,6 +31,7 @@ Overview::Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, Req
         const store::Protection protection = required_data_.protection(RequiredData::Reading::recent);
         protection_ = {now(), protection};
       }},
+      speeds_source_{[this, read_speeds] { speeds_ = read_speeds(); }},
       scope_(runtime) {}
 
 void Overview::freshen(std::initializer_list<Source*> sources) {
@@ -63,13 +64,13 @@ void Overview::read_utilisations() {
 }
 
 ClusterView Overview::cluster() {
-  freshen({&protection_source_, &utilisations_source_});
+  freshen({&protection_source_, &utilisations_source_, &speeds_source_});
   std::map<std::string_view, const pb::Utilisation*> utilisations;
   if (utilisations_ && now() - utilisations_->first < kRecent) {
     for (const pb::Utilisation& utilisation : utilisations_->second.workers())
       utilisations[utilisation.worker()] = &utilisation;
   }
-  ClusterView view{members_.self().name, members_.quorum(), members_.sites(), {}, {}};
+  ClusterView view{members_.self().name, members_.quorum(), members_.sites(), {}, {}, speeds_};
   for (Member& member : members_.workers()) {
     const auto utilisation = member.live ? utilisations.find(member.name) : utilisations.end();
     view.workers.push_back({std::move(member), utilisation == utilisations.end()

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "farsolve/paths.pb.h"
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "node/jobs/job_cache.hpp"
 #include "node/jobs/required_data.hpp"
@@ -26,6 +27,7 @@ struct ClusterView {
   std::vector<std::string> sites;
   std::vector<WorkerView> workers;
   std::optional<store::Protection> protection;  // unless nothing recent is known
+  pb::Speeds speeds = {};
 };
 
 // What the dashboard and the metrics show. It asks the cluster only while somebody looks, and no more often
@@ -36,7 +38,7 @@ class Overview {
   static constexpr Seconds kInterval{1.5};
 
   Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, RequiredData& required_data,
-           UnfinishedJobs& unfinished, JobCache job_cache);
+           UnfinishedJobs& unfinished, JobCache job_cache, std::function<pb::Speeds()> read_speeds);
 
   ClusterView cluster();
   // Without a quorum, the unfinished jobs are paused. Fails with unavailable if nothing recent is known.
@@ -65,6 +67,8 @@ class Overview {
   Source jobs_source_{[this] { jobs_ = job_cache_.read(); }};
   Source protection_source_;
   Source utilisations_source_{[this] { read_utilisations(); }};
+  pb::Speeds speeds_;
+  Source speeds_source_;
   Signal read_;
   Scope scope_;
 };

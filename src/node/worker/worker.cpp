@@ -5,9 +5,11 @@
 #include "control/etcd/keys.hpp"
 #include "control/jobs/commit_fence.hpp"
 #include "control/jobs/retention.hpp"
+#include "control/voter/voter_gossip.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
+#include "net/paths/speed_watch.hpp"
 #include "node/jobs/matrix_keeper.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/jobs/tombstones.hpp"
@@ -49,6 +51,16 @@ bool shares_core_with_voter(const NodeConfig& config) {
   return std::ranges::any_of(config.voters, is_here) && std::thread::hardware_concurrency() == 1;
 }
 
+std::vector<Address> supervisors_near(const NodeConfig& config) {
+  std::vector<Address> addresses;
+  for (const VoterConfig& voter : config.voters) {
+    if (voter.site != config.site) continue;
+    if (const auto address = capture([&] { return control::supervisor_address(voter); }))
+      addresses.push_back(address.value());
+  }
+  return addresses;
+}
+
 Member member_of(const NodeConfig& config, Bytes memory, const matrix::ModelLauncher* launcher) {
   return {.name = config.name,
           .site = config.site,
@@ -81,6 +93,11 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
+  if (seams.router) {
+    speed_watch_ = std::make_unique<net::SpeedWatch>(
+        seams.runtime, seams.rpc, *seams.router, members_, disk_.gauge(), supervisors_near(config_),
+        [this](const Troubles& troubles) { members_.set_troubles(troubles); });
+  }
   store_.keep_room(promised_room(table_, members_));
   store_.open().value();
   // First of all for a scanner that heard of this start while the store could not answer it yet.
@@ -124,6 +141,10 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   scope_.spawn([this] { count_newcomers_while_coordinator(); });
   scope_.spawn([this] { keep_matrices(members_, table_, store_, config_.settings); });
 }
+
+Worker::~Worker() = default;
+
+pb::Speeds Worker::speeds() { return speed_watch_ ? speed_watch_->speeds() : pb::Speeds(); }
 
 void Worker::leave() {
   dispatcher_->stop();

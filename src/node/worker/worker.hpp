@@ -24,6 +24,11 @@
 #include "node/worker/overview.hpp"
 #include "store/store.hpp"
 
+namespace farsolve::net {
+class Router;
+class SpeedWatch;
+}  // namespace farsolve::net
+
 namespace farsolve::node {
 
 // All that a worker needs from its surroundings, real or simulated.
@@ -32,6 +37,7 @@ struct Seams {
   Disk& disk;
   Rpc& rpc;
   control::KeyValue& etcd;
+  net::Router* router = nullptr;  // under `rpc`. Without one, no link or disk is ever found bad
   const matrix::ModelLauncher* launcher = nullptr;  // without one it runs no model
 };
 
@@ -40,6 +46,7 @@ class Worker {
  public:
   // Joins in the background. `memory` is what it may spend on jobs. Throws Failure if its disk is unreadable.
   Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed speed = {});
+  ~Worker();
 
   // Hands over the coordinator's role and says that it is down, so that nobody waits for a timeout.
   void leave();
@@ -61,6 +68,7 @@ class Worker {
   job::Worker& solver() { return *solver_; }
   const job::Worker& solver() const { return *solver_; }
   job::Services services();
+  pb::Speeds speeds();  // of the links and disks. Waits for a moment at most
 
  private:
   Status run_job(const control::Admission& admission);
@@ -72,6 +80,7 @@ class Worker {
   const Seams seams_;  // with that disk
   const NodeConfig config_;
   control::Membership members_;
+  std::unique_ptr<net::SpeedWatch> speed_watch_;
   control::JobTable table_;
   control::Accounts accounts_;
   store::Store store_;
@@ -86,9 +95,13 @@ class Worker {
   CoordinatorMonitor coordinator_monitor_{seams_.runtime, seams_.rpc, members_};
   job::UtilisationMeter utilisations_{seams_.rpc};
   job::RefinementMemory refinement_memory_;
-  Overview overview_{seams_.runtime, seams_.rpc,
-                     members_,       required_data_,
-                     unfinished_,    JobCache(table_, members_, cluster_profiler_, config_.settings)};
+  Overview overview_{seams_.runtime,
+                     seams_.rpc,
+                     members_,
+                     required_data_,
+                     unfinished_,
+                     JobCache(table_, members_, cluster_profiler_, config_.settings),
+                     [this] { return speeds(); }};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<job::Worker> solver_;
   std::optional<Delegation> delegation_;

@@ -92,6 +92,7 @@ bool Peers::has_fallen_silent(const Member& worker) {
 }
 
 bool Peers::is_slow(const Member& worker) const {
+  if (has_slow_disk(worker.name)) return true;
   const auto contact = contacts_.find(worker.name);
   return contact != contacts_.end() && within(contact->second.slow_at, kMemory);
 }

@@ -33,7 +33,10 @@ class Peers {
   bool is_silent(const Member& worker);
   // The same, for a worker that owes us a reply: it is pinged unless it has just been heard from.
   bool has_fallen_silent(const Member& worker);
-  // A worker that answers pings, but took far longer over a transfer than is usual.
+  bool has_slow_disk(const std::string& worker) const {
+    return directory_.troubles().slow_disks.contains(worker);
+  }
+  // Such a worker, or one that answers pings, but took far longer over a transfer than is usual.
   bool is_slow(const Member& worker) const;
   void note_slow(const Member& worker);
   void note_transfer(Seconds duration);

@@ -3,6 +3,7 @@
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
 #include "job/protocol/stated_accuracy.hpp"
+#include "node/api/documents/speeds.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -317,15 +318,17 @@ Json cluster_document(Worker& worker) {
                      {"state", voter.live ? "live" : "down"}});
   }
   for (const std::string& site : worker.members().sites()) sites.push_back(site_document(site, nodes));
-  return {{"seen_by", worker.members().self().name},
-          {"quorum", quorum.held()},
-          {"recovering", quorum.recovering},
-          {"reason", working ? "" : working.error().message},
-          {"coordinator", quorum.coordinator},
-          {"sites", sites},
-          {"nodes", nodes},
-          {"protection", protection_document(worker.required_data().protection())},
-          {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
+  Json document = {{"seen_by", worker.members().self().name},
+                   {"quorum", quorum.held()},
+                   {"recovering", quorum.recovering},
+                   {"reason", working ? "" : working.error().message},
+                   {"coordinator", quorum.coordinator},
+                   {"sites", sites},
+                   {"nodes", nodes},
+                   {"protection", protection_document(worker.required_data().protection())},
+                   {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
+  document.update(speeds_document(worker.speeds()));
+  return document;
 }
 
 }  // namespace farsolve::node

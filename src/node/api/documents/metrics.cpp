@@ -78,6 +78,31 @@ void add_nodes(Page& page, const ClusterView& cluster) {
   }
 }
 
+void add_speeds(Page& page, const pb::Speeds& speeds) {
+  const auto add_links = [&](const char* name, const char* help, auto value_of) {
+    for (const pb::SiteSpeeds& site : speeds.sites()) {
+      for (const pb::LinkSpeed& link : site.links())
+        page.add(name, help, std::invoke(value_of, link), {{"from", site.site()}, {"to", link.to()}});
+    }
+  };
+  add_links("farsolve_link_bad", "Whether a link is dead, lossy, flapping or slow.",
+            [](const pb::LinkSpeed& link) { return link.state() != pb::LinkSpeed::GOOD; });
+  add_links("farsolve_link_bytes_per_second", "What it has been seen to carry.", &pb::LinkSpeed::bytes_per_s);
+  add_links("farsolve_link_loss_ratio", "The share of packets that it loses.", &pb::LinkSpeed::loss);
+  for (const pb::SiteSpeeds& site : speeds.sites()) {
+    for (const pb::DiskSpeed& disk : site.disks())
+      page.add("farsolve_disk_bytes_per_second", "A disk's speed, when it was last measured.",
+               disk.bytes_per_s(), {{"worker", disk.worker()}});
+  }
+  for (const pb::SiteSpeeds& site : speeds.sites()) {
+    page.add("farsolve_slow_disks", "Disks that are avoided, by site.",
+             std::ranges::count(site.disks(), true, &pb::DiskSpeed::slow), {{"site", site.site()}});
+  }
+  for (const pb::SiteSpeeds& site : speeds.sites())
+    page.add("farsolve_site_flapping", "Whether a site keeps losing its links.", site.flapping(),
+             {{"site", site.site()}});
+}
+
 void add_protection(Page& page, const store::Protection& protection) {
   page.add("farsolve_blocks", "Readable blocks that cannot be replaced.", protection.blocks);
   page.add("farsolve_blocks_in_repair", "Those of them that lack a copy or parity.",
@@ -199,6 +224,7 @@ std::string cluster_metrics(Overview& overview) {
   if (!cluster.quorum.check()) return "";
   Page page;
   add_nodes(page, cluster);
+  add_speeds(page, cluster.speeds);
   if (cluster.protection) add_protection(page, *cluster.protection);
   if (listing) {
     add_unfinished_jobs(page, *listing);

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "core/api/method.hpp"
+#include "node/api/documents/speeds.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -89,14 +90,16 @@ Json cluster_overview_document(const ClusterView& cluster) {
     if (worker.member.live) disk_total += worker.member.disk_total, disk_free += worker.member.disk_free;
   }
   const Status working = cluster.quorum.check();
-  return {{"seen_by", cluster.seen_by},
-          {"quorum", working.ok()},
-          {"reason", working ? "" : working.error().message},
-          {"coordinator", cluster.quorum.coordinator},
-          {"needed_sites", cluster.quorum.needed_sites},
-          {"protection", cluster.protection ? protection_document(*cluster.protection) : Json()},
-          {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}},
-          {"sites", std::move(sites)}};
+  Json document = {{"seen_by", cluster.seen_by},
+                   {"quorum", working.ok()},
+                   {"reason", working ? "" : working.error().message},
+                   {"coordinator", cluster.quorum.coordinator},
+                   {"needed_sites", cluster.quorum.needed_sites},
+                   {"protection", cluster.protection ? protection_document(*cluster.protection) : Json()},
+                   {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}},
+                   {"sites", std::move(sites)}};
+  document.update(speeds_document(cluster.speeds));
+  return document;
 }
 
 Json resources_document(const pb::Resources& resources, const std::vector<Member>& workers) {
