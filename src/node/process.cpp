@@ -150,7 +150,7 @@ class RealWorker {
         router_(loop, *network_),
         rpc_(loop, router_),
         etcd_(control::connect_to_etcd(loop, config)),
-        worker_({loop, capped_disk_ ? *capped_disk_ : disk_, rpc_, *etcd_, &router_}, config,
+        worker_({loop, capped_disk_ ? *capped_disk_ : disk_, rpc_, *etcd_, nullptr, &router_}, config,
                 spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {

@@ -165,8 +165,18 @@ Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& h
 
 // If it fails, the block goes elsewhere.
 Status Store::put_here(const BlockId& id, const Buffer& bytes, std::optional<std::uint64_t> checksum) {
+  const auto is_slow = [&peers = parts_->peers] { return peers.has_slow_disk(peers.self().name); };
+  const Error too_slow{Code::unavailable, "this disk is slow"};
+  if (is_slow()) return too_slow;
   const Label label{bytes.size(), checksum ? *checksum : checksum_of(bytes), bytes.size(), true};
-  const Status written = parts_->local_store.write({{id, Shape{}, label}, bytes});
+  const auto fail_once_slow = [&] {
+    while (!is_slow()) sleep_for(kGlance);
+    throw Failure(too_slow);
+  };
+  const Status written = race({[&] {
+                                 parts_->local_store.write({{id, Shape{}, label}, bytes}).value();
+                               },
+                               fail_once_slow});
   if (written) parts_->copy_sender->owe(id);
   return written;
 }

@@ -19,6 +19,8 @@ constexpr Seconds kLaterHealthTimeout{3};
 // Turning to another worker moves a part twice more, and crowds that worker. So this outlasts a pause that
 // comes on top of a saturated core.
 constexpr Seconds kHeavyHealthTimeout{6};
+// At a site that has been silent. It is enough for a handshake from afar.
+constexpr Seconds kPromptHealthTimeout{0.4};
 // A pinned client has nobody to turn to, and a worker whose core is saturated by an upload answers late.
 constexpr Seconds kPinnedHealthTimeout{20};
 // A worker counts an outage from its first unanswered heartbeat if most voters are out of reach. Otherwise
@@ -56,7 +58,7 @@ Result<Json> health_of(const Address& address, const Login& login, Seconds timeo
 Failover::Worker::Worker(Endpoint where) : endpoint(std::move(where)), liveness(kSilenceBeforeHealthCheck) {}
 
 Failover::Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach, RetryObserver on_retry)
-    : login_(std::move(login)), reach_(reach), on_retry_(std::move(on_retry)) {
+    : login_(std::move(login)), reach_(reach), on_retry_(std::move(on_retry)), silent_sites_(endpoints) {
   for (const Endpoint& endpoint : endpoints) workers_.emplace_back(endpoint);
 }
 
@@ -67,7 +69,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     if (stop_.stop_requested()) throw Stopped();
     check_headroom(0);
     const Instant started = now();
-    Choice choice{choose_known(preferred)};
+    Choice choice{choose_prompt(preferred)};
     if (!choice.worker) choice = discover_together();
     const Instant chosen = now();
     std::optional<Request> moved;
@@ -118,6 +120,16 @@ std::shared_ptr<void> Failover::on_outage(std::function<void(const std::string& 
 void Failover::look_again() {
   const std::lock_guard lock(mutex_);
   for (Worker& worker : workers_) worker.answered = false;
+}
+
+Failover::Worker* Failover::choose_prompt(const Endpoint& preferred) {
+  for (;;) {
+    Worker* const worker = choose_known(preferred);
+    if (!worker || reach_ != Reach::any_worker || !silent_sites_.contains(worker->endpoint.site) ||
+        is_alive(*worker, kPromptHealthTimeout))
+      return worker;
+    note(*worker, false);
+  }
 }
 
 Failover::Worker* Failover::choose_known(const Endpoint& preferred) {
@@ -250,6 +262,8 @@ Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
                                       links_.to(worker.endpoint.site));
     if (stop_.stop_requested()) throw Stopped();
     if (!reply && reused && !gave_up) continue;  // the worker closes idle connections
+    if (gave_up) silent_sites_.note_silence(worker.endpoint.site, started);
+    if (reply) silent_sites_.note_answer(worker.endpoint.site);
     if (reply) idle_.keep(address, std::move(connection));
     return reply;
   }

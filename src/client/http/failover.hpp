@@ -16,6 +16,7 @@
 #include "client/http/idle_connections.hpp"
 #include "client/http/liveness.hpp"
 #include "client/http/reply.hpp"
+#include "client/http/silent_sites.hpp"
 #include "net/pacing/link.hpp"
 
 namespace farsolve::client {
@@ -68,6 +69,7 @@ class Failover {
   };
 
   Seconds outage_timeout() const;
+  Worker* choose_prompt(const Endpoint& preferred);
   Worker* choose_known(const Endpoint& preferred);
   Choice discover_together();
   Choice discover();
@@ -88,6 +90,7 @@ class Failover {
   std::deque<Worker> workers_;
   std::shared_future<Choice> discovery_;  // the one under way, if any
   bool in_outage_ = false;                // by the latest one
+  SilentSites silent_sites_;
   IdleConnections idle_;
   net::pacing::Links links_;
   std::mt19937 random_{std::random_device()()};

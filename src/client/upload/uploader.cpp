@@ -114,6 +114,17 @@ Endpoint Uploader::endpoint(Index number) const {
   return {home.at("name"), home.at("site"), home.at("address")};
 }
 
+// Whoever is handed a part that gets its parity at once calls every other worker. So a small matrix enters
+// through few, which pass the parts on to their homes.
+Endpoint Uploader::entrance_for(Index part, const Endpoint& home) const {
+  constexpr Bytes kWorthAnEntrance = kMiB;
+  const Index entrances = ceil_div(cut().n * cut().row_size(), kWorthAnEntrance);
+  const Index homes = std::min(std::ssize(plan_.at("endpoints")), cut().count());
+  const bool has_one_copy = !plan_.value("room_of_sites", Json::object()).empty();
+  if (has_one_copy || entrances >= homes) return home;
+  return entrances == 1 ? Endpoint{} : home_of(Index(checksum(id_) % homes) + part % entrances);
+}
+
 Endpoint Uploader::share_home_of(Index part) const {
   const Json& homes = plan_.at("share_homes");
   return homes.empty() ? home_of(part) : Endpoint{homes.at(part % homes.size()), {}, {}};
@@ -209,7 +220,7 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
     return bytes;
   };
   request.on_asked_for = [&] { waiting = nullptr; };
-  sent_ += stored = call_while_open(request, home).has_value();
+  sent_ += stored = call_while_open(request, ticket ? entrance_for(part.index, home) : home).has_value();
 }
 
 void Uploader::send_pieces(const Buffer& all) {

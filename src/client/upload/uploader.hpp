@@ -99,6 +99,7 @@ class Uploader {
   // Without `read_again`, it holds the body until it is stored.
   void put(const Part& part, Body body, const std::function<Body()>& read_again);
   // Returns nothing if the job takes no more.
+  Endpoint entrance_for(Index part, const Endpoint& home) const;
   std::optional<Json> call_while_open(const Request& request, const Endpoint& home);
   Result<Json> call_with_room(const Request& request, const Endpoint& preferred = {});
 

@@ -87,7 +87,7 @@ Status FolderDisk::write(const std::string& path, Bytes offset, std::vector<Buff
     for (const Buffer& piece : pieces) size += piece.size();
     if (size > 0) accounting_->grow(file, offset + (whole_pages ? round_up(size, kPageSize) : size));
 
-    fs::create_directories(file.parent_path());
+    make_folders_above(file);
     const auto open = std::make_shared<PosixFile>(file, O_WRONLY | O_CREAT);
     if (open->size() == 0) accounting_->syncs(file)->name_is_durable = false;
     whole_pages ? open->write_pages(offset, pieces) : open->write(offset, pieces);
@@ -112,8 +112,20 @@ void FolderDisk::sync_data(const fs::path& file) {
 void FolderDisk::sync_name(const fs::path& file) {
   const auto syncs = accounting_->syncs(file);
   if (syncs->name_is_durable) return;
-  for (fs::path folder = file; folder != root_;) sync_folder(folder = folder.parent_path());
+  sync_folder(file.parent_path());
+  const std::lock_guard lock(folders_mutex_);
+  for (fs::path folder = file.parent_path(); folder != root_; folder = folder.parent_path()) {
+    if (!durable_folders_.contains(folder))
+      sync_folder(folder.parent_path()), durable_folders_.insert(folder);
+  }
   syncs->name_is_durable = true;
+}
+
+void FolderDisk::make_folders_above(const fs::path& file) {
+  if (fs::is_directory(file.parent_path())) return;
+  const std::lock_guard lock(folders_mutex_);
+  durable_folders_.clear();
+  fs::create_directories(file.parent_path());
 }
 
 Status FolderDisk::sync(const std::string& path) {
@@ -187,7 +199,7 @@ Status FolderDisk::rename(const std::string& from, const std::string& to) {
   return on_io_lane([&] {
     const fs::path source = locate(from), target = locate(to);
     sync_data(source);
-    fs::create_directories(target.parent_path());
+    make_folders_above(target);
     fs::rename(source, target);
     accounting_->move(source, target);
     sync_name(target);

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <set>
 
 #include "core/disk/disk.hpp"
 #include "core/memory_limit.hpp"
@@ -39,12 +41,15 @@ class FolderDisk final : public Disk {
 
   Way way_to_read(const PosixFile& open, const std::filesystem::path& file, Bytes offset, Bytes size) const;
   std::filesystem::path locate(const std::string& path) const;
+  void make_folders_above(const std::filesystem::path& file);
   void sync_data(const std::filesystem::path& file);
   void sync_name(const std::filesystem::path& file);
 
   const std::filesystem::path root_;
   const std::shared_ptr<DiskAccounting> accounting_;
   const std::function<Bytes()> cache_size_;
+  std::mutex folders_mutex_;
+  std::set<std::filesystem::path> durable_folders_;  // whose own names have been synced
 };
 
 }  // namespace farsolve

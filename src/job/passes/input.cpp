@@ -31,8 +31,13 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
   std::vector<std::string> asked;
   for (const Member& worker : workers_to_ask(services.directory, exclusions)) asked.push_back(worker.name);
   std::vector<wire::StoredBlock> parts;
-  for (const matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked))
+  const auto is_slow = [&](const std::string& name) {
+    return services.directory.troubles().slow_disks.contains(name);
+  };
+  for (matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked)) {
+    if (!std::ranges::all_of(part.holders, is_slow)) std::erase_if(part.holders, is_slow);
     parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
+  }
   return parts;
 }
 

@@ -37,8 +37,8 @@ struct Seams {
   Disk& disk;
   Rpc& rpc;
   control::KeyValue& etcd;
-  net::Router* router = nullptr;  // under `rpc`. Without one, no link or disk is ever found bad
   const matrix::ModelLauncher* launcher = nullptr;  // without one it runs no model
+  net::Router* router = nullptr;  // under `rpc`. Without one, no link or disk is ever found bad
 };
 
 // A whole worker, short of its HTTP API. Make and destroy it in a fiber.

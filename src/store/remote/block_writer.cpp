@@ -26,6 +26,9 @@ constexpr Seconds kRetryAfter{1};
 constexpr Seconds kRecodeAfter{0.9};
 constexpr Index kNearlyFull = 16;  // one part in this many is free
 constexpr Bytes kWorthADetour = 16 * kKiB;
+// A block's size times its fragments. The trip to another thread would cost more, and break up a group.
+constexpr Bytes kQuicklyEncoded = kMiB;
+constexpr Seconds kBetweenGroups{0.005};
 // In a wider code, so many neighbours would turn to one holder that it could not keep up.
 constexpr int kMostNeededForDetours = 16;
 
@@ -189,7 +192,8 @@ class Delivery {
     std::vector<Shape> shapes;
     for (const Assignment& fragment : fragments) shapes.push_back(fragment.shape);
     std::vector<LoadedPiece> pieces;
-    offload(Lane::io, [&] { pieces = fragments_of(block_.id, block_.bytes, shapes); });
+    const auto encode = [&] { pieces = fragments_of(block_.id, block_.bytes, shapes); };
+    size* std::ssize(shapes) <= kQuicklyEncoded ? encode() : offload(Lane::io, encode);
     for (std::size_t i = 0; i < pieces.size(); ++i)
       start(*fragments[i].worker, std::move(pieces[i]), neighbour_of(fragments[i], assignments));
   }
@@ -301,6 +305,19 @@ BlockWriter::BlockWriter(Runtime& runtime, Peers& peers, Fetcher& fetcher)
       uploads_if_short_(kUploadedIfShort),
       scope_(runtime) {}
 
+// Small blocks that set out in one turn of the loop share a packet to each peer, and there an fsync.
+void BlockWriter::join_group() {
+  if (!std::exchange(is_gathering_, true)) {
+    scope_.spawn([this] {
+      if (now() < next_group_at_) sleep_for(next_group_at_ - now());
+      next_group_at_ = now() + kBetweenGroups;
+      is_gathering_ = false, ++groups_;
+      group_left_.notify();
+    });
+  }
+  group_left_.wait([this, own = groups_] { return groups_ > own; });
+}
+
 Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
   const Bytes leave_free = block_write.precedence == Precedence::yields ? promised_room() : 0;
   const auto cluster_map = peers_.cluster_map();
@@ -319,6 +336,7 @@ Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
     underway->turn = uploads_if_short_.acquire(size);
     release_idle_buffers();
   }
+  if (size <= kSmallBlock && needs_parity(block_write.purpose)) join_group();
   underway->permit = memory_.acquire(memory);
   const auto outcome =
       underway->delivery.emplace(peers_, fetcher_, std::move(block_write), leave_free).protect();

@@ -42,11 +42,17 @@ class BlockWriter {
   Bytes promised_room() const { return promised_ ? promised_() : 0; }
 
  private:
+  void join_group();
+
   Peers& peers_;
   Fetcher& fetcher_;
   std::function<Bytes()> promised_;
   Semaphore memory_;
   Semaphore uploads_if_short_;
+  bool is_gathering_ = false;
+  Index groups_ = 0;
+  Instant next_group_at_;
+  Signal group_left_;
   Scope scope_;
 };
 

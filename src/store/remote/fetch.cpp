@@ -15,7 +15,8 @@ constexpr Seconds kReadTimeout{60};
 Fetcher::Fetcher(Peers& peers, LocalStore& local_store) : peers_(peers), local_store_(local_store) {}
 
 Result<LoadedPiece> Fetcher::fetch(const BlockId& id, const std::vector<std::string>& holders) {
-  if (auto copy = read_here(id)) return *copy;
+  const bool has_better = !holders.empty() && peers_.has_slow_disk(peers_.self().name);
+  if (auto copy = has_better ? std::nullopt : read_here(id)) return *copy;
   if (auto copy = read_copy(id, holders)) return *copy;
   if (auto copy = fetch(id, locate(id, Until::first_copy).placement)) return copy;
 

@@ -110,9 +110,9 @@ std::vector<ParitySender::Block> ParitySender::read_and_plan(const pb::StoreSend
     if (!copy) continue;
     Placement held;
     for (const std::string& holder : wanted.holders()) held.copies[holder] = {};
-    const auto anyone = [](const Member&) { return true; };
+    const auto usable = [this](const Member& worker) { return !peers_.has_slow_disk(worker.name); };
     const auto assignments =
-        plan({id, copy->bytes.size(), {}, anyone, peers_.self().name}, held, cluster_map);
+        plan({id, copy->bytes.size(), {}, usable, peers_.self().name}, held, cluster_map);
     if (!assignments) continue;
     Block& block = blocks.emplace_back(Block{id, copy->bytes, {}});
     for (const Assignment& assignment : *assignments) {
