@@ -1141,6 +1141,9 @@ components:
         needed_sites: {type: integer, description: "With a live voter, for a quorum."}
         protection: {type: object, nullable: true, description: As in Cluster.}
         disk: {type: object, description: As in Cluster.}
+        links: {type: array, items: {type: object}, description: As in Cluster.}
+        slow_disks: {type: array, items: {type: object}, description: As in Cluster.}
+        flapping_sites: {type: array, items: {type: string}}
         sites:
           type: array
           items:
@@ -1173,6 +1176,26 @@ components:
         recovering: {type: boolean, description: "The voters have started anew, and the workers have yet to restore the jobs."}
         reason: {type: string, description: Why no jobs run.}
         coordinator: {type: string}
+        links:
+          type: array
+          items:
+            type: object
+            properties:
+              from: {type: string}
+              to: {type: string}
+              state: {type: string, enum: [good, slow, lossy, flapping, dead]}
+              bytes_per_s: {type: number, description: What it has been seen to carry.}
+              is_limit: {type: boolean, description: It was full then.}
+              loss: {type: number, description: The share of packets that it loses.}
+              round_trip_s: {type: number}
+        slow_disks:
+          type: array
+          items:
+            type: object
+            properties:
+              worker: {type: string}
+              bytes_per_s: {type: number}
+        flapping_sites: {type: array, items: {type: string}}
         sites:
           type: array
           items:

@@ -2,6 +2,7 @@
 
 import {html} from "./dom.js";
 import {bytes, count, duration, percent} from "./format.js";
+import {hindrances} from "./links.js";
 import {TROUBLES, badge, card, collator, meter, nothing, table, workersLink} from "./parts.js";
 
 const STATES = [...TROUBLES, "busy", "idle"];  // in the order of their interest
@@ -32,7 +33,7 @@ function trouble(state, workers) {
     ` ${workers.length === 1 ? condition(workers[0]) : state}`);
 }
 
-function site({name, workers, voters}) {
+function site({name, workers, voters}, cluster) {
   const live = workers.filter((worker) => worker.state !== "down").length;
   const lost = live === 0 && !voters.some((voter) => voter.live);
   const voter = (one) => html("span", {class: `voter ${one.live ? "is-good" : "is-bad"}`, title: `${one.name}: ${one.live ? "live" : "down"}`},
@@ -43,12 +44,13 @@ function site({name, workers, voters}) {
         lost ? badge("down", "down or cut off") : html("span.muted", `${count(live)} of ${count(workers.length)}`)),
       html("span.muted", "voters ", voters.map(voter))),
     html(workers.length > 40 ? "div.cells.small" : "div.cells", [...workers].sort(byName).map(cell)),
+    hindrances(cluster, {name, workers}),
     !lost && TROUBLES.map((state) => trouble(state, workers.filter((worker) => worker.state === state).sort(byName))));
 }
 
 export function sitesCard(cluster) {
   return card(cluster.quorum ? "sites" : "sites.doubtful", "Sites", cluster.coordinator && `${cluster.coordinator} coordinates`,
-    cluster.sites.map(site),
+    cluster.sites.map((one) => site(one, cluster)),
     html("div.legend", [...STATES].reverse().map((state) => html("span", html("span", {class: `cell ${state}`}), state))));
 }
 

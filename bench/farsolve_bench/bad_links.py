@@ -1,11 +1,10 @@
 """Jobs beside one bad link, one slow disk or one flapping site, by the client's clock."""
 
 import statistics
-import subprocess
 import time
 from collections.abc import Callable, Sequence
 
-from farsolve_lab import Cluster, System
+from farsolve_lab import Cluster, System, wait_until
 
 from .case import TIMEOUT_S, Case
 from .table import Table
@@ -15,12 +14,7 @@ TINY_N = 100
 
 def _worst_link(cluster: Cluster) -> list[str]:
     """Between the sites of etcd's leader and of the coordinator."""
-    def leads(site: str, command: list[str]) -> bool:
-        fields = subprocess.run(cluster.inside(site, command), capture_output=True, text=True).stdout
-        return fields.split(", ")[4:5] == ["true"]
-
-    leader = next(voter.site for voter in cluster.nodes("voter")
-                  if leads(voter.site, voter.etcdctl("endpoint", "status")))
+    leader = wait_until(cluster.leader, "etcd's leader").site
     others = [cluster.node(cluster.ask("cluster")["coordinator"]).site, *cluster.sites()]
     return [leader, next(site for site in others if site != leader)]
 

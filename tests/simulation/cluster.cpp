@@ -46,7 +46,9 @@ void Cluster::run_worker(world::Node& machine, const Machine& spec, Settings set
   const auto key_value = etcd_.connect(machine);
   const Status ended = capture([&] {
     wait_until_disk_works(machine.disk());
-    node::Worker worker({machine.runtime(), machine.disk(), machine.rpc(), *key_value}, config, spec.memory);
+    node::Worker worker(
+        {machine.runtime(), machine.disk(), machine.rpc(), *key_value, nullptr, machine.router()}, config,
+        spec.memory);
     Scope requests;
     processes_[spec.name] = {&worker, &requests};
     const std::shared_ptr<void> listed(nullptr, [&](void*) { processes_.erase(spec.name); });

@@ -536,6 +536,13 @@ Scenario Scenario::draw_many_rhs(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_bad_links(Seed seed, Index workers) {
+  Scenario scenario = std::array{draw, draw_low_rank, draw_deferred_parity}[seed % 3](seed, workers);
+  scenario.fault_level = FaultLevel::storm;
+  scenario.conditions.routed = true;
+  return scenario;
+}
+
 Scenario Scenario::draw_failing_disks(Seed seed, Index workers) {
   Scenario scenario = draw(seed, workers);
   scenario.fault_level = FaultLevel::storm;

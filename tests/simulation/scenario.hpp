@@ -87,6 +87,8 @@ struct Scenario {
   static Scenario draw_reshaping(Seed seed, Index workers = 0);
   // Commits without digests, beside rivals and abandoned submissions that have another matrix and the same b.
   static Scenario draw_shares(Seed seed, Index workers = 0);
+  // A storm among workers that measure their links and route round them. Half of its faults are for that.
+  static Scenario draw_bad_links(Seed seed, Index workers = 0);
   // A storm in which half of the faults are disks that return errors.
   static Scenario draw_failing_disks(Seed seed, Index workers = 0);
   // A few jobs end in peace. Then one minority loses its data, and another after the all-clear.

@@ -27,6 +27,7 @@ constexpr Seed kSharesSeeds = 100;
 constexpr Seed kLowRankSeeds = 240;
 constexpr Seed kRoundsSeeds = 80;
 constexpr Seed kDifferingTasksSeeds = 30;
+constexpr Seed kBadLinkSeeds = 45;
 constexpr Seed kFailingDiskSeeds = 60;
 constexpr Seed kSecondMinoritySeeds = 60;
 
@@ -338,6 +339,16 @@ TEST(Simulation, KeepsEveryPromiseWhileDisksReturnErrors) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kFailingDiskSeeds || campaign.workers != 0) return;
   for (const char* path : {"disk.found_dead", "fault.disk_errors", "fault.disk_errors_for_good"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseOnBadLinks) {
+  Campaign campaign = chosen_campaign(kBadLinkSeeds);
+  campaign.draw = Scenario::draw_bad_links;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kBadLinkSeeds || campaign.workers != 0) return;
+  for (const char* path : {"net.took_detour", "net.loss_left_to_relay", "fault.slow_disk"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

@@ -20,6 +20,8 @@ struct Conditions {
   double node_bytes_per_s = 120e6;
   Seconds silence_noticed_after{8};  // when on_loss reports packets that vanished
 
+  bool routed = false;  // each process that starts has a router, as a real worker does
+
   Seconds work_time{0.001};  // an offloaded piece takes up to this long
   Seconds disk_time{0.0005};
   Seconds sync_time{0.005};

@@ -52,6 +52,13 @@ class Drive {
   void set_taken_by_others(Bytes size) { taken_by_others_ = size; }
   void set_errors(Errors errors) { errors_ = errors; }
   Errors errors() const { return errors_; }
+  // All calls together move so much, or any amount if it is zero.
+  void set_cap(double bytes_per_s) { cap_ = bytes_per_s; }
+  Seconds delay_by_cap(Bytes size) {
+    if (cap_ == 0) return {};
+    free_at_ = std::max(free_at_, timeline_.now()) + Seconds(double(size) / cap_);
+    return free_at_ - timeline_.now();
+  }
   void flip_bit(const std::string& path, Index bit);
   // Returns the damaged file's path, or nothing if the folder holds no bytes.
   std::string flip_random_bit(const std::string& folder = "");
@@ -72,6 +79,8 @@ class Drive {
   Bytes capacity_ = 32 * kGiB;
   Bytes taken_by_others_ = 0;
   Errors errors_;
+  double cap_ = 0;
+  Instant free_at_;
 };
 
 }  // namespace farsolve::world

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/error.hpp"
+
 namespace farsolve::world {
 
 Port::Port(Links& links, SimulatedRuntime& runtime, Address address, std::string site)
@@ -12,6 +14,58 @@ Port::Port(Links& links, SimulatedRuntime& runtime, Address address, std::string
 
 void Port::send(const Address& to, Packet packet, Priority priority) {
   if (open_) links_.send(*this, to, std::move(packet), priority);
+}
+
+Port::Flight Port::set_out(const Address& to, Priority priority, Bytes size) {
+  Flight& connection = connections_[{to, priority}];
+  if (!connection) connection = std::make_shared<Connection>(Connection{{to, priority}});
+  connection->carriage.in_flight += size;
+  connection->waiting_since = std::min(connection->waiting_since, links_.timeline_.now());
+  connection->was_used = true;
+  return connection;
+}
+
+std::vector<Carriage> Port::take_carriages() {
+  std::vector<Carriage> carriages;
+  for (const auto& [key, connection] : connections_) {
+    const bool waits = connection->waiting_since < Instant::max();
+    if (!std::exchange(connection->was_used, waits)) continue;
+    Carriage& carriage = connection->carriage;
+    carriage.silence = waits ? links_.timeline_.now() - connection->waiting_since : Seconds(0);
+    carriages.push_back(carriage);
+    carriage.delivered = carriage.segments = carriage.lost = 0, carriage.best_bytes_per_s = 0;
+  }
+  return carriages;
+}
+
+void Port::abandon(const Address& peer) {
+  const auto had_some = std::erase_if(connections_, [&](const auto& connection) {
+    return connection.second->is_abandoned = connection.first.first == peer;
+  });
+  if (had_some && links_.reachable(address_, peer))
+    links_.report_loss(*links_.ports_.at(peer), address_, links_.latency(address_, peer));
+}
+
+void Tap::send(const Address& to, Packet packet, Priority priority) {
+  if (!port_.open_) return;
+  require(!links_.filter_ || links_.filter_(address(), to, packet), "a routed world's filter loses nothing");
+  router_.send(to, std::move(packet), priority);
+}
+
+void Links::shape(const std::string& site, const std::string& other, Shape shape) {
+  wires_[{site, other}] = wires_[{other, site}] = {shape};
+}
+
+Links::Passage Links::pass(const Port& sender, const Port& receiver, Bytes size) {
+  Passage passage;
+  const auto found = wires_.empty() ? wires_.end() : wires_.find({sender.site_, receiver.site_});
+  if (found == wires_.end()) return passage;
+  auto& [shape, free_at] = found->second;
+  while (timeline_.happens(shape.loss)) ++passage.losses;
+  if (shape.bytes_per_s == 0) return passage;
+  free_at = std::max(free_at, timeline_.now()) + Seconds(double(size) / shape.bytes_per_s);
+  passage.queued = free_at - timeline_.now();
+  return passage;
 }
 
 void Port::close(bool silently) {
@@ -68,8 +122,9 @@ Seconds Links::latency(const Address& from, const Address& to) {
 void Links::send(Port& sender, const Address& to, Packet packet, Priority priority) {
   if (!ports_.contains(to)) return report_loss(sender, to, conditions_.site_round_trip);
   Port& receiver = *ports_.at(to);
-  const bool passes = (!filter_ || filter_(sender.address_, to, packet)) && reachable(sender.address_, to);
-  const Bytes size = std::ssize(packet.header) + packet.payload.size();
+  const bool passes = (!filter_ || conditions_.routed || filter_(sender.address_, to, packet)) &&
+                      reachable(sender.address_, to);
+  const Bytes size = std::ssize(packet.header) + packet.payload.size() + std::ssize(packet.label);
   if (sender.site_ != receiver.site_) wan_bytes_ += size;
   sender.peers_.insert(to);
   receiver.peers_.insert(sender.address_);
@@ -82,13 +137,31 @@ void Links::send(Port& sender, const Address& to, Packet packet, Priority priori
   if (queues) sent_by = departure;
 
   const Seconds delay = departure - timeline_.now() + (remote ? latency(sender.address_, to) : Seconds(0));
-  timeline_.after(delay, [this, &sender, &receiver, departure, passes, packet = std::move(packet)]() mutable {
-    if (!sender.open_ && sender.closed_at_ < departure) return;
-    if (passes && reachable(sender.address_, receiver.address_))
-      return arrive(sender, receiver, std::move(packet));
-    report_silence(sender, receiver.address_);
-    report_silence(receiver, sender.address_);
-  });
+  constexpr Seconds kResendAfter{0.25};
+  const Passage passage = pass(sender, receiver, size);
+  const Port::Flight flight = conditions_.routed && remote ? sender.set_out(to, priority, size) : nullptr;
+  const auto acknowledge = [=, this] {
+    Carriage& carriage = flight->carriage;
+    carriage.delivered += size, carriage.segments += 1 + passage.losses, carriage.lost += passage.losses;
+    carriage.round_trip = 2 * delay + passage.queued;
+    if (carriage.least_round_trip == Seconds(0) || carriage.round_trip < carriage.least_round_trip)
+      carriage.least_round_trip = carriage.round_trip;
+    carriage.best_bytes_per_s =
+        std::max(carriage.best_bytes_per_s, double(size) / carriage.round_trip.count());
+    flight->waiting_since = carriage.in_flight > 0 ? timeline_.now() : Instant::max();
+  };
+  timeline_.after(delay + passage.queued + kResendAfter * passage.losses,
+                  [=, this, &sender, &receiver, packet = std::move(packet)]() mutable {
+                    if ((!sender.open_ && sender.closed_at_ < departure) || (flight && flight->is_abandoned))
+                      return;
+                    if (flight) flight->carriage.in_flight -= size;
+                    if (passes && reachable(sender.address_, receiver.address_)) {
+                      if (flight && !receiver.silent_) acknowledge();
+                      return arrive(sender, receiver, std::move(packet));
+                    }
+                    report_silence(sender, receiver.address_);
+                    report_silence(receiver, sender.address_);
+                  });
 }
 
 void Links::arrive(Port& sender, Port& receiver, Packet packet) {

@@ -19,12 +19,25 @@ class Port final : public Network {
   const Address& address() const override { return address_; }
   void attach(Receiver receiver) override { receiver_ = std::move(receiver); }
   void send(const Address& to, Packet packet, Priority priority) override;
+  std::vector<Carriage> take_carriages() override;
+  void abandon(const Address& peer) override;
 
   // Peers hear of it at once, as when a process dies, or only from the silence, as when a machine does.
   void close(bool silently);
 
  private:
   friend class Links;
+  friend class Tap;
+
+  // What a kernel would know. Only a routed world keeps it.
+  struct Connection {
+    Carriage carriage;
+    Instant waiting_since = Instant::max();
+    bool was_used = false, is_abandoned = false;
+  };
+  using Flight = std::shared_ptr<Connection>;
+
+  Flight set_out(const Address& to, Priority priority, Bytes size);
 
   Links& links_;
   SimulatedRuntime& runtime_;
@@ -37,6 +50,22 @@ class Port final : public Network {
   Instant bulk_sent_by_, background_sent_by_;
   std::set<Address> peers_;
   std::set<Address> silent_peers_;  // whose loss is about to be reported
+  std::map<std::pair<Address, Priority>, Flight> connections_;
+};
+
+// In a routed world, the filter sees each packet here, once and with its true destination.
+class Tap final : public Network {
+ public:
+  Tap(Links& links, Port& port, Network& router) : links_(links), port_(port), router_(router) {}
+
+  const Address& address() const override { return router_.address(); }
+  void attach(Receiver receiver) override { router_.attach(std::move(receiver)); }
+  void send(const Address& to, Packet packet, Priority priority) override;
+
+ private:
+  Links& links_;
+  Port& port_;
+  Network& router_;
 };
 
 // The network between all ports: its delays, partitions and losses.
@@ -51,6 +80,12 @@ class Links {
   // Loses what the first side sends to the second. An empty side stands for everyone else.
   void block(const Names& from, const Names& to);
   void heal() { blocks_.clear(); }
+  // Between two sites, each way. Lost packets are sent again, as by TCP. The default mends the link.
+  struct Shape {
+    double bytes_per_s = 0;
+    double loss = 0;
+  };
+  void shape(const std::string& site, const std::string& other, Shape shape);
   void set_filter(Filter filter) { filter_ = std::move(filter); }
 
   // These two also take a site's name for a node, for simulated services that have no port.
@@ -61,12 +96,23 @@ class Links {
 
  private:
   friend class Port;
+  friend class Tap;
 
   struct Path {
     Instant open_at;
     Instant used_at;
   };
 
+  struct Wire {
+    Shape shape;
+    Instant free_at = {};
+  };
+  struct Passage {
+    Seconds queued{};
+    Index losses = 0;
+  };
+
+  Passage pass(const Port& sender, const Port& receiver, Bytes size);
   Seconds wait_for_path(const Address& from, const Address& to);
   const std::string& site_of(const Address& address) const;
   void send(Port& sender, const Address& to, Packet packet, Priority priority);
@@ -81,6 +127,7 @@ class Links {
   std::vector<std::pair<Names, Names>> blocks_;
   std::map<std::pair<std::string, std::string>, double> distances_;  // between sites, from 0 to 1
   std::map<std::pair<Address, Address>, Path> paths_;
+  std::map<std::pair<std::string, std::string>, Wire> wires_;  // that are shaped, from and to
   Filter filter_;
   Bytes wan_bytes_ = 0;
 };

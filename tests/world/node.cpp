@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "net/paths/router.hpp"
+
 namespace farsolve::world {
 
 Node::Process::Process(Node& node)
     : port(node.links_, node.runtime_, node.name_, node.site_),
+      router(node.conditions_.routed ? std::make_shared<net::Router>(node.runtime_, port) : nullptr),
+      tap(router ? std::make_unique<Tap>(node.links_, port, *router) : nullptr),
       disk(node.drive_, node.timeline_, node.conditions_),
-      rpc(node.runtime_, port),
+      rpc(node.runtime_, tap ? *tap : port),
       fibers(node.runtime_) {}
 
 Node::Node(std::string name, std::string site, Timeline& timeline, const Conditions& conditions, Links& links)

@@ -8,6 +8,10 @@
 #include "tests/world/links.hpp"
 #include "tests/world/simulated_disk.hpp"
 
+namespace farsolve::net {
+class Router;
+}
+
 namespace farsolve::world {
 
 // A simulated machine: a drive that lasts, and one process after another. Its address is its name.
@@ -24,6 +28,7 @@ class Node {
   // The latest process's. Those of a dead process stay valid, but reach nothing.
   Network& network() { return processes_.back().port; }
   Disk& disk() { return processes_.back().disk; }
+  net::Router* router() { return processes_.back().router.get(); }  // null unless the world is routed
   Rpc& rpc() { return processes_.back().rpc; }
 
   // Runs `main` in a fiber now, and again after each restart. It keeps the node's objects on its
@@ -57,6 +62,8 @@ class Node {
   struct Process {
     explicit Process(Node& node);
     Port port;
+    std::shared_ptr<net::Router> router;
+    std::unique_ptr<Network> tap;
     SimulatedDisk disk;
     Rpc rpc;
     Scope fibers;

@@ -84,7 +84,8 @@ class SimulatedDisk final : public Disk {
   }
 
   Seconds transfer_time(Bytes size) const {
-    return conditions_.disk_time + Seconds(double(size) / conditions_.disk_bytes_per_s);
+    return conditions_.disk_time + Seconds(double(size) / conditions_.disk_bytes_per_s) +
+           drive_.delay_by_cap(size);
   }
 
   // As on a real disk, a call that has begun takes effect even if its fiber is cancelled.

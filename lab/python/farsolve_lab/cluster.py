@@ -167,6 +167,14 @@ class Cluster:
     def voters(self, site: str | None = None) -> list[str]:
         return [node.name for node in self.nodes("voter", site)]
 
+    def leader(self) -> Node | None:
+        """The voter whose etcd says that it leads."""
+        for voter in self.nodes("voter"):
+            status = Running(*self.inside(voter.site, voter.etcdctl("endpoint", "status"))).wait()
+            if status.stdout.split(", ")[4:5] == ["true"]:
+                return voter
+        return None
+
     def stop(self, *nodes: str) -> None:
         self.local("stop", *nodes)
 

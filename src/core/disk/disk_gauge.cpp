@@ -37,21 +37,22 @@ void DiskGauge::want_trial() {
   stirred_.notify();
 }
 
-void DiskGauge::keep_measuring() {
+void DiskGauge::keep_measuring(const std::function<void()>& on_trial) {
   for (;;) {
     stirred_.wait([this] { return is_wanted_ || !began_.empty(); });
     if (!is_wanted_ && now() - *began_.begin() < kLongCall) {
       stirred_.wait_for(kLongCall / 2, [this] { return is_wanted_; });
       continue;
     }
-    is_wanted_ = false, on_trial_ = true;
-    if (disk_.space().free >= kRoomForTrial) run_trial();
+    const bool was_wanted = std::exchange(is_wanted_, false);
+    on_trial_ = true, on_trial();
+    if (disk_.space().free >= kRoomForTrial) run_trial(!was_wanted);
     on_trial_ = false;
     sleep_for(kBetweenTrials);
   }
 }
 
-void DiskGauge::run_trial() {
+void DiskGauge::run_trial(bool has_held_up_work) {
   const Instant began = now();
   const Bytes before = moved_;
   const auto speed = [&](Bytes under_way) {
@@ -66,11 +67,12 @@ void DiskGauge::run_trial() {
       disk_.read(kFile, 0, kPiece).value();
       moved_ += kPiece;
     } while (speed(0) < kAmple && now() - began < kTrialLasts);
-    reading_ = {speed(0), now()};
+    reading_ = {speed(0), now(), has_held_up_work};
   };
   // The trial may wait behind much else.
   const auto tell_meanwhile = [&] {
-    for (sleep_for(kTrialLasts);; sleep_for(kTrialLasts / 3)) reading_ = {speed(kPiece), now()};
+    for (sleep_for(kTrialLasts);; sleep_for(kTrialLasts / 3))
+      reading_ = {speed(kPiece), now(), has_held_up_work};
   };
   std::ignore = race({keep_busy, tell_meanwhile});  // a disk that fails is the DiskMonitor's business
   std::ignore = disk_.remove(kFile);

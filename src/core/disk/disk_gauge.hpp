@@ -19,20 +19,21 @@ class DiskGauge {
   struct Reading {
     double bytes_per_s = 0;  // zero until it has been measured
     Instant at;
+    bool has_held_up_work = false;
   };
 
   explicit DiskGauge(Disk& disk) : disk_(disk) {}
 
   // The call is under way while the result lives.
   [[nodiscard]] std::shared_ptr<void> note(Call call, Bytes size);
-  bool is_busy() const { return !began_.empty() || on_trial_; }
+  bool is_on_trial() const { return on_trial_; }
   Reading reading() const { return reading_; }
   void want_trial();  // unless the reading is fresh
-  [[noreturn]] void keep_measuring();
+  [[noreturn]] void keep_measuring(const std::function<void()>& on_trial);
 
  private:
   void end(Call call, Bytes size);
-  void run_trial();
+  void run_trial(bool has_held_up_work);
 
   Disk& disk_;
   Reading reading_;

@@ -13,9 +13,7 @@ constexpr Seconds kLeastSilence{0.6};
 constexpr double kRoundTripsOfSilence = 4;
 
 constexpr double kLossyShare = 0.06, kFewestLosses = 4;
-constexpr Seconds kLossHalfLife{3}, kLossyFor{6};
-// What was sent again while it was dead is counted late.
-constexpr Seconds kAfterDeath{2};
+constexpr Seconds kLossHalfLife{2}, kLossyFor{4};
 constexpr Seconds kDoubtLasts{1.5};
 
 // A link is full if bytes spend so much longer on it than its round trip, and probes wait in a queue too.
@@ -77,12 +75,11 @@ void LinkGauge::note_silence(const Load& load, std::span<const Carriage> own, In
   const auto is_silent = [&](const Carriage& carriage) { return carriage.silence >= too_long; };
   if (load.bytes_per_s > 0 || std::ranges::any_of(own, delivers)) delivered_at_ = now, is_dead_ = false;
   if (now - delivered_at_ >= too_long && std::ranges::any_of(own, is_silent)) is_dead_ = true;
-  if (is_dead_) dead_at_ = now;
   flaps_.note(is_dead_, now);
 }
 
 void LinkGauge::note_losses(std::span<const Carriage> own, Instant now) {
-  const double kept = now < dead_at_ + kAfterDeath ? 0 : std::exp2((noted_at_ - now) / kLossHalfLife);
+  const double kept = std::exp2((noted_at_ - now) / kLossHalfLife);
   for (const Carriage& carriage : own) {
     segments_ += double(carriage.segments), lost_ += double(std::min(carriage.lost, carriage.segments));
     if (carriage.lost > 0) doubt_until_ = now + kDoubtLasts;
@@ -93,9 +90,11 @@ void LinkGauge::note_losses(std::span<const Carriage> own, Instant now) {
 }
 
 void LinkGauge::note_speed(const Load& load, bool is_full, Instant now) {
+  // After a loss, one acknowledgement can cover much.
+  mean_rate_ += (load.bytes_per_s - mean_rate_) / kLooksUntilFull;
   if (!is_full) {
     rates_while_full_.clear();
-    speed_ = std::max({speed_, load.bytes_per_s, load.best_bytes_per_s});
+    speed_ = std::max({speed_, mean_rate_, load.best_bytes_per_s});
     if (speed_ > kGainThatLiftsLimit * limit_ || now - full_at_ > kLimitLasts) limit_ = 0;
     return;
   }

@@ -42,7 +42,7 @@ class LinkGauge {
   pb::LinkSpeed reading(Instant now) const;
   bool is_dead() const { return is_dead_; }
   // More probes would soon settle it.
-  bool is_in_doubt(Instant now) const { return now < doubt_until_ && !is_dead_ && now >= lossy_until_; }
+  bool is_in_doubt(Instant now) const { return now < std::max(doubt_until_, lossy_until_) && !is_dead_; }
   // Keeps the limit in force, although nothing fills the link any more.
   void uphold_limit(Instant now) { full_at_ = now; }
   void forget_failures() { flaps_ = {}; }
@@ -52,7 +52,7 @@ class LinkGauge {
   void note_losses(std::span<const Carriage> own, Instant now);
   void note_speed(const Load& load, bool is_full, Instant now);
 
-  double speed_ = 0;
+  double speed_ = 0, mean_rate_ = 0;
   double limit_ = 0;  // the speed at which it was last full, or zero
   std::deque<double> rates_while_full_;
   double segments_ = 0, lost_ = 0;  // decaying sums
@@ -60,7 +60,7 @@ class LinkGauge {
   bool is_dead_ = false;
   FlapDetector flaps_;
   Instant noted_at_, delivered_at_, full_at_;
-  Instant dead_at_ = Instant::min(), lossy_until_ = Instant::min(), doubt_until_ = Instant::min();
+  Instant lossy_until_ = Instant::min(), doubt_until_ = Instant::min();
 };
 
 }  // namespace farsolve::net

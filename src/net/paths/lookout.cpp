@@ -18,6 +18,7 @@ constexpr Seconds kTrialLasts{0.6};
 constexpr Bytes kLeastTrial = 256 * kKiB, kLargestTrial = 24 * kMiB, kLargestProof = 5 * kMiB;
 constexpr Seconds kBetweenTrials{2}, kMostBetweenTrials{8}, kBetweenProofs{10};
 constexpr double kSlowDiskFactor = 6;
+constexpr Seconds kDiskIsJudgedFor{1.5};  // after its trial: time for the lookouts to try theirs
 
 Bytes trial_size(double bytes_per_s) {
   return Bytes(std::clamp<double>(bytes_per_s * kTrialLasts.count(), kLeastTrial, kLargestTrial));
@@ -51,6 +52,7 @@ void Lookout::note(const Address& from, const pb::TrafficReport& report, Instant
   Dated<pb::DiskSpeed>& disk = disks_[report.disk().worker()];
   disk.value.set_worker(report.disk().worker());
   disk.value.set_bytes_per_s(report.disk().bytes_per_s());
+  disk.value.set_doubtful(report.disk().doubtful());
   disk.at = at - Seconds(report.disk().age_s());
 }
 
@@ -168,7 +170,7 @@ void Lookout::judge_disks(pb::SiteSpeeds& row) {
     if (disk.bytes_per_s() >= DiskGauge::kAmple) {
       disk.set_slow(false);
     } else if (const double usual = table_.usual_disk_speed(worker.name, now());
-               usual > 0 && Seconds(disk.age_s()) < DiskGauge::kTrialLasts) {
+               usual > 0 && Seconds(disk.age_s()) < kDiskIsJudgedFor) {
       disk.set_slow(kSlowDiskFactor * disk.bytes_per_s() < usual);
     }
     if (disk.slow() != was_slow)

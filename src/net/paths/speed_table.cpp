@@ -65,9 +65,13 @@ double SpeedTable::usual_disk_speed(const std::string& except, Instant now) cons
   return speeds.size() < 2 ? 0 : speeds[(speeds.size() - 1) / 2];
 }
 
-bool SpeedTable::has_disk_below(double bytes_per_s, Instant now) const {
-  const std::vector<double> speeds = fresh_disk_speeds({}, now);
-  return !speeds.empty() && speeds.front() < bytes_per_s;
+bool SpeedTable::has_doubtful_disk(Instant now) const {
+  return std::ranges::any_of(rows_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.row.disks(), [&](const pb::DiskSpeed& disk) {
+      return disk.doubtful() && !disk.slow() &&
+             now - entry.second.at + Seconds(disk.age_s()) < kDiskSpeedIsFresh / 2;
+    });
+  });
 }
 
 Troubles SpeedTable::troubles() const {

@@ -25,7 +25,8 @@ class SpeedTable {
   // What is usual among the other disks that have just been measured, or zero. Old figures will not do: disks
   // that share anything stall together.
   double usual_disk_speed(const std::string& except, Instant now) const;
-  bool has_disk_below(double bytes_per_s, Instant now) const;
+  // Whether a disk has just been found wanting at its work, and is not yet known to be slow.
+  bool has_doubtful_disk(Instant now) const;
 
   Troubles troubles() const;
   pb::Speeds all() const;

@@ -25,9 +25,7 @@ SpeedWatch::SpeedWatch(Runtime& runtime, Rpc& rpc, Router& router, const Directo
       listeners_(std::move(listeners)),
       on_change_(std::move(on_change)),
       scope_(runtime) {
-  router.on_bulk = [this] {
-    if (!std::exchange(sends_bulk_, true)) stirred_.notify();
-  };
+  router.on_bulk = [this] { stir(); };
   registrations_ = {
       rpc.listen<pb::TrafficReport>([this](const Address& from, const auto& report, Buffer) {
         if (lookout_) lookout_->note(from, report, runtime_.now());
@@ -40,16 +38,20 @@ SpeedWatch::SpeedWatch(Runtime& runtime, Rpc& rpc, Router& router, const Directo
       rpc.serve<pb::AskSpeeds, pb::Speeds>([this](const auto&, Buffer) { return With{table_.all()}; })};
   learn_workers();
   scope_.spawn([this] { keep_looking(); });
-  scope_.spawn([this] { disk_.keep_measuring(); });
+  scope_.spawn([this] { disk_.keep_measuring([this] { stir(); }); });
+}
+
+void SpeedWatch::stir() {
+  if (!std::exchange(is_busy_, true)) stirred_.notify();
 }
 
 void SpeedWatch::keep_looking() {
   for (Instant looked_at = now(), learnt_at = now();;) {
-    if (!lookout_ && troubles_.bad_links.empty() && !sends_bulk_) {
-      stirred_.wait_for(kIdleLookEvery, [this] { return sends_bulk_; });
-      if (sends_bulk_) std::ignore = router_.take_carriages(), looked_at = now();
+    if (!lookout_ && troubles_.bad_links.empty() && !is_busy_) {
+      stirred_.wait_for(kIdleLookEvery, [this] { return is_busy_; });
+      if (is_busy_) std::ignore = router_.take_carriages(), looked_at = now();
     }
-    if (lookout_ || !troubles_.bad_links.empty() || sends_bulk_) sleep_for(Lookout::kLookEvery);
+    if (lookout_ || !troubles_.bad_links.empty() || is_busy_) sleep_for(Lookout::kLookEvery);
     if (now() - learnt_at >= 0.9 * kIdleLookEvery) learn_workers(), learnt_at = now();
     table_.forget_stale(now());
     router_.review();
@@ -59,7 +61,7 @@ void SpeedWatch::keep_looking() {
     if (lookout().name == self.name && !lookout_) lookout_.emplace(router_, rpc_, self, sites_, table_);
     const std::vector<Carriage> carriages = router_.take_carriages();
     const pb::TrafficReport report = report_of(carriages, now() - std::exchange(looked_at, now()));
-    sends_bulk_ = !report.flows().empty() || disk_.is_busy();
+    is_busy_ = !report.flows().empty() || disk_.is_on_trial();
     if (lookout_) {
       lookout_->note(self.address, report, now());
       lookout_->look(carriages);
@@ -70,8 +72,7 @@ void SpeedWatch::keep_looking() {
       if (now() - heard_at_ > kBulletinLasts) adopt({});
     }
     // A lookout's disk is what a doubtful one is compared with.
-    if (troubles_.slow_disks.contains(self.name) ||
-        (lookout_ && table_.has_disk_below(DiskGauge::kAmple, now())))
+    if (troubles_.slow_disks.contains(self.name) || (lookout_ && table_.has_doubtful_disk(now())))
       disk_.want_trial();
   }
 }
@@ -126,6 +127,7 @@ pb::TrafficReport SpeedWatch::report_of(const std::vector<Carriage>& carriages, 
   if (disk.bytes_per_s > 0 && (std::exchange(disk_reported_at_, disk.at) != disk.at || has_new_lookout)) {
     report.mutable_disk()->set_worker(directory_.self().name);
     report.mutable_disk()->set_bytes_per_s(disk.bytes_per_s);
+    report.mutable_disk()->set_doubtful(disk.has_held_up_work && disk.bytes_per_s < DiskGauge::kAmple);
     report.mutable_disk()->set_age_s((now() - disk.at).count());
   }
   return report;

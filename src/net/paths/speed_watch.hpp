@@ -21,6 +21,7 @@ class SpeedWatch {
 
  private:
   [[noreturn]] void keep_looking();
+  void stir();
   void learn_workers();
   const Member& lookout() const;
   pb::TrafficReport report_of(const std::vector<Carriage>& carriages, Seconds elapsed);
@@ -42,7 +43,7 @@ class SpeedWatch {
   std::string heard_from_;  // the lookout of the latest bulletin
   std::string reported_to_;
   Instant heard_at_, announced_at_, repeat_until_, disk_reported_at_;
-  bool sends_bulk_ = false;
+  bool is_busy_ = false;  // so there is something to report
   Signal stirred_;
   SpeedTable table_;
   pb::Speeds speeds_;

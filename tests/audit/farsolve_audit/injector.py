@@ -52,7 +52,8 @@ class Injector:
             self.cut_one_way, self.split, self.flap, self.full_disk, self.zombie_coordinator, self.wipe,
             self.wipe_after_acknowledgement, self.roll_back, self.corrupt]
         if only:
-            kinds = [kind for kind in (*kinds, self.restart_voters) if kind.__name__ in only]
+            kinds += [self.restart_voters, self.bad_link, self.slow_disk, self.flapping_site]
+            kinds = [kind for kind in kinds if kind.__name__ in only]
         dealer = random.Random(self._seed)
         deadline = time.monotonic() + duration_s
         while True:
@@ -117,6 +118,27 @@ class Injector:
             self._hold("flap", [site], seconds=self._draw.uniform(0.3, 4))
             self._cluster.heal()
             time.sleep(self._draw.uniform(0.3, 2))
+
+    def flapping_site(self) -> None:
+        """For long enough that the site is left out."""
+        site = self._draw.choice(self._sites)
+        self._cluster.flap(site, self._draw.uniform(2, 6), keep_clients=self._draw.random() < 0.7)
+        self._hold_long("flapping_site", [site])
+        self._cluster.heal()
+
+    def bad_link(self) -> None:
+        """Dead, slow or lossy."""
+        ends = self._draw.sample(self._sites, 2)
+        mbit, loss = self._draw.choice([(2000, 100), (20, 0), (2000, 20)])
+        self._cluster.shape(between=ends, mbit=mbit, loss=loss)
+        self._hold_long("bad_link", ends)
+        self._cluster.shape(between=ends, mbit=2000, loss=0)
+
+    def slow_disk(self) -> None:
+        victim = self._draw.choice(self._workers)
+        self._cluster.cap_disk(victim, 5)
+        self._hold_long("slow_disk", [victim])
+        self._cluster.cap_disk(victim, 0)
 
     def full_disk(self) -> None:
         victims = self._minority(self._workers)
@@ -190,6 +212,13 @@ class Injector:
               seconds: float | None = None) -> None:
         with self._log.during(kind, targets, without_quorum):
             time.sleep(self._draw.uniform(2, 10) if seconds is None else seconds)
+
+    def _hold_long(self, kind: str, targets: list[str]) -> None:
+        """Meanwhile workers may restart, relays and lookouts among them."""
+        with self._log.during(kind, targets):
+            for _ in range(3):
+                time.sleep(self._draw.uniform(2, 8))
+                self._second_blow(spared=[])
 
     def _second_blow(self, spared: list[str]) -> None:
         """Half the time, one more worker restarts while the service recovers from the first fault."""

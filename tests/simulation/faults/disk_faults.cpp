@@ -73,6 +73,15 @@ void Faults::fail_disks(Node& victim) {
   }
 }
 
+void Faults::slow_disk(Node& victim) {
+  const bool lasting = rng_.happens(0.5);
+  note("slow_disk", victim.name(), lasting);
+  victim.drive().set_cap(rng_.across(3e5, 5e6));
+  if (lasting) return;
+  sleep_for(a_while());
+  victim.drive().set_cap(0);
+}
+
 void Faults::fill_disks(Node& victim) {
   const Nodes nodes = with_others(victim, rng_.happens(0.5) ? 1 : std::ssize(cluster_.workers()));
   const bool lasting = rng_.happens(kChanceOfLasting) && fault_budget_.take(nodes, Loss::service);

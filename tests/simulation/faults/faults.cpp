@@ -116,6 +116,8 @@ void Faults::run() {
   kinds.resize(rng_.from_to(1, 8));
   for (Index left = scenario_.low_rank ? rng_.below(4) : 0; left > 0; --left)
     kinds.push_back(rng_.pick(kLowRankKinds));
+  if (scenario_.conditions.routed)
+    kinds.insert(kinds.end(), {&Faults::cut_link, &Faults::spoil_link, &Faults::flap, &Faults::slow_disk});
   if (scenario_.fails_disks) kinds.resize(2 * kinds.size(), &Faults::fail_disks);
   if (scenario_.fault_level == FaultLevel::brief_pauses) kinds = {&Faults::pause_briefly};
 

@@ -136,6 +136,8 @@ class Faults {
   void fork_history();
   void haunt_next_epoch();
   void reset_connections(Node& victim);
+  void spoil_link(Node& victim);
+  void slow_disk(Node& victim);
   void delay_packets(Node& victim);
   void cut_off(std::string_view what, const std::string& name, bool lasting);
   // Without a time, for good. An empty side stands for everyone else.

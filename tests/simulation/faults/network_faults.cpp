@@ -67,6 +67,16 @@ void Faults::cut_link(Node& victim) {
   cut({victim.site()}, {other}, both_ways, lasting ? std::nullopt : std::optional(a_while()));
 }
 
+void Faults::spoil_link(Node& victim) {
+  const std::string other = another_site(victim.site());
+  const bool is_lossy = rng_.happens(0.6), lasting = rng_.happens(0.5);
+  note(is_lossy ? "lossy_link" : "slow_link", victim.site() + " <-> " + other, lasting);
+  world_.links().shape(victim.site(), other, {is_lossy ? 0 : rng_.across(5e5, 2.5e6), is_lossy ? 0.2 : 0});
+  if (lasting) return;
+  sleep_for(a_while());
+  world_.links().shape(victim.site(), other, {});
+}
+
 void Faults::split_in_halves(Node& victim) {
   const Names half{victim.site(), another_site(victim.site())};
   note("split_in_halves", half[0] + " " + half[1]);

@@ -27,7 +27,7 @@ GROUPS = {
     "members": ("drain_sites", "drain_half", "grow", "retire"),
     "uploads": ("lose_piece", "free_id"),
     "one_copy": ("lose_only_copy", "lose_sender", "lose_senders_site"),
-    "links": ("lose_link", "lose_two_links"),
+    "links": ("lose_link", "lose_two_links", "spoil_link", "slow_disk", "flap_site"),
     "room": ("tight_disks",),
     "power": ("power_cut",),
 }
@@ -451,6 +451,27 @@ class SpecialFaults(generation_faults.GenerationFaults):
 
     def lose_two_links(self) -> None:
         self.lose_link(2)
+
+    def spoil_link(self) -> None:
+        """One link is slow or lossy, and some workers are killed meanwhile."""
+        ends = self.random.sample(self.sites, 2)
+        mbit, loss = self.random.choice([(20, 0), (2000, 20)])
+        self.lab.shape(between=ends, mbit=mbit, loss=loss)
+        self.rest(10, 30)
+        self.strike("kill", self.some(self.random.randint(1, 3), 0))
+        self.rest(10, 20)
+        self.lab.shape(between=ends, mbit=2000, loss=0)
+
+    def slow_disk(self) -> None:
+        victim = self.random.choice(self.workers)
+        self.lab.cap_disk(victim, 5)
+        self.rest(20, 40)
+        self.lab.cap_disk(victim, 0)
+
+    def flap_site(self) -> None:
+        self.lab.flap(self.random.choice(self.sites), 5, keep_clients=self.chance(0.7))
+        self.rest(30, 60)
+        self.lab.heal()
 
     def tight_disks(self) -> None:
         """The disks have room for one more large job. It is refused for a NaN, and sent again without."""
