@@ -23,6 +23,7 @@
 #include "diagnostics/examiner.hpp"
 #include "job/worker/session/held_factors.hpp"
 #include "job/worker/session/process_memory.hpp"
+#include "matrix/models/sandboxed.hpp"
 #include "net/hello.hpp"
 #include "net/paths/router.hpp"
 #include "net/tcp_network.hpp"
@@ -89,6 +90,7 @@ Bytes anonymous_memory() {
 }
 
 bool outgrows(Bytes limit) {
+  limit -= matrix::sandboxed_memory();
   if (anonymous_memory() <= limit) return false;
   release_idle_buffers();
   ::malloc_trim(0);
@@ -150,7 +152,8 @@ class RealWorker {
         router_(loop, *network_),
         rpc_(loop, router_),
         etcd_(control::connect_to_etcd(loop, config)),
-        worker_({loop, capped_disk_ ? *capped_disk_ : disk_, rpc_, *etcd_, nullptr, &router_}, config,
+        launcher_(matrix::sandboxed_launcher(config.settings, spendable_memory(config.settings))),
+        worker_({loop, capped_disk_ ? *capped_disk_ : disk_, rpc_, *etcd_, launcher_.get(), &router_}, config,
                 spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
@@ -192,6 +195,7 @@ class RealWorker {
   net::Router router_;
   Rpc rpc_;
   std::unique_ptr<control::KeyValue> etcd_;
+  const std::unique_ptr<matrix::ModelLauncher> launcher_;
   Worker worker_;
   diagnostics::Examiner examiner_;
   Api api_;

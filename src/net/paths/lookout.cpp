@@ -100,6 +100,7 @@ void Lookout::look(const std::vector<Carriage>& own) {
   std::erase_if(reports_, [](const auto& report) { return now() - report.second.at > kReportLasts; });
   pb::SiteSpeeds row;
   row.set_site(self_.site);
+  row.set_sequence(++sequence_);
   judge_links(own, row);
   judge_disks(row);
   table_.note(row, now());

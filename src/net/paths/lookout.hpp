@@ -52,6 +52,7 @@ class Lookout {
   std::map<Address, Dated<pb::TrafficReport>> reports_;
   std::map<std::string, Dated<pb::DiskSpeed>> disks_;
   FlapDetector flaps_;
+  std::uint64_t sequence_ = this_runtime().random();
   Instant published_at_;
   pb::SiteSpeeds published_;
   Scope scope_;

@@ -10,6 +10,12 @@ constexpr Seconds kDiskSpeedIsFresh{5};
 
 }  // namespace
 
+void SpeedTable::note(const pb::SiteSpeeds& row, Instant now) {
+  constexpr std::uint64_t kMostOvertaken = 1000;
+  Dated& known = rows_[row.site()];
+  if (known.row.sequence() - row.sequence() > kMostOvertaken) known = {row, now};
+}
+
 void SpeedTable::forget_stale(Instant now) {
   std::erase_if(rows_, [&](const auto& entry) { return now - entry.second.at > kRowLasts; });
 }

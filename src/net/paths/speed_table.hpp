@@ -13,7 +13,7 @@ class SpeedTable {
   // A link is slow if a way round it is so many times as fast.
   static constexpr double kGainOfDetour = 4;
 
-  void note(const pb::SiteSpeeds& row, Instant now) { rows_[row.site()] = {row, now}; }
+  void note(const pb::SiteSpeeds& row, Instant now);
   void forget_stale(Instant now);
   // Both are empty if nothing is known.
   const pb::SiteSpeeds& row(const std::string& site) const;

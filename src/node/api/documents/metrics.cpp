@@ -90,9 +90,10 @@ void add_speeds(Page& page, const pb::Speeds& speeds) {
   add_links("farsolve_link_bytes_per_second", "What it has been seen to carry.", &pb::LinkSpeed::bytes_per_s);
   add_links("farsolve_link_loss_ratio", "The share of packets that it loses.", &pb::LinkSpeed::loss);
   for (const pb::SiteSpeeds& site : speeds.sites()) {
-    for (const pb::DiskSpeed& disk : site.disks())
-      page.add("farsolve_disk_bytes_per_second", "A disk's speed, when it was last measured.",
-               disk.bytes_per_s(), {{"worker", disk.worker()}});
+    if (site.disks().empty()) continue;
+    page.add("farsolve_slowest_disk_bytes_per_second", "A site's slowest disk, when it was last measured.",
+             std::ranges::min(site.disks(), {}, &pb::DiskSpeed::bytes_per_s).bytes_per_s(),
+             {{"site", site.site()}});
   }
   for (const pb::SiteSpeeds& site : speeds.sites()) {
     page.add("farsolve_slow_disks", "Disks that are avoided, by site.",
