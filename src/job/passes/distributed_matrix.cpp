@@ -7,7 +7,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "job/passes/input_reader.hpp"
-#include "matrix/survey.hpp"
+#include "job/passes/scale_sums.hpp"
 
 namespace farsolve::job {
 
@@ -92,7 +92,8 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
   common.set_task(task);
   const bool is_product = task == wire::ReadParts::MULTIPLY || task == wire::ReadParts::MULTIPLY_SIGNED;
   if (is_product) offload(Lane::io, [&] { narrow = compact(shared.view()); });
-  if (is_product && convene_) *common.mutable_company() = convene_();
+  // A copy, since it may be replaced while it waits.
+  if (const auto convene = convene_; is_product && convene) *common.mutable_company() = convene();
   std::map<Index, WorkerId> taken_over;
   const BroadcastTree tree = share(narrow.value_or(shared), main_readers(), narrow ? shared.size() : 0);
   run_hedged_pass(peers_, parts_, common, tree,
@@ -106,7 +107,7 @@ void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, By
                         taken_over[part] = reader;
                     }
                   });
-  if (is_product && !convene_) share_out(taken_over);
+  if (is_product && !common.has_company()) share_out(taken_over);
 }
 
 // A reader that was late is likely to be so again, and the other copies are in the page cache now. It keeps
@@ -138,9 +139,11 @@ void DistributedMatrix::sum_over_rows(const std::function<void(const Deal&)>& ru
     }
     for (const PlacedPart& part : parts_) {
       const auto reader = std::ranges::find_if(part.readers, is_left);
-      if (reader == part.readers.end())
-        throw Failure(error(Code::unavailable, "no holder of part {} answers", part.block.index()));
-      deal[*reader].push_back(&part);
+      // Any worker can get the part from the store, once it has been sent again or from its parity.
+      const auto stand_in = [&] {
+        return std::next(deal.begin(), part.block.index() % std::ssize(deal))->first;
+      };
+      deal[reader == part.readers.end() ? stand_in() : *reader].push_back(&part);
     }
     const auto add_up = [&] {
       const Status status = capture([&] { run(deal); });
@@ -185,12 +188,9 @@ numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling&
 }
 
 numeric::Equilibrations DistributedMatrix::equilibrate() {
-  const Buffer marks = Buffer::allocate(std::ssize(parts_) * Bytes(sizeof(matrix::PartMark)));
-  for (const PlacedPart& part : parts_)
-    marks.as<matrix::PartMark>()[part.block.index()] = matrix::mark_of(part.block.digest());
-  const Buffer found = pass(request_for(wire::InputPass::EQUILIBRATE_TWICE), marks).payload;
   numeric::Equilibrations both(0);
-  offload(Lane::compute, [&] { both = numeric::Equilibrations::decode(shape_.n, found); });
+  sum_over_rows(
+      [&](const Deal& deal) { both = sum_scales(peers_, stream_.epoch, ++passes_, shape_.n, deal); });
   return both;
 }
 
