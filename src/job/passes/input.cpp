@@ -41,8 +41,13 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
       parts.emplace_back().set_index(part);
     return parts;
   }
-  for (const matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked))
+  const auto is_slow = [&](const std::string& name) {
+    return services.directory.troubles().slow_disks.contains(name);
+  };
+  for (matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked)) {
+    if (!std::ranges::all_of(part.holders, is_slow)) std::erase_if(part.holders, is_slow);
     parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
+  }
   return parts;
 }
 
