@@ -53,7 +53,7 @@ def open_patch(rows: Lines | None, cols: Lines | None, open_files: ExitStack) ->
             raise InvalidInput(f"{word} must be a pair ({names[0]}, {names[1]}): indices, and entries")
         if not isinstance(lines[0], str | os.PathLike) and as_array(lines[0], names[0]).dtype == bool:
             raise InvalidInput(f"{names[0]} is a mask; give its indices, from numpy.flatnonzero")
-        pair = {name: _open_columns(given, name, open_files) for name, given in zip(names, lines)}
+        pair = {name: open_columns(given, name, open_files) for name, given in zip(names, lines)}
         if not all(0 in (source.shape or ()) for source in pair.values()):
             sources |= pair
     return sources

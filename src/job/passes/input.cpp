@@ -47,8 +47,13 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
   std::vector<matrix::Part> located =
       matrix::locate_stored(services.store, job.matrix(), root_order(job), asked);
   matrix::add_appended_parts(matrix_shape(job), located);
-  for (const matrix::Part& part : located)
+  const auto is_slow = [&](const std::string& name) {
+    return services.directory.troubles().slow_disks.contains(name);
+  };
+  for (matrix::Part& part : located) {
+    if (!std::ranges::all_of(part.holders, is_slow)) std::erase_if(part.holders, is_slow);
     parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
+  }
   return parts;
 }
 
