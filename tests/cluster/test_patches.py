@@ -65,7 +65,7 @@ def new_users(cluster: Cluster, count: int, **options: object) -> list[tuple[str
 
 
 @pytest.mark.parametrize("dtype", [float, complex])
-def test_patches_replace_and_append_and_follow_each_other(cluster: Cluster, scratch: Path, dtype: type) -> None:
+def test_a_chain_of_patches_replaces_and_appends(cluster: Cluster, scratch: Path, dtype: type) -> None:
     model = Model(cluster, scratch, dominant(301, dtype))
     first = model.id
     assert model.change([200, 3, 17], [])["patch"] == {"rows": 3, "cols": 0}
@@ -193,14 +193,15 @@ def test_python_and_c_send_the_same_patch(cluster: Cluster, scratch: Path) -> No
     rows, cols = np.array([41, 3, 40]), np.array([40, 41])
     a[rows] = dominant(42)[rows]
     system = System.of(scratch, a, b := random(42))
-    x = farsolve.attach(model.id).solve(b, rows=(rows, a[rows].real), cols=(range(40, 42), a[:, cols]), id=job)
+    base = farsolve.attach(model.id)
+    x = base.solve(b, rows=(rows, a[rows].real), cols=(range(40, 42), a[:, cols]), id=job)
     np.save(system.x, x)
     system.check()
-    handle, real_rows, by_columns = c.Job(job, model.id, how="open_on"), a[rows].real, np.asfortranarray(a[:, cols])
-    handle.patch_rows(rows.ctypes, 3, real_rows)
+    handle = c.Job(job, model.id, how="open_on")
+    handle.patch_rows(rows.ctypes, 3, a[rows].real)
     with pytest.raises(c.Refusal, match="other numbers"):
         handle.result(x.copy())
-    handle.patch_cols(cols.ctypes, 2, by_columns)
+    handle.patch_cols(cols.ctypes, 2, np.asfortranarray(a[:, cols]))
     assert np.array_equal(handle.solve(b, complex), x)
 
 
