@@ -577,6 +577,8 @@ paths:
   /v1/overview/jobs:
     get:
       summary: The queue with its estimates, and the latest jobs to end, a second or two old. Cheap to poll.
+      parameters:
+        - {name: find, in: query, description: "Words, each a part of a job's id, label, group or state, or group:NAME. It searches the latest 300 to end.", schema: {type: string}}
       responses:
         "200":
           description: Up to 200 unfinished jobs in the queue's order, and up to 50 ended ones, the latest first.
@@ -590,6 +592,7 @@ paths:
                   age_s: {type: number}
                   unfinished: {type: array, items: {$ref: "#/components/schemas/JobLine"}}
                   unlisted: {type: integer}
+                  groups: {type: array, items: {type: object}, description: "Up to 20, each with name, jobs, solved, failed, running, fraction and estimated_finish_s."}
                   ended: {type: array, items: {$ref: "#/components/schemas/JobLine"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/overview:

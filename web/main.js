@@ -2,22 +2,25 @@
 
 import {html, show} from "./dom.js";
 import {downloadResult, downloadTrace} from "./download.js";
+import {groupsCard, searchBox} from "./groups.js";
 import {isStale, tiles, warnings} from "./health.js";
 import {jobCard} from "./job.js";
 import {linksCard} from "./links.js";
-import {hasEnded, workersLink} from "./parts.js";
+import {hasEnded, searchLink, workersLink} from "./parts.js";
 import {endedCard, queueCard} from "./queue.js";
 import {TIMEOUT_WITH_ALL_WORKERS_MS, Refusal, jobPath, request, requestInsistently, signIn, signOut, token} from "./session.js";
 import {TIMELINE_BINS} from "./story.js";
 import {sitesCard, workersCard} from "./workers.js";
 
 const POLL_INTERVAL_MS = 2000;
+const AFTER_TYPING_MS = 200;
 
 const element = (id) => document.getElementById(id);
-const nothingKnown = () => ({me: null, cluster: null, resources: null, jobs: null, job: {}, heardAt: 0, problem: null});
+const nothingKnown = () => ({me: null, cluster: null, resources: null, jobs: null, found: null, job: {}, heardAt: 0, problem: null});
 
 let known = nothingKnown();
 let extras = {};  // of the selected job, asked for apart from the news: {id, story, timeline, download}
+let search = "";  // it lasts while one of its jobs is selected
 let showsAllWorkers = false;
 let showsDetails = false;  // of a story
 let round = 0;  // of asking; the answers of an earlier one are dropped
@@ -31,7 +34,8 @@ function route() {
   } catch {
     // It is then shown as it was typed.
   }
-  return {jobId: page === "jobs" && argument ? argument : null, filter: page === "workers" ? argument : null};
+  return {jobId: page === "jobs" && argument ? argument : null, filter: page === "workers" ? argument : null,
+    search: page === "find" ? argument : page === "jobs" ? search : ""};
 }
 
 // Showing
@@ -51,15 +55,17 @@ function showFreshness() {
 
 function showPage() {
   showFreshness();
-  const {me, cluster, resources, jobs} = known;
+  const {me, cluster, resources, jobs, found} = known;
   if (!cluster) return show(element("page"));
   const {jobId, filter} = route();
   const {document: job, problem} = known.job.id === jobId ? known.job : {};
   const cards = filter !== null ? workersCard(cluster, resources, filter, showsAllWorkers) :
-    [queueCard(jobs, jobId), jobId && jobCard(jobId, job, problem, me, extras.id === jobId ? extras : {}), endedCard(jobs, jobId)];
+    [searchBox(search), groupsCard(found, search), queueCard(found, jobId, search),
+      jobId && jobCard(jobId, job, problem, me, extras.id === jobId ? extras : {}), endedCard(found, jobId)];
   show(element("page"), tiles(cluster, resources, jobs),
     html("div.columns", html("div.stack", cards), html("div.stack", sitesCard(cluster), linksCard(cluster, resources))));
-  if (filter !== null && element("filter").value !== filter) element("filter").value = filter;
+  const [box, text] = filter === null ? [element("search"), search] : [element("filter"), filter];
+  if (box.value !== text) box.value = text;
 }
 
 function askForToken(refusal) {
@@ -114,9 +120,10 @@ function askForExtras({id, document: job}) {
 async function gatherNews() {
   const me = known.me ?? await request("/v1/me");
   const ifThere = (path) => request(path).catch(refusedAs(() => null));
-  const [cluster, resources, jobs, job] = await Promise.all([
-    request("/v1/overview/cluster"), ifThere("/v1/overview/resources"), ifThere("/v1/overview/jobs"), newsOfJob(route().jobId)]);
-  return {me, cluster, resources, jobs, job, heardAt: Date.now(), problem: null};
+  const [cluster, resources, jobs, job, found] = await Promise.all([
+    request("/v1/overview/cluster"), ifThere("/v1/overview/resources"), ifThere("/v1/overview/jobs"), newsOfJob(route().jobId),
+    search && ifThere(`/v1/overview/jobs?find=${encodeURIComponent(search)}`)]);
+  return {me, cluster, resources, jobs, found: found === "" ? jobs : found, job, heardAt: Date.now(), problem: null};
 }
 
 async function poll() {
@@ -194,6 +201,7 @@ function followAddress() {
     startSession(location.hash.slice("#token=".length), false);
     history.replaceState(null, "", "#/");
   }
+  search = route().search;
   showPage();
   document.querySelector(".card.job")?.scrollIntoView({block: "nearest"});
   poll();
@@ -204,8 +212,11 @@ document.addEventListener("click", ({target}) => {
   if (button) actions[button.dataset.action](button);
 });
 element("page").addEventListener("input", ({target}) => {
-  history.replaceState(null, "", workersLink(target.value));
+  history.replaceState(null, "", (target.id === "search" ? searchLink : workersLink)(target.value));
+  search = route().search;
   showPage();
+  clearTimeout(timer);
+  timer = setTimeout(poll, AFTER_TYPING_MS);
 });
 element("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();

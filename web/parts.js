@@ -6,6 +6,8 @@ export const TROUBLES = ["down", "straggling", "draining"];  // of workers
 
 export const collator = new Intl.Collator("en", {numeric: true});
 export const jobLink = (id) => `#/jobs/${encodeURIComponent(id)}`;
+export const searchLink = (search) => `#/find/${encodeURIComponent(search)}`;
+export const groupLink = (name) => searchLink(`group:${name}`);
 export const workersLink = (filter) => `#/workers/${encodeURIComponent(filter)}`;
 export const hasEnded = (job) => ["solved", "failed", "cancelled"].includes(job.state);
 

@@ -2,13 +2,14 @@
 
 import {html} from "./dom.js";
 import {clock, count, duration, measure, percent, plural} from "./format.js";
-import {badge, card, hasEnded, jobLink, nothing, table} from "./parts.js";
+import {badge, card, groupLink, hasEnded, jobLink, nothing, table} from "./parts.js";
 
 const TICKS_S = [1, 2, 5, 10, 20, 30, 120, 300, 600, 1200, 1800, 3600, 7200, 21600, 86400, 604800];
 
 function nameCell(job) {
   if (job.id === undefined) return html("td.muted", "another user’s");
   return html("td.name", html("a", {href: jobLink(job.id), title: job.id}, job.id),
+    job.group && !job.id.startsWith(job.group) && html("div.label", html("a.muted", {href: groupLink(job.group)}, `in ${job.group}`)),
     job.label && html("div.label.muted", {title: job.label}, job.label));
 }
 
@@ -55,9 +56,10 @@ function estimateCell(seconds, nowS) {
   return html("td.number", {title: `At about ${clock(nowS + seconds)}`}, seconds < 1 ? "now" : `in ${duration(Math.round(seconds))}`);
 }
 
-export function queueCard(jobs, selected) {
+export function queueCard(jobs, selected, search) {
   if (!jobs) return card("queue", "Queue", "", nothing("The queue cannot be read from this worker now."));
   if (jobs.unfinished.length === 0) {
+    if (search) return card("queue", "Queue", "", nothing("No running or waiting job matches."));
     return card("queue", "Queue", "", nothing(["No jobs are running or waiting. Start one with ", html("code", "farsolve solve A.npy b.npy -o x.npy")]));
   }
   const nowS = jobs.read_at_s;

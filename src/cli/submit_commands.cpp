@@ -146,8 +146,6 @@ void submit(Invocation& invocation, const Options& options) {
   const Input input(options);
   const auto cluster = connect(invocation);
   const Json job = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
-  if (input.model && job.at("state") == "failed")
-    return report_ending(invocation, job);  // at its first trial
   print_outcome(invocation, job, job_report(job));
 }
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import Example, NewCluster
+from common import Example, NewCluster, new_id
 
-from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab import Cluster, System, holds, wait_until
 from farsolve_lab.browser import Browser
 from farsolve_lab.system import Array
 from farsolve_machines.pauses import slowed
@@ -91,6 +91,30 @@ def test_a_user_sees_and_cancels_their_own_jobs_and_only_the_places_of_others(
     assert bob.status("mine")["state"] == "cancelled"
     ada.ask("share", "secret-solved", "bob")
     browser.wait_for(".ended tr", "ada/secret-solved solved")
+
+
+def test_a_user_finds_their_jobs_and_follows_a_group(cluster: Cluster, browser: Browser,
+                                                     example: Example) -> None:
+    user, stranger, system, held = new_user(cluster), new_user(cluster), example("random", 40), new_id()
+    user.solve(system, id="first", group="piers", label="North pier")
+    user.solve(system, id="other", group="piers-2")
+    with holds.held(held, "loading"):
+        user.submit(system, id=held, group="piers")
+        sign_in(browser, user)
+        browser.wait_for(".groups tr", "1 of 2 1 running")
+        hidden = stranger.request("GET", "/v1/overview/jobs?find=piers").json
+        assert hidden["groups"] == hidden["unfinished"] == hidden["ended"] == []
+    browser.wait_for(".groups tr", "2 of 2 ended")
+
+    def shows(*ids: str) -> None:
+        wait_until(lambda: sorted(browser.texts(".ended td.name > a")) == sorted(ids), f"just {ids}")
+
+    browser.type("#search", "north solved")
+    shows("first")
+    browser.click(".groups td.name a")
+    shows("first", held)
+    browser.click(".search a")
+    browser.wait_for(".ended tr", "other in piers-2 solved")
 
 
 def test_markup_in_ids_and_reasons_is_only_ever_text(cluster: Cluster, browser: Browser,

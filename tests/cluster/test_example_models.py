@@ -3,11 +3,12 @@
 import ctypes
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
-from common import BAD_INPUT, MODELS, ROOT, WAYWARD
+from common import BAD_INPUT, MODELS, ROOT, UNAVAILABLE, WAYWARD
 
 from farsolve_lab import farsolve, program
 
@@ -53,6 +54,41 @@ def test_the_documented_command_builds_a_model_and_others_are_refused(scratch):
         assert reply.code == BAD_INPUT and reason in reply.stderr
     os.truncate(scratch / "data", 1 << 40)
     assert check(WAYWARD, scratch / "data").code == BAD_INPUT
+
+
+AS_THE_UNIT = """
+import ctypes, os, sys
+seccomp = ctypes.CDLL("libseccomp.so.2")
+seccomp.seccomp_init.restype = ctypes.c_void_p
+eperm, enosys, allow = 0x50001, 0x50026, 0x7fff0000
+rules = ctypes.c_void_p(seccomp.seccomp_init(eperm))
+for name in set(sys.argv[1].split()) - {"clone3"}:
+    only_allowed_namespaces = (ctypes.c_uint64 * 3)(7 << 32, int(sys.argv[2]), 0)
+    number = seccomp.seccomp_syscall_resolve_name(name.encode())
+    seccomp.seccomp_rule_add_array(rules, allow, number, name == "clone", only_allowed_namespaces)
+seccomp.seccomp_rule_add(rules, enosys, seccomp.seccomp_syscall_resolve_name(b"clone3"), 0)
+assert seccomp.seccomp_load(rules) == 0
+os.execv(sys.argv[3], sys.argv[3:])
+"""
+
+
+def system_calls(name: str) -> list[str]:
+    if not name.startswith("@"):
+        return [name]
+    lines = subprocess.check_output(["systemd-analyze", "syscall-filter", name], text=True).splitlines()
+    return [call for line in lines[1:] if "#" not in line for call in system_calls(line.strip())]
+
+
+def test_the_service_units_filters_let_the_sandbox_be_set_up(scratch):
+    lines = (ROOT / "deploy/systemd/farsolve@.service").read_text().splitlines()
+    unit = {name: value.split() for name, _, value in (line.partition("=") for line in lines)}
+    calls = " ".join(call for name in unit["SystemCallFilter"] for call in system_calls(name))
+    bits = dict(mnt=17, cgroup=25, uts=26, ipc=27, user=28, pid=29, net=30)
+    (scratch / "data").write_text("10 real")
+    for allowed, code in (unit["RestrictNamespaces"], 0), ([], UNAVAILABLE):
+        forbidden = sum(1 << bit for name, bit in bits.items() if name not in allowed)
+        assert subprocess.call([sys.executable, "-c", AS_THE_UNIT, calls, str(forbidden), program(), "model",
+                                "check", WAYWARD, "--data", scratch / "data"]) == code
 
 
 def cube(across: int, young_pa: float, poisson: float, density: float, damping: float, given):

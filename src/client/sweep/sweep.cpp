@@ -12,7 +12,7 @@
 namespace farsolve::client {
 namespace {
 
-constexpr Index kSubmittedAtOnce = 4;
+constexpr Index kSubmittedAtOnce = 12;
 // More than run at once. They start in about the order of their submission.
 constexpr Index kFollowedAtOnce = 24;
 constexpr int kMostIdsOfOneKey = 1000;

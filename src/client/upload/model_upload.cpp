@@ -68,15 +68,14 @@ Json submit_model(Failover& cluster, const Submission& given, const UploadObserv
   Uploader uploader(cluster, submission.id, observer);
   for (int round = 1;; ++round) {
     uploader.open(opening_of(submission));
-    const bool is_known_complex =
-        uploader.job().at("state") != "uploading" && uploader.matrix_dtype() == pb::COMPLEX128;
-    if (is_known_complex && widen_rhs()) continue;
+    const bool was_committed = uploader.job().at("state") != "uploading";
+    if (was_committed && uploader.matrix_dtype() == pb::COMPLEX128 && widen_rhs()) continue;
     const auto job = capture([&] { return send_and_commit(uploader, submission, scales); });
     if (job) return job.value();
     const Error& problem = job.error();
     if (problem.code == Code::invalid && problem.message.starts_with("b must be complex128") && widen_rhs())
       continue;
-    if (problem.code == Code::invalid && submission.id_is_generated)
+    if (problem.code == Code::invalid && submission.id_is_generated && !was_committed)
       std::ignore = erase(cluster, submission.id);
     if (problem.code != Code::corrupt && !is_unknown(problem)) throw Failure(problem);
     if (round >= kMostRounds) throw Failure({Code::unavailable, problem.message});

@@ -34,7 +34,7 @@ HttpReply Api::jobs_overview(const HttpRequest& request) {
   const auto listing = worker_.overview().jobs().value();
   HttpReply reply;
   offload(Lane::io, [&, age = now() - listing->read_at] {
-    reply = reply_with(jobs_overview_document(*listing, age, request.caller));
+    reply = reply_with(jobs_overview_document(*listing, age, request.caller, parameter(request, "find")));
   });
   return reply;
 }

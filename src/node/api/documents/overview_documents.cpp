@@ -1,14 +1,17 @@
 #include "node/api/documents/overview_documents.hpp"
 
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 
+#include "core/api/job_id.hpp"
 #include "core/api/method.hpp"
 
 namespace farsolve::node {
 namespace {
 
 constexpr Index kMostUnfinishedListed = 200;
-constexpr Index kMostEndedListed = 50;
+constexpr Index kMostEndedListed = 50;  // unless they are searched
+constexpr std::size_t kMostGroupsListed = 20, kLongestSearch = 800;
 
 // Two decimals say all that is known, and keep a list of a thousand workers short.
 double rounded(double value) { return std::round(100 * value) / 100; }
@@ -39,6 +42,64 @@ Json site_overview(const std::string& site, const ClusterView& cluster) {
   return {{"name", site}, {"voters", std::move(voters)}, {"workers", std::move(workers)}};
 }
 
+std::string group_for(const Caller& caller, const pb::Job& job) {
+  return job.group().empty() ? "" : name_for(caller, scoped_id(owner_of(job.id()), job.group()));
+}
+
+// Each word is a part of the job's id, label, group or state, in small letters or capitals, or else
+// group:NAME.
+bool matches(const std::vector<std::string>& words, const JobView& view, const Caller& caller) {
+  if (!may_read(caller, view.job)) return false;
+  const std::string group = group_for(caller, view.job);
+  const std::string text =
+      fmt::format("{} {} {} {}", name_for(caller, view.job.id()), view.job.label(), group, state_of(view));
+  return std::ranges::all_of(words, [&](const std::string& word) {
+    return word == "group:" + group || boost::icontains(text, word);
+  });
+}
+
+struct GroupTally {
+  void count(const JobView& view) {
+    const pb::JobState state = view.job.state();
+    ++jobs;
+    if (control::has_ended(state)) ++done, ++(state == pb::SOLVED ? solved : failed);
+    if (state == pb::RUNNING) ++running, done += view.job.progress().time_fraction();
+    finish_s = std::max(finish_s, estimated_finish_of(view));
+  }
+
+  std::string name;
+  Index jobs = 0, solved = 0, failed = 0, running = 0;
+  double done = 0;
+  Json finish_s = {};
+};
+
+Json groups_document(const std::vector<const JobView*>& shown, const JobListing& listing,
+                     const Caller& caller) {
+  std::vector<GroupTally> groups;
+  const auto tally_of = [&](const pb::Job& job) {
+    return std::ranges::find(groups, group_for(caller, job), &GroupTally::name);
+  };
+  const auto is_in_one = [&](const pb::Job& job) { return !job.group().empty() && may_read(caller, job); };
+  for (const JobView* view : shown) {
+    if (groups.size() < kMostGroupsListed && is_in_one(view->job) && tally_of(view->job) == groups.end())
+      groups.push_back({group_for(caller, view->job)});
+  }
+  for (const JobView& view : listing.views()) {
+    if (is_in_one(view.job) && tally_of(view.job) != groups.end()) tally_of(view.job)->count(view);
+  }
+  Json document = Json::array();
+  for (const GroupTally& group : groups) {
+    document.push_back({{"name", group.name},
+                        {"jobs", group.jobs},
+                        {"solved", group.solved},
+                        {"failed", group.failed},
+                        {"running", group.running},
+                        {"fraction", group.done / double(group.jobs)},
+                        {"estimated_finish_s", group.finish_s}});
+  }
+  return document;
+}
+
 // Not cut from the job's whole document, which takes several times as long to make.
 Json job_line(const JobView& view, const Caller& caller) {
   const pb::Job& job = view.job;
@@ -55,6 +116,7 @@ Json job_line(const JobView& view, const Caller& caller) {
   if (!may_read(caller, job)) return line;
   line["id"] = name_for(caller, job.id());
   if (!job.label().empty()) line["label"] = job.label();
+  if (!job.group().empty()) line["group"] = group_for(caller, job);
   // The reason for a wait may name another of the owner's jobs.
   if (job.state() != pb::QUEUED || view.is_paused() || may_manage(caller, job.id()))
     line["reason"] = job.reason();
@@ -117,12 +179,20 @@ Json resources_document(const pb::Resources& resources, const std::vector<Member
   return {{"memory", std::move(memory)}, {"links", std::move(links)}};
 }
 
-Json jobs_overview_document(const JobListing& listing, Seconds age, const Caller& caller) {
+Json jobs_overview_document(const JobListing& listing, Seconds age, const Caller& caller,
+                            const std::string& search) {
+  std::vector<std::string> words;
+  boost::split(words, search.substr(0, kLongestSearch), boost::is_space(), boost::token_compress_on);
+  std::vector<const JobView*> found;
+  for (const JobView& view : listing.views()) {
+    if (search.empty() || matches(words, view, caller)) found.push_back(&view);
+  }
   Json unfinished = Json::array(), ended = Json::array();
   Index unlisted = 0;
-  for (const JobView& view : listing.views()) {
+  for (const JobView* each : found) {
+    const JobView& view = *each;
     if (control::has_ended(view.job.state())) {
-      if (std::ssize(ended) == kMostEndedListed) break;
+      if (search.empty() && std::ssize(ended) == kMostEndedListed) break;
       if (may_read(caller, view.job)) ended.push_back(job_line(view, caller));
     } else if (view.job.state() == pb::UPLOADING && !may_read(caller, view.job)) {
       continue;
@@ -132,11 +202,9 @@ Json jobs_overview_document(const JobListing& listing, Seconds age, const Caller
       ++unlisted;
     }
   }
-  return {{"read_at_s", listing.read_at_s},
-          {"age_s", rounded(age.count())},
-          {"unfinished", std::move(unfinished)},
-          {"unlisted", unlisted},
-          {"ended", std::move(ended)}};
+  return {{"read_at_s", listing.read_at_s},      {"age_s", rounded(age.count())},
+          {"unfinished", std::move(unfinished)}, {"unlisted", unlisted},
+          {"ended", std::move(ended)},           {"groups", groups_document(found, listing, caller)}};
 }
 
 Json with_plots(Json document, const pb::Job& job) {
