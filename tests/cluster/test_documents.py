@@ -141,7 +141,7 @@ def checkout(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     folder = scratch / "checkout"
     shutil.copytree(ROOT / "clients", folder / "clients")  # pip builds inside it
     (folder / "build").mkdir()
-    for built in ("bin", "include", "lib"):
+    for built in ("bin", "include", "lib", "share"):
         (folder / "build" / built).symlink_to(program().parents[1] / built)
     for shared in ("bench", "deploy", "docs", "examples", "scripts"):
         (folder / shared).symlink_to(ROOT / shared)

@@ -99,12 +99,13 @@ def test_a_sweep_goes_on_after_its_client_is_killed_and_its_jobs_are_cancelled(c
     options = sweep_options(scratch, [1, 2, 3], group)
     ids = [job["id"] for job in cluster.ask("sweep", **options | {"output": scratch / "rehearsal"})["jobs"]]
     with holds.held(ids[1], "publishing"):
-        client = user.start("sweep", **options)
+        client = user.start("sweep", **sweep_options(scratch, [1, 2], group))  # the second waits for room
         holds.await_coordinator(ids[1])
         wait_until(lambda: results(scratch), "the first result")
         client.kill()
         assert results(scratch) == [answer(50, 1)]
         user.ask("cancel", group=group)
+    options = sweep_options(scratch, [1, 2, 3], group)
     assert [job["id"] for job in user.ask("sweep", **options)["jobs"]] == [ids[0], ids[1] + "-2", ids[2]]
     assert results(scratch) == [answer(50, parameter) for parameter in (1, 2, 3)]
 
