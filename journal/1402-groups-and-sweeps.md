@@ -18,8 +18,10 @@ The first job goes alone, so the model is sent once, and a refused sweep erases 
 | 100 jobs of n = 600, on 8 workers in four sites, on a busy machine; one run | s |
 |---|---|
 | `sweep`, four submissions at a time | 52 |
-| `sweep`, twelve at a time | TWELVE |
+| `sweep`, twelve at a time | 39 |
 | `result --group` | 2.0 |
-| `delete --group` | 2.6 |
+| `delete --group`, two runs | 2.6, 3.2 |
 
 With four, the workers waited for the submissions, each of which tries the model and computes its b.
+
+In one run, a sweep of 30 met a killed worker and 15 s without a quorum. The same command solved all, with 30 jobs.

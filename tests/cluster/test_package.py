@@ -58,6 +58,19 @@ def test_the_packaged_examples_build_against_the_packaged_libraries(package: Pat
         octave-cli --path {package}/usr/share/farsolve/matlab circle.m""").count("charge 9.07") == 3
 
 
+def test_a_model_builds_against_the_package_and_runs_like_the_packaged_one(package: Path,
+                                                                           scratch: Path) -> None:
+    assert output_of("bash", "-ec", f"""
+        cd {scratch}
+        export PKG_CONFIG_PATH={package}/usr/lib/pkgconfig PATH={package}/usr/bin:$PATH
+        cp {package}/usr/share/doc/farsolve/examples/models/fortran/* .
+        gfortran -static {{material,dam,integrals,collocation}}.f90 \\
+            $(pkg-config --cflags --libs farsolve-model)
+        farsolve example dam 90 . --model
+        farsolve model check a.out --data mesh.bin
+        farsolve model check {package}/usr/share/farsolve/models/dam --data mesh.bin""").count("passed") == 2
+
+
 def test_systemd_finds_no_fault_with_the_units_and_little_exposure(package: Path, scratch: Path) -> None:
     unit = scratch / "farsolve@worker1.service"
     unit.write_text((package / UNIT).read_text().replace("=/usr/bin/", f"={package}/usr/bin/"))
