@@ -157,6 +157,7 @@ class RealWorker {
                 spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
+    disk_.set_cores(config.settings.threads);
     directory_ = &worker_.members();
     server_.emplace(
         loop, config.api_address, net::tls::Context::for_api(config.tls),

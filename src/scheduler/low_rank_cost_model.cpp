@@ -38,7 +38,7 @@ constexpr double kFineHolders = 2, kMostPatches = 128;
 // A product with the fine copy: its bytes a second for the first column, and its flops a byte for each.
 constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4,
                  kVectorHops = 2;
-constexpr double kIterationsAfterRounds = 12, kColumnsInBatch = 16, kMostHelpers = 32;
+constexpr double kIterationsAfterRounds = 12, kColumnsInBatch = 16, kMostHelpers = 64;
 // Of a worker's memory.
 constexpr double kFineMemoryShare = 0.15;
 // A worker sends as much as it receives, on the same core.
@@ -162,7 +162,7 @@ class Model {
     if (how.fine_tolerance == 0) return {};
     const double patches = std::clamp(double(team_.workers) / kFineHolders, 1.0, kMostPatches),
                  batches = std::ceil(columns / kColumnsInBatch);
-    const double own = fine_bytes(how) / patches / std::min(batches, kFineHolders);
+    const double own = fine_bytes(how) / patches / std::min(batches, kFineHolders) / team_.threads;
     const double sent = n_ * columns * numbers_per_entry(problem_.dtype) * kVectorNumberBytes * kVectorHops;
     return Seconds(batches * own / kMultipliedBytesPerS) +
            arithmetic(kProductFlopsPerByte * own * columns / numbers_per_entry(problem_.dtype)) +

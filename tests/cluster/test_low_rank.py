@@ -151,8 +151,10 @@ def test_narrower_tiles_solve_what_grew_in_wide_ones(eager: Cluster, scratch: Pa
     wilkinson[:-1, -1] = np.linspace(0.5, 1, order - 1)
     a = block_diag(*8 * [wilkinson])
     job = eager.solve(System.of(scratch, a, a @ random_like(a, len(a))), method="low-rank", panel_width=order)
-    assert [(each["method"], each["panel_width"], each["outcome"]) for each in job["attempts"]] == [
-        ("low-rank", order, "growth"), ("low-rank", order // 4, "solved")]
+    tried = [(each["method"], each["panel_width"], each["outcome"]) for each in job["attempts"]]
+    assert [tried[0], tried[-1]] == [("low-rank", order, "growth"), ("low-rank", order // 4, "solved")]
+    # A few of the random probes stall on the first narrow factors, and call for a tighter tolerance.
+    assert tried[1:-1] in ([], [("low-rank", order // 4, "too_rough")])
 
 
 def smooth_kernel(folder: Path, *diagonal: float) -> System:

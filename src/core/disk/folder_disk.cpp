@@ -172,11 +172,11 @@ Status FolderDisk::scan(const std::string& path, Bytes offset, Bytes size, Bytes
     };
     const Way way = way_to_read(open, file, offset, size);
     if (way == Way::past_the_cache) return show(open.read_pages(offset, size));
-    if (way == Way::mapped) {
+    if (way == Way::mapped && maps_) {
       if (!open.map_to_read(offset, size).show(show)) throw_file_error(EIO, "read", file);
       return;
     }
-    open.read_ahead(offset, size);
+    if (way == Way::copied) open.read_ahead(offset, size);
     const Buffer memory = Buffer::allocate(std::min(size, stride));
     for (Bytes done = 0; done < size; done += stride) {
       const Buffer stretch = memory.slice(0, std::min(stride, size - done));

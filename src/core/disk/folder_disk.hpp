@@ -23,6 +23,9 @@ class FolderDisk final : public Disk {
       std::function<Bytes()> cache_size = [] { return page_cache_size(); });
   ~FolderDisk() override;
 
+  // Mappings of one process wait for each other, so with more than a few cores, scans copy instead.
+  void set_cores(Index cores) { maps_ = cores <= kMostCoresThatMap; }
+
   Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override;
   Status sync(const std::string& path) override;
   Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override;
@@ -37,6 +40,7 @@ class FolderDisk final : public Disk {
   Result<Buffer> spill_area(Bytes size) override;
 
  private:
+  static constexpr Index kMostCoresThatMap = 2;
   enum class Way { copied, mapped, past_the_cache };
 
   Way way_to_read(const PosixFile& open, const std::filesystem::path& file, Bytes offset, Bytes size) const;
@@ -48,6 +52,7 @@ class FolderDisk final : public Disk {
   const std::filesystem::path root_;
   const std::shared_ptr<DiskAccounting> accounting_;
   const std::function<Bytes()> cache_size_;
+  bool maps_ = true;
   std::mutex folders_mutex_;
   std::set<std::filesystem::path> durable_folders_;  // whose own names have been synced
 };
