@@ -117,7 +117,7 @@ std::uint64_t Evaluator::evaluate(std::span<const Tile> tiles, const TileVisitor
     with_process([&](ModelProcess& process) {
       const std::span<double> copy =
           tile_.as<double>().first(tile.rows * tile.cols * numbers_per_entry(dtype_));
-      const auto next = checksum_.copy_and_add(sum, process.peek(rows, cols), copy);
+      const auto next = checksum_.add(sum, process.peek(rows, cols), copy);
       if (!next) {
         process.fill(rows, cols, copy);  // which says where it is not finite
         throw fault_of_program(not_deterministic(n_, tile.first_row / computed_rows_per_part(n_)));
@@ -132,7 +132,7 @@ std::uint64_t Evaluator::evaluate(std::span<const Tile> tiles, const TileVisitor
 std::optional<std::uint64_t> Evaluator::checksum_of(std::span<const Tile> tiles) const {
   std::optional<std::uint64_t> sum = 0;
   for (const Tile& tile : tiles) {
-    if (sum) sum = checksum_.copy_and_add(*sum, tile.numbers, tile_.as<double>());
+    if (sum) sum = checksum_.add(*sum, tile.numbers);
   }
   return sum;
 }

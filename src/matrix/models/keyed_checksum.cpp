@@ -1,6 +1,7 @@
 #include "matrix/models/keyed_checksum.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <random>
 
@@ -14,14 +15,12 @@ struct RunSum {
   bool is_finite;
 };
 
-// Σ (low + its key) · (high + its key). Only an exponent of all ones carries into the sign.
-FARSOLVE_VECTORIZED RunSum copy_run(std::span<const double> run, const std::uint64_t* keys,
-                                    double* __restrict copy) {
+// Σ low · high, of each number's bits plus its key. Only an exponent of all ones carries into the sign.
+FARSOLVE_VECTORIZED RunSum sum_of(std::span<const double> run, const std::uint64_t* keys) {
   constexpr std::uint64_t kExponent = 0x7ffULL << 52, kExponentOne = 1ULL << 52;
   std::uint64_t sum = 0, carries = 0;
   for (std::size_t i = 0; i < run.size(); ++i) {
     const std::uint64_t bits = std::bit_cast<std::uint64_t>(run[i]), keyed = bits + keys[i];
-    copy[i] = std::bit_cast<double>(bits);
     sum += (keyed & 0xffffffff) * (keyed >> 32);
     carries |= (bits & kExponent) + kExponentOne;
   }
@@ -38,12 +37,16 @@ std::uint64_t scrambled(std::uint64_t word, std::uint64_t key) {
 
 KeyedChecksum::KeyedChecksum(std::uint64_t key) { std::ranges::generate(keys_, std::mt19937_64(key)); }
 
-std::optional<std::uint64_t> KeyedChecksum::copy_and_add(std::uint64_t before,
-                                                         std::span<const double> numbers,
-                                                         std::span<double> copy) const {
+std::optional<std::uint64_t> KeyedChecksum::add(std::uint64_t before, std::span<const double> numbers,
+                                                std::span<double> copy) const {
   for (std::size_t first = 0; first < numbers.size(); first += keys_.size()) {
-    const RunSum run = copy_run(numbers.subspan(first, std::min(keys_.size(), numbers.size() - first)),
-                                keys_.data(), &copy[first]);
+    std::span<const double> some = numbers.subspan(first, std::min(keys_.size(), numbers.size() - first));
+    if (!copy.empty()) {
+      std::ranges::copy(some, &copy[first]);
+      std::atomic_signal_fence(std::memory_order_seq_cst);  // or the compiler may read the original again
+      some = copy.subspan(first, some.size());
+    }
+    const RunSum run = sum_of(some, keys_.data());
     if (!run.is_finite) return std::nullopt;
     before = scrambled(scrambled(before + run.sum, keys_[0]), keys_[1]);
   }
