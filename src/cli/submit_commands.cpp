@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cli/group_commands.hpp"
+#include "cli/patch_files.hpp"
 #include "cli/report.hpp"
 #include "cli/rhs_shares.hpp"
 #include "cli/session.hpp"
@@ -29,6 +30,7 @@ struct Options {
   std::string output;
   std::optional<std::string> id;
   std::string matrix_of;
+  PatchOptions patch;
   std::string method = "auto";
   std::string precision = "auto";
   Index panel_width = 0;
@@ -100,6 +102,7 @@ client::Submission submission_of(const Options& options) {
 Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource* b,
                  const client::ModelFile* model = nullptr) {
   const auto scales = open_scales(options);
+  const PatchFiles patch_files(options.patch, b ? b->rows() : 0);
   ProgressBar bar;
   client::Submission submission = submission_of(options);
   const std::string& id = submission.id = options.id.value_or(client::generate_job_id());
@@ -109,7 +112,10 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   submission.matrix = a, submission.model = model, submission.rhs = b, submission.scales = scales.get();
   submission.rhs_comes_with_rows = a && !options.example.empty();
   submission.looks_dense = a && options.method == "auto" && looks_dense(*a);
-  Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
+  submission.patch = patch_files.patch();
+  client::UploadObserver observer = show_upload_on(bar);
+  observer.on_warning = [&bar](const std::string& warning) { bar.say("warning: " + warning); };
+  Json job = client::submit(cluster, submission, observer).value();
   remember_job(job);
   return job;
 }
@@ -146,8 +152,6 @@ void submit(Invocation& invocation, const Options& options) {
   const Input input(options);
   const auto cluster = connect(invocation);
   const Json job = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
-  if (input.model && job.at("state") == "failed")
-    return report_ending(invocation, job);  // at its first trial
   print_outcome(invocation, job, job_report(job));
 }
 
@@ -171,6 +175,10 @@ void solve(Invocation& invocation, const Options& options) {
     misuse(fmt::format("{} holds b; write x to a file of its own", options.output));
   if (options.scales && same_file(*options.scales, options.output))
     misuse(fmt::format("{} holds the scales; write x to a file of its own", options.output));
+  for (const auto& files : {options.patch.rows, options.patch.cols}) {
+    if (std::ranges::any_of(files, [&](const std::string& file) { return same_file(file, options.output); }))
+      misuse(fmt::format("{} holds the patch; write x to a file of its own", options.output));
+  }
   const auto cluster = connect(invocation);
   const Json queued = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
   // Once the job is acknowledged or has ended, no outage is a reason to give up.
@@ -415,6 +423,7 @@ void add_input_options(CLI::App& command, Options& options) {
   command.add_option("--id", options.id, "The job's id; repeating a command with it is always safe");
   CLI::Option* lender =
       command.add_option("--matrix-of", options.matrix_of, "Use the stored matrix of this job");
+  add_patch_options(command, options.patch, lender);
   CLI::Option* example =
       add_example_options(command, options, "In place of files, generate this example as it is sent");
   CLI::Option* order =
