@@ -293,8 +293,7 @@ TEST(Simulation, KeepsEveryPromiseWithACopyOfSixDigits) {
   print_paths(findings);
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kCoarseCopySeeds || campaign.workers != 0) return;
-  for (const char* path :
-       {"audit.x_met_every_row", "numeric.checked_beside_the_iteration", "rounds.neighbour_solved_columns"})
+  for (const char* path : {"audit.x_met_every_row", "numeric.checked_beside_the_iteration"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

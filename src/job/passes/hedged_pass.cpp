@@ -17,7 +17,7 @@ constexpr Rules kAlone{{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}}};
 // If all of a company turned to many other copies, the reading from disk would make yet more readers late.
 constexpr Rules kInCompany{{{2, 4, Seconds(0.5)}, {20, 1.15, Seconds(0.2)}}};
 // Few, since the late reader may answer at any moment.
-constexpr Index kPartsPerSubstitute = 2;
+constexpr Index kPartsPerSubstitute = 2, kPartsPerLastOne = 64;
 
 class HedgedPass {
  public:
@@ -71,14 +71,16 @@ class HedgedPass {
   }
 
   // To workers that are free: the parts that nobody is working on and, if it is `late`, a few of the others.
+  // The last ones lie with two late readers. Either gives those few sooner than all of its own.
   Deal deal(bool late) {
+    const Index most_calls = late && std::ssize(open_) * kPartsPerLastOne <= std::ssize(parts_) ? 2 : 1;
     Deal dealt;
     for (auto& [number, part] : open_) {
       if (part.calls > 0 && !late) continue;
       std::erase_if(part.unasked, [this](WorkerId worker) { return is_out(worker); });
       if (part.calls == 0 && part.unasked.empty()) part.unasked = {stand_in_for(number, part)};
       const auto reader = std::ranges::find_if(part.unasked, [&, calls = part.calls](WorkerId worker) {
-        return !busy_[worker] &&
+        return calls_to_[worker] < most_calls &&
                (calls == 0 || !dealt.contains(worker) || std::ssize(dealt[worker]) < kPartsPerSubstitute);
       });
       if (reader == part.unasked.end()) continue;
@@ -91,11 +93,11 @@ class HedgedPass {
 
   void ask(const Deal& dealt, bool is_first = false) {
     for (const auto& [worker, parts] : dealt) {
-      busy_[worker] = true;
+      ++calls_to_[worker];
       calls_.spawn([this, is_first, worker = worker, parts = parts] {
         const Status status = capture([&] { read(worker, parts, is_first); });
         if (!status && status_) status_ = status;
-        busy_[worker] = false;
+        --calls_to_[worker];
         news_ = true;
         changed_.notify();
       });
@@ -127,7 +129,7 @@ class HedgedPass {
   const BroadcastTree& tree_;
   const TakeResults& take_;
   std::map<Index, OpenPart> open_;
-  std::vector<bool> busy_ = std::vector<bool>(peers_.size());
+  std::vector<Index> calls_to_ = std::vector<Index>(peers_.size());  // under way
   std::vector<bool> failed_ = std::vector<bool>(peers_.size());
   std::string last_failure_;
   Status status_;

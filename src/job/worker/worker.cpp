@@ -396,9 +396,6 @@ class Worker::State {
       return request.rhs_count() == 0 ? session.shelves().footprints(request)
                                       : session.shelves().sweep(request, rows);
     });
-    serve_bytes<wire::SolveColumns>([](Session& session, const auto& request, const Buffer& rows) {
-      return session.solve(request, rows);
-    });
     serve_in_session<wire::SaveGroup, pb::Blob, Session>(
         [](Session& session, const auto& request, const Buffer&) { return With{session.save(request)}; });
   }

@@ -13,7 +13,6 @@ namespace {
 constexpr double kMostUnsaved = 0.02;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
-constexpr Index kChunksWorthSpreading = 6;  // of a column's rows in a solve
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -159,7 +158,6 @@ EpochRun::Ending Run::factor_on_team() {
     throw Failure(error(Code::unavailable, "a worker was lost with tiles that no other has"));
   team_ = std::move(team);
   factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_);
-  factors_->spread_columns(kChunksWorthSpreading * services_.settings.chunk_bytes);
   update_progress();
   log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
              double(job_journal_.attempt().compressed_bytes()) / 1e6, job_journal_.job().progress().workers(),

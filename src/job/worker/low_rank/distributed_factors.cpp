@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/median.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::job::low_rank {
@@ -13,9 +14,9 @@ using numeric::View;
 
 // A helper's sweeps queue behind those of others, and its workers are busier.
 constexpr Patience kPatience{Seconds(0.04), Seconds(3)}, kPatienceInQueue{Seconds(0.2)};
-constexpr Patience kPatienceWithNeighbour{Seconds(0.08), Seconds(3)};
-// Each share of the columns has its own sweeps, so a large root would take longer than the bytes do.
-constexpr Index kMostNeighbours = 3, kMostSlabsToSpread = 2;
+// Of the median shelf's time. The first solves also wait for the shelves to be filled.
+constexpr double kSlowShelf = 1.5;
+constexpr Index kFirstSolves = 2;
 // To copy fewer takes less time than to pass the work to a thread.
 constexpr Index kMostEntriesOnLoop = 1 << 19;
 
@@ -35,6 +36,7 @@ DistributedFactors::DistributedFactors(Peers& peers, Epoch epoch, const Team& te
       history_(history),
       patience_(kPatience) {
   if (!rounds) return;
+  paces_.resize(team.shelves.size());
   std::vector<Index> shelf_of(rounds->groups());
   for (Index shelf = 0; const std::vector<Index>& groups : lu::skeleton::shelves_of(*rounds)) {
     for (const Index number : groups) shelf_of[number] = shelf;
@@ -54,32 +56,19 @@ DistributedFactors::DistributedFactors(Peers& peers, Epoch epoch, const Team& te
 
 void DistributedFactors::share_holders(Index turn) { turn_ = turn, patience_ = kPatienceInQueue; }
 
-void DistributedFactors::spread_columns(Bytes least) {
-  if (!rounds_ || std::ssize(team_.slabs) > kMostSlabsToSpread) return;
-  least_spread_ = least;
-  for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
-    if (worker != peers_.self() && peers_.is_near(worker)) neighbours_.push_back(worker);
-  }
-  std::ranges::stable_partition(neighbours_, [this](WorkerId worker) {
-    return std::ranges::none_of(team_.shelves,
-                                [&](const auto& holders) { return std::ranges::count(holders, worker) > 0; });
-  });
-  neighbours_.resize(std::min(std::ssize(neighbours_), kMostNeighbours));
-}
-
-// Turns go round the holders at this site, if it has several, or else round all of them.
-std::vector<WorkerId> DistributedFactors::in_order(std::vector<WorkerId> holders) const {
+// Turns go round the holders at this site. If it has only one, and a solve has few hops, they go round all.
+std::vector<WorkerId> DistributedFactors::in_order(std::vector<WorkerId> holders, Index turn) const {
   const Index near =
       std::ranges::stable_partition(holders, [this](WorkerId one) { return peers_.is_near(one); }).begin() -
       holders.begin();
-  const Index sharing = near > 1 ? near : std::ssize(holders);
-  if (sharing > 0) std::rotate(holders.begin(), holders.begin() + turn_ % sharing, holders.begin() + sharing);
+  const Index sharing = near > (rounds_ ? 0 : 1) ? near : std::ssize(holders);
+  if (sharing > 0) std::rotate(holders.begin(), holders.begin() + turn % sharing, holders.begin() + sharing);
   return holders;
 }
 
-Buffer DistributedFactors::ask(const std::vector<WorkerId>& holders, const auto& request, const Buffer& rows,
-                               const char* if_twin) {
-  const std::vector<WorkerId> order = in_order(holders);
+Buffer DistributedFactors::ask(const std::vector<WorkerId>& holders, Index turn, const auto& request,
+                               const Buffer& rows, const char* if_twin) {
+  const std::vector<WorkerId> order = in_order(holders, turn);
   const auto ask_one = [&](WorkerId holder) {
     const Buffer reply = peers_.call<wire::Done>(holder, request, rows)->payload;
     if (holder != order[0]) probe(if_twin);
@@ -104,49 +93,11 @@ Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
   Matrix<T> y;
   side_by_side([this] { learn_footprints(); },
                [&] { offload(Lane::compute, [&] { y = analysis_.to_positions<E>(op, b); }); });
-  Index rows = 0;  // that a column moves
-  for (const lu::skeleton::Footprint& group : footprints_) rows += 2 * (group.rows(false) + group.rows(true));
-  const Index shares =
-      rows * Bytes(sizeof(T)) < least_spread_ ? 1 : std::min(y.cols, 1 + std::ssize(neighbours_));
-  for_each_index(shares, shares, [&](Index i) {
-    const View<T> share = y.col_range(y.cols * i / shares, y.cols * (i + 1) / shares);
-    i == 0 ? solve_level<T>(0, op, share) : solve_on<T>(neighbours_[i - 1], op, share);
-  }).value();
+  solve_level<T>(0, op, y);
+  leave_slow_holders();
   Matrix<E> x;
   offload(Lane::compute, [&] { x = analysis_.from_positions<E>(op, y); });
   return x;
-}
-
-// Whoever solves them, the columns have the same bits.
-template <numeric::Scalar T>
-void DistributedFactors::solve_on(WorkerId neighbour, Op op, View<T> y) {
-  wire::SolveColumns request;
-  request.set_epoch(epoch_);
-  assign(request.mutable_history(), history_.digests());
-  request.set_adjoint(op == Op::adjoint);
-  request.set_columns(y.cols);
-  const auto ask_one = [&](WorkerId worker) {
-    const auto rows = Matrix<T>::copy_of(y);
-    if (worker == peers_.self()) return solve_level<T>(0, op, rows), rows.buffer();
-    const Buffer solved = peers_.call<wire::Done>(worker, request, rows.buffer())->payload;
-    return probe("rounds.neighbour_solved_columns"), solved;
-  };
-  const Buffer solved =
-      peers_.ask_any(std::array{neighbour, peers_.self()}, kPatienceWithNeighbour, ask_one).value();
-  numeric::copy<T>(Matrix<T>(solved, y.rows, y.cols), y);
-}
-
-Buffer DistributedFactors::solve(Dtype dtype, const wire::SolveColumns& request, const Buffer& rows) {
-  validate(request.columns() > 0 && std::ranges::equal(request.history(), history_.digests()),
-           "an epoch's solves have columns, and one history");
-  turn_ = peers_.self();
-  learn_footprints();
-  return with_entry(dtype, [&]<class E>(E) {
-    using T = numeric::LowPrecision<E>;
-    const auto y = Matrix<T>::copy_of(Matrix<T>(rows, analysis_.tiling.n(), request.columns()));
-    solve_level<T>(0, request.adjoint() ? Op::adjoint : Op::plain, y);
-    return y.buffer();
-  });
 }
 
 template <numeric::Scalar T>
@@ -160,6 +111,16 @@ void DistributedFactors::solve_level(Index level, Op op, View<T> y) {
   run_for_entries(y.rows * y.cols, [&] { merger.descend<T>(rounds_->level(level), next, y); });
   for (const Round& round : std::views::reverse(levels_[level]))
     sweep_round<T>(round, op, Sweep::backward, y);
+}
+
+// Every round waits for its slowest shelf.
+void DistributedFactors::leave_slow_holders() {
+  if (paces_.empty()) return;
+  std::vector<double> waited_s;
+  for (const ShelfPace& pace : paces_) waited_s.push_back(pace.waited.count());
+  const Seconds slow(kSlowShelf * median(std::move(waited_s)));
+  for (ShelfPace& pace : paces_)
+    pace.changes += std::exchange(pace.waited, {}) > slow && solves_ > kFirstSolves;
 }
 
 wire::SweepGroups DistributedFactors::request_for(Index shelf, const std::vector<Index>& groups) const {
@@ -179,7 +140,7 @@ void DistributedFactors::learn_footprints() {
   for_each_index(std::ssize(shelves), std::ssize(shelves), [&](Index shelf) {
     const std::vector<Index>& groups = shelves[shelf];
     const Buffer joined =
-        ask(team_.shelves.at(shelf), request_for(shelf, groups), {}, "rounds.twin_shelf_was_first");
+        ask(team_.shelves.at(shelf), turn_, request_for(shelf, groups), {}, "rounds.twin_shelf_was_first");
     for (Index i = 0; const Buffer& bytes : split_buffers(joined, std::ssize(groups))) {
       const GroupId id = rounds_->group_at(groups[i]);
       footprints[groups[i++]] = lu::skeleton::Footprint::decode(rounds_->level(id.level), id.group, bytes);
@@ -210,8 +171,11 @@ void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, Vie
     Visit& visit = visits[i];
     Matrix<T> sent;
     run_for_entries(entries, [&] { sent = lu::skeleton::rows_to_send<T>(visit.groups, sweep, y); });
-    visit.back = ask(team_.shelves[visit.request.shelf()], visit.request, sent.buffer(),
+    ShelfPace& pace = paces_[visit.request.shelf()];
+    const Instant began = now();
+    visit.back = ask(team_.shelves[visit.request.shelf()], turn_ + pace.changes, visit.request, sent.buffer(),
                      "rounds.twin_shelf_was_first");
+    pace.waited += now() - began;
   }).value();
   run_for_entries(entries, [&] {
     for (const Visit& visit : visits) lu::skeleton::take_back<T>(visit.groups, sweep, visit.back, y);
@@ -243,7 +207,7 @@ void DistributedFactors::sweep_slab(wire::SweepSlab request, Index number, View<
   std::vector<WorkerId> holders = slab.holders;
   holders.insert(holders.end(), slab.deputies.begin(), slab.deputies.end());
   const Buffer swept =
-      ask(holders, request, Matrix<T>::copy_of(rows).buffer(), "low_rank.twin_slab_was_first");
+      ask(holders, turn_, request, Matrix<T>::copy_of(rows).buffer(), "low_rank.twin_slab_was_first");
   numeric::copy<T>(Matrix<T>(swept, rows.rows, rows.cols), rows);
 }
 

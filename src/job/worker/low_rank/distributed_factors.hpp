@@ -1,6 +1,5 @@
 #pragma once
 
-#include "farsolve/helpers.pb.h"
 #include "job/protocol/rounds_wire.hpp"
 #include "lu/skeleton/sweeps.hpp"
 #include "numeric/refinement/remote_system.hpp"
@@ -18,12 +17,6 @@ class DistributedFactors {
   // For one of many helpers, whose sweeps queue at the holders. Every other `turn` goes to the twins.
   void share_holders(Index turn);
 
-  // For the coordinator. A column's rows pass its caller's link many times, so if they are over `least`,
-  // idle workers of its site take a column each.
-  void spread_columns(Bytes least);
-  // For one of those.
-  Buffer solve(Dtype dtype, const wire::SolveColumns& request, const Buffer& rows);
-
   // It cannot multiply yet. This must outlive it.
   template <numeric::Entry E>
   numeric::RemoteSystem<E> as_remote();
@@ -31,11 +24,13 @@ class DistributedFactors {
 
  private:
   using Round = std::map<Index, std::vector<Index>>;  // the groups of each shelf, by their numbers
+  struct ShelfPace {
+    Seconds waited{};   // in this solve
+    Index changes = 0;  // of its first holder
+  };
 
   template <numeric::Entry E>
   numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b);
-  template <numeric::Scalar T>
-  void solve_on(WorkerId neighbour, numeric::Op op, numeric::View<T> y);
   template <numeric::Scalar T>
   void solve_level(Index level, numeric::Op op, numeric::View<T> y);
   template <numeric::Scalar T>
@@ -45,9 +40,10 @@ class DistributedFactors {
   template <numeric::Scalar T>
   void sweep_slab(wire::SweepSlab request, Index slab, numeric::View<T> y);
   void learn_footprints();
+  void leave_slow_holders();
   wire::SweepGroups request_for(Index shelf, const std::vector<Index>& groups) const;
-  std::vector<WorkerId> in_order(std::vector<WorkerId> holders) const;
-  Buffer ask(const std::vector<WorkerId>& holders, const auto& request, const Buffer& rows,
+  std::vector<WorkerId> in_order(std::vector<WorkerId> holders, Index turn) const;
+  Buffer ask(const std::vector<WorkerId>& holders, Index turn, const auto& request, const Buffer& rows,
              const char* if_twin);
 
   Peers& peers_;
@@ -58,9 +54,8 @@ class DistributedFactors {
   const History& history_;
   std::vector<std::vector<Round>> levels_;
   std::vector<lu::skeleton::Footprint> footprints_;  // by group, from the first solve on
+  std::vector<ShelfPace> paces_;
   Semaphore learning_{1};
-  std::vector<WorkerId> neighbours_;  // that may take columns
-  Bytes least_spread_ = 0;
   Index turn_ = 0;
   Patience patience_;
   Index solves_ = 0;

@@ -4,6 +4,7 @@
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
+#include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
 
 namespace farsolve::job::low_rank {
@@ -141,16 +142,6 @@ pb::Blob Session::save(const wire::SaveGroup& request) {
   const pb::Blob blob = save_blob(services_.store, job_id_, number, bytes, peers_);
   probe(request.whole_outcome() ? "rounds.saved_outcome" : "rounds.saved_group");
   return blob;
-}
-
-Buffer Session::solve(const wire::SolveColumns& request, const Buffer& rows) {
-  const Team& team = member().team();
-  validate(shelves_ && request.history_size() == team.slabs.back().end, "a solve is through all the factors");
-  if (!solver_) {
-    history_.emplace(factors_->ring_origin, std::span(request.history().data(), request.history_size()));
-    solver_.emplace(peers_, epoch(), team, &host_->plan(), *factors_->analysis, *history_);
-  }
-  return solver_->solve(factors_->attempt.dtype(), request, rows);
 }
 
 pb::Blob Session::save(const wire::SaveStrip& request) {

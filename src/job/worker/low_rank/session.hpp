@@ -3,7 +3,6 @@
 #include "job/passes/scale_sums.hpp"
 #include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
-#include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/helper_lane.hpp"
 #include "job/worker/low_rank/part_board.hpp"
 #include "job/worker/low_rank/patch_holder.hpp"
@@ -39,7 +38,6 @@ class Session final : public EpochSession {
   ShelfHolder& shelves();
   wire::SavedPanel save(Index step);
   Buffer group_factors(Index number);  // joined
-  Buffer solve(const wire::SolveColumns& request, const Buffer& rows);
   pb::Blob save(const wire::SaveGroup& request);
   pb::Blob save(const wire::SaveStrip& request);
   // Moving the fine copy can wait for the few tasks that everything else waits for.
@@ -72,8 +70,6 @@ class Session final : public EpochSession {
   std::optional<TaskHost> host_;
   std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
-  std::optional<History> history_;
-  std::optional<DistributedFactors> solver_;  // for the coordinator's columns
   std::map<Index, HelperLane> lanes_;
   BatchExchange batches_{services_, peers_, job_id_};
   Signal started_;
