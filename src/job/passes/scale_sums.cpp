@@ -49,11 +49,13 @@ Equilibrations sum_scales(Peers& peers, Epoch epoch, Index pass, Index n,
     wire::GetScales request;
     request.set_epoch(epoch), request.set_pass(pass), request.set_slices(slices), request.set_slice(slice);
     assign(request.mutable_workers(), workers);
-    std::vector<WorkerId> adders;
+    // An adder that began only once another had paused would wait for workers that have paused since.
+    std::vector<Candidate> adders;
     for (Index i = 0; i <= kStandIns; ++i)
-      adders.push_back(workers[(start_of(slice, slices, count) + i) % count]);
+      adders.push_back({workers[(start_of(slice, slices, count) + i) % count],
+                        slices > 1 && i == 1 ? kAtOnce : kPatience});
     const auto ask = [&](WorkerId adder) { return peers.call<wire::Done>(adder, request)->payload; };
-    const Buffer sum = peers.ask_any(adders, kPatience, ask).value();
+    const Buffer sum = peers.ask_any(adders, ask).value();
     const Index first = start_of(slice, slices, n), end = start_of(slice + 1, slices, n);
     const auto turn = adding.acquire();
     offload(Lane::io, [&] { all.add(Equilibrations::decode(end - first, sum), first); });

@@ -368,7 +368,9 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::opti
       }
       return parts;
     };
-    return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
+    std::vector<store::BlockId> of_a, of_b;
+    side_by_side([&] { of_a = safe_parts("matrix"); }, [&] { of_b = safe_parts("rhs"); });
+    return StoredParts{of_a, of_b};
   });
 }
 

@@ -87,9 +87,10 @@ class Round {
   bool gaps_are_out_of_date() const {
     if (gaps_.parts.empty()) return false;
     // With most workers away the parts may well be there, and a sender that has exited cannot repeat them.
-    store_.quorum_inventory(upload_.bucket(), {}).value();
+    std::vector<std::vector<store::Holding>> stored;
+    side_by_side([&] { store_.quorum_inventory(upload_.bucket(), {}).value(); },
+                 [&] { stored = stored_versions(store_, upload_.bucket(), upload_.parts, expected_); });
     store_.check_enough_live(upload_.parts.size(0)).value();
-    const auto stored = stored_versions(store_, upload_.bucket(), upload_.parts, expected_);
     return std::ranges::any_of(gaps_.parts,
                                [&](Index part) { return stored[part].size() > stored_[part].size(); });
   }

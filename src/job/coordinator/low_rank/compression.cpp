@@ -239,6 +239,10 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder,
   const bool has_holder = lu::each_has_one_left({able_[strip]}, worker_group_.lost());
   if (!may_pass || (!has_holder && !worker_group_.is_lost(holder))) failure_ = status.error();
   changed_.notify();
+  // The request may never have arrived, and then its twin would wait for ever to copy the strip.
+  if (failure_ || holder != compressor || worker_group_.is_lost(holder)) return;
+  for (const WorkerId twin : able_[strip])
+    scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, twin, twin); });
 }
 
 // A compressor may be slow, and yet answer pings. Then its twin starts too, and each copies from the other.
@@ -357,7 +361,8 @@ pb::Blob Compression::save_strip(Index strip) {
   request.set_strip(strip);
   Result<With<pb::Blob>> saved = error(Code::unavailable, "nobody has strip {}", strip);
   for (const WorkerId holder : std::vector(holders_[strip])) {
-    if (!saved) saved = worker_group_.call<pb::Blob>(holder, request);
+    if (!saved && std::ranges::count(able_[strip], holder) > 0)
+      saved = worker_group_.call<pb::Blob>(holder, request);
   }
   return saved->message;
 }
