@@ -25,11 +25,12 @@ CoreMeter::Reading CoreMeter::read() {
   Reading reading{std::chrono::steady_clock::now(), Seconds(double(std::clock()) / CLOCKS_PER_SEC)};
   std::ifstream stat("/proc/stat");
   std::string name;
-  double user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, interrupts = 0, soft_interrupts = 0;
-  if (!(stat >> name >> user >> nice >> system >> idle >> io_wait >> interrupts >> soft_interrupts))
+  double user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, interrupts = 0, soft_interrupts = 0,
+         stolen = 0;
+  if (!(stat >> name >> user >> nice >> system >> idle >> io_wait >> interrupts >> soft_interrupts >> stolen))
     return reading;
   reading.idle_ticks = idle + io_wait;
-  reading.all_ticks = reading.idle_ticks + user + nice + system + interrupts + soft_interrupts;
+  reading.all_ticks = reading.idle_ticks + user + nice + system + interrupts + soft_interrupts + stolen;
   return reading;
 }
 

@@ -358,10 +358,10 @@ class Worker::State {
       return session.compressor().tiles(request);
     });
     serve_bytes<wire::GetFineTiles>([](Session& session, const auto& request, const Buffer&) {
-      return session.yield_to_tasks(), session.compressor().fine_tiles(request);
+      return session.compressor().fine_tiles(request);
     });
     serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
-      return session.yield_to_tasks(), session.patches().fill(request), Buffer();
+      return session.patches().fill(request), Buffer();
     });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
       return session.relay().keep(request.slice(), x), Buffer();

@@ -9,7 +9,7 @@
 namespace farsolve::node {
 
 // To compress a large matrix, every worker asks every other. Among 256 the handshakes take each core two to
-// four seconds, so they are made while the matrix arrives. See journal/1362.
+// four seconds, so they are made while the matrix arrives. See journal/1505.
 class Greeter {
  public:
   Greeter(Runtime& runtime, Rpc& rpc);

@@ -18,8 +18,8 @@ constexpr double kMostEntries = 0.6;
 constexpr Index kStripsPerDenseOne = 8;
 // Once all but one in so many compressors are done, those may take so many times as long, and a little more.
 constexpr Index kCompressorsPerLateOne = 8;
-constexpr double kLateFactor = 1.3;
-constexpr Seconds kLateMargin{1}, kBetweenLooks{0.1};
+constexpr double kLateFactor = 1.05;
+constexpr Seconds kLateMargin{0.7}, kBetweenLooks{0.1};
 // If there are workers to spare, the coordinator is the first of them.
 constexpr double kCoordinatorsShare = 0.45;
 constexpr double kMoreForQuickest = 0.2;

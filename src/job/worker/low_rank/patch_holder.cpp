@@ -7,7 +7,7 @@ namespace farsolve::job::low_rank {
 namespace {
 
 // The factors are made meanwhile, and need the links more.
-constexpr Index kStripsInFlight = 6;
+constexpr Index kStripsInFlight = 3;
 // A strip's second holder has to compress it again, which takes longer than a pause lasts.
 constexpr Patience kPatience{Seconds(3)};
 // The request to fill a patch was sent before any to multiply by it.

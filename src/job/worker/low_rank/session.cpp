@@ -157,10 +157,6 @@ pb::Blob Session::save(const wire::SaveStrip& request) {
   return blob;
 }
 
-void Session::yield_to_tasks() {
-  if (host_) host_->await_urgent_tasks();
-}
-
 HelperLane& Session::lane(Index number) {
   validate(is_below(number, kMostLanes), "a helper has few lanes");
   const Stream stream{epoch(), stream_of_lane(peers_, number), services_.settings.chunk_bytes};

@@ -42,8 +42,6 @@ class Session final : public EpochSession {
   Buffer solve(const wire::SolveColumns& request, const Buffer& rows);
   pb::Blob save(const wire::SaveGroup& request);
   pb::Blob save(const wire::SaveStrip& request);
-  // Moving the fine copy can wait for the few tasks that everything else waits for.
-  void yield_to_tasks();
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
   HelperLane& lane(Index number);

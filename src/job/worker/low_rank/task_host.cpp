@@ -21,8 +21,6 @@ constexpr Index kWorkersPerRelay = 16;
 constexpr Index kSurveysAheadPerThread = 8;
 // Of a worker's memory, for the rows and columns that are on their way to it. That bounds the senders' too.
 constexpr Bytes kMemoryPerGathering = 16;
-constexpr Index kWorkersPerUrgentGroup = 3;
-constexpr Seconds kLongestUrgency{5};
 
 WorkerId relay_of(const Peers& peers) {
   std::vector<WorkerId> near;
@@ -313,15 +311,6 @@ std::optional<Results> TaskHost::restore_outcome(TaskId task) {
   probe("rounds.restored_outcome");
   return split_buffers(bytes.value(),
                        kFirstPiece + 1 + std::ssize(plan().level(task.level).neighbours[task.group]));
-}
-
-void TaskHost::await_urgent_tasks() {
-  changed_.wait_for(kLongestUrgency, [this] {
-    return abandoned_ || std::ranges::none_of(running_, [this](TaskId task) {
-             return task.kind == Kind::elimination && task.level > 0 &&
-                    plan().blocks(task.level) * kWorkersPerUrgentGroup <= peers_.size();
-           });
-  });
 }
 
 Results TaskHost::eliminate(TaskId task) {

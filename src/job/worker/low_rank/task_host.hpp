@@ -31,8 +31,6 @@ class TaskHost {
 
   // All the results of a group's elimination, joined.
   Buffer outcome(Index number);
-  // Those of a level that has far fewer groups than there are workers.
-  void await_urgent_tasks();
   // The attempt goes on without the rounds.
   void abandon();
   void report(wire::PollReply& poll_reply) const;
