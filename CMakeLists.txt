@@ -18,7 +18,7 @@ add_layer(src/core FOLDERS . api runtime disk
           USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
                tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
 add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/compression low_rank/ordering
-          low_rank/fine low_rank/skeleton low_rank
+          low_rank/fine low_rank/cross low_rank/skeleton low_rank
           USES core PkgConfig::openblas PkgConfig::lapacke ${metis})
 # What a replay repeats must round alike on every CPU, so the compiler may not fuse operations as it sees fit.
 set_source_files_properties(
@@ -27,7 +27,8 @@ set_source_files_properties(
   src/numeric/low_rank/skeleton/sketch.cpp src/numeric/low_rank/compression/packed_products.cpp
   src/numeric/low_rank/compression/packing.cpp src/numeric/refinement/doubled_products.cpp
   src/numeric/low_rank/fine/digits.cpp src/numeric/low_rank/fine/sketch.cpp
-  src/numeric/low_rank/fine/interpolation.cpp
+  src/numeric/low_rank/fine/interpolation.cpp src/numeric/low_rank/fine/cross_approximation.cpp
+  src/numeric/low_rank/cross/survey.cpp
   PROPERTIES COMPILE_OPTIONS -ffp-contract=off SKIP_PRECOMPILE_HEADERS ON)
 add_layer(src/examples FOLDERS . bem models families USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.

@@ -35,6 +35,8 @@ struct Scaling {
   // Those that the rows had by their largest entries, if they were mended since. The gate's promise is in
   // these.
   std::vector<int> unmended_row_exponents = {};
+  // From a part of the entries. Both norms are then lower bounds, and S may have larger entries than 2.
+  bool estimated = false;
 
   void set_norm_inf(Wide norm) {
     norm_inf_exponent = std::isnormal(norm) ? std::ilogb(norm) : 0;

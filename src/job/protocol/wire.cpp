@@ -59,6 +59,7 @@ Buffer encode(const numeric::Scaling& scaling) {
   message.set_exponents(encode_exponents(scaling.row_exponents) + encode_exponents(scaling.col_exponents));
   message.set_size_exponents(encode_exponents(scaling.size_exponents));
   message.set_unmended_row_exponents(encode_exponents(scaling.unmended_row_exponents));
+  message.set_estimated(scaling.estimated);
   message.set_norm1(scaling.norm1);
   message.set_norm_inf(scaling.norm_inf);
   message.set_norm_inf_exponent(scaling.norm_inf_exponent);
@@ -81,7 +82,8 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
           .norm_inf = message.norm_inf(),
           .norm_inf_exponent = message.norm_inf_exponent(),
           .size_exponents = decode_exponents(message.size_exponents()),
-          .unmended_row_exponents = decode_exponents(message.unmended_row_exponents())};
+          .unmended_row_exponents = decode_exponents(message.unmended_row_exponents()),
+          .estimated = message.estimated()};
 }
 
 lu::Placement decode_placement(const wire::Prepare& plan) {

@@ -1,5 +1,6 @@
 #include "numeric/low_rank/reference.hpp"
 
+#include "numeric/low_rank/cross/cross_strip.hpp"
 #include "numeric/low_rank/ordering/ordering.hpp"
 #include "numeric/refinement/adjoint_products.hpp"
 #include "numeric/refinement/doubled_products.hpp"
@@ -43,6 +44,19 @@ Surveyor surveyor_of(const LocalMatrix<E>& a) {
   return {find_neighbours, measure_columns};
 }
 
+template <Entry E>
+std::vector<Strip> strips_of(const LocalMatrix<E>& a, const LocalModel& model, const Analysis& analysis,
+                             Accuracy accuracy) {
+  std::vector<Strip> strips(analysis.tiling.blocks());
+  a.for_each(std::ssize(strips), [&](Index i) {
+    CrossStrip<E> strip(analysis, model.points, i, accuracy);
+    strip.begin(model.fill);
+    for (Index j = 0; j < std::ssize(strips); ++j) strip.work(model.fill, j);
+    strips[i] = std::move(strip).result();
+  });
+  return strips;
+}
+
 }  // namespace
 
 template <Entry E>
@@ -50,6 +64,15 @@ ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accura
     : a_(std::move(a)),
       analysis_(std::move(analysis)),
       copy_(a_, analysis_, accuracy),
+      factors_(analysis_.tiling, copy_.take_columns(), skeleton::options_for(accuracy, levels), a_.for_each) {
+}
+
+template <Entry E>
+ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, const LocalModel& model, Analysis analysis, Accuracy accuracy,
+                            Index levels)
+    : a_(std::move(a)),
+      analysis_(std::move(analysis)),
+      copy_(a_, analysis_, strips_of(a_, model, analysis_, accuracy)),
       factors_(analysis_.tiling, copy_.take_columns(), skeleton::options_for(accuracy, levels), a_.for_each) {
 }
 
@@ -104,7 +127,23 @@ Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& 
   return analyse(surveyor_of(a), scaling, width);
 }
 
+template <Entry E>
+std::optional<Analysis> analyse(const LocalModel& model, Index width) {
+  const std::vector<BlockSurvey> surveys = plan_surveys(model.points, width);
+  if (surveys.empty()) return std::nullopt;
+  std::vector<Analysis> blocks;
+  for (const BlockSurvey& survey : surveys) {
+    auto block = analyse_block<E>(model.fill, std::ssize(model.points), survey);
+    if (!block) return std::nullopt;
+    blocks.push_back(std::move(*block));
+  }
+  Analysis analysis = join_blocks(surveys, blocks);
+  analysis.scaling.norm1 = estimate_norm1<E>(model.fill, analysis.scaling);
+  return analysis;
+}
+
 #define INSTANTIATE(E)                                                               \
+  template std::optional<Analysis> analyse<E>(const LocalModel&, Index);             \
   template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&); \
   template class ReferenceLu<E>;                                                     \
   template Analysis analyse<E>(const LocalMatrix<E>&, Index);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "numeric/low_rank/cross/survey.hpp"
 #include "numeric/low_rank/fine/local_copy.hpp"
 #include "numeric/low_rank/ordering/analysis.hpp"
 #include "numeric/low_rank/tiled_lu.hpp"
@@ -7,6 +8,12 @@
 #include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::numeric::low_rank {
+
+// A computed matrix at hand. Several threads may call `fill` at once.
+struct LocalModel {
+  Fill fill;
+  std::vector<Point> points;
+};
 
 // The whole low-rank LU in one process. The workers of a cluster compute the same bits.
 template <Entry E>
@@ -16,6 +23,9 @@ class ReferenceLu {
 
   // With at most so many levels of skeleton rounds.
   ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels = 0);
+  // From the model's tiles. Only refinement reads the rows.
+  ReferenceLu(LocalMatrix<E> a, const LocalModel& model, Analysis analysis, Accuracy accuracy,
+              Index levels = 0);
 
   const TiledLu<T>& factors() const { return factors_; }
   const Tiling& tiling() const { return factors_.tiling(); }
@@ -40,5 +50,8 @@ Analysis analyse(const LocalMatrix<E>& a, Index width);
 // In the scales of the transpose's equations.
 template <Entry E>
 Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& scaling);
+// With no pass. Nothing, if the points are of no use.
+template <Entry E>
+std::optional<Analysis> analyse(const LocalModel& model, Index width);
 
 }  // namespace farsolve::numeric::low_rank

@@ -3,6 +3,10 @@
 namespace farsolve::numeric {
 namespace {
 
+// If the scales are estimated, the promise holds even if some row has entries that are so many times larger
+// than any that were seen.
+constexpr double kMostUnseen = 1e4;
+
 std::vector<Wide> powers_of_two(const std::vector<int>& exponents, int sign) {
   std::vector<Wide> powers;
   for (const int exponent : exponents) powers.push_back(wide_power_of_two(sign * exponent));
@@ -150,19 +154,20 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const Products<E>& produc
   const Wide relative = std::max((r.inf + rounding) / c.inf, (r.two() + rounding) / c.two());
   const Wide unmended =
       unmended_c.inf > 0 ? std::max(unmended_r.inf / unmended_c.inf, unmended_r.two() / unmended_c.two()) : 0;
-  result.errors = {.normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
-                   .unguarded = double(unguarded),
-                   .guarded = double(guarded),
-                   .componentwise = double(unguarded <= bound() ? unguarded : guarded),
-                   .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
-                   .residual = double(r.two()),
-                   .relative_residual = double(relative),
-                   .promised_residual = double(std::max(relative, unmended)),
-                   .size = double(y.inf),
-                   .stiffness = double(r.two() / y.two()),
-                   .largest_residual = double(r.inf),
-                   .largest_terms = double(sizes.inf),
-                   .has_vanishing_rows = any_vanishes};
+  result.errors = {
+      .normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
+      .unguarded = double(unguarded),
+      .guarded = double(guarded),
+      .componentwise = double(unguarded <= bound() ? unguarded : guarded),
+      .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
+      .residual = double(r.two()),
+      .relative_residual = double(relative),
+      .promised_residual = double(std::max(relative, unmended * (scaling.estimated ? kMostUnseen : 1))),
+      .size = double(y.inf),
+      .stiffness = double(r.two() / y.two()),
+      .largest_residual = double(r.inf),
+      .largest_terms = double(sizes.inf),
+      .has_vanishing_rows = any_vanishes};
   return result;
 }
 

@@ -106,10 +106,15 @@ Matrix<T> product(View<const T> a, View<const T> b) {
 }
 
 template <Scalar T>
-Matrix<T> transpose_of(View<const T> a) {
-  if (sizeof(T) > sizeof(double) || a.rows < 4 || a.cols < 4) return transposed(a);
-  const Matrix<T> result(a.cols, a.rows);
+void transpose_into(In<T> a, View<T> result) {
+  if (sizeof(T) > sizeof(double) || a.rows < 4 || a.cols < 4) return transpose<T>(a, result);
   transpose_squares<std::conditional_t<sizeof(T) == sizeof(float), float, double>, T>(a, result);
+}
+
+template <Scalar T>
+Matrix<T> transpose_of(View<const T> a) {
+  const Matrix<T> result(a.cols, a.rows);
+  transpose_into<T>(a, result);
   return result;
 }
 
@@ -125,6 +130,7 @@ Matrix<T> adjoint(View<const T> a) {
 #define INSTANTIATE(T)                                            \
   template void multiply<T>(View<T>, Accumulation, In<T>, In<T>); \
   template Matrix<T> product<T>(View<const T>, View<const T>);    \
+  template void transpose_into<T>(In<T>, View<T>);                \
   template Matrix<T> transpose_of<T>(View<const T>);              \
   template Matrix<T> adjoint<T>(View<const T>);
 FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)

@@ -17,6 +17,8 @@ Matrix<T> product(View<const T> a, View<const T> b);
 
 // Aᵀ and Aᴴ
 template <Scalar T>
+void transpose_into(In<T> a, View<T> result);
+template <Scalar T>
 Matrix<T> transpose_of(View<const T> a);
 template <Scalar T>
 Matrix<T> adjoint(View<const T> a);

@@ -171,19 +171,26 @@ void Interpolation<E>::cut(Index rank) {
 
 template <Entry E>
 void Interpolation<E>::solve(View<E> skeleton) const {
-  const Matrix<E> upper = transposed<E>(gather_rows<E>(left(), rows_));
+  divide_by_unit_upper<E>(skeleton, transposed<E>(gather_rows<E>(left(), rows_)));
+}
+
+template <Entry E>
+void divide_by_unit_upper(View<E> x, In<E> upper) {
+  const Index done = upper.rows - upper.cols;
   const auto eliminate = [&](Index first, Index middle, Index end) {
     if (first == middle) return;
-    multiply<E>(skeleton.col_range(middle, end), Accumulation::subtract, skeleton.col_range(first, middle),
-                upper.block(first, middle, middle - first, end - middle));
+    multiply<E>(x.col_range(middle, end), Accumulation::subtract, x.col_range(first, middle),
+                upper.block(first, middle - done, middle - first, end - middle));
   };
-  for (Index first = 0; first < rank(); first += kSolvedAtOnce) {
-    const Index end = std::min(first + kSolvedAtOnce, rank());
+  for (Index first = done; first < upper.rows; first += kSolvedAtOnce) {
+    const Index end = std::min(first + kSolvedAtOnce, upper.rows);
     eliminate(0, first, end);
     for (Index j = first; j < end; ++j) eliminate(first, j, j + 1);
   }
 }
 
+template void divide_by_unit_upper<double>(View<double>, In<double>);
+template void divide_by_unit_upper<Complex>(View<Complex>, In<Complex>);
 template class Interpolation<double>;
 template class Interpolation<Complex>;
 

@@ -41,4 +41,8 @@ class Interpolation {
   Matrix<E> left_;
 };
 
+// X ← X·U⁻¹, for a unit upper triangular U. Given only U's last columns, it finishes those of X.
+template <Entry E>
+void divide_by_unit_upper(View<E> x, In<E> upper);
+
 }  // namespace farsolve::numeric::low_rank

@@ -28,6 +28,22 @@ std::vector<Buffer> packed_rows(const LocalMatrix<E>& a, const RowPacker& packer
   return packed;
 }
 
+template <Entry E>
+std::vector<Strip> strips_of(const LocalMatrix<E>& a, const Analysis& analysis, Accuracy accuracy) {
+  const Tiling& tiling = analysis.tiling;
+  const RowPacker packer(analysis, kRealsIn<E>);
+  std::vector<Strip> strips(tiling.blocks());
+  a.for_each(tiling.blocks(), [&](Index i) {
+    StripCompressor<E> compressor(analysis, i, accuracy);
+    for (; !compressor.done(); compressor.end_round()) {
+      compressor.begin_round(packed_rows(a, packer, tiling, i, compressor));
+      for (Index j = 0; j < tiling.blocks(); ++j) compressor.work(j);
+    }
+    strips[i] = std::move(compressor).result();
+  });
+  return strips;
+}
+
 }  // namespace
 
 template <Entry E>
@@ -43,17 +59,11 @@ LocalMatrix<E> LocalMatrix<E>::of(RowBlock<E> a) {
 
 template <Entry E>
 LocalCopy<E>::LocalCopy(const LocalMatrix<E>& a, const Analysis& analysis, Accuracy accuracy)
+    : LocalCopy(a, analysis, strips_of(a, analysis, accuracy)) {}
+
+template <Entry E>
+LocalCopy<E>::LocalCopy(const LocalMatrix<E>& a, const Analysis& analysis, std::vector<Strip> strips)
     : a_(a), tiling_(analysis.tiling), product_(analysis), columns_(tiling_.blocks()) {
-  const RowPacker packer(analysis, kRealsIn<E>);
-  std::vector<Strip> strips(tiling_.blocks());
-  a.for_each(tiling_.blocks(), [&](Index i) {
-    StripCompressor<E> compressor(analysis, i, accuracy);
-    for (; !compressor.done(); compressor.end_round()) {
-      compressor.begin_round(packed_rows(a, packer, tiling_, i, compressor));
-      for (Index j = 0; j < tiling_.blocks(); ++j) compressor.work(j);
-    }
-    strips[i] = std::move(compressor).result();
-  });
   const bool is_fine = std::ranges::count(strips, 0, &Strip::fine_tolerance) == 0;
   std::vector<Index> all(tiling_.blocks());
   std::iota(all.begin(), all.end(), 0);

@@ -29,6 +29,7 @@ class LocalCopy {
  public:
   // The matrix and the analysis must outlive it.
   LocalCopy(const LocalMatrix<E>& a, const Analysis& analysis, Accuracy accuracy);
+  LocalCopy(const LocalMatrix<E>& a, const Analysis& analysis, std::vector<Strip> strips);
 
   // The rough tiles, by block column and then by strip. They can be taken once.
   std::vector<std::vector<PackedTiles>> take_columns() { return std::move(columns_); }

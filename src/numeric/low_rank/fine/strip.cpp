@@ -1,42 +1,23 @@
 #include "numeric/low_rank/fine/strip.hpp"
 
-#include "core/vectorize.hpp"
 #include "numeric/low_rank/fine/digits.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
 
-// Of a rough tile's allowed error, for the terms that it is made from.
-constexpr double kInterpolationShare = 0.4;
-// Of a fine tile's allowed error.
-constexpr double kRoundingShare = 0.5;
-// Of a dense tile's entries. Terms have half of the bytes, and the same arithmetic.
-constexpr double kMostEntries = 0.8;
 // The fine digits may add this share of a strip's entries to those that are fetched, or so many tiles. If
-// they add more, the entries are noisy or the ranks high, and a digit is given up. The copy is of no use with
-// fewer.
-constexpr double kMostAddedShare = 0.25, kMostAddedTiles = 12, kRoughestFineTolerance = 4e-6;
+// they add more, the entries are noisy or the ranks high, and a digit is given up.
+constexpr double kMostAddedShare = 0.25, kMostAddedTiles = 12;
 // Wider sketches are worth a round if they are well under their tiles' width, and most tiles need them, or a
 // good share beside the few near ones that any strip has.
 constexpr double kMostTiles = 0.7, kGoodShare = 0.25, kNearTiles = 12;
 constexpr Index kWidthPerSample = 3, kAddedSamples = 16;
-// A sketch of a tile at hand has so many samples for each term that is foreseen, and so many more.
-constexpr double kSamplesPerTerm = 1.2;
-constexpr Index kSpareSamples = 24;
 // The tolerance 0 leaves tiles as exact as FP32 can have them.
 constexpr double kSinglePrecision = 1e-8;
 
 template <class E>
 auto numbers_of(View<E> a, Index j) {
   return as_reals(std::span(a.column(j), a.rows));
-}
-
-template <Entry E>
-FARSOLVE_VECTORIZED Matrix<LowPrecision<E>> in_single_precision(View<const E> a) {
-  const Matrix<LowPrecision<E>> single(a.rows, a.cols);
-  for (Index j = 0; j < a.cols; ++j)
-    std::copy_n(as_reals(a).column(j), a.rows * kRealsIn<E>, as_reals<LowPrecision<E>>(single).column(j));
-  return single;
 }
 
 }  // namespace
@@ -48,33 +29,17 @@ StripCompressor<E>::StripCompressor(const Analysis& analysis, Index strip, Accur
       strip_(strip),
       first_(tiling_.starts[strip]),
       height_(tiling_.width(strip)),
-      rough_(accuracy),
-      fine_(accuracy_among(tiling_.blocks(), {accuracy.fine_tolerance, 32, accuracy.least_norm})),
+      keeper_(tiling_.blocks(), accuracy),
       round_(accuracy.samples > 0 ? Round::sketches : Round::rows),
       own_tiles_(height_),
       tiles_(tiling_.blocks()) {
   // How faint a tile may matter depends on the diagonal tile, which has not come yet.
-  const Accuracy finest = fine_.tolerance > 0 ? fine_ : accuracy_beside_any(tiling_.blocks(), accuracy);
+  const Accuracy finest =
+      keeper_.fine().tolerance > 0 ? keeper_.fine() : accuracy_beside_any(tiling_.blocks(), accuracy);
   order_ = {
       accuracy.samples, {}, finest.tolerance > 0 ? finest.tolerance : kSinglePrecision, finest.least_norm};
   for (Index column = 0; round_ == Round::rows && column < tiling_.blocks(); ++column)
     order_.whole.push_back(column);
-}
-
-template <Entry E>
-double StripCompressor<E>::rough_error(double norm) const {
-  return kInterpolationShare * rough_.allowed_error(norm);
-}
-
-template <Entry E>
-double StripCompressor<E>::allowed_error(double norm) const {
-  return fine_.tolerance > 0 ? std::min(fine_.allowed_error(norm), rough_error(norm)) : rough_error(norm);
-}
-
-template <Entry E>
-Index StripCompressor<E>::most_terms(Index column) const {
-  const Index width = tiling_.width(column);
-  return Index(kMostEntries * double(height_ * width) / double(height_ + width));
 }
 
 template <Entry E>
@@ -117,18 +82,10 @@ void StripCompressor<E>::begin_round(std::vector<Buffer> rows) {
     }
     validate(at == end, "a row has only the runs that were wanted");
   }
-  if (tiles_[strip_].rough) return;
-  const Matrix<E> diagonal = read_rows(strip_);
-  const View<const E> entries = diagonal.row_range(0, height_);
-  const Matrix<T> single = in_single_precision<E>(entries);
-  rough_ = accuracy_beside<T>(single, tiling_.blocks(), rough_);
-  const Tile<T> tile{{}, transpose_of<T>(single)};
-  tiles_[strip_].rough = PackedTiles::pack<T>({&tile, 1}, 32);
-  if (fine_.tolerance > 0)
-    tiles_[strip_].fine = FineTile::of_rows<E>(entries, kRoundingShare * fine_.allowed_error(1));
+  if (!keeper_.has(strip_)) keeper_.keep_diagonal(strip_, read_rows(strip_).row_range(0, height_));
 }
 
-// Rows are read into columns, so this is the tile's transpose, padded for a sketch.
+// Rows are read into columns, so this is the tile's transpose, with room below it.
 template <Entry E>
 Matrix<E> StripCompressor<E>::read_rows(Index column) const {
   const Matrix<E> padded = Sketcher::padded<E>(tiling_.width(column), height_);
@@ -168,7 +125,8 @@ void StripCompressor<E>::read_sketch(Index column) {
     transpose<E>(rows.col_range(0, count), sketch.row_range(top, top + count));
   }
   untying_.apply<E>(Op::plain, first_, sketch);
-  tile.interpolation = {sketch, [this](double norm) { return allowed_error(norm); }, most_terms(column)};
+  const CrossGoal goal = keeper_.goal(height_, tiling_.width(column));
+  tile.interpolation = {sketch, goal.allowed_error, goal.most_terms};
 }
 
 template <Entry E>
@@ -179,57 +137,15 @@ void StripCompressor<E>::work(Index column) {
   if (tile.from_skeleton) {
     const Matrix<E> skeleton = read_skeleton(column);
     tile.interpolation.solve(skeleton);
-    keep_terms(column, tile.interpolation, tile.interpolation.left(), skeleton);
+    const double norm = tile.interpolation.norm();
+    keeper_.keep_terms(column, tile.interpolation.left(), skeleton, norm,
+                       tile.interpolation.rank_for(keeper_.rough_error(norm)).value());
     tile.interpolation = {};
   } else {
-    const Matrix<E> padded = read_rows(column);
-    keep_whole(column, padded.row_range(0, tiling_.width(column)));
+    const Index width = tiling_.width(column);
+    keeper_.keep_whole(column, read_rows(column).row_range(0, width),
+                       tile.foreseen_rank < 2 * keeper_.goal(height_, width).most_terms);
   }
-}
-
-// With the transpose at hand, the skeleton is one of columns.
-template <Entry E>
-void StripCompressor<E>::keep_whole(Index column, View<const E> rows) {
-  const Index most = most_terms(column);
-  const auto allowed = [this](double norm) { return allowed_error(norm); };
-  for (Index rank = tiles_[column].foreseen_rank; fine_.tolerance > 0 && rank < 2 * most;) {
-    const Index samples =
-        round_up(Index(kSamplesPerTerm * double(std::min(rank, most))) + kSpareSamples, kProbes);
-    Interpolation<E> interpolation(Sketcher(samples).of<E>(rows), allowed, most);
-    const double error = allowed(interpolation.norm());
-    if (interpolation.rank_for(error)) {
-      const Matrix<E> skeleton = transpose_of<E>(gather_rows<E>(rows, interpolation.rows()));
-      interpolation.solve(skeleton);
-      return keep_terms(column, interpolation, skeleton, interpolation.left());
-    }
-    if (rank >= most) break;
-    rank = std::max(interpolation.foreseen_rank_for(error), samples);
-  }
-  if (fine_.tolerance > 0) {
-    double squares = 0;
-    for (Index i = 0; i < rows.cols; ++i) squares += digits::sum_of_squares(numbers_of(rows, i));
-    tiles_[column].fine =
-        FineTile::of_rows<E>(rows, kRoundingShare * fine_.allowed_error(std::sqrt(squares)));
-  }
-  keep_rough(column, transposed(compress<T>({{}, in_single_precision<E>(rows)}, rough_)));
-}
-
-// The tile is X·Yᵀ. Its rough form is cut from the first terms.
-template <Entry E>
-void StripCompressor<E>::keep_terms(Index column, const Interpolation<E>& interpolation, View<const E> x,
-                                    View<const E> y) {
-  const double norm = interpolation.norm();
-  if (fine_.tolerance > 0)
-    tiles_[column].fine = FineTile::of_terms<E>(x, y, kRoundingShare * fine_.allowed_error(norm));
-  const Index terms = interpolation.rank_for(rough_error(norm)).value();
-  const Tile<T> first{in_single_precision<E>(x.col_range(0, terms)),
-                      transpose_of<T>(in_single_precision<E>(y.col_range(0, terms)))};
-  keep_rough(column, compress<T>(first, rough_));
-}
-
-template <Entry E>
-void StripCompressor<E>::keep_rough(Index column, const Tile<T>& tile) {
-  tiles_[column].rough = PackedTiles::pack<T>({&tile, 1}, rough_);
 }
 
 template <Entry E>
@@ -244,12 +160,10 @@ void StripCompressor<E>::choose_digits() {
     return double(entries);
   };
   const double most =
-      fetched_for([this](double norm) { return rough_error(norm); }) +
+      fetched_for([this](double norm) { return keeper_.rough_error(norm); }) +
       double(height_) * std::max(kMostAddedShare * double(tiling_.n()), kMostAddedTiles * double(height_));
-  while (fetched_for([this](double norm) { return allowed_error(norm); }) > most) {
-    fine_.tolerance *= 10;
-    if (fine_.tolerance > kRoughestFineTolerance) fine_.tolerance = 0;
-  }
+  while (fetched_for([this](double norm) { return keeper_.allowed_error(norm); }) > most)
+    keeper_.give_up_a_digit();
 }
 
 template <Entry E>
@@ -259,7 +173,7 @@ bool StripCompressor<E>::want_wider_sketches() {
   std::vector<Index> open;
   for (Index column = 0; column < tiling_.blocks(); ++column) {
     const Interpolation<E>& interpolation = tiles_[column].interpolation;
-    if (!interpolation.rank_for(allowed_error(interpolation.norm())) &&
+    if (!interpolation.rank_for(keeper_.allowed_error(interpolation.norm())) &&
         kWidthPerSample * samples <= tiling_.width(column))
       open.push_back(column);
   }
@@ -274,7 +188,7 @@ template <Entry E>
 void StripCompressor<E>::want_rows() {
   const bool has_seen_wider = !order_.is_first();
   choose_digits();
-  const Accuracy& finest = fine_.tolerance > 0 ? fine_ : rough_;
+  const Accuracy& finest = keeper_.fine().tolerance > 0 ? keeper_.fine() : keeper_.rough();
   order_ = {0, {}, finest.tolerance, finest.least_norm};
   Index foreseen = height_ * height_;
   for (Index column = 0; column < tiling_.blocks(); ++column) {
@@ -282,10 +196,11 @@ void StripCompressor<E>::want_rows() {
     TileState& tile = tiles_[column];
     const Index width = tiling_.width(column);
     const double norm = tile.interpolation.norm();
-    foreseen += std::min(height_ * width, tile.interpolation.foreseen_rank_for(rough_.allowed_error(norm)) *
-                                              (height_ + width));
-    tile.foreseen_rank = tile.interpolation.foreseen_rank_for(allowed_error(norm));
-    const auto rank = tile.interpolation.rank_for(allowed_error(norm));
+    foreseen +=
+        std::min(height_ * width, tile.interpolation.foreseen_rank_for(keeper_.rough().allowed_error(norm)) *
+                                      (height_ + width));
+    tile.foreseen_rank = tile.interpolation.foreseen_rank_for(keeper_.allowed_error(norm));
+    const auto rank = tile.interpolation.rank_for(keeper_.allowed_error(norm));
     tile.from_skeleton = rank.has_value();
     tile.interpolation.cut(rank.value_or(0));
     if (!rank) order_.whole.push_back(column);
@@ -314,12 +229,7 @@ void StripCompressor<E>::end_round() {
 template <Entry E>
 Strip StripCompressor<E>::result() && {
   require(done(), "a strip has had all its rounds");
-  Strip strip{.fine_tolerance = fine_.tolerance};
-  for (TileState& tile : tiles_) {
-    strip.rough.push_back(std::move(tile.rough).value());
-    if (fine_.tolerance > 0) strip.fine.push_back(std::move(tile.fine).value());
-  }
-  return strip;
+  return std::move(keeper_).result();
 }
 
 template class StripCompressor<double>;

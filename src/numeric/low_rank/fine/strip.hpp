@@ -1,9 +1,8 @@
 #pragma once
 
-#include "numeric/low_rank/compression/packing.hpp"
-#include "numeric/low_rank/fine/fine_tile.hpp"
 #include "numeric/low_rank/fine/interpolation.hpp"
 #include "numeric/low_rank/fine/row_packer.hpp"
+#include "numeric/low_rank/fine/tile_keeper.hpp"
 
 namespace farsolve::numeric::low_rank {
 
@@ -16,13 +15,6 @@ inline constexpr Index samples_for(double fine_tolerance, bool is_complex = fals
 }
 // A row's error in a product with the fine copy, to which all of its tiles add.
 inline constexpr double kErrorPerTolerance = 10;
-
-// A *strip* is one block of rows of the tiled matrix. It has a tile for each block column.
-struct Strip {
-  std::vector<PackedTiles> rough;  // for the factors
-  std::vector<FineTile> fine;      // none, if none were asked for or the entries have too few digits
-  double fine_tolerance = 0;
-};
 
 // Compresses a strip, in *rounds*. In each it says what it wants of the strip's rows, is given that, and
 // works on every tile. The first round brings the tiles' sketches, which show a skeleton of rows that spans
@@ -59,7 +51,6 @@ class StripCompressor {
   Strip result() &&;
 
  private:
-  using T = LowPrecision<E>;
   enum class Round { sketches, rows, none };
 
   struct TileState {
@@ -67,27 +58,19 @@ class StripCompressor {
     bool from_skeleton = false;
     Index foreseen_rank = 0;
     std::vector<const std::byte*> sketch_runs, runs;  // by row, in this round
-    std::optional<PackedTiles> rough;
-    std::optional<FineTile> fine;
   };
 
-  double allowed_error(double norm) const;
-  double rough_error(double norm) const;
-  Index most_terms(Index column) const;
   bool want_wider_sketches();
   void want_rows();
   void choose_digits();
   void read_sketch(Index column);
   Matrix<E> read_rows(Index column) const;
   Matrix<E> read_skeleton(Index column) const;
-  void keep_whole(Index column, View<const E> rows);
-  void keep_terms(Index column, const Interpolation<E>& interpolation, View<const E> x, View<const E> y);
-  void keep_rough(Index column, const Tile<T>& tile);
 
   const Tiling& tiling_;
   const Untying& untying_;
   const Index strip_, first_, height_;
-  Accuracy rough_, fine_;
+  TileKeeper<E> keeper_;
   Round round_;
   Order order_;
   std::vector<std::vector<Index>> own_tiles_;  // by row

@@ -105,8 +105,7 @@ void Neighbours::offer(Index row, Index column, Complex entry) {
   if (counts_[row] < kNeighbours) ++counts_[row];
 }
 
-std::vector<Index> dense_columns(const Equilibration& equilibration) {
-  const std::vector<double> norms = equilibration.column_norms();
+std::vector<Index> dense_columns(const std::vector<double>& norms) {
   std::vector<double> sorted = norms;
   std::ranges::nth_element(sorted, sorted.begin() + std::ssize(norms) / 2);
   const double least =

@@ -46,7 +46,8 @@ class Neighbours {
 };
 
 // Those of constraints' multipliers, say. They would be every row's neighbours, although they have no place.
-std::vector<Index> dense_columns(const Equilibration& equilibration);
+// Given the 1-norms of the scaled columns.
+std::vector<Index> dense_columns(const std::vector<double>& norms);
 
 // Finds the largest entries of rows. The result does not depend on the CPU.
 class NeighbourSearch {

@@ -54,7 +54,8 @@ Scaling rescaled(Scaling scaling, const Rescaling& by) {
 }
 
 // The survey of a balancing that leaves far fewer columns of the wrong scale, if one is found.
-std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::span<const Index> dense) {
+std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::span<const Index> dense,
+                           Index few) {
   const Index n = first.neighbours.n();
   std::optional<Rescaler> rescaler;
   surveyor.compute([&] { rescaler.emplace(first.neighbours, first.matching); });
@@ -63,7 +64,7 @@ std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::s
   for (int round = 0; round < kMostRescalings; ++round) {
     const Survey& last = latest ? *latest : first;
     // Crowded columns may be of two units, and then those of the larger hide the others.
-    std::vector<Index> unseen = last.misscaled > kFewColumns ? last.matching.crowded : std::vector<Index>{};
+    std::vector<Index> unseen = last.misscaled > few ? last.matching.crowded : std::vector<Index>{};
     for (int look = 0; look < kMostLooks; ++look) {
       for (const Index column : unseen) rescaling.columns[column] += kShowing;
       if (!unseen.empty()) {
@@ -71,7 +72,7 @@ std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::s
             surveyor.find_neighbours(shifted(rescaled(first.balancing, rescaling), dense, kHiding));
         surveyor.compute([&] { rescaler->learn(shown, rescaling); });
       }
-      surveyor.compute([&] { rescaling = rescaler->propose(kFewColumns); });
+      surveyor.compute([&] { rescaling = rescaler->propose(few); });
       if (rescaling.stuck.empty() || rescaling.stuck.size() >= unseen.size()) break;
       unseen = rescaling.stuck;
     }
@@ -81,9 +82,24 @@ std::optional<Survey> mend(const Surveyor& surveyor, const Survey& first, std::s
     latest.emplace(surveyor, rescaled(first.balancing, rescaling), dense);
     Index outgrown = 0;
     surveyor.compute([&] { outgrown = rescaler->learn(latest->neighbours, rescaling); });
-    if (std::max(outgrown, latest->misscaled) <= kFewColumns + first.misscaled / 32) break;
+    if (std::max(outgrown, latest->misscaled) <= few + first.misscaled / 32) break;
   }
   return 2 * latest->misscaled <= first.misscaled ? std::move(latest) : std::nullopt;
+}
+
+// If more than a `few` columns have the wrong scale, and it finds better scales, they replace `scaling` too.
+Survey survey_and_mend(const Surveyor& surveyor, Scaling& scaling, Scaling balancing,
+                       std::span<const Index> dense, Index few) {
+  Survey survey(surveyor, std::move(balancing), dense);
+  if (auto mended = survey.misscaled > few ? mend(surveyor, survey, dense, few) : std::nullopt) {
+    survey = std::move(*mended);
+    const ColumnSizes columns = surveyor.measure_columns(survey.balancing);
+    scaling.unmended_row_exponents = std::exchange(scaling.row_exponents, survey.balancing.row_exponents);
+    scaling.col_exponents = columns.scaling().col_exponents;
+    scaling.norm1 = columns.scaled_norm1();
+    for (const Index column : dense) survey.balancing.col_exponents[column] = scaling.col_exponents[column];
+  }
+  return survey;
 }
 
 // By column.
@@ -204,18 +220,10 @@ Analysis analyse(const Surveyor& surveyor, Scaling by_largest, const Equilibrati
   const Index n = std::ssize(by_largest.row_exponents);
   Scaling scaling = std::move(by_largest), balancing;
   std::vector<Index> dense;
-  surveyor.compute([&] { balancing = by_sums.scaling(), dense = dense_columns(by_sums); });
+  surveyor.compute([&] { balancing = by_sums.scaling(), dense = dense_columns(by_sums.column_norms()); });
   if (!is_worth_ordering(n, width))
     return {std::move(scaling), std::move(balancing), Tiling::natural(n, width)};
-  Survey survey(surveyor, std::move(balancing), dense);
-  if (auto mended = survey.misscaled > kFewColumns ? mend(surveyor, survey, dense) : std::nullopt) {
-    survey = std::move(*mended);
-    const ColumnSizes columns = surveyor.measure_columns(survey.balancing);
-    scaling.unmended_row_exponents = std::exchange(scaling.row_exponents, survey.balancing.row_exponents);
-    scaling.col_exponents = columns.scaling().col_exponents;
-    scaling.norm1 = columns.scaled_norm1();
-    for (const Index column : dense) survey.balancing.col_exponents[column] = scaling.col_exponents[column];
-  }
+  Survey survey = survey_and_mend(surveyor, scaling, std::move(balancing), dense, kFewColumns);
   return analysis_of(surveyor, std::move(scaling), std::move(survey), width);
 }
 
@@ -223,6 +231,21 @@ Analysis analyse(const Surveyor& surveyor, const TransposedScaling& scaling, Ind
   const Index n = std::ssize(scaling.balancing.row_exponents);
   if (!is_worth_ordering(n, width)) return {scaling.of_stored, scaling.balancing, Tiling::natural(n, width)};
   return analysis_of(surveyor, scaling.of_stored, Survey(surveyor, scaling.balancing, {}), width);
+}
+
+// Every block may have a few columns of the wrong scale, so none are let pass.
+Analysis analyse_one_block(const Surveyor& surveyor, Scaling balancing, std::span<const Index> dense) {
+  Scaling scaling = balancing;
+  Survey survey = survey_and_mend(surveyor, scaling, std::move(balancing), dense, 0);
+  const Matching& matching = survey.matching;
+  Layout layout{matching.row_of, find_ties(survey.neighbours, matching), {{}}};
+  for (Index column = 0; column < survey.neighbours.n(); ++column) {
+    if (matching.row_of[column] != kUnmatched) layout.clusters[0].push_back(column);
+  }
+  add_unmatched(layout, matching);
+  Analysis analysis = lay_out(layout, survey.neighbours.n());
+  analysis.scaling = std::move(scaling), analysis.balancing = std::move(survey.balancing);
+  return analysis;
 }
 
 }  // namespace farsolve::numeric::low_rank

@@ -23,5 +23,7 @@ struct Surveyor {
 Analysis analyse(const Surveyor& surveyor, Scaling by_largest, const Equilibration& by_sums, Index width);
 // In scales that must stay.
 Analysis analyse(const Surveyor& surveyor, const TransposedScaling& scaling, Index width);
+// Of a diagonal tile, which stays one block. Its balancing is also its scaling.
+Analysis analyse_one_block(const Surveyor& surveyor, Scaling balancing, std::span<const Index> dense);
 
 }  // namespace farsolve::numeric::low_rank
