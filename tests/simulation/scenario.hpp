@@ -95,10 +95,14 @@ struct Scenario {
   static Scenario draw_one_copy(Seed seed, Index workers = 0);
   // Low-rank jobs with so many right-hand sides that helpers refine them.
   static Scenario draw_many_rhs(Seed seed, Index workers = 0);
+  // Refinement as at a large order: the fine copy has six digits, and vectors count as long.
+  static Scenario draw_coarse_copy(Seed seed, Index workers = 0);
   // One job, in a cluster that drains many workers or grows, and then loses a minority.
   static Scenario draw_reshaping(Seed seed, Index workers = 0);
   // Commits without digests, beside rivals and abandoned submissions that have another matrix and the same b.
   static Scenario draw_shares(Seed seed, Index workers = 0);
+  // A storm among workers that measure their links and route round them. Half of its faults are for that.
+  static Scenario draw_bad_links(Seed seed, Index workers = 0);
   // One of the dense or low-rank worlds, with models for matrices, on machines that may kill their processes.
   static Scenario draw_models(Seed seed, Index workers = 0);
   // A storm in which half of the faults are disks that return errors.

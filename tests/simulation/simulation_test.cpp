@@ -22,12 +22,14 @@ constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kDirectedFaultSeeds = 60;
 constexpr Seed kRewoundVotersSeeds = 100;
 constexpr Seed kManyRhsSeeds = 60;
+constexpr Seed kCoarseCopySeeds = 40;
 constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kSharesSeeds = 100;
 constexpr Seed kModelSeeds = 80;
 constexpr Seed kLowRankSeeds = 240;
 constexpr Seed kRoundsSeeds = 80;
 constexpr Seed kDifferingTasksSeeds = 30;
+constexpr Seed kBadLinkSeeds = 45;
 constexpr Seed kFailingDiskSeeds = 60;
 constexpr Seed kSecondMinoritySeeds = 60;
 
@@ -275,11 +277,24 @@ TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kManyRhsSeeds || campaign.workers != 0) return;
   for (const char* path :
-       {"audit.x_met_every_row", "matrix.shared_a_read", "solve.helper_failed", "solve.helper_refined_batch",
+       {"audit.x_met_every_row", "matrix.shared_a_read", "matrix.waited_for_company",
+        "solve.pass_left_a_batch_behind", "solve.helper_failed", "solve.helper_refined_batch",
         "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job",
         "solve.certified_a_batch_under_way", "solve.helper_fetched_its_columns", "solve.workers_stored_x"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
+}
+
+TEST(Simulation, KeepsEveryPromiseWithACopyOfSixDigits) {
+  Campaign campaign = chosen_campaign(kCoarseCopySeeds);
+  campaign.draw = Scenario::draw_coarse_copy;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kCoarseCopySeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"audit.x_met_every_row", "numeric.checked_beside_the_iteration", "rounds.neighbour_solved_columns"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
 TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {
@@ -350,6 +365,16 @@ TEST(Simulation, KeepsEveryPromiseWhileDisksReturnErrors) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kFailingDiskSeeds || campaign.workers != 0) return;
   for (const char* path : {"disk.found_dead", "fault.disk_errors", "fault.disk_errors_for_good"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseOnBadLinks) {
+  Campaign campaign = chosen_campaign(kBadLinkSeeds);
+  campaign.draw = Scenario::draw_bad_links;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kBadLinkSeeds || campaign.workers != 0) return;
+  for (const char* path : {"net.took_detour", "net.loss_left_to_relay", "fault.slow_disk"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

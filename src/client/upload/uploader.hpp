@@ -70,6 +70,8 @@ class Uploader {
   void send(const Part& part, const Body& body);
   // Sends those that are needed of piece records that have the same home.
   void send_pieces(const Buffer& records);
+  // Sends the parts of it that the cluster lacked when the job was opened.
+  void send_model(const ModelFile& model);
 
   // Its sender has taken on numbers that it had not sent before.
   void extend_share() { finished_in_.clear(), found_in_.clear(); }
@@ -99,6 +101,7 @@ class Uploader {
   // Without `read_again`, it holds the body until it is stored.
   void put(const Part& part, Body body, const std::function<Body()>& read_again);
   // Returns nothing if the job takes no more.
+  Endpoint entrance_for(Index part, const Endpoint& home) const;
   std::optional<Json> call_while_open(const Request& request, const Endpoint& home);
   Result<Json> call_with_room(const Request& request, const Endpoint& preferred = {});
 

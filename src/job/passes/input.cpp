@@ -41,8 +41,13 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
       parts.emplace_back().set_index(part);
     return parts;
   }
-  for (const matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked))
+  const auto is_slow = [&](const std::string& name) {
+    return services.directory.troubles().slow_disks.contains(name);
+  };
+  for (matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked)) {
+    if (!std::ranges::all_of(part.holders, is_slow)) std::erase_if(part.holders, is_slow);
     parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
+  }
   return parts;
 }
 
@@ -52,13 +57,6 @@ std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {
     if (const auto worker = worker_group_.find(holder)) holders.push_back(*worker);
   }
   return holders;
-}
-
-bool Input::outlives(const std::set<WorkerId>& lost) const {
-  return std::ranges::all_of(parts_, [&](const wire::StoredBlock& part) {
-    const std::vector<WorkerId> holders = holders_of(part);
-    return holders.empty() || !std::ranges::all_of(holders, [&](WorkerId one) { return lost.contains(one); });
-  });
 }
 
 std::set<WorkerId> Input::keepers() const {

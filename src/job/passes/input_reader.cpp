@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/validation.hpp"
+#include "job/passes/reading_pace.hpp"
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
@@ -96,9 +97,7 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
     if (task == wire::InputPass::EQUILIBRATE)
       return void(combined.payload = merge_columns<Equilibration>(n, payloads));
     if (task == wire::InputPass::MEASURE_COLUMNS)
-      return void(combined.payload = merge_columns<numeric::ColumnSizes>(n, payloads));
-    if (task == wire::InputPass::EQUILIBRATE_TWICE)
-      combined.payload = merge_columns<numeric::Equilibrations>(n, payloads);
+      combined.payload = merge_columns<numeric::ColumnSizes>(n, payloads);
   });
   return combined;
 }
@@ -116,8 +115,8 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
       if (is_adjoint) return multiply_adjoint<E>(rows, request, shared), Results();
       if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
       if (request.task() == wire::ReadParts::MULTIPLY_DOUBLED) return multiply_doubled<E>(rows, shared);
-      return request.task() == wire::ReadParts::MULTIPLY ? multiply<E>(rows, shared, request)
-                                                         : find_neighbours<E>(rows, shared);
+      if (request.task() == wire::ReadParts::FIND_NEIGHBOURS) return find_neighbours<E>(rows, shared);
+      return multiply<E>(rows, shared, request);
     });
   };
   race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
@@ -133,8 +132,12 @@ InputReader::Results InputReader::multiply(const matrix::Rows& rows, const Buffe
                                            const wire::ReadParts& request) {
   validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
-  if (x.cols > numeric::kFewColumns || request.shared().stream() != kCoordinatorsStream)
-    return scan_.multiply(rows.parts(), *scaling_, x, request.company());
+  if (x.cols > numeric::kFewColumns || request.has_company()) {
+    const wire::Company& company = request.company();
+    validate(company.patience_s() >= 0 && company.patience_s() <= kUntilDone.count(), "patience ends");
+    return scan_.multiply(rows.parts(), *scaling_, x, request.task() == wire::ReadParts::MULTIPLY_SIGNED,
+                          {company.departure(), company.size(), Seconds(company.patience_s())});
+  }
   Results results;
   rows.for_each_part(
       [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, *scaling_, x); });
@@ -159,12 +162,12 @@ InputReader::Results InputReader::multiply_doubled(const matrix::Rows& rows, con
 }
 
 template <numeric::Entry E>
-InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows,
-                                                  const Buffer& encoded_balancing) const {
+InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows, const Buffer& encoded_balancing) {
   using namespace numeric::low_rank;
   const numeric::Scaling balancing = decode_scaling(encoded_balancing.view(), rows.shape().n);
   const NeighbourSearch search(balancing);
   Results results;
+  ReadingPace pace;
   rows.for_each_part([&](const matrix::Part& part) {
     const Bytes each = Neighbours::record_size(numeric::kRealsIn<E>);
     const Buffer found = results[part.index] = Buffer::allocate(rows.shape().rows_in(part.index) * each);
@@ -173,6 +176,8 @@ InputReader::Results InputReader::find_neighbours(const matrix::Rows& rows,
       search.find(rows.shape().first_row(part.index) + first, block,
                   found.as<std::byte>().subspan(first * each, block.rows * each));
     });
+    pace.note(rows.shape().rows_in(part.index) * rows.shape().row_size());
+    if (rows.parts().size() >= rows_.parts().size()) reading_bytes_per_s_ = pace.bytes_per_s();
   });
   return results;
 }

@@ -7,6 +7,7 @@
 #include "control/etcd/keys.hpp"
 #include "farsolve/compression.pb.h"
 #include "farsolve/history.pb.h"
+#include "farsolve/parts.pb.h"
 #include "farsolve/store.pb.h"
 #include "job/protocol/wire.hpp"
 #include "tests/simulation/expect.hpp"
@@ -52,7 +53,7 @@ const std::vector<Aim>& aims() {
 const std::vector<Aim>& low_rank_aims() {
   static const std::vector<Aim> aims{
       at<pb::StoreWrite>(60),     at<wire::Fence>(1),        at<wire::PrepareLowRank>(1),
-      at<wire::InputPass>(4),     at<wire::ReadRuns>(2),     at<wire::StartTeam>(1),
+      at<wire::GetScales>(4),     at<wire::ReadRuns>(2),     at<wire::StartTeam>(1),
       at<wire::GetStripTiles>(2), at<wire::GetPanel>(3),     at<wire::GetPanel>(15),
       at<wire::SavePanel>(1),     at<wire::SavePanel>(1),    at<wire::Poll>(20),
       at<wire::SweepSlab>(1),     at<wire::SweepSlab>(3),    at<wire::EndEpoch>(1),
@@ -116,6 +117,8 @@ void Faults::run() {
   kinds.resize(rng_.from_to(1, 8));
   for (Index left = scenario_.low_rank ? rng_.below(4) : 0; left > 0; --left)
     kinds.push_back(rng_.pick(kLowRankKinds));
+  if (scenario_.conditions.routed)
+    kinds.insert(kinds.end(), {&Faults::cut_link, &Faults::spoil_link, &Faults::flap, &Faults::slow_disk});
   if (scenario_.fails_disks) kinds.resize(2 * kinds.size(), &Faults::fail_disks);
   if (scenario_.fault_level == FaultLevel::brief_pauses) kinds = {&Faults::pause_briefly};
 

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "job/worker/low_rank/run_fetching.hpp"
+#include "job/worker/low_rank/saved_strip.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 
 namespace farsolve::job::low_rank {
@@ -16,6 +17,8 @@ constexpr Seconds kPatienceWithTwin{3};
 // Of a strip's entries. Ranks are foreseen only roughly, so most of its tiles must lie far from the diagonal.
 constexpr double kHopelessShare = 0.85;
 constexpr Index kFewestTilesToJudge = 24;
+// A strip that is compressed from a model takes about as much memory, while it is made and afterwards.
+constexpr Index kWholeTilesPerStrip = 12;
 
 }  // namespace
 
@@ -28,6 +31,7 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
       factors_(factors),
       reader_(rows, services.directory.self().threads,
               services.directory.self().memory / kMemoryPerSketchesAhead),
+      model_(rows.source(), services.directory.self().threads),
       memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)),
       strips_(kStripsAtOnce) {}
 
@@ -63,7 +67,7 @@ wire::MadeStrip Compressor::make(const wire::MakeStrip& request) {
   validate(is_below(strip, factors_.tiling().blocks()) && is_below(request.twin(), peers_.size()),
            "a strip is in the matrix, and its twin a peer");
   const auto [task, is_new] = tasks_.try_emplace(strip);
-  if (is_new) task->second.parts = request.parts();
+  if (is_new) task->second.parts = request.parts(), task->second.saved = request.saved();
   changed_.notify();
 
   std::optional<Index> foreseen;
@@ -109,11 +113,61 @@ void Compressor::copy_from(WorkerId twin, Index strip) {
   changed_.notify();
 }
 
+// If that fails, the strip is compressed again.
+void Compressor::restore(Index strip) {
+  const pb::Blob& saved = tasks_.at(strip).saved;
+  if (!is_below(saved.size() - 1, services_.directory.self().memory)) return;
+  const auto turn = strips_.acquire(), share = memory_.acquire(saved.size());
+  if (!factors_.has_spare_room(2 * saved.size(), services_.directory.self().memory)) return;
+  const auto bytes = services_.store.get_blob(saved);
+  if (!bytes) return;
+  Strip restored;
+  offload(Lane::io,
+          [&] { restored = decode_strip(factors_.tiling(), rows_.shape().dtype, strip, bytes.value()); });
+  probe("low_rank.restored_strip");
+  keep(strip, std::move(restored));
+}
+
+Buffer Compressor::pack(Index strip) {
+  Strip held{await_strip(strip), {}, factors_.made.at(strip).fine_tolerance()};
+  if (factors_.fine.strips.contains(strip)) held.fine = factors_.fine.strips.at(strip);
+  Buffer bytes;
+  offload(Lane::io, [&] { bytes = encode_strip(held); });
+  return bytes;
+}
+
 std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
   const auto turn = tasks_.at(strip).compressing.acquire();
-  if (purpose == Purpose::fine ? factors_.fine.strips.contains(strip) : factors_.strips.contains(strip))
-    return std::nullopt;
+  const auto has_it = [&] {
+    return purpose == Purpose::fine ? factors_.fine.strips.contains(strip) : factors_.strips.contains(strip);
+  };
+  if (!has_it()) restore(strip);
+  if (has_it()) return std::nullopt;
+  if (factors_.attempt.cross()) return compress_from_model(strip, purpose);
   return with_entry(rows_.shape().dtype, [&]<class E>(E) { return compress<E>(strip, purpose); });
+}
+
+void Compressor::claim_room(Bytes more, Index strip, Purpose purpose) {
+  const Bytes memory = services_.directory.self().memory;
+  if (purpose == Purpose::fine && !factors_.has_spare_room(more, memory)) {
+    factors_.gathering.erase(strip);
+    throw Failure(error(Code::unavailable, "{} has no room for fine tiles", peers_[peers_.self()].name()));
+  }
+  // The coordinator hears of a shortage, and ends the epoch.
+  if (!factors_.has_room(more, memory)) changed_.wait([] { return false; });
+}
+
+std::optional<Index> Compressor::compress_from_model(Index strip, Purpose purpose) {
+  const std::shared_ptr<const Analysis> analysis = factors_.analysis;
+  const Index height = analysis->tiling.width(strip);
+  const auto turn = working_.acquire();
+  claim_room(kWholeTilesPerStrip * height * height * entry_bytes(rows_.shape().dtype), strip, purpose);
+  auto made = model_.compress(*analysis, strip, accuracy_of(factors_.attempt),
+                              purpose == Purpose::rough_if_it_compresses);
+  if (!made) return height * analysis->tiling.n();
+  keep(strip, std::move(made->strip));
+  factors_.made.at(strip).set_evaluated_entries(made->evaluated_entries);
+  return std::nullopt;
 }
 
 template <numeric::Entry E>
@@ -135,13 +189,7 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
     if (may_give_up &&
         double(foreseen.value_or(0)) > kHopelessShare * double(tiling.width(strip) * tiling.n()))
       return probe("low_rank.gave_up_after_sketches"), foreseen;
-    const Bytes more = compressor.memory() - gathering->memory, memory = services_.directory.self().memory;
-    if (purpose == Purpose::fine && !factors_.has_spare_room(more, memory)) {
-      factors_.gathering.erase(strip);
-      throw Failure(error(Code::unavailable, "{} has no room for fine tiles", peers_[peers_.self()].name()));
-    }
-    // The coordinator hears of a shortage, and ends the epoch.
-    if (!factors_.has_room(more, memory)) changed_.wait([] { return false; });
+    claim_room(compressor.memory() - gathering->memory, strip, purpose);
     gathering->memory = compressor.memory();
     run_round<E>(strip, *gathering, compressor);
   }

@@ -3,6 +3,7 @@
 #include "job/protocol/peers.hpp"
 #include "job/protocol/services.hpp"
 #include "job/worker/low_rank/factors.hpp"
+#include "job/worker/low_rank/model_compressor.hpp"
 #include "job/worker/low_rank/run_reader.hpp"
 
 namespace farsolve::job::low_rank {
@@ -19,10 +20,13 @@ class Compressor {
   void await_analysis();
   // What it has begun, and has not been asked for in this epoch.
   void drop_unwanted();
+  ModelCompressor& model() { return model_; }
   Buffer read(const wire::ReadRuns& request);
   wire::MadeStrip make(const wire::MakeStrip& request);
   With<wire::MadeStrip> copy(const wire::CopyStrip& request);
   Buffer tiles(const wire::GetStripTiles& request);
+  // For the checkpoint.
+  Buffer pack(Index strip);
   Buffer fine_tiles(const wire::GetFineTiles& request);
 
  private:
@@ -30,6 +34,7 @@ class Compressor {
   enum class Purpose { rough, rough_if_it_compresses, fine };
   struct Task {
     wire::PlacedParts parts;
+    pb::Blob saved;
     bool failed = false;
     std::optional<WorkerId> maker;
     std::vector<wire::MadeStrip::Round> rounds;
@@ -37,10 +42,13 @@ class Compressor {
   };
 
   void copy_from(WorkerId twin, Index strip);
+  void restore(Index strip);
   // Returns the foreseen entries if it gives up.
   template <numeric::Entry E>
   std::optional<Index> compress(Index strip, Purpose purpose);
   std::optional<Index> compress(Index strip, Purpose purpose);
+  std::optional<Index> compress_from_model(Index strip, Purpose purpose);
+  void claim_room(Bytes more, Index strip, Purpose purpose);
   template <numeric::Entry E>
   void run_round(Index strip, Gathering& gathering, StripCompressor<E>& compressor);
   void keep(Index strip, Strip made);
@@ -52,6 +60,7 @@ class Compressor {
   const matrix::Rows& rows_;
   Factors& factors_;
   RunReader reader_;
+  ModelCompressor model_;
   std::map<Index, Task> tasks_;  // by strip
   Semaphore memory_, strips_;
   Semaphore working_{1};  // so that one strip's next round begins while another is worked on

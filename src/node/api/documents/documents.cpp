@@ -3,6 +3,7 @@
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
 #include "job/protocol/stated_accuracy.hpp"
+#include "node/api/documents/speeds.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -175,6 +176,7 @@ Json job_document(const JobView& view) {
   return {{"id", job.id()},
           {"user", job.user()},
           {"label", job.label()},
+          {"group", job.group()},
           {"n", job.n()},
           {"rhs_count", job.rhs_count()},
           {"rhs_is_vector", job.rhs_is_vector()},
@@ -329,15 +331,17 @@ Json cluster_document(Worker& worker) {
                      {"state", voter.live ? "live" : "down"}});
   }
   for (const std::string& site : worker.members().sites()) sites.push_back(site_document(site, nodes));
-  return {{"seen_by", worker.members().self().name},
-          {"quorum", quorum.held()},
-          {"recovering", quorum.recovering},
-          {"reason", working ? "" : working.error().message},
-          {"coordinator", quorum.coordinator},
-          {"sites", sites},
-          {"nodes", nodes},
-          {"protection", protection_document(worker.required_data().protection())},
-          {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
+  Json document = {{"seen_by", worker.members().self().name},
+                   {"quorum", quorum.held()},
+                   {"recovering", quorum.recovering},
+                   {"reason", working ? "" : working.error().message},
+                   {"coordinator", quorum.coordinator},
+                   {"sites", sites},
+                   {"nodes", nodes},
+                   {"protection", protection_document(worker.required_data().protection())},
+                   {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
+  document.update(speeds_document(worker.speeds()));
+  return document;
 }
 
 }  // namespace farsolve::node

@@ -133,7 +133,6 @@ void CrossStrip<E>::work(const Fill& fill, Index column) {
   if (gaps_[column] >= kNearGap) {
     const Cross<E> cross = approximate(counting(fill), column);
     if (const auto terms = cross.rank_for(keeper_.allowed_error(cross.norm))) {
-      ++sampled_;
       return keeper_.keep_terms(column, cross.x(*terms), cross.y(*terms), cross.norm,
                                 cross.rank_for(keeper_.rough_error(cross.norm)).value());
     }

@@ -24,7 +24,6 @@ class CrossStrip {
   void work(const Fill& fill, Index column);
 
   Index evaluated_entries() const { return evaluated_; }
-  Index sampled_tiles() const { return sampled_; }
   Strip result() && { return std::move(keeper_).result(); }
 
  private:
@@ -45,7 +44,7 @@ class CrossStrip {
   std::vector<double> gaps_;  // to those, over the larger of the two diameters
   TileKeeper<E> keeper_;
   Index samples_;
-  std::atomic<Index> evaluated_ = 0, sampled_ = 0;
+  std::atomic<Index> evaluated_ = 0;
 };
 
 }  // namespace farsolve::numeric::low_rank
