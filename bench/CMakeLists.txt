@@ -17,7 +17,9 @@ target_link_libraries(model_bench PRIVATE scheduler)
 # A peer, from Debian's libhmat-oss-dev, which nothing else needs.
 find_library(hmat hmat)
 if(hmat)
-  add_executable(hmat_bench peers/hmat.cpp)
+  add_executable(hmat_bench peers/hmat.cpp ../examples/models/dam.c)
+  target_include_directories(hmat_bench PRIVATE ../clients/model ../clients/c)
+  target_compile_options(hmat_bench PRIVATE "$<$<COMPILE_LANGUAGE:C>:$<TARGET_PROPERTY:dam_model,COMPILE_OPTIONS>>")
   target_link_libraries(hmat_bench PRIVATE numeric examples ${hmat})
 endif()
 

@@ -11,7 +11,7 @@ from typing import Any
 from farsolve_machines.day.schedule import Day
 
 from . import answer, burst, compare, dashboard, day, formats, gallery, layouts, model, solve, upkeep, upload
-from . import bad_links
+from . import bad_links, computed
 from .case import ROOT, Case
 from .disturbances import KINDS
 from .table import Table
@@ -82,6 +82,12 @@ def add_single_jobs(commands: Commands) -> None:
     waited.add_argument("--site", help="in which the client runs; by default it is outside them all")
     waited.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT")
     waited.add_argument("--only-answer", action="store_true", help="do not wait for the acknowledgement")
+
+    sent = command(commands, "computed", "CPU-seconds as a model, beside hmat-oss", repeated_job_options,
+                   lambda asked: computed.benchmark(Case.of(asked), asked.repeats, asked.hmat, asked.alone))
+    sent.add_argument("--hmat", nargs=2, type=float, default=[], metavar=("FINE", "ROUGH"), help="tolerances")
+    sent.add_argument("--alone", action="store_true", help="without hmat-oss")
+    sent.set_defaults(example="dam")
 
     hindered = command(commands, "bad-links", "beside a bad link, a slow disk or a flapping site",
                        repeated_job_options,

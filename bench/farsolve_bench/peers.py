@@ -112,17 +112,20 @@ def scalapack(case: Case) -> float:
     return _verified_seconds(printed, r"^pdgesv ([\d.]+) s")
 
 
-def hmat(case: Case, seed: int) -> float:
-    """The whole of `dam`, from its mesh. Its exact passes use as many cores as there are workers."""
+def hmat_report(example: str, n: int, seed: int, *tolerances: float) -> str:
+    """The whole job, from the example model, on one core."""
     subprocess.run([ROOT / "scripts/install", "libhmat-oss-dev"], check=True)
     subprocess.run(["cmake", "-B", "build"], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
     subprocess.run([ROOT / "scripts/build", "hmat_bench"], check=True, stdout=subprocess.DEVNULL)
-    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:case.workers]))
     # Debian's OpenBLAS does not know the newest processors, and would leave their widest units idle.
     widest = ["OPENBLAS_CORETYPE=SkylakeX"] * ("avx512vl" in Path("/proc/cpuinfo").read_text())
-    run = Running("env", "OPENBLAS_NUM_THREADS=1", "LAPACKE_NANCHECK=0", *widest, "taskset", "-c", cores,
-                  ROOT / "build/bin/hmat_bench", "dam", case.n, case.seed + seed)
-    return _verified_seconds(run.wait(TIMEOUT_S).stdout, r"^hmat-oss ([\d.]+) s")
+    run = Running("env", "OPENBLAS_NUM_THREADS=1", "LAPACKE_NANCHECK=0", *widest,
+                  ROOT / "build/bin/hmat_bench", example, n, seed, *tolerances)
+    return run.wait(TIMEOUT_S).checked().stdout
+
+
+def hmat(case: Case, seed: int) -> float:
+    return _verified_seconds(hmat_report("dam", case.n, case.seed + seed), r"^hmat-oss ([\d.]+) s")
 
 
 def arithmetic_limit(case: Case) -> float:

@@ -1,43 +1,26 @@
-// Times hmat-oss on a whole job: hmat_bench dam|bridge N SEED [FINE ROUGH]
-// It is given the unknowns' places and a vectorised routine for the entries, and never forms A. GMRES runs on
-// an H-matrix of tolerance FINE, with the LU of one of tolerance ROUGH, and exact passes correct x until its
-// componentwise error is 1e-9. The passes use every core. The library has no parallel LU.
+// Times hmat-oss on a whole job, on one core: hmat_bench dam|bridge N SEED [FINE ROUGH]
+// It is given the points and the entries of examples/models/dam.c, and never forms A. GMRES runs on an
+// H-matrix of tolerance FINE, with the LU of one of tolerance ROUGH, and exact passes correct x. It reports
+// when the componentwise error is 1e-9, and when it is as small as farsolve leaves it.
+#include <farsolve_model.h>
 #include <hmat/hmat.h>
 
-#include <atomic>
+#include <algorithm>
 #include <ctime>
 #include <numeric>
-#include <thread>
 
-#include "bench/peers/hmat_entries.hpp"
-#include "examples/bem/structures.hpp"
+#include "core/vectorize.hpp"
+#include "examples/bem/mesh_file.hpp"
+#include "numeric/range.hpp"
 
 namespace farsolve::bench {
 namespace {
 
 using Vector = std::vector<double>;
 
-constexpr double kTarget = 1e-9, kEta = 3;
+constexpr std::array kTargets{1e-9, 1e-14};
+constexpr double kEta = 3;
 constexpr int kLeaf = 200, kMostSteps = 200, kMostPasses = 12;
-
-// visit(i, row i of A, b_i)
-void pass_over(const examples::Example& model, const auto& visit) {
-  constexpr Index kRows = 6;
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
-  std::atomic<Index> next = 0;
-  std::vector<std::jthread> threads;
-  for (int core = 0; core < CPU_COUNT(&cores); ++core) {
-    threads.emplace_back([&, n = model.n()] {
-      Vector a(kRows * n), b(kRows);
-      for (Index first; (first = next.fetch_add(kRows)) < n;) {
-        const Index rows = std::min(kRows, n - first);
-        model.fill(first, std::span(a).first(rows * n), std::span(b).first(rows));
-        for (Index i = 0; i < rows; ++i) visit(first + i, std::span(a).subspan(i * n, n), b[i]);
-      }
-    });
-  }
-}
 
 // Σ a·x and Σ |a·x|.
 FARSOLVE_VECTORIZED std::pair<double, double> products(std::span<const double> a, std::span<const double> x) {
@@ -56,20 +39,76 @@ void add(double factor, const Vector& x, Vector& y) {
   for (std::size_t i = 0; i < x.size(); ++i) y[i] += factor * x[i];
 }
 
+class Model {
+ public:
+  explicit Model(Vector mesh) : mesh_(std::move(mesh)) {
+    require(farsolve_model_open(mesh_.data(), mesh_.size() * sizeof(double), 0, &model_) == 0,
+            "the model opens");
+    all_.resize(model_.n), b.resize(model_.n);
+    std::iota(all_.begin(), all_.end(), 0);
+    farsolve_model_rhs(&model_, all_.data(), model_.n, b.data());
+    for (Index first = 0; first < model_.n; first += kDiagonalAtOnce) {
+      const auto some = run(first, kDiagonalAtOnce);
+      const double* const block = fill(some, some);
+      for (std::size_t k = 0; k < some.size(); ++k)
+        scales.push_back(1 / std::abs(block[k * (some.size() + 1)]));
+    }
+  }
+
+  Vector points() const { return {model_.points, model_.points + 3 * model_.n}; }
+
+  // Row after row, until the next call.
+  const double* fill(std::span<const Index> rows, std::span<const Index> cols) {
+    block_.resize(std::max(block_.size(), rows.size() * cols.size()));
+    farsolve_model_fill(&model_, rows.data(), std::ssize(rows), cols.data(), std::ssize(cols), block_.data());
+    return block_.data();
+  }
+
+  // r ← b − A·x. Returns the componentwise error.
+  double pass(const Vector& x, Vector& r) {
+    r = b;
+    Vector sizes(b.size());
+    for (Index top = 0; top < model_.n; top += kTileRows) {
+      for (Index left = 0; left < model_.n; left += kTileColumns) {
+        const auto rows = run(top, kTileRows), cols = run(left, kTileColumns);
+        for (const double* row = fill(rows, cols); const Index i : rows) {
+          const auto [sum, size] = products({row, cols.size()}, {&x[left], cols.size()});
+          r[i] -= sum, sizes[i] += size, row += cols.size();
+        }
+      }
+    }
+    double worst = 0;
+    for (Index i = 0; i < model_.n; ++i)
+      worst = numeric::worst(worst, std::abs(r[i]) / (sizes[i] + std::abs(b[i])));
+    return worst;
+  }
+
+  Vector b, scales;  // the tractions' columns are scaled to the size of the displacements'
+
+ private:
+  static constexpr Index kDiagonalAtOnce = 96, kTileRows = 96, kTileColumns = 768;
+
+  std::span<const Index> run(Index first, Index count) const {
+    return std::span(all_).subspan(first, std::min(count, model_.n - first));
+  }
+
+  const Vector mesh_;
+  farsolve_model model_{};
+  std::vector<Index> all_;
+  Vector block_;
+};
+
 class Hierarchical {
  public:
-  Hierarchical(const examples::bem::Mesh& mesh, examples::bem::Material material, const Vector& diagonal,
-               const Vector& scales, double fine, double rough) {
-    Vector places;
-    for (const examples::bem::Element& element : mesh.elements) {
-      for (int k = 0; k < 9; ++k) places.push_back(element.centre[k % 3]);
-    }
+  Hierarchical(Model& model, double fine, double rough) {
+    Vector places = model.points();
     hmat_init_default_interface(&hmat_, HMAT_SIMPLE_PRECISION);
     hmat_.init();
     const hmat_cluster_tree_t* tree =
-        hmat_create_cluster_tree(places.data(), 3, int(scales.size()),
+        hmat_create_cluster_tree(places.data(), 3, int(model.b.size()),
                                  hmat_create_clustering_max_dof(hmat_create_clustering_median(), kLeaf));
-    Entries entries(mesh, material, diagonal, scales, {hmat_cluster_get_indices(tree), scales.size()});
+    const int* const order = hmat_cluster_get_indices(tree);
+    Entries entries{model, {order, order + model.b.size()}};
     fine_ = hmat_.create_empty_hmatrix_admissibility(tree, tree, 0, hmat_create_admissibility_standard(kEta));
     hmat_.set_low_rank_epsilon(fine_, fine);
     hmat_assemble_context_t assembly;
@@ -112,6 +151,10 @@ class Hierarchical {
   Index steps = 0;
 
  private:
+  struct Entries {
+    Model& model;
+    std::vector<Index> order;
+  };
   struct Block {
     Entries* entries;
     Index row, col;
@@ -124,45 +167,44 @@ class Hierarchical {
   }
   static void compute(void* of, int row, int rows, int col, int cols, void* out) {
     const Block& block = *static_cast<Block*>(of);
-    block.entries->fill(block.row + row, rows, block.col + col, cols, static_cast<double*>(out));
+    auto& [model, order] = *block.entries;
+    const auto columns = std::span(order).subspan(block.col + col, cols);
+    const double* const entries = model.fill(std::span(order).subspan(block.row + row, rows), columns);
+    for (Index j = 0; j < cols; ++j) {
+      const double scale = model.scales[columns[j]];
+      for (Index i = 0; i < rows; ++i)
+        static_cast<double*>(out)[j * rows + i] = entries[i * cols + j] * scale;
+    }
   }
 
   hmat_interface_t hmat_;
   hmat_matrix_t *fine_, *rough_;
 };
 
-int run(const examples::bem::Structure& structure, Index n, double fine, double rough) {
+int run(Vector mesh, double fine, double rough) {
   const Instant began = std::chrono::steady_clock::now();
   const auto cpu_s = [] { return double(std::clock()) / CLOCKS_PER_SEC; };
-  const examples::bem::Collocation model(structure, n);
-  Vector diagonal(3 * n), scales(n), b(n), x(n);
-  pass_over(model, [&](Index i, std::span<const double> row, double load) {
-    std::copy_n(&row[i - i % 3], 3, &diagonal[3 * i]);
-    scales[i] = 1 / std::abs(row[i]), b[i] = load;
-  });
+  Model model(std::move(mesh));
   const double before_s = cpu_s();
-  Hierarchical matrix(model.mesh(), structure.material, diagonal, scales, fine, rough);
+  Hierarchical matrix(model, fine, rough);
   const double library_s = cpu_s() - before_s;
 
-  Vector r = b, errors(n);
-  for (int passes = 1; passes <= kMostPasses; ++passes) {
-    const Vector correction = matrix.solve(r, fine);
-    for (Index j = 0; j < n; ++j) x[j] += scales[j] * correction[j];
-    const double wall_s = Seconds(std::chrono::steady_clock::now() - began).count(),
-                 used_s = cpu_s();  // the pass that accepts x is not counted
-    pass_over(model, [&](Index i, std::span<const double> row, double) {
-      const auto [sum, size] = products(row, x);
-      r[i] = b[i] - sum, errors[i] = std::abs(r[i]) / (size + std::abs(b[i]));
-    });
-    if (!std::ranges::all_of(errors, [](double error) { return error <= kTarget; })) continue;
+  Vector r = model.b, x(r.size());
+  double error = 1;
+  int passes = 0;
+  for (const double target : kTargets) {
+    for (; error > target && passes < kMostPasses; ++passes) {
+      const Vector correction = matrix.solve(r, fine);
+      for (std::size_t j = 0; j < x.size(); ++j) x[j] += model.scales[j] * correction[j];
+      error = model.pass(x, r);
+    }
     fmt::print(
         "hmat-oss {:.2f} s, {:.2f} CPU-seconds, of which {:.2f} to compress and factor; {} passes, {} steps, "
-        "componentwise error {:.1e}: PASSED\n",
-        wall_s, used_s, library_s, passes, matrix.steps, std::ranges::max(errors));
-    return 0;
+        "componentwise error {:.1e}: {}\n",
+        Seconds(std::chrono::steady_clock::now() - began).count(), cpu_s(), library_s, passes, matrix.steps,
+        error, error <= target ? "PASSED" : "FAILED");
   }
-  fmt::print("hmat-oss reached only {:.1e}: FAILED\n", std::ranges::max(errors));
-  return 1;
+  return error <= kTargets.back() ? 0 : 1;
 }
 
 }  // namespace
@@ -171,8 +213,6 @@ int run(const examples::bem::Structure& structure, Index n, double fine, double 
 int main(int argc, char** argv) {
   using namespace farsolve;
   require(argc == 4 || argc == 6, "the arguments are dam or bridge, n, a seed, and perhaps two tolerances");
-  const auto build = argv[1] == std::string_view("dam") ? examples::bem::dam : examples::bem::bridge;
-  const Index n = std::stol(argv[2]) / 3 * 3;
-  return bench::run(build(examples::Noise(std::stoul(argv[3]))), n, argc == 6 ? std::stod(argv[4]) : 1e-4,
-                    argc == 6 ? std::stod(argv[5]) : 3e-2);
+  return bench::run(examples::bem::mesh_file(argv[1], std::stol(argv[2]), std::stoul(argv[3])).value(),
+                    argc == 6 ? std::stod(argv[4]) : 1e-4, argc == 6 ? std::stod(argv[5]) : 3e-2);
 }

@@ -33,10 +33,11 @@ def peak_resident_bytes(pid: int | None) -> int:
     return 0
 
 
-def processor_seconds(pids: Iterable[int]) -> float:
+def processor_seconds(pids: Iterable[int], with_ended_children: bool = False) -> float:
     """Their sum so far, with the threads that have ended."""
     fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
-    return sum(int(each[11]) + int(each[12]) for each in fields) / os.sysconf("SC_CLK_TCK")
+    end = 15 if with_ended_children else 13
+    return sum(int(ticks) for each in fields for ticks in each[11:end]) / os.sysconf("SC_CLK_TCK")
 
 
 @dataclass(frozen=True)

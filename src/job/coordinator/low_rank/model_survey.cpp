@@ -1,5 +1,6 @@
 #include "job/coordinator/low_rank/model_survey.hpp"
 
+#include "farsolve/compression.pb.h"
 #include "numeric/low_rank/cross/survey.hpp"
 
 namespace farsolve::job::low_rank {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "farsolve/compression.pb.h"
 #include "job/protocol/low_rank_wire.hpp"
 #include "matrix/sources/source.hpp"
 #include "numeric/low_rank/fine/tile_keeper.hpp"

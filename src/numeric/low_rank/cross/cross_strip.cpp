@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "numeric/low_rank/fine/digits.hpp"
 #include "numeric/low_rank/fine/sketch.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -11,6 +12,10 @@ namespace {
 // find. Within the second it may, so the nearest rows are checked.
 constexpr double kNearGap = 0.3, kSuspectGap = 2;
 constexpr Index kSuspects = 48;
+// The near field has ended after so many tiles in a row whose true errors are within so many times the
+// allowed.
+constexpr Index kSmoothInARow = 4;
+constexpr double kMostMissed = 10;
 // A far tile's samples choose as many rows at a time.
 constexpr Index kFewestSamples = 12, kMostSamples = 32, kSpareSamples = 4;
 // Of the most terms. If a usual far tile needs more, the entries are noisy or the ranks high.
@@ -100,15 +105,51 @@ template <Entry E>
 bool CrossStrip<E>::begin(const Fill& fill) {
   if (!keeper_.has(strip_))
     keeper_.keep_diagonal(strip_, evaluate_whole(counting(fill), strip_).row_range(0, height_));
-  std::vector<std::pair<double, Index>> far;
+  std::vector<Index> far;
   for (Index column = 0; column < tiling_.blocks(); ++column) {
-    if (gaps_[column] >= kNearGap) far.emplace_back(gaps_[column], column);
+    if (gaps_[column] >= kNearGap) far.push_back(column);
   }
   if (far.empty()) return true;
-  std::ranges::sort(far);
+  std::ranges::stable_sort(far, {}, [this](Index column) { return gaps_[column]; });
+  if (!choose_digits(counting(fill), far)) return false;
+  take_near_field(counting(fill), far);
+  return true;
+}
+
+// Long or large elements reach farther than their points show. So the nearest of the far tiles are evaluated
+// whole as well, until that keeps showing nothing new.
+template <Entry E>
+void CrossStrip<E>::take_near_field(const Fill& fill, std::span<const Index> far) {
+  Index smooth = 0;
+  for (const Index column : far) {
+    const Index width = tiling_.width(column);
+    const Cross<E> cross = approximate(fill, column);
+    const Matrix<E> whole = evaluate_whole(fill, column), signs(height_, 1);
+    for (Index i = 0; i < height_; ++i)
+      signs(i, 0) = std::popcount(std::uint64_t(i) * 0x9e3779b97f4a7c15) % 2 * 2 - 1;
+    const Matrix<E> missed = product<E>(whole.row_range(0, width), signs);
+    multiply<E>(missed, Accumulation::subtract, cross.y(cross.rank()),
+                product<E>(transpose_of<E>(cross.x(cross.rank())), signs));
+    const double error = std::sqrt(digits::sum_of_squares(missed.buffer().template as<double>()));
+    smooth = error <= kMostMissed * keeper_.allowed_error(cross.norm) && keep(column, cross) ? smooth + 1 : 0;
+    if (smooth == 0) keeper_.keep_whole(column, whole.row_range(0, width));
+    if (smooth == kSmoothInARow) return;
+  }
+}
+
+template <Entry E>
+bool CrossStrip<E>::keep(Index column, const Cross<E>& cross) {
+  const auto terms = cross.rank_for(keeper_.allowed_error(cross.norm));
+  if (!terms) return false;
+  keeper_.keep_terms(column, cross.x(*terms), cross.y(*terms), cross.norm,
+                     cross.rank_for(keeper_.rough_error(cross.norm)).value());
+  return true;
+}
+
+template <Entry E>
+bool CrossStrip<E>::choose_digits(const Fill& fill, std::span<const Index> far) {
   std::vector<Cross<E>> trials;
-  for (const Index quarter : {1, 2, 3})
-    trials.push_back(approximate(counting(fill), far[far.size() * quarter / 4].second));
+  for (const Index quarter : {1, 2, 3}) trials.push_back(approximate(fill, far[far.size() * quarter / 4]));
   const auto usual_rank = [&](auto error_of) {
     std::vector<Index> ranks;
     for (const Cross<E>& trial : trials)
@@ -132,10 +173,7 @@ void CrossStrip<E>::work(const Fill& fill, Index column) {
   bool may_have_low_rank = true;
   if (gaps_[column] >= kNearGap) {
     const Cross<E> cross = approximate(counting(fill), column);
-    if (const auto terms = cross.rank_for(keeper_.allowed_error(cross.norm))) {
-      return keeper_.keep_terms(column, cross.x(*terms), cross.y(*terms), cross.norm,
-                                cross.rank_for(keeper_.rough_error(cross.norm)).value());
-    }
+    if (keep(column, cross)) return;
     may_have_low_rank = cross.rank() < keeper_.goal(height_, width).most_terms;
   }
   keeper_.keep_whole(column, evaluate_whole(counting(fill), column).row_range(0, width), may_have_low_rank);

@@ -18,7 +18,8 @@ class CrossStrip {
   // The analysis and the points must outlive it.
   CrossStrip(const Analysis& analysis, std::span<const Point> points, Index strip, Accuracy accuracy);
 
-  // Takes the diagonal tile, and tries a few far ones. Returns false if not even those compress.
+  // Takes the diagonal tile, tries a few far ones, and finds how far the near field reaches. Returns false if
+  // not even the far tiles compress.
   bool begin(const Fill& fill);
   // Then once for each tile. Any number of threads may call it at once.
   void work(const Fill& fill, Index column);
@@ -31,6 +32,10 @@ class CrossStrip {
   // The transpose, with room below it.
   Matrix<E> evaluate_whole(const Fill& fill, Index column) const;
   Cross<E> approximate(const Fill& fill, Index column) const;
+  bool choose_digits(const Fill& fill, std::span<const Index> far);
+  void take_near_field(const Fill& fill, std::span<const Index> far);
+  // Unless it has too few digits.
+  bool keep(Index column, const Cross<E>& cross);
   std::vector<Index> rows_nearest_to(Index column) const;
   std::span<const Index> all_of(Index block) const { return std::span(counted_).first(tiling_.width(block)); }
 
