@@ -12,6 +12,7 @@ from farsolve_machines.day.schedule import Day
 
 from . import answer, burst, compare, dashboard, day, formats, gallery, layouts, model, solve, upkeep, upload
 from . import bad_links
+from . import patches
 from .case import ROOT, Case
 from .disturbances import KINDS
 from .table import Table
@@ -82,6 +83,15 @@ def add_single_jobs(commands: Commands) -> None:
     waited.add_argument("--site", help="in which the client runs; by default it is outside them all")
     waited.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT")
     waited.add_argument("--only-answer", action="store_true", help="do not wait for the acknowledgement")
+
+    patched = command(commands, "patches", "changes to a stored matrix, one over the other",
+                      repeated_job_options,
+                      lambda asked: patches.benchmark(Case.of(asked), asked.repeats, asked.shapes,
+                                                      asked.chain, asked.link))
+    patched.set_defaults(example="dam", n=16000)
+    patched.add_argument("--shapes", nargs="*", default=["100+0", "100+100", "320+320"], metavar="ROWS+COLS")
+    patched.add_argument("--chain", type=int, default=0, help="so many small patches follow, side by side")
+    patched.add_argument("--link", type=int, default=12, help="the rows, and the columns, of each of those")
 
     hindered = command(commands, "bad-links", "beside a bad link, a slow disk or a flapping site",
                        repeated_job_options,

@@ -39,6 +39,8 @@ def parse() -> argparse.Namespace:
     loads = commands.add_parser("loads", help="time and check new load cases on the matrix of an earlier run")
     loads.add_argument("--matrix-of", required=True, help="that run, whose example, n and seed are given")
     loads.add_argument("--count", type=int, default=100)
+    loads.add_argument("--rows", type=int, default=0, help="send a patch of so many rows with them")
+    loads.add_argument("--cols", type=int, default=0, help="and columns, for which the client generates A")
     for command in run, send, loads:
         command.add_argument("id")
         command.add_argument("example")

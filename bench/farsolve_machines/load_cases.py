@@ -25,6 +25,8 @@ class LoadCases:
     matrix_of: str
     count: int
     pause_all: bool
+    rows: int  # whose signs a patch reverses first
+    cols: int
 
     def write(self, file: Path) -> None:
         """The same on every machine: random signs, and sizes from 0.5 to 2. Machines may lack numpy."""
@@ -39,6 +41,17 @@ class LoadCases:
             out.write(NPY_MAGIC + NPY_HEADER_SIZE.to_bytes(2, "little"))
             out.write(f"{header:<{NPY_HEADER_SIZE - 1}}\n".encode())
             out.write(numbers)
+
+
+def _reverse_signs(file: Path, cases: LoadCases, count: int) -> None:
+    """Of so many rows in the middle, as `farsolve example --patch` has them."""
+    content = bytearray(file.read_bytes())
+    start = content.index(b"\n", len(NPY_MAGIC) + 2) + 1
+    row_size = (len(content) - start) // cases.n
+    start += (cases.n - count) // 2 * row_size
+    signs = slice(start + 7, start + count * row_size, 8)
+    content[signs] = content[signs].translate(bytes(byte ^ 0x80 for byte in range(256)))
+    file.write_bytes(content)
 
 
 def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
@@ -65,9 +78,13 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
         return None
 
     participants = Leader(machine.host, len(set(machine.workers) - {machine.host}))
+    is_patched = cases.rows + cases.cols > 0
+    if is_patched:
+        machine.ask("example", cases.example, cases.n, machine.folder, "--seed", cases.seed,
+                    "--patch", cases.rows, cases.cols)
     participants.announce("begin")
     with disturbed:
-        record = _time_as_client(machine, cases, b_file, x_file)
+        record = (_time_patch if is_patched else _time_as_client)(machine, cases, b_file, x_file)
     print(f"{cases.id}: {record}", flush=True)  # the check takes a while
     live = machine.live_nodes()
     checkers = [host for host, worker in machine.workers.items() if worker in live]
@@ -88,6 +105,22 @@ def _time_as_client(machine: Machine, cases: LoadCases, b_file: Path, x_file: Pa
     return {"count": cases.count, "acknowledged_s": acknowledged_s, "answered_s": answered_s,
             "downloaded_s": time.monotonic() - began_s,
             **{name: job[name] for name in ("seconds", "attempts", "refinement_steps", "recoveries")}}
+
+
+def _time_patch(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:
+    """Leaves the b and the x of the matrix without the patch, which the example can check."""
+    i, r, j, c = files = [machine.folder / f"{name}.npy" for name in "IRJC"]
+    words = ["--rows", i, r] * (cases.rows > 0) + ["--cols", j, c] * (cases.cols > 0)
+    _reverse_signs(b_file, cases, cases.rows)
+    began_s = time.monotonic()
+    job = machine.ask("solve", "--matrix-of", cases.matrix_of, b_file, *words, "--id", cases.id, "-o", x_file)
+    downloaded_s = time.monotonic() - began_s
+    _reverse_signs(b_file, cases, cases.rows)
+    _reverse_signs(x_file, cases, cases.cols)
+    for file in files:
+        file.unlink(missing_ok=True)
+    return {"downloaded_s": downloaded_s,
+            **{name: job[name] for name in ("patch", "seconds", "attempts", "recoveries")}}
 
 
 def _verdict(shares: list[dict[str, Any]], n: int) -> dict[str, Any]:

@@ -1,6 +1,7 @@
 // Writes a generated system, or checks an answer to one without the service.
 
 #include "cli/console.hpp"
+#include "cli/example_patch.hpp"
 #include "cli/rhs_shares.hpp"
 #include "cli/share.hpp"
 #include "client/formats/array_files.hpp"
@@ -21,6 +22,7 @@ struct Options {
   std::string share;
   std::string answer;
   std::string rhs;
+  std::vector<Index> patch;
 };
 
 void list_families(const Invocation& invocation) {
@@ -124,6 +126,12 @@ void run_example(Invocation& invocation, const Options& options) {
   if (options.name.empty()) throw Failure(error(Code::invalid, "give NAME N DIR, or --list for the names"));
   if (options.as_model) return write_mesh(invocation, options);
   const client::GeneratedRows a(examples::make_example(options.name, options.n, options.seed).value());
+  if (!options.patch.empty()) {
+    make_folder(options, "the patch");
+    write_example_patch(a, options.patch[0], options.patch[1], options.folder);
+    return print_outcome(invocation, {{"folder", options.folder}},
+                         fmt::format("wrote a patch in {}\n", options.folder.string()));
+  }
   const client::RowRange rows = Share::parse(options.share)->rows({options.n, a.dtype()});
   options.answer.empty() ? write_system(invocation, options, a, rows)
                          : check_answer(invocation, options, a, rows);
@@ -146,6 +154,16 @@ void add_example_command(CLI::App& app, Invocation& invocation) {
   command->add_flag("--model", options->as_model, "Write only mesh.bin, the data of the example models")
       ->excludes(check)
       ->excludes("--share");
+  command
+      ->add_option("--patch", options->patch,
+                   "Write only I, R, J and C, of a patch that reverses the signs of so many rows and columns "
+                   "in the middle")
+      ->expected(2)
+      ->allow_extra_args(false)
+      ->option_text("ROWS COLS")
+      ->excludes(check)
+      ->excludes("--share")
+      ->excludes("--model");
   command->callback([options, &invocation] { run_example(invocation, *options); });
 }
 
