@@ -78,9 +78,9 @@ using Entries = testing::Types<double, Complex>;
 TYPED_TEST_SUITE(CrossApproximation, Entries);
 
 TYPED_TEST(CrossApproximation, APartOfTheEntriesGivesACopyThatNeedsFewPasses) {
-  constexpr Index n = 2400;
+  constexpr Index n = 4800;
   Posed<TypeParam> posed = wire<TypeParam>(n);
-  const auto answer = posed.solve(200);
+  const auto answer = posed.solve(160);
   EXPECT_EQ(answer.verdict, Verdict::solved);
   EXPECT_LE(answer.passes, 3);
   EXPECT_LT(posed.evaluated, 0.8 * n * n);
