@@ -21,24 +21,27 @@ constexpr double kChainFlops = 2e9;  // of a step
 constexpr double kRoundsFlopsPerRow = 30e6, kRoundsBytesPerRow = 16e3, kRoundsFactorShare = 0.5;
 constexpr double kLevelChainFlops = 70e9, kLevelChainGrowth = 1.5, kRoundTripsPerLevel = 6;
 constexpr double kRootSteps = 10, kRootStepFlops = 10e9, kShelves = 12, kRoundTripsPerSolve = 3;
-constexpr double kOrderingFlopsPerRow = 2.2e6;
+constexpr double kOrderingFlopsPerRow = 2.2e6, kBisectionFlopsPerRow = 0.2e6;
 constexpr double kScannedBytesPerS = 1.6e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
 constexpr double kEquilibrations = 2, kPackedNumberBytes = 2;
 // Fitted in journal/1280: the rough tiles alone, and with either fine copy.
 struct Compressing {
   double fine_tolerance, exact_passes;
   double fetched_bytes, flops_per_entry, fine_bytes;  // at that order
+  double cross_share, cross_flops_per_entry;          // of a model with points: see journal/1430
 };
 constexpr std::array<Compressing, 3> kWaysToCompress{
-    {{0, 0, 1.6e9, 350, 0},
-     {numeric::low_rank::kSixDigits, 3, 3.7e9, 550, 1.3e9},
-     {numeric::low_rank::kNineDigits, 2.3, 6.7e9, 800, 2.6e9}}};
-constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3, kFineGrowth = 1.43;
+    {{0, 0, 1.6e9, 350, 0, 0.22, 110},
+     {numeric::low_rank::kSixDigits, 3, 3.7e9, 550, 1.3e9, 0.27, 200},
+     {numeric::low_rank::kNineDigits, 2.3, 6.7e9, 800, 2.6e9, 0.35, 280}}};
+constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3, kFineGrowth = 1.43, kCrossGrowth = -0.65;
+// Of that order.
+constexpr double kAllNearUpTo = 0.1;
 constexpr double kFineHolders = 2, kMostPatches = 128;
 // A product with the fine copy: its bytes a second for the first column, and its flops a byte for each.
 constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4,
                  kVectorHops = 2;
-constexpr double kIterationsAfterRounds = 12, kColumnsInBatch = 16, kMostHelpers = 32;
+constexpr double kIterationsAfterRounds = 12, kColumnsInBatch = 16, kMostHelpers = 64;
 // Of a worker's memory.
 constexpr double kFineMemoryShare = 0.15;
 // A worker sends as much as it receives, on the same core.
@@ -68,6 +71,7 @@ class Model {
         hardware_(hardware),
         n_(problem.n),
         steps_(std::ceil(n_ / team.panel_width)),
+        cross_(problem.model && problem.model->has_points),
         sketched_(problem.n >= Settings().sketch_from_n),
         iterations_(problem.n >= kRoundsPayFrom ? kIterationsAfterRounds : kUsualPasses) {}
 
@@ -85,7 +89,7 @@ class Model {
 
   Cost cost() const {
     const Compressing& how = best_way(1);
-    const Seconds reading = kEquilibrations * input_pass();
+    const Seconds reading = cross_ ? Seconds() : kEquilibrations * input_pass();
     const Seconds loading = kRoundTripsToStart * hardware_.round_trip + reading + ordering() + gathering(how);
     const bool with_rounds = problem_.n >= kRoundsPayFrom;
     const Seconds sweeps =
@@ -116,7 +120,9 @@ class Model {
   double stragglers() const {
     return 1 + kWaitPerDoubling * std::log2(std::max(1.0, double(hardware_.workers) / kFewWorkers));
   }
-  Seconds ordering() const { return Seconds(kOrderingFlopsPerRow * n_ / hardware_.speed.fp32); }
+  Seconds ordering() const {
+    return Seconds((cross_ ? kBisectionFlopsPerRow : kOrderingFlopsPerRow) * n_ / hardware_.speed.fp32);
+  }
 
   Seconds input_pass() const {
     if (problem_.model) return computed_pass(problem_, team_);
@@ -133,6 +139,7 @@ class Model {
   }
 
   double fetched(const Compressing& how) const {
+    if (cross_) return 0;
     const double whole = n_ * n_ * kPackedNumberBytes;
     return numbers_per_entry(problem_.dtype) *
            (sketched_ ? how.fetched_bytes * std::pow(n_ / kFittedOrder, kFetchedGrowth) : whole);
@@ -141,6 +148,11 @@ class Model {
   // Of the worker that has the most strips.
   Seconds compressing(const Compressing& how) const {
     const double part = std::ceil(steps_ / team_.workers) / steps_;
+    if (cross_) {
+      return std::pow(std::max(n_ / kFittedOrder, kAllNearUpTo), kCrossGrowth) * part *
+             (how.cross_share * input_pass() * double(team_.workers) +
+              arithmetic(how.cross_flops_per_entry * n_ * n_) / team_.threads);
+    }
     const double flops = how.flops_per_entry * std::pow(n_ / kFittedOrder, kFlopsGrowth) * n_ * n_;
     return (sketched_ ? 2 : 1) * input_pass() + transfer(part * fetched(how)) +
            arithmetic(part * flops) / team_.threads;
@@ -162,7 +174,7 @@ class Model {
     if (how.fine_tolerance == 0) return {};
     const double patches = std::clamp(double(team_.workers) / kFineHolders, 1.0, kMostPatches),
                  batches = std::ceil(columns / kColumnsInBatch);
-    const double own = fine_bytes(how) / patches / std::min(batches, kFineHolders);
+    const double own = fine_bytes(how) / patches / std::min(batches, kFineHolders) / team_.threads;
     const double sent = n_ * columns * numbers_per_entry(problem_.dtype) * kVectorNumberBytes * kVectorHops;
     return Seconds(batches * own / kMultipliedBytesPerS) +
            arithmetic(kProductFlopsPerByte * own * columns / numbers_per_entry(problem_.dtype)) +
@@ -216,7 +228,7 @@ class Model {
   const Team& team_;
   const Hardware& hardware_;
   const double n_, steps_;
-  const bool sketched_;
+  const bool cross_, sketched_;
   const double iterations_;
 };
 

@@ -166,6 +166,7 @@ class Worker::State {
   static std::string span_name(const wire::GetScales& request) {
     return request.workers().empty() ? "" : "add up scales";
   }
+  static std::string span_name(const wire::SurveyModel&) { return "find neighbours"; }
   static std::string span_name(const wire::SumPatches&) { return "add up patches"; }
   static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
   static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
@@ -340,6 +341,9 @@ class Worker::State {
     using low_rank::Session;
     serve_bytes<wire::AdoptAnalysis>([](Session& session, const auto& request, const Buffer& analysis) {
       return session.adopt(request, analysis), Buffer();
+    });
+    serve_bytes<wire::SurveyModel>([](Session& session, const auto& request, const Buffer& payload) {
+      return session.compressor().model().survey(request, payload);
     });
     serve_bytes<wire::ReadRuns>([](Session& session, const auto& request, const Buffer&) {
       return session.compressor().read(request);

@@ -99,25 +99,25 @@ void Compression::plan(const Settings& settings, const pb::Job& job, pb::Attempt
 std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffer& encoded_analysis,
                                                bool needed) {
   pb::Attempt& attempt = job_journal_.attempt();
+  const bool may_go_dense = scheduler::may_go_dense(job_journal_.job());
   fine_layout_ = surviving_fine_layout(worker_group_.surviving(), recovered_.with_analysis, tiling.blocks());
   if (needed) {
-    std::set<Index> all;
-    for (Index strip = 0; strip < tiling.blocks(); ++strip) all.insert(strip);
-    holders_ = able_ =
-        deal_strips(tiling, all, attempt.single_holders() || services_.settings.twins == 0 ? 1 : 2);
+    holders_ = able_ = likely_holders(tiling.blocks());
     if (std::ssize(recovered_.strip_holders) < tiling.blocks()) {
       job_journal_.begin_activity("compressing the matrix");
       if (attempt.compressed_bytes() > 0) probe("low_rank.compressed_strip_again");
     }
-    judged_ = attempt.compressed_bytes() > 0 || !scheduler::may_go_dense(job_journal_.job());
-    for (const Index strip : all) {
+    judged_ = attempt.compressed_bytes() > 0 || !(may_go_dense || attempt.cross());
+    for (Index strip = 0; strip < tiling.blocks(); ++strip) {
       for (const WorkerId holder : holders_[strip])
         scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, holder, holders_[strip][0]); });
     }
     scope_.spawn([this, &tiling] { hedge_late_strips(tiling); });
   }
   const auto share = [&] { return double(entries_) / double(tiling.n() * tiling.n()); };
-  const auto is_too_large = [&] { return !judged_ && share() > kMostEntries; };
+  const auto is_too_large = [&] {
+    return !judged_ && share() > kMostEntries && (may_go_dense || given_up_ > 0);
+  };
   const auto await_strips = [&] {
     share_analysis(encoded_analysis);
     changed_.wait([&] { return is_too_large() || made_.size() == holders_.size(); });
@@ -126,6 +126,8 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
     changed_.wait([this] { return given_up_ == 0; });
   };
   race({await_strips, [this] { await_failure(); }}).value();
+  if (is_too_large() && attempt.cross())
+    return AttemptFailure{"incompressible", "the blocks that the model's points give do not compress"};
   if (is_too_large()) {
     return AttemptFailure{"incompressible",
                           fmt::format("{} {}{:.0f}% of its entries",
@@ -139,6 +141,14 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
   }
   if (const std::string rounds = describe_rounds(made_); !rounds.empty())
     JobLog{job_journal_.job().id(), job_journal_.epoch()}.info("The median strip (and the worst) {}", rounds);
+  Index evaluated = 0;
+  for (const auto& [strip, made] : made_)
+    evaluated += std::clamp<Index>(made.evaluated_entries(), 0, kMaxOrder * kMiB);
+  if (evaluated > 0) {
+    JobLog{job_journal_.job().id(), job_journal_.epoch()}.info(
+        "Cross approximation evaluated {:.1f}% of the entries",
+        100 * double(evaluated) / double(tiling.n() * tiling.n()));
+  }
   place_fine_copy(tiling);
   return std::nullopt;
 }
@@ -168,11 +178,18 @@ void Compression::share_analysis(const Buffer& encoded_analysis) {
   });
 }
 
+Holders Compression::likely_holders(Index blocks) const {
+  std::set<Index> all;
+  for (Index strip = 0; strip < blocks; ++strip) all.insert(strip);
+  return deal_strips(blocks, all,
+                     job_journal_.attempt().single_holders() || services_.settings.twins == 0 ? 1 : 2);
+}
+
 // Those that have a strip come first, and then one that has begun it.
-Holders Compression::deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const {
+Holders Compression::deal_strips(Index blocks, const std::set<Index>& strips, Index copies) const {
   const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
   std::vector<double> shares = shares_of(worker_slots, matrix_.parts());
-  if (worker_group_.size() > tiling.blocks()) shares[worker_group_.self()] *= kCoordinatorsShare;
+  if (worker_group_.size() > blocks) shares[worker_group_.self()] *= kCoordinatorsShare;
   favour_the_quick(shares, paces_);
   std::vector<WorkerId> workers(worker_group_.size());
   std::iota(workers.begin(), workers.end(), 0);
@@ -193,7 +210,7 @@ Holders Compression::deal_strips(const Tiling& tiling, const std::set<Index>& st
     }
   }
   chosen = lu::deal(worker_slots, std::move(chosen), copies, job_journal_.attempt().factors());
-  Holders holders(tiling.blocks());
+  Holders holders(blocks);
   for (Index i = 0; const Index strip : strips) holders[strip] = std::move(chosen[i++]);
   return holders;
 }
@@ -204,6 +221,7 @@ wire::MakeStrip Compression::request_for(const Tiling& tiling, Index strip) cons
   request.set_strip(strip);
   if (const pb::Blob* saved = find_saved(checkpoint_.early().strips(), recovered_.origin, strip))
     *request.mutable_saved() = *saved;
+  if (job_journal_.attempt().cross()) return request;
   std::set<Index> parts;
   for (const Index row : std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip)))
     parts.insert(row / matrix_.shape().rows_per_part);
@@ -312,7 +330,7 @@ void Compression::place_fine_copy(const Tiling& tiling) {
     empty.push_back(patch);
     std::ranges::copy(fine_layout_->strips_of(patch), std::inserter(strips, strips.end()));
   }
-  const Holders sources = made_.empty() ? deal_strips(tiling, strips, 1) : holders_;
+  const Holders sources = made_.empty() ? deal_strips(tiling.blocks(), strips, 1) : holders_;
   for (const Index strip : made_.empty() ? strips : std::set<Index>()) {
     probe("low_rank.replaced_lost_patch");
     for (const WorkerId holder : sources[strip]) {

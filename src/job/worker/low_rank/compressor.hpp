@@ -3,6 +3,7 @@
 #include "job/protocol/peers.hpp"
 #include "job/protocol/services.hpp"
 #include "job/worker/low_rank/factors.hpp"
+#include "job/worker/low_rank/model_compressor.hpp"
 #include "job/worker/low_rank/run_reader.hpp"
 
 namespace farsolve::job::low_rank {
@@ -19,6 +20,7 @@ class Compressor {
   void await_analysis();
   // What it has begun, and has not been asked for in this epoch.
   void drop_unwanted();
+  ModelCompressor& model() { return model_; }
   Buffer read(const wire::ReadRuns& request);
   wire::MadeStrip make(const wire::MakeStrip& request);
   With<wire::MadeStrip> copy(const wire::CopyStrip& request);
@@ -45,6 +47,8 @@ class Compressor {
   template <numeric::Entry E>
   std::optional<Index> compress(Index strip, Purpose purpose);
   std::optional<Index> compress(Index strip, Purpose purpose);
+  std::optional<Index> compress_from_model(Index strip, Purpose purpose);
+  void claim_room(Bytes more, Index strip, Purpose purpose);
   template <numeric::Entry E>
   void run_round(Index strip, Gathering& gathering, StripCompressor<E>& compressor);
   void keep(Index strip, Strip made);
@@ -56,6 +60,7 @@ class Compressor {
   const matrix::Rows& rows_;
   Factors& factors_;
   RunReader reader_;
+  ModelCompressor model_;
   std::map<Index, Task> tasks_;  // by strip
   Semaphore memory_, strips_;
   Semaphore working_{1};  // so that one strip's next round begins while another is worked on
