@@ -17,6 +17,8 @@ constexpr Seconds kPatienceWithTwin{3};
 // Of a strip's entries. Ranks are foreseen only roughly, so most of its tiles must lie far from the diagonal.
 constexpr double kHopelessShare = 0.85;
 constexpr Index kFewestTilesToJudge = 24;
+// A strip that is compressed from a model takes about as much memory, while it is made and afterwards.
+constexpr Index kWholeTilesPerStrip = 12;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
       factors_(factors),
       reader_(rows, services.directory.self().threads,
               services.directory.self().memory / kMemoryPerSketchesAhead),
+      model_(rows.source(), services.directory.self().threads),
       memory_(std::max<Bytes>(1, services.directory.self().memory / kMemoryPerGathering)),
       strips_(kStripsAtOnce) {}
 
@@ -140,7 +143,31 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
   };
   if (!has_it()) restore(strip);
   if (has_it()) return std::nullopt;
+  if (factors_.attempt.cross()) return compress_from_model(strip, purpose);
   return with_entry(rows_.shape().dtype, [&]<class E>(E) { return compress<E>(strip, purpose); });
+}
+
+void Compressor::claim_room(Bytes more, Index strip, Purpose purpose) {
+  const Bytes memory = services_.directory.self().memory;
+  if (purpose == Purpose::fine && !factors_.has_spare_room(more, memory)) {
+    factors_.gathering.erase(strip);
+    throw Failure(error(Code::unavailable, "{} has no room for fine tiles", peers_[peers_.self()].name()));
+  }
+  // The coordinator hears of a shortage, and ends the epoch.
+  if (!factors_.has_room(more, memory)) changed_.wait([] { return false; });
+}
+
+std::optional<Index> Compressor::compress_from_model(Index strip, Purpose purpose) {
+  const std::shared_ptr<const Analysis> analysis = factors_.analysis;
+  const Index height = analysis->tiling.width(strip);
+  const auto turn = working_.acquire();
+  claim_room(kWholeTilesPerStrip * height * height * entry_bytes(rows_.shape().dtype), strip, purpose);
+  auto made = model_.compress(*analysis, strip, accuracy_of(factors_.attempt),
+                              purpose == Purpose::rough_if_it_compresses);
+  if (!made) return height * analysis->tiling.n();
+  keep(strip, std::move(made->strip));
+  factors_.made.at(strip).set_evaluated_entries(made->evaluated_entries);
+  return std::nullopt;
 }
 
 template <numeric::Entry E>
@@ -162,13 +189,7 @@ std::optional<Index> Compressor::compress(Index strip, Purpose purpose) {
     if (may_give_up &&
         double(foreseen.value_or(0)) > kHopelessShare * double(tiling.width(strip) * tiling.n()))
       return probe("low_rank.gave_up_after_sketches"), foreseen;
-    const Bytes more = compressor.memory() - gathering->memory, memory = services_.directory.self().memory;
-    if (purpose == Purpose::fine && !factors_.has_spare_room(more, memory)) {
-      factors_.gathering.erase(strip);
-      throw Failure(error(Code::unavailable, "{} has no room for fine tiles", peers_[peers_.self()].name()));
-    }
-    // The coordinator hears of a shortage, and ends the epoch.
-    if (!factors_.has_room(more, memory)) changed_.wait([] { return false; });
+    claim_room(compressor.memory() - gathering->memory, strip, purpose);
     gathering->memory = compressor.memory();
     run_round<E>(strip, *gathering, compressor);
   }
