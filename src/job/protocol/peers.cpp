@@ -100,6 +100,7 @@ Result<Buffer> Peers::ask_any(std::span<const WorkerId> workers, Patience patien
                               const std::function<Buffer(WorkerId)>& body) {
   std::vector<Candidate> candidates;
   for (const WorkerId worker : workers) candidates.push_back({worker, patience});
+  std::ranges::stable_partition(candidates, [this](const Candidate& one) { return !is_slow(one.worker); });
   return ask_any(candidates, body);
 }
 

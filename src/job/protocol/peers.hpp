@@ -61,6 +61,9 @@ class Peers {
   // Those that the epoch goes on without.
   void set_lost(std::set<WorkerId> lost) { lost_ = std::move(lost), lost_changed_->notify(); }
   bool is_lost(WorkerId worker) const { return lost_.contains(worker); }
+  // Those that are asked last, where others can give the same.
+  void set_slow(std::set<WorkerId> slow) { slow_ = std::move(slow); }
+  bool is_slow(WorkerId worker) const { return slow_.contains(worker); }
   void await_loss_among(const auto& workers) {
     lost_changed_->wait(
         [&] { return std::ranges::any_of(workers, [this](WorkerId one) { return is_lost(one); }); });
@@ -104,7 +107,7 @@ class Peers {
   std::vector<wire::GroupMember> worker_group_;
   WorkerId self_;
   Bytes wan_bytes_ = 0;
-  std::set<WorkerId> lost_;
+  std::set<WorkerId> lost_, slow_;
   std::shared_ptr<Signal> lost_changed_ = std::make_shared<Signal>();
   std::shared_ptr<Liveness> liveness_ = std::make_shared<Liveness>(*rpc_);
 };

@@ -7,6 +7,7 @@
 #include "core/probe.hpp"
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"
+#include "job/protocol/pace_trial.hpp"
 #include "job/worker/dense/dense_session.hpp"
 #include "job/worker/dense/snapshots.hpp"
 #include "job/worker/dense/tile_migration.hpp"
@@ -423,9 +424,12 @@ class Worker::State {
         [](Session& session, const auto& request, const Buffer& rows) {
           return Done{{}, Buffer::copy_of(session.batches().store(request, rows))};
         });
+    serve_in_session<wire::TryPace, wire::TriedPace, Session>([this](Session&, const auto&, const Buffer&) {
+      return With{try_pace(std::min(services_.settings.batch_bytes, Settings().batch_bytes))};
+    });
     serve_in_session<wire::Convene, wire::Convened, Session>(
         [](Session& session, const auto& request, const Buffer& parts) {
-          return With{session.lane(request.lane()).convene(request, parts)};
+          return With{session.convene(request, parts)};
         });
     serve_in_session<wire::Certify, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {

@@ -20,8 +20,9 @@ constexpr double kAmpleResidual = 1e-3;
 constexpr double kFirstResidual = 5e-9, kRowTarget = 2 * kEpsilon;
 // None goes further than this part of the copy's stated accuracy, which is that of its worst strip.
 constexpr double kBeyondCopy = 0.03;
-// A second correction that would fall short is checked on its way, late enough to leave this error.
-constexpr double kErrorAfterCheck = kEpsilon / 32, kEarliestCheck = 1e-2, kLatestCheck = 1e-6;
+// A second correction that would fall short is checked on its way, late enough to leave this error. Its soft
+// motions lag far behind its residual, and a miss costs a pass, so the margin is wide.
+constexpr double kErrorAfterCheck = kEpsilon / 256, kEarliestCheck = 1e-4, kLatestCheck = 1e-6;
 // Of ‖y‖∞. A row with smaller terms than this is faint: noise in y is much to it.
 constexpr double kFaintRow = 1e-3;
 // Of a correction's largest entry.

@@ -87,13 +87,14 @@ template void Helpers::use_backup(numeric::RemoteSystem<numeric::Complex>&, RhsR
 // The best first. Each attempt has its own order, which mixes the sites.
 std::vector<WorkerId> Helpers::candidates() const {
   const std::vector<lu::WorkerSlot> worker_slots = worker_group_.worker_slots();
-  std::multimap<std::pair<bool, std::uint64_t>, WorkerId> ranked;
+  std::multimap<std::tuple<bool, bool, std::uint64_t>, WorkerId> ranked;
   for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
-    if (worker == worker_group_.self() || worker_slots[worker].threads == 0 || worker_group_.is_lost(worker))
+    if (worker == worker_group_.self() || worker_slots[worker].threads == 0 ||
+        worker_group_.is_lost(worker) || ranking_.slow.contains(worker))
       continue;
     const std::uint64_t lot =
         checksum(worker_group_.members()[worker].name, job_.attempts().rbegin()->factors());
-    ranked.emplace(std::pair(slab_holders_.contains(worker), lot), worker);
+    ranked.emplace(std::tuple(slab_holders_.contains(worker), !ranking_.quick.contains(worker), lot), worker);
   }
   std::vector<WorkerId> workers;
   for (const auto& [rank, worker] : ranked) workers.push_back(worker);
@@ -139,6 +140,7 @@ Index Helpers::best_width() {
   const Bytes column = job_.n() * entry_bytes(job_.dtype());
   const Index full = std::max<Index>(1, services_.settings.batch_bytes / column), least = ceil_div(full, 3);
   if (job_.rhs_count() <= least) return least;
+  ranking_ = rank_by_pace(worker_group_.peers(), common_.epoch(), candidates());
   const Index waves = ceil_div(job_.rhs_count() * column, room_for_x());
   const Index most = job_.options().transpose() ? kTransposedBatchesThatPay : kBatchesThatPay;
   return std::clamp(ceil_div(job_.rhs_count(), waves * std::clamp<Index>(std::ssize(places()), 1, most)),
@@ -176,7 +178,13 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
   if (pairs.empty()) return;
   JobLog{job_.id(), common_.epoch()}.info("{} helpers refine {} batches of right-hand sides", pairs.size(),
                                           batches.size());
-  parts_ = Buffer::copy_of(matrix_.readers().SerializeAsString());
+  std::vector<std::string> names;
+  for (const WorkerId worker : ranking_.slow) names.push_back(worker_group_.members()[worker].name);
+  if (!names.empty())
+    JobLog{job_.id(), common_.epoch()}.info("They avoid what is slow: {}", fmt::join(names, ", "));
+  wire::PlacedParts parts = matrix_.readers();
+  relieve_slow_readers(ranking_, parts);
+  parts_ = Buffer::copy_of(parts.SerializeAsString());
   if (spread_bytes()) {
     *common_.mutable_job()->mutable_rhs() = job_.rhs();
     const std::vector<WorkerId> readers = candidates();
@@ -237,6 +245,7 @@ void Helpers::convene(Pair& pair, Lockstep::Member& member, Index ticket) {
   request.set_epoch(common_.epoch());
   request.set_lane(pair.lane);
   request.set_ticket(ticket);
+  assign(request.mutable_slow(), ranking_.slow);
   for (;;) {
     const Buffer parts = std::exchange(pair.knows_parts, true) ? Buffer() : parts_;
     const auto reply = worker_group_.call<wire::Convened>(*pair.helper, request, parts);

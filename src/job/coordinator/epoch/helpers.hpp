@@ -4,6 +4,7 @@
 #include "job/passes/distributed_matrix.hpp"
 #include "job/protocol/batch_exchange.hpp"
 #include "job/protocol/iterate_backup.hpp"
+#include "job/protocol/pace_trial.hpp"
 
 namespace farsolve::job {
 
@@ -27,7 +28,7 @@ class Helpers {
   template <numeric::Entry E>
   void use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range, const Buffer& start);
 
-  // Of the batches with which they are done soonest.
+  // Of the batches with which they are done soonest. If there will be several, it times the workers.
   Index best_width();
   // Whether several would work at once.
   bool are_worth_asking(const std::deque<RhsRange>& batches) { return form_pairs(batches).size() > 1; }
@@ -69,6 +70,7 @@ class Helpers {
   const std::set<WorkerId> slab_holders_;
   Buffer parts_;  // encoded
   std::optional<Bytes> room_;
+  Ranking ranking_;
   Lockstep lockstep_;
   Index tickets_ = 0;
   std::optional<numeric::Certificate> certificate_;

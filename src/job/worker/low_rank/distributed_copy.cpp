@@ -60,7 +60,7 @@ std::vector<WorkerId> DistributedCopy::choose_relays(Index count) {
   std::vector<WorkerId> relays;
   for (Index i = 1; i < peers_.size() && std::ssize(relays) < count; ++i) {
     const WorkerId worker = (peers_.self() + i) % peers_.size();
-    if (!peers_.is_near(worker) || peers_.is_lost(worker)) continue;
+    if (!peers_.is_near(worker) || peers_.is_lost(worker) || peers_.is_slow(worker)) continue;
     if (peers_.silence(worker) < kBetweenPings) relays.push_back(worker);
     peers_.probe(worker, kBetweenPings);
   }

@@ -157,6 +157,11 @@ HelperLane& Session::lane(Index number) {
   return lanes_.try_emplace(number, peers_, stream, input().rows().shape()).first->second;
 }
 
+wire::Convened Session::convene(const wire::Convene& request, const Buffer& parts) {
+  peers_.set_slow({request.slow().begin(), request.slow().end()});
+  return lane(request.lane()).convene(request, parts);
+}
+
 RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const pb::Job& job = request.job();
   const RhsRange rhs_range = decode(request.rhs_range());

@@ -43,6 +43,7 @@ class Session final : public EpochSession {
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
   HelperLane& lane(Index number);
+  wire::Convened convene(const wire::Convene& request, const Buffer& parts);
   BatchExchange& batches() { return batches_; }
   void keep_iterates(RhsRange rhs_range, Buffer iterates) {
     factors_->iterates.keep(job_id_, rhs_range, std::move(iterates));
