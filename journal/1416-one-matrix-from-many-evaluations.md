@@ -17,7 +17,7 @@ A worker compares with its own table first, and a mismatch there is the program'
 Workers that never exchange a part would have nothing to compare, so all evaluate one part in common, which the secret key chooses.
 
 **A dispute** ends the epoch. Every worker evaluates that part in two new processes, and the majority stays. Trusting the first claim would be wrong whenever the odd worker answers first.
-If bits of a worker that is left out had been accepted, the attempt is void too, since its norms and its verified batches rest on them.
+The attempt is then void, since its norms and its verified batches may rest on the others' bits.
 
 **What this does not find:** a processor that differs only in rare entries of parts that no other worker evaluates. The job then verifies one consistent matrix, whose rows come from two processors.
 
@@ -33,4 +33,4 @@ Faults go to the coordinator directly. As errors of a pass they would only make 
 
 **One found by a profile.** The copy out of the shared window and the checksum were one loop. `perf` showed a `memmove` beside it: GCC had split the loop, so the sum was of the window, which a hostile program can change. It is now taken of the copy, 8 KiB at a time.
 
-**The simulation** sends models in eight kinds of world. Of seeds 1 to 700, one failed, by a stall of 600 s. A worker restarted just after the fence, and only 10 of its 19 orders for strips arrived, while its twin waited for the rest. That code is the same for stored matrices.
+**The simulation** sends models in eight kinds of world. Of seeds 1 to 700, one failed, by a stall of 600 s. A worker restarted just after the fence, and only 10 of its 19 orders for strips arrived, while its twin waited for the rest. That code is the same for stored matrices. The seed stopped failing when other changes moved the timing, so it does not test a remedy.

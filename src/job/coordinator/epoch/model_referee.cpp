@@ -92,7 +92,7 @@ std::map<std::string, std::uint64_t> ModelReferee::ask_all(const pb::Job& job, I
   throw Failure(error(Code::unavailable, "too few workers say which bits the model gives them"));
 }
 
-// Returns whether bits that were accepted have turned out to be a minority's.
+// Returns whether workers are left out. The attempt may rest on their entries, even outside any pass.
 bool ModelReferee::settle(const pb::Job& job, const Dispute& dispute) {
   std::map<std::string, std::uint64_t> answers = ask_all(job, dispute.part);
   for (const Claim& claim : dispute.claims) {
@@ -107,10 +107,8 @@ bool ModelReferee::settle(const pb::Job& job, const Dispute& dispute) {
     if (checksum != commonest->first) odd_.insert(worker);
   }
   probe("model.left_out_odd_worker");
-  const bool voids = std::ranges::any_of(
-      first_claims_, [this](const auto& claim) { return odd_.contains(claim.second.worker); });
-  if (voids) first_claims_.clear();
-  return voids;
+  first_claims_.clear();
+  return true;
 }
 
 void ModelReferee::keep_to_fit(const pb::Job& job, WorkerGroup& worker_group) const {
