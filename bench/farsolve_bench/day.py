@@ -1,11 +1,21 @@
 """The working day on a local cluster: a thread plays each machine."""
 
 import os
+import threading
+import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
+from farsolve_audit.final import final_phase
+from farsolve_audit.injector import FaultLog
+from farsolve_audit.load import Load, running_load
+from farsolve_audit.promises.evidence import Violation
+from farsolve_audit.recorder import Recorder
+from farsolve_audit.storm import check_folder
 from farsolve_lab import Cluster, Node
 from farsolve_machines.day import report
 from farsolve_machines.day.leader import DayLeader
@@ -16,9 +26,14 @@ from farsolve_machines.machine import Machine
 from .case import Case
 from .table import Table
 
+CUT_S = 30
+AUDITED_CLIENTS, AUDITED_N = 2, 600
+
 
 class LocalMachine(Machine):
     """One worker of a local cluster. Its host is a loopback address, for the rendezvous with the others."""
+
+    turn = threading.Lock()  # to kill, wipe or restart a worker
 
     def __init__(self, cluster: Cluster, workers: list[Node], number: int, folder: Path) -> None:
         hosts = [f"127.{1 + os.getpid() % 250}.{1 + i // 250}.{1 + i % 250}" for i in range(len(workers))]
@@ -31,6 +46,9 @@ class LocalMachine(Machine):
 
     @property
     def worker_pid(self) -> int:
+        with self.turn:
+            if not Path(f"/proc/{self._node.pid}").exists() and (node := self._cluster.node(self.worker)).pid:
+                self._node = node
         assert self._node.pid
         return self._node.pid
 
@@ -43,27 +61,58 @@ class LocalMachine(Machine):
         return asdict(self._node)
 
     def kill_worker(self) -> None:
-        self._cluster.kill(self.worker)
+        with self.turn:
+            self._cluster.kill(self.worker)
 
     def restart_worker(self) -> None:
-        self._cluster.restart(self.worker)
-        self._node = self._cluster.node(self.worker)
+        with self.turn:
+            self._cluster.restart(self.worker)
 
 
-def _play(case: Case, day: Day) -> report.Record:
+def _strike(cluster: Cluster, day: Day, log: FaultLog) -> None:
+    """During the sweep a site is cut off, and later a disk is lost."""
+    time.sleep(day.length_s / 4)
+    site, worker = cluster.sites()[-1], cluster.workers()[1]
+    cluster.cut(site)
+    with log.during("cut", [site], cluster.workers(site)):
+        time.sleep(CUT_S)
+    cluster.heal()
+    time.sleep(day.length_s / 4)
+    with LocalMachine.turn:
+        cluster.wipe(worker)
+        with log.during("wipe", [worker]):
+            cluster.restart(worker)
+
+
+@contextmanager
+def _audited(cluster: Cluster, day: Day, folder: Path, violations: list[Violation]) -> Iterator[None]:
+    """The audit's users work meanwhile, and their record is checked at the end."""
+    recorder = Recorder(cluster.program, cluster.config, folder)
+    with running_load(recorder, Load(day.seed, AUDITED_CLIENTS, AUDITED_N)), ThreadPoolExecutor(1) as thread:
+        strikes = thread.map(_strike, [] if day.calm else [cluster], [day], [FaultLog(recorder)])
+        yield
+        list(strikes)
+    final_phase(recorder)
+    violations += check_folder(folder, cluster.program).violations
+
+
+def _play(case: Case, day: Day, violations: list[Violation]) -> report.Record:
     with case.cluster() as cluster, case.folder() as folder, ThreadPoolExecutor(case.workers) as threads:
         workers = cluster.nodes("worker")
         machines = [LocalMachine(cluster, workers, number, folder) for number in range(len(workers))]
-        participants = threads.map(lambda machine: Participant(machine, day).play(), machines)
-        record = DayLeader(machines[0], day).play()
-        list(participants)
+        with _audited(cluster, day, folder / "audit", violations) if day.sweep else nullcontext():
+            participants = threads.map(lambda machine: Participant(machine, day).play(), machines)
+            record = DayLeader(machines[0], day).play()
+            list(participants)
     return record
 
 
 def benchmark(case: Case, day: Day) -> list[Table]:
-    record = _play(case, day)
-    passed = report.passed(record)
+    violations: list[Violation] = []
+    record = _play(case, day, violations)
+    passed = report.passed(record) and not violations
     figures = report.summary(record) | {"passed": "yes" if passed else "NO"}
     return [Table("Each job, in seconds.", report.job_rows(record)),
+            Table("Broken promises.", [{"rule": each.rule, "how": each.detail} for each in violations]),
             Table(f"{day}, on {case.workers} workers, {case.rtt_ms} ms and {case.mbit:g} Mbit/s apart.",
                   [{"figure": name, "value": value} for name, value in figures.items()], passed)]

@@ -16,6 +16,7 @@ from .day import report as day_report
 from .day.leader import DayLeader
 from .day.participant import Participant
 from .day.schedule import Day
+from .day.sender import send_own_matrices
 from .lone_client import send_alone
 from .machine import Machine
 from .run import Job, lead, take_part
@@ -27,7 +28,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--program", type=Path, default=bundled)
     parser.add_argument("--folder", type=Path, required=True, help="for configuration, logs and records")
     parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the inventory")
-    parser.add_argument("--sender", help="a host without a worker, which leads all but `run`")
+    parser.add_argument("--sender", action="append", default=[],
+                        help="a host without a worker; the first leads all but `run`, and `day` takes more")
     commands = parser.add_subparsers(dest="command", required=True)
     plan = commands.add_parser("plan", help="on one machine only: fill the folder with every node's files")
     plan.add_argument("inventory", type=Path)
@@ -70,6 +72,8 @@ def parse() -> argparse.Namespace:
 
 
 def play_day(machine: Machine, day: Day) -> None:
+    if machine.host in machine.other_senders:
+        return send_own_matrices(machine, day)
     if machine.host != machine.leader:
         return Participant(machine, day).play()
     if machine.host in machine.workers:

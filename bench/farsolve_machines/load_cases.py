@@ -8,12 +8,10 @@ from pathlib import Path
 from typing import Any
 
 from .machine import Machine
+from .npy import write_loads
 from .relay import pass_down
 from .rendezvous import Leader, join
 from .pauses import PAUSE_PERIOD_S, pausing
-
-NPY_MAGIC = b"\x93NUMPY\x01\x00"
-NPY_HEADER_SIZE = 118
 
 
 @dataclass(frozen=True)
@@ -26,25 +24,11 @@ class LoadCases:
     count: int
     pause_all: bool
 
-    def write(self, file: Path) -> None:
-        """The same on every machine: random signs, and sizes from 0.5 to 2. Machines may lack numpy."""
-        numbers = bytearray()
-        dice = random.Random(self.id)
-        for _ in range(self.count):
-            numbers += dice.randbytes(8 * self.n)
-        numbers[6::8] = numbers[6::8].translate(bytes(byte | 0xE0 for byte in range(256)))
-        numbers[7::8] = numbers[7::8].translate(bytes(byte & 0x80 | 0x3F for byte in range(256)))
-        header = repr({"descr": "<f8", "fortran_order": False, "shape": (self.n, self.count)})
-        with open(file, "wb") as out:
-            out.write(NPY_MAGIC + NPY_HEADER_SIZE.to_bytes(2, "little"))
-            out.write(f"{header:<{NPY_HEADER_SIZE - 1}}\n".encode())
-            out.write(numbers)
-
 
 def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     """On every machine. The leader is the client, and returns the record."""
     b_file, x_file = machine.folder / "loads.b.npy", machine.folder / "loads.x.npy"
-    cases.write(b_file)
+    write_loads(b_file, cases.id, cases.n, cases.count)
     phase_s = random.Random(f"{cases.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
     pauses = cases.pause_all and machine.host in machine.workers
     disturbed = pausing(machine.worker_pid, phase_s) if pauses else nullcontext()

@@ -12,6 +12,7 @@ import threading
 import time
 import tomllib
 import urllib.request
+from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -47,8 +48,9 @@ def _run(command: list[str], environment: dict[str, str]) -> subprocess.Complete
 
 
 class Machine:
-    def __init__(self, program: Path, folder: Path, host: str, sender: str | None = None) -> None:
-        self.program, self.folder, self.host, self._sender = program, folder, host, sender
+    def __init__(self, program: Path, folder: Path, host: str, senders: Sequence[str] = ()) -> None:
+        self.program, self.folder, self.host = program, folder, host
+        self._sender, *self.other_senders = senders or [""]
         self.refusals = 0  # commands that found the cluster unavailable
 
     def ask(self, *words: object) -> Any:

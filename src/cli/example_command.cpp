@@ -66,7 +66,13 @@ void write_system(const Invocation& invocation, const Options& options, const cl
   options.share.empty() ? client::write_array(a.rhs(), {0, options.n}, rhs)
                         : write_rhs_share(a, options.name, options.seed, rhs);
   print_outcome(invocation,
-                {{"name", options.name}, {"n", options.n}, {"seed", options.seed}, {"A", matrix}, {"b", rhs}},
+                {{"name", options.name},
+                 {"n", options.n},
+                 {"seed", options.seed},
+                 {"A", matrix},
+                 {"b", rhs},
+                 {"first_row", rows.first},
+                 {"end_row", rows.end}},
                 fmt::format("wrote {} and {}\n", matrix, rhs));
 }
 

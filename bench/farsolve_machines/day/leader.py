@@ -1,22 +1,27 @@
 """What one machine does besides: commits each job once all have sent their rows, and times its answer."""
 
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import asdict
 from http.client import HTTPException
+from pathlib import Path
 from typing import Any
 
 from ..machine import Machine
+from ..npy import write_loads
 from ..rendezvous import TIMEOUT_S, Leader, Line
 from ..watch import ENDINGS
-from .loads import write_load
-from .participant import send_rows
-from .schedule import Arrival, Day
+from .arrival import Arrival
+from .changes import Springs, write_change
+from .schedule import Day
+from .sender import birthplaces, send_rows
 
 POLL_PERIOD_S = 0.25
+PREPARATION_S = 60  # for writing the rows of a change
 
 
 class DayLeader:
@@ -27,7 +32,8 @@ class DayLeader:
         self._submitted = {job.id: threading.Event() for job in self._arrivals}
         self._ended = {job.id: threading.Event() for job in self._arrivals}
         self._last_byte_s: dict[str, float] = {}
-        self._participants = Leader(machine.host, len(machine.workers))
+        self._springs: dict[str, Springs] = {}
+        self._participants = Leader(machine.host, len(machine.workers) + len(machine.other_senders))
         self._origin = time.monotonic()
         self._participants.announce("begin")
 
@@ -42,12 +48,16 @@ class DayLeader:
             list(listening)
         cluster = self._machine.ask("cluster")
         solved = [job["id"] for job in jobs if job["status"].get("state") == "solved"]
+        self._participants.keep_only(self._machine.workers)
+        for line in set(lines) - set(self._participants.lines()):
+            line.dismiss()
         return {"day": asdict(self._day), "jobs": jobs, "cluster": cluster, **self._have_checked(solved)}
 
     def _have_checked(self, solved: list[str]) -> dict[str, Any]:
         """Each machine checks a share of the rows. A lost machine's share goes to another."""
         lines = self._participants.lines()
-        unchecked = [{"jobs": solved, "share": f"{i}/{len(lines)}"} for i in range(len(lines))]
+        unchecked = [{"jobs": solved, "share": f"{i}/{len(lines)}", "springs": self._springs}
+                     for i in range(len(lines))]
         figures, residuals = {}, []
         with ThreadPoolExecutor(len(lines)) as threads:
             while given := dict(zip(lines, unchecked)):
@@ -70,16 +80,26 @@ class DayLeader:
         for _ in range(sum(not job.matrix_of for job in self._arrivals)):
             self._shares[line.receive()].release()
 
-    def _submit(self, job: Arrival) -> None:
-        load = write_load(self._machine.folder, job)
-        if job.matrix_of:
-            self._submitted[job.matrix_of].wait()
+    def _submit_on_stored_matrix(self, job: Arrival, load: Path) -> None:
+        with tempfile.TemporaryDirectory(dir=self._machine.folder) as folder:
+            change = []
+            if job.changed_share:
+                time.sleep(max(0, job.at_s - PREPARATION_S - self._clock_s()))
+                self._springs[job.id] = write_change(self._machine, job, Path(folder))
+                change = ["--rows", f"{folder}/I.npy", f"{folder}/A.npy"]
+            self._submitted[str(job.matrix_of)].wait()
             time.sleep(max(0, job.at_s - self._clock_s()))
             self._machine.ask("submit", "--matrix-of", job.matrix_of, load, "--id", job.id,
-                              "--user", job.user)
+                              "--user", job.user, *change)
+
+    def _submit(self, job: Arrival) -> None:
+        load = write_loads(self._machine.folder / f"{job.id}.b.npy", job.id, job.n, job.loads)
+        if job.matrix_of:
+            self._submit_on_stored_matrix(job, load)
         elif all(self._shares[job.id].acquire(timeout=self._day.length_s + TIMEOUT_S)
-                 for _ in self._machine.workers):
-            if self._day.sent_from == "one-host":
+                 for _ in self._participants.lines()):
+            is_own = birthplaces(self._machine, self._arrivals)[job.id] == self._machine.host
+            if self._day.sent_from == "one-host" and is_own:
                 send_rows(self._machine, job, "0/1")
             self._last_byte_s[job.id] = self._clock_s()
             self._machine.ask("commit", job.id, load, "--user", job.user)

@@ -10,12 +10,15 @@ from pathlib import Path
 from typing import Any
 
 from ..machine import Machine
+from ..npy import write_loads
 from ..rendezvous import join
 from ..pauses import PAUSE_PERIOD_S, pausing
 from ..usage import gigabytes
 from ..watch import ENDINGS
-from .loads import write_load
-from .schedule import Arrival, Day
+from .arrival import Arrival
+from .changes import Springs, subtract_springs
+from .schedule import Day
+from .sender import send_rows
 
 SAMPLE_PERIOD_S = 5
 POLL_PERIOD_S = 0.5
@@ -23,13 +26,6 @@ POLL_PERIOD_S = 0.5
 UPLOADS_AT_ONCE = 3
 # What a worker's log says, each time that one of these happens.
 UPSETS = {"lost quorums": "have no quorum", "changes of coordinator": "takes over as coordinator"}
-
-
-def send_rows(machine: Machine, job: Arrival, share: str) -> None:
-    via = ["--via", machine.worker] if share == "home" else []
-    machine.upload_and_stay(machine.folder / f"{job.id}.sent.npy", *via, "upload", "--id", job.id,
-                            "--n", job.n, "--example", job.example, "--seed", job.seed, "--share", share,
-                            "--user", job.user)
 
 
 def _disk_gb(folder: Path) -> float:
@@ -61,7 +57,7 @@ class Participant:
             finally:
                 self._over.set()
         while wanted:
-            residuals = {job.id: self._check(job, wanted["share"])
+            residuals = {job.id: self._check(job, wanted["share"], wanted["springs"].get(job.id))
                          for job in self._arrivals if job.id in wanted["jobs"]}
             upsets = {name: count - before[name] for name, count in self._upsets().items()}
             self._leader.send({"worker": self._machine.worker, "samples": samples.result(),
@@ -139,14 +135,18 @@ class Participant:
                 if status["state"] in ENDINGS:
                     break
                 steps_done = status["step"] / max(1, status["steps"])
-                if (status["time_fraction"] if self._day.burst else steps_done) > fraction:
+                by_time = self._day.burst or self._day.sweep
+                if (status["time_fraction"] if by_time else steps_done) > fraction:
                     return True
         return False
 
-    def _check(self, job: Arrival, share: str) -> Any:
+    def _check(self, job: Arrival, share: str, springs: Springs | None) -> Any:
         """None if the answer cannot be had, or is wrong in this share."""
         machine, x_file = self._machine, self._machine.folder / "x.npy"
         with suppress(SystemExit):
             machine.ask("--via", machine.worker, "result", job.id, "-o", x_file)
+            b_file = write_loads(machine.folder / "b.npy", job.id, job.n, job.loads)
+            if springs:
+                subtract_springs(b_file, x_file, job.loads, springs)
             return machine.ask("example", job.example, job.n, "--seed", job.seed, "--check", x_file,
-                               "--rhs", write_load(machine.folder, job), "--share", share)
+                               "--rhs", b_file, "--share", share)

@@ -5,7 +5,7 @@ from collections import Counter
 from typing import Any
 
 from ..report import combined_verdict
-from .schedule import BUSY_USERS
+from .arrival import BUSY_USERS
 
 MOST_JOBS_AHEAD = 2
 PHASES = ("queued", "solve", "load", "factor", "refine")
@@ -56,7 +56,8 @@ def job_rows(record: Record) -> list[dict[str, str]]:
     rows = []
     for job in record["jobs"]:
         row = {"job": job["id"], "user": job["user"], "matrix": job["matrix_of"] or job["example"],
-               "n": str(job["n"]), "arrived": f"{job['at_s']:.0f}", "took": f"{_took_s(job):.0f}"}
+               "n": str(job["n"]), "loads": str(job["loads"]),
+               "arrived": f"{job['at_s']:.0f}", "took": f"{_took_s(job):.0f}"}
         if status := job["status"]:
             seconds, verdict = status["seconds"], _verdict(job, record)
             row |= {"last byte": f"{job['last_byte_s'] - job['at_s']:.0f}",

@@ -5,35 +5,13 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-USERS = 40
-BUSY_USERS = ("user1", "user2", "user3")
+from . import sweep_day
+from .arrival import BUSY_USERS, USERS, Arrival, Crash
+
 OPENING_SWEEP, OPENING_BURST = 4, 6
 SWEEP_CHANCE = 0.25
 LOAD_CASE_CHANCE = 0.3
 CRASH_CHANCE = 0.8
-
-
-@dataclass(frozen=True)
-class Crash:
-    victim: int      # among the workers, in the order of their names
-    fraction: float  # of the job's steps; in a burst, of its whole solve
-    down_s: float
-
-
-def _crash(chance: random.Random, workers: int) -> Crash:
-    return Crash(chance.randrange(workers), chance.uniform(0.05, 0.8), chance.uniform(5, 20))
-
-
-@dataclass(frozen=True)
-class Arrival:
-    id: str
-    user: str
-    at_s: float
-    example: str
-    n: int
-    seed: int  # of the matrix
-    matrix_of: str | None
-    crash: Crash | None
 
 
 @dataclass(frozen=True)
@@ -46,6 +24,7 @@ class Day:
     burst: Sequence[int] = ()
     sent_from: str = "one-host"
     example: str = "dam"
+    sweep: str | None = None
 
     @staticmethod
     def add_options(parser: argparse.ArgumentParser) -> None:
@@ -56,6 +35,8 @@ class Day:
         parser.add_argument("--burst", type=int, nargs="+", default=[], metavar="N",
                             help="only a matrix of each order, all at once, each with a user and a crash")
         parser.add_argument("--burst-of", default=Day.example, help="its example; seeds follow the day's")
+        parser.add_argument("--sweep", choices=["day", "quarter"],
+                            help="the sweep day, or its busiest quarter of an hour, within --length-s")
         parser.add_argument("--sent-from", default=Day.sent_from,
                             choices=["one-host", "everywhere", "users-sites", "one-site"],
                             help="which machines upload a job: the leader, all, those of its user's site, or "
@@ -64,7 +45,7 @@ class Day:
     @staticmethod
     def of(options: argparse.Namespace) -> "Day":
         return Day(options.n, options.jobs, options.length_s, options.seed, options.calm, options.burst,
-                   options.sent_from, options.burst_of)
+                   options.sent_from, options.burst_of, options.sweep)
 
     def sending_site(self, user: str, sites: list[str]) -> str | None:
         """None if every machine sends its own rows, and no site's name if the leader sends all."""
@@ -74,13 +55,19 @@ class Day:
     def arrivals(self, workers: int) -> list[Arrival]:
         """Orders are uniform from n/4 to n. A load case uses one of the last three matrices."""
         chance = random.Random(self.seed)
+        if self.sweep:
+            jobs, length_s = sweep_day.whole_day(self.seed, workers), float(sweep_day.DAY_S)
+            if self.sweep == "quarter":
+                jobs, length_s = sweep_day.busiest_quarter(jobs), sweep_day.QUARTER_S
+            return sweep_day.scaled(jobs, self.n, self.length_s / length_s, self.calm)
         if self.burst:
             return [Arrival(f"day{self.seed}-{number}", f"user{len(BUSY_USERS) + number}", 0, self.example, n,
-                            self.seed + number - 1, None, None if self.calm else _crash(chance, workers))
+                            self.seed + number - 1, None,
+                            None if self.calm else Crash.draw(chance, workers))
                     for number, n in enumerate(self.burst, 1)]
         arrivals: list[Arrival] = []
         for number, (at_s, user) in enumerate(self._submissions(chance), 1):
-            crash = _crash(chance, workers)
+            crash = Crash.draw(chance, workers)
             crashes = chance.random() < CRASH_CHANCE and not self.calm
             matrix = ("dam" if chance.random() < 0.8 else "random", chance.randint(self.n // 4, self.n),
                       chance.randrange(1 << 30))
