@@ -72,6 +72,8 @@ pb::Job outline_of(const pb::Job& job) {
   outline.set_epoch(job.epoch());
   outline.mutable_matrix()->set_bucket(name_of_entries(job.matrix()));
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());
+  if (job.matrix().has_patched())
+    outline.mutable_matrix()->mutable_patched()->set_identity(job.matrix().patched().identity());
   outline.mutable_matrix()->set_kept_at_site(job.matrix().kept_at_site());
   if (job.matrix().has_computed()) {
     *outline.mutable_matrix()->mutable_computed() = job.matrix().computed();

@@ -152,8 +152,8 @@ class Worker::State {
   static Epoch epoch_of(const wire::AdoptAnalysis& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"equilibration and load", "load",         "", "scale columns", "",
-                      "equilibration",          "equilibration"}[pass.task()];
+    return std::array{"equilibration and load", "load",          "", "scale columns", "",
+                      "equilibration",          "equilibration", ""}[pass.task()];
   }
   static std::string span_name(const wire::ReadParts& pass) {
     if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
@@ -223,7 +223,7 @@ class Worker::State {
                                                   : job_entry->second->timeline.recorded()};
     });
     serve<wire::FindFactors, wire::FoundFactors>(
-        [this](const auto& request, Buffer) { return With{factor_cache_.find_finished(request.matrix())}; });
+        [this](const auto& request, Buffer) { return With{factor_cache_.find_finished(request)}; });
     serve<wire::Fence, wire::SurvivingState>(
         [this](const auto& request, Buffer) { return With{fence(request)}; });
     serve<wire::Prepare, wire::Prepared>(

@@ -93,6 +93,10 @@ Json matrix_of(const JobView& view) {
           {"pinned", tenure.pinned}};
 }
 
+Json patch_of(const pb::Job& job) {
+  return job.has_patch() ? Json{{"rows", job.patch().rows()}, {"cols", job.patch().cols()}} : Json();
+}
+
 Json model_of(const pb::Job& job) {
   if (!job.matrix().has_computed()) return {};
   const pb::ComputedMatrix& model = job.matrix().computed();
@@ -184,6 +188,7 @@ Json job_document(const JobView& view) {
           {"matrix_dtype", name_of(job.matrix().dtype())},
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
           {"matrix", matrix_of(view)},
+          {"patch", patch_of(job)},
           {"model", model_of(job)},
           {"transpose", job.options().transpose()},
           {"conjugate", job.options().conjugate()},
@@ -282,7 +287,9 @@ Json parts_document(const StoredParts& parts) {
     }
     return list;
   };
-  return {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};
+  Json document = {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};
+  if (!parts.patch.empty()) document["patch"] = listed(parts.patch);
+  return document;
 }
 
 Json queue_counts(const std::vector<control::QueuePlace>& queue) {
