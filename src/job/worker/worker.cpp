@@ -166,6 +166,7 @@ class Worker::State {
   static std::string span_name(const wire::GetScales& request) {
     return request.workers().empty() ? "" : "add up scales";
   }
+  static std::string span_name(const wire::SurveyModel&) { return "find neighbours"; }
   static std::string span_name(const wire::SumPatches&) { return "add up patches"; }
   static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
   static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
@@ -341,6 +342,9 @@ class Worker::State {
     serve_bytes<wire::AdoptAnalysis>([](Session& session, const auto& request, const Buffer& analysis) {
       return session.adopt(request, analysis), Buffer();
     });
+    serve_bytes<wire::SurveyModel>([](Session& session, const auto& request, const Buffer& payload) {
+      return session.compressor().model().survey(request, payload);
+    });
     serve_bytes<wire::ReadRuns>([](Session& session, const auto& request, const Buffer&) {
       return session.compressor().read(request);
     });
@@ -358,10 +362,10 @@ class Worker::State {
       return session.compressor().tiles(request);
     });
     serve_bytes<wire::GetFineTiles>([](Session& session, const auto& request, const Buffer&) {
-      return session.yield_to_tasks(), session.compressor().fine_tiles(request);
+      return session.compressor().fine_tiles(request);
     });
     serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
-      return session.yield_to_tasks(), session.patches().fill(request), Buffer();
+      return session.patches().fill(request), Buffer();
     });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
       return session.relay().keep(request.slice(), x), Buffer();
@@ -395,9 +399,6 @@ class Worker::State {
     serve_bytes<wire::SweepGroups>([](Session& session, const auto& request, const Buffer& rows) {
       return request.rhs_count() == 0 ? session.shelves().footprints(request)
                                       : session.shelves().sweep(request, rows);
-    });
-    serve_bytes<wire::SolveColumns>([](Session& session, const auto& request, const Buffer& rows) {
-      return session.solve(request, rows);
     });
     serve_in_session<wire::SaveGroup, pb::Blob, Session>(
         [](Session& session, const auto& request, const Buffer&) { return With{session.save(request)}; });
