@@ -142,8 +142,10 @@ def add_many_jobs(commands: Commands) -> None:
     many.add_argument("--matrices", type=Path, help="where they go, if --scratch has no room for them")
     many.add_argument("--xhpl", type=Path, help="compare with one HPL run in each site, side by side")
 
-    Day.add_options(command(commands, "day", "30 jobs, among faults", job_options,
-                            lambda asked: day.benchmark(Case.of(asked), Day.of(asked))))
+    played = command(commands, "day", "a day's jobs, among faults", job_options,
+                     lambda asked: day.benchmark(Case.of(asked), Day.of(asked), asked.records))
+    Day.add_options(played)
+    played.add_argument("--records", type=Path, metavar="FOLDER", help="keep the day's record and the logs")
 
     hard = command(commands, "gallery", "every example family, beside LAPACK", method_options,
                    lambda asked: gallery.benchmark(Case.of(asked), asked.sizes, asked.families,

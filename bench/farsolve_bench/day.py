@@ -1,6 +1,8 @@
 """The working day on a local cluster: a thread plays each machine."""
 
+import json
 import os
+import shutil
 import threading
 import time
 from collections.abc import Iterator
@@ -96,20 +98,35 @@ def _audited(cluster: Cluster, day: Day, folder: Path, violations: list[Violatio
     violations += check_folder(folder, cluster.program).violations
 
 
-def _play(case: Case, day: Day, violations: list[Violation]) -> report.Record:
-    with case.cluster() as cluster, case.folder() as folder, ThreadPoolExecutor(case.workers) as threads:
+@contextmanager
+def _keeping(cluster: Cluster, folder: Path, records: Path) -> Iterator[None]:
+    """Even of a day that is interrupted."""
+    records.mkdir(parents=True, exist_ok=True)
+    logs = [node.log for node in cluster.nodes()]
+    try:
+        yield
+    finally:
+        for file in [*logs, *folder.glob("audit/*.json*")]:
+            shutil.copy(str(file), records)
+
+
+def _play(case: Case, day: Day, records: Path | None, violations: list[Violation]) -> report.Record:
+    with (case.cluster() as cluster, case.folder() as folder, ThreadPoolExecutor(case.workers) as threads,
+          _keeping(cluster, folder, records) if records else nullcontext(),
+          _audited(cluster, day, folder / "audit", violations) if day.sweep else nullcontext()):
         workers = cluster.nodes("worker")
         machines = [LocalMachine(cluster, workers, number, folder) for number in range(len(workers))]
-        with _audited(cluster, day, folder / "audit", violations) if day.sweep else nullcontext():
-            participants = threads.map(lambda machine: Participant(machine, day).play(), machines)
-            record = DayLeader(machines[0], day).play()
-            list(participants)
+        participants = threads.map(lambda machine: Participant(machine, day).play(), machines)
+        record = DayLeader(machines[0], day).play()
+        list(participants)
+        if records:
+            (records / f"day{day.seed}.json").write_text(json.dumps(record))
     return record
 
 
-def benchmark(case: Case, day: Day) -> list[Table]:
+def benchmark(case: Case, day: Day, records: Path | None) -> list[Table]:
     violations: list[Violation] = []
-    record = _play(case, day, violations)
+    record = _play(case, day, records, violations)
     passed = report.passed(record) and not violations
     figures = report.summary(record) | {"passed": "yes" if passed else "NO"}
     return [Table("Each job, in seconds.", report.job_rows(record)),

@@ -51,6 +51,9 @@ class Leader:
     def keep_only(self, hosts: Iterable[str]) -> None:
         self._participants = {host: self._participants[host] for host in hosts if host in self._participants}
 
+    def line_to(self, host: str) -> Line:
+        return self._participants[host]
+
     def lines(self) -> list[Line]:
         return list(self._participants.values())
 

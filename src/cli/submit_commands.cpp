@@ -110,7 +110,7 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
   submission.matrix = a, submission.model = model, submission.rhs = b, submission.scales = scales.get();
-  submission.rhs_comes_with_rows = a && !options.example.empty();
+  submission.rhs_comes_with_rows = a && options.files.empty();
   submission.looks_dense = a && options.method == "auto" && looks_dense(*a);
   submission.patch = patch_files.patch();
   client::UploadObserver observer = show_upload_on(bar);
@@ -130,7 +130,7 @@ struct Input {
       return;
     }
     const bool own_matrix = options.matrix_of.empty();
-    if (options.files.size() != (!options.example.empty() ? 0 : own_matrix ? 2 : 1))
+    if (options.example.empty() ? options.files.size() != (own_matrix ? 2 : 1) : options.files.size() > 1)
       misuse(
           "give A.npy and b.npy, or --matrix-of ID and b.npy, or --model PROGRAM, or --example NAME and --n "
           "N");
@@ -138,10 +138,10 @@ struct Input {
       const auto rows = std::make_shared<client::GeneratedRows>(
           examples::make_example(options.example, options.n, options.seed).value());
       a = rows, b = {rows, &rows->rhs()};
-      return;
+    } else if (own_matrix) {
+      a = client::open_array(options.files.front(), Wanted::matrix).value();
     }
-    if (own_matrix) a = client::open_array(options.files.front(), Wanted::matrix).value();
-    b = client::open_array(options.files.back(), Wanted::rhs).value();
+    if (!options.files.empty()) b = client::open_array(options.files.back(), Wanted::rhs).value();
   }
 
   std::shared_ptr<RowSource> a, b;
@@ -425,7 +425,7 @@ void add_input_options(CLI::App& command, Options& options) {
       command.add_option("--matrix-of", options.matrix_of, "Use the stored matrix of this job");
   add_patch_options(command, options.patch, lender);
   CLI::Option* example =
-      add_example_options(command, options, "In place of files, generate this example as it is sent");
+      add_example_options(command, options, "Generate this example as it is sent: A, and b if none is given");
   CLI::Option* order =
       command.add_option("--n", options.n, "The example's order")->check(CLI::Range(Index(1), kMaxOrder));
   order->needs(example->needs(order)->excludes(lender));

@@ -30,3 +30,4 @@ class Arrival:
     crash: Crash | None
     loads: int = 1
     changed_share: str | None = None  # of the rows of `matrix_of`, as `farsolve example --share` takes it
+    keep_s: int = 0

@@ -15,8 +15,11 @@ Springs = list[tuple[int, float]]  # rows, and their stiffness
 
 def write_change(machine: Machine, job: Arrival, folder: Path) -> Springs:
     """Writes the rows' numbers to I.npy, and the rows to A.npy."""
+    number, count = map(int, str(job.changed_share).split("/"))
+    # A share is whole parts, and a small matrix has few.
+    count = min(count, job.n // machine.ask("rows", "--n", job.n, "--share", "0/1")["rows_per_part"])
     share = machine.ask("example", job.example, job.n, folder, "--seed", job.seed,
-                        "--share", job.changed_share)
+                        "--share", f"{number % count}/{count}")
     rows = range(share["first_row"], share["end_row"])
     write_npy(folder / "I.npy", "<i8", (len(rows),), array("q", rows).tobytes())
     springs = []

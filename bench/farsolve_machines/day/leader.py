@@ -1,4 +1,4 @@
-"""What one machine does besides: commits each job once all have sent their rows, and times its answer."""
+"""What one machine does besides: solves or commits each job, and times its answer."""
 
 import sys
 import tempfile
@@ -6,21 +6,26 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from http.client import HTTPException
 from pathlib import Path
+from queue import SimpleQueue
 from typing import Any
 
 from ..machine import Machine
 from ..npy import write_loads
-from ..rendezvous import TIMEOUT_S, Leader, Line
+from ..rendezvous import Leader, Line
 from ..watch import ENDINGS
 from .arrival import Arrival
 from .changes import Springs, write_change
 from .schedule import Day
-from .sender import birthplaces, send_rows
+from .sender import birthplaces, keep_option, solve, solve_whole
 
 POLL_PERIOD_S = 0.25
+POLLS_AT_ONCE = 2  # or a long queue would swamp the worker that is asked
+NO_SUCH_MATRIX, MOST_RESENDS = 5, 3
+STATUSES_AT_ONCE = 8
+ACKNOWLEDGEMENT_S = 300  # for which those that are still due are awaited, after the last answer
 PREPARATION_S = 60  # for writing the rows of a change
 
 
@@ -28,7 +33,10 @@ class DayLeader:
     def __init__(self, machine: Machine, day: Day) -> None:
         self._machine, self._day = machine, day
         self._arrivals = day.arrivals(len(machine.workers))
-        self._shares = {job.id: threading.Semaphore(0) for job in self._arrivals}
+        self._birthplaces = birthplaces(machine, day)
+        self._successes: dict[str, SimpleQueue[bool]] = {job.id: SimpleQueue() for job in self._arrivals}
+        self._polling = threading.Semaphore(POLLS_AT_ONCE)
+        self._resends = {job.id: 0 for job in self._arrivals}
         self._submitted = {job.id: threading.Event() for job in self._arrivals}
         self._ended = {job.id: threading.Event() for job in self._arrivals}
         self._last_byte_s: dict[str, float] = {}
@@ -41,11 +49,14 @@ class DayLeader:
         """Returns the day's record."""
         lines = self._participants.lines()
         with ThreadPoolExecutor(len(lines) + 2 * len(self._arrivals)) as threads:
-            listening = threads.map(self._listen, lines)
+            listening = threads.map(self._listen, [*self._machine.workers, *self._machine.other_senders])
             sightings = threads.map(self._watch, self._arrivals)
             jobs = list(threads.map(self._see_through, self._arrivals))
             jobs = [job | seen for job, seen in zip(jobs, sightings)]
             list(listening)
+        with ThreadPoolExecutor(STATUSES_AT_ONCE) as threads:
+            deadline_s = self._clock_s() + ACKNOWLEDGEMENT_S
+            jobs = list(threads.map(lambda job: job | self._outcome(job, deadline_s), jobs))
         cluster = self._machine.ask("cluster")
         solved = [job["id"] for job in jobs if job["status"].get("state") == "solved"]
         self._participants.keep_only(self._machine.workers)
@@ -76,40 +87,71 @@ class DayLeader:
     def _clock_s(self) -> float:
         return time.monotonic() - self._origin
 
-    def _listen(self, line: Line) -> None:
-        for _ in range(sum(not job.matrix_of for job in self._arrivals)):
-            self._shares[line.receive()].release()
+    def _sleep_until(self, clock_s: float) -> None:
+        time.sleep(max(0, clock_s - self._clock_s()))
 
-    def _submit_on_stored_matrix(self, job: Arrival, load: Path) -> None:
+    def _listen(self, host: str) -> None:
+        due = list(self._birthplaces.values()).count(host) if host != self._machine.host else 0
+        if not self._birthplaces and host in self._machine.workers:
+            due = sum(not job.matrix_of for job in self._arrivals)
+        for _ in range(due):
+            name, succeeded = self._participants.line_to(host).receive()
+            self._successes[name].put(succeeded)
+
+    def _await_senders(self, job: Arrival, count: int) -> None:
+        if not all(self._successes[job.id].get() for _ in range(count)):
+            raise SystemExit(f"a sender of {job.id} has failed")
+
+    def _solve_on_stored_matrix(self, job: Arrival) -> None:
+        """If the cache has lost it, its user sends it again."""
+        base = next(each for each in self._arrivals if each.id == job.matrix_of)
         with tempfile.TemporaryDirectory(dir=self._machine.folder) as folder:
             change = []
             if job.changed_share:
-                time.sleep(max(0, job.at_s - PREPARATION_S - self._clock_s()))
+                self._sleep_until(job.at_s - PREPARATION_S)
                 self._springs[job.id] = write_change(self._machine, job, Path(folder))
                 change = ["--rows", f"{folder}/I.npy", f"{folder}/A.npy"]
-            self._submitted[str(job.matrix_of)].wait()
-            time.sleep(max(0, job.at_s - self._clock_s()))
-            self._machine.ask("submit", "--matrix-of", job.matrix_of, load, "--id", job.id,
-                              "--user", job.user, *change)
+            self._submitted[base.id].wait()
+            self._sleep_until(job.at_s)
+            while True:
+                try:
+                    return solve(self._machine, job, "--matrix-of", base.id, *change)
+                except SystemExit as refusal:
+                    if refusal.code != NO_SUCH_MATRIX or self._resends[job.id] == MOST_RESENDS:
+                        raise
+                self._resends[job.id] += 1
+                base = replace(base, id=f"{job.id}-base{self._resends[job.id]}", keep_s=PREPARATION_S)
+                solve_whole(self._machine, base)
 
-    def _submit(self, job: Arrival) -> None:
-        load = write_loads(self._machine.folder / f"{job.id}.b.npy", job.id, job.n, job.loads)
+    def _commit(self, job: Arrival) -> None:
+        machine = self._machine
+        load = write_loads(machine.folder / f"{job.id}.b.npy", job.id, job.n, job.loads)
+        self._await_senders(job, len(machine.workers))
+        self._last_byte_s[job.id] = self._clock_s()
+        machine.ask("commit", job.id, load, "--user", job.user, *keep_option(job))
+        self._submitted[job.id].set()
+        machine.ask("wait", job.id)
+        machine.ask("result", job.id, "-o", machine.folder / f"{job.id}.x.npy")
+
+    def _solve(self, job: Arrival) -> None:
         if job.matrix_of:
-            self._submit_on_stored_matrix(job, load)
-        elif all(self._shares[job.id].acquire(timeout=self._day.length_s + TIMEOUT_S)
-                 for _ in self._participants.lines()):
-            is_own = birthplaces(self._machine, self._arrivals)[job.id] == self._machine.host
-            if self._day.sent_from == "one-host" and is_own:
-                send_rows(self._machine, job, "0/1")
-            self._last_byte_s[job.id] = self._clock_s()
-            self._machine.ask("commit", job.id, load, "--user", job.user)
+            self._solve_on_stored_matrix(job)
+        elif job not in self._birthplaces:
+            self._commit(job)
+        elif self._birthplaces[job] != self._machine.host:
+            self._await_senders(job, 1)
+        else:
+            self._sleep_until(job.at_s)
+            solve_whole(self._machine, job)
 
     def _watch(self, job: Arrival) -> dict[str, float]:
         """The service's first promise of the time left, and when it had the answer, acknowledged or not."""
         seen: dict[str, float] = {}
         self._ended[job.id].wait(job.at_s)
         while not self._ended[job.id].wait(POLL_PERIOD_S):
-            with suppress(OSError, HTTPException):
+            with self._polling, suppress(OSError, HTTPException):
+                if self._ended[job.id].is_set():
+                    break
                 if self._machine.is_uploading(job.id):
                     continue
                 status = self._machine.fetch_job(job.id)
@@ -120,20 +162,27 @@ class DayLeader:
         return seen | {"answered_s": self._clock_s()}
 
     def _see_through(self, job: Arrival) -> dict[str, Any]:
-        """A job that is refused or fails is in the record without a status."""
-        acknowledged_s = None
+        is_lost = True
         try:
-            self._submit(job)
-            acknowledged_s = self._clock_s()
+            with suppress(SystemExit):
+                self._solve(job)
+                is_lost = False
+        finally:
+            ended_s = self._clock_s()
             self._submitted[job.id].set()
-            status = self._machine.ask("wait", job.id)
-            self._machine.ask("result", job.id, "-o", self._machine.folder / f"{job.id}.x.npy")
-        except SystemExit:
-            status = {}
-            self._submitted[job.id].set()
-        ended_s = self._clock_s()
-        self._ended[job.id].set()
-        print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {status.get('state', 'LOST')} after "
-              f"{ended_s - job.at_s:.0f} s", file=sys.stderr, flush=True)
-        return asdict(job) | {"acknowledged_s": acknowledged_s, "ended_s": ended_s, "status": status,
-                              "last_byte_s": self._last_byte_s.get(job.id, job.at_s)}
+            self._ended[job.id].set()
+        print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {'LOST' if is_lost else 'solved'} after "
+              f"{ended_s - job.at_s:.0f} s\n", end="", file=sys.stderr, flush=True)
+        return asdict(job) | {"ended_s": ended_s, "lost": is_lost, "resends": self._resends[job.id]}
+
+    def _outcome(self, job: dict[str, Any], deadline_s: float) -> dict[str, Any]:
+        """A job that was refused or has failed is in the record without a status."""
+        with suppress(SystemExit):
+            while not job["lost"]:
+                status = self._machine.ask("status", job["id"])
+                if status["acknowledged"] or self._clock_s() > deadline_s:
+                    last_byte_s = self._last_byte_s.get(job["id"], job["at_s"] + status["seconds"]["upload"])
+                    return {"status": status, "last_byte_s": last_byte_s,
+                            "answered_s": min(job["answered_s"], job["ended_s"])}
+                time.sleep(1)
+        return {"status": {}}

@@ -1,6 +1,7 @@
 """What every machine does: uploads its rows, disturbs its own worker, and checks its rows of the answers."""
 
 import random
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -23,7 +24,7 @@ from .sender import send_rows
 SAMPLE_PERIOD_S = 5
 POLL_PERIOD_S = 0.5
 # A small machine has no memory for more clients. A job's time counts from its arrival all the same.
-UPLOADS_AT_ONCE = 3
+UPLOADS_AT_ONCE, CHECKS_AT_ONCE = 3, 3
 # What a worker's log says, each time that one of these happens.
 UPSETS = {"lost quorums": "have no quorum", "changes of coordinator": "takes over as coordinator"}
 
@@ -52,13 +53,16 @@ class Participant:
         with ThreadPoolExecutor(2) as threads, ThreadPoolExecutor(UPLOADS_AT_ONCE) as uploaders:
             samples, crashes = threads.submit(self._sample), threads.submit(self._disturb)
             try:
-                list(uploaders.map(self._upload, [job for job in self._arrivals if not job.matrix_of]))
+                if self._day.sent_from != "one-host":
+                    list(uploaders.map(self._upload, [job for job in self._arrivals if not job.matrix_of]))
                 wanted = self._leader.receive()
             finally:
                 self._over.set()
         while wanted:
-            residuals = {job.id: self._check(job, wanted["share"], wanted["springs"].get(job.id))
-                         for job in self._arrivals if job.id in wanted["jobs"]}
+            with ThreadPoolExecutor(CHECKS_AT_ONCE) as checkers:
+                checks = {job.id: checkers.submit(self._check, job, wanted["share"], wanted["springs"])
+                          for job in self._arrivals if job.id in wanted["jobs"]}
+            residuals = {name: check.result() for name, check in checks.items()}
             upsets = {name: count - before[name] for name, count in self._upsets().items()}
             self._leader.send({"worker": self._machine.worker, "samples": samples.result(),
                                "crashes": crashes.result(), "residuals": residuals, "upsets": upsets})
@@ -84,11 +88,13 @@ class Participant:
 
     def _upload(self, job: Arrival) -> None:
         time.sleep(max(0, job.at_s - self._clock_s()))
-        with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
+        succeeded = False
+        with suppress(SystemExit):
             if share := self._share_to_send(job):
                 send_rows(self._machine, job, share)
+            succeeded = True
         with self._sending:
-            self._leader.send(job.id)
+            self._leader.send([job.id, succeeded])
 
     def _sample(self) -> list[tuple[float, float, float]]:
         """Seconds into the day, and the worker's GB of memory and of disk."""
@@ -140,13 +146,14 @@ class Participant:
                     return True
         return False
 
-    def _check(self, job: Arrival, share: str, springs: Springs | None) -> Any:
+    def _check(self, job: Arrival, share: str, springs: dict[str, Springs]) -> Any:
         """None if the answer cannot be had, or is wrong in this share."""
-        machine, x_file = self._machine, self._machine.folder / "x.npy"
-        with suppress(SystemExit):
+        machine = self._machine
+        with suppress(SystemExit), tempfile.TemporaryDirectory(dir=machine.folder) as folder:
+            x_file = Path(folder, "x.npy")
             machine.ask("--via", machine.worker, "result", job.id, "-o", x_file)
-            b_file = write_loads(machine.folder / "b.npy", job.id, job.n, job.loads)
-            if springs:
-                subtract_springs(b_file, x_file, job.loads, springs)
+            b_file = write_loads(Path(folder, "b.npy"), job.id, job.n, job.loads)
+            if job.id in springs:
+                subtract_springs(b_file, x_file, job.loads, springs[job.id])
             return machine.ask("example", job.example, job.n, "--seed", job.seed, "--check", x_file,
                                "--rhs", b_file, "--share", share)

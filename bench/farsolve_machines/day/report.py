@@ -62,7 +62,7 @@ def job_rows(record: Record) -> list[dict[str, str]]:
             seconds, verdict = status["seconds"], _verdict(job, record)
             row |= {"last byte": f"{job['last_byte_s'] - job['at_s']:.0f}",
                     "answered": f"{job['answered_s'] - job['at_s']:.0f}",
-                    "acknowledged": f"{job['acknowledged_s'] - job['at_s']:.0f}",
+                    "acknowledged": f"{seconds['acknowledged']:.0f}" if status["acknowledged"] else "NO",
                     **{phase: f"{seconds[phase]:.1f}" for phase in PHASES},
                     "promise off by": f"{_promise_error(job):+.0%}" if "promised_s" in job else "",
                     "workers": str(status["workers"]), "d": str(status["attempts"][-1]["panel_width"]),
@@ -115,6 +115,9 @@ def summary(record: Record) -> dict[str, str]:
         "median job, s": f"{statistics.median(map(_took_s, jobs)):.0f}",
         "factorisations an hour": f"{3600 * factored / max(job['ended_s'] for job in jobs):.0f}",
         "the same, while there was work": f"{3600 * factored / _busy_s(jobs):.0f}",
+        "not acknowledged": str(sum(not job["status"]["acknowledged"] for job in verified)),
+        "matrices sent again for a change or a load case": str(sum(job["resends"] for job in jobs)),
+        "matrices no longer stored": str(sum(not job["status"]["matrix"]["stored"] for job in verified)),
         "machines lost": str(record["machines_lost"]),
         "crashes": str(sum(len(machine["crashes"]) for machine in record["machines"])),
         **{name: str(sum(machine["upsets"][name] for machine in record["machines"]))

@@ -39,7 +39,7 @@ class Day:
                             help="the sweep day, or its busiest quarter of an hour, within --length-s")
         parser.add_argument("--sent-from", default=Day.sent_from,
                             choices=["one-host", "everywhere", "users-sites", "one-site"],
-                            help="which machines upload a job: the leader, all, those of its user's site, or "
+                            help="which machines upload a job: a sender, all, those of its user's site, or "
                                  "those of the first site")
 
     @staticmethod
@@ -48,9 +48,9 @@ class Day:
                    options.sent_from, options.burst_of, options.sweep)
 
     def sending_site(self, user: str, sites: list[str]) -> str | None:
-        """None if every machine sends its own rows, and no site's name if the leader sends all."""
+        """None if every machine sends its own rows."""
         users_site = sites[int(user.removeprefix("user")) % len(sites)]
-        return {"one-host": "", "users-sites": users_site, "one-site": sites[0]}.get(self.sent_from)
+        return {"users-sites": users_site, "one-site": sites[0]}.get(self.sent_from)
 
     def arrivals(self, workers: int) -> list[Arrival]:
         """Orders are uniform from n/4 to n. A load case uses one of the last three matrices."""

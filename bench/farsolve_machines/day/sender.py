@@ -1,4 +1,4 @@
-"""Sending a job's rows, and a host that does nothing else."""
+"""The ways to send a job, and a host that does nothing else."""
 
 import threading
 import time
@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from ..machine import Machine
+from ..npy import write_loads
 from ..rendezvous import join
 from .arrival import Arrival
 from .schedule import Day
@@ -18,29 +19,45 @@ def send_rows(machine: Machine, job: Arrival, share: str) -> None:
                             "--user", job.user)
 
 
-def birthplaces(machine: Machine, arrivals: list[Arrival]) -> dict[str, str]:
+def solve(machine: Machine, job: Arrival, *matrix: object) -> None:
+    b_file, x_file = (machine.folder / f"{job.id}.{name}.npy" for name in "bx")
+    write_loads(b_file, job.id, job.n, job.loads)
+    machine.ask("solve", b_file, "-o", x_file, "--id", job.id, "--user", job.user, *matrix)
+    b_file.unlink()
+    x_file.unlink()
+
+
+def keep_option(job: Arrival) -> list[str]:
+    return ["--keep", f"{job.keep_s}s"] if job.keep_s else []
+
+
+def solve_whole(machine: Machine, job: Arrival) -> None:
+    solve(machine, job, "--example", job.example, "--n", job.n, "--seed", job.seed, *keep_option(job))
+
+
+def birthplaces(machine: Machine, day: Day) -> dict[Arrival, str]:
     """The host of each matrix, if one host sends it all. The leader and the other senders take turns."""
     hosts = [machine.leader, *machine.other_senders]
-    matrices = [job.id for job in arrivals if not job.matrix_of]
-    return {name: hosts[number % len(hosts)] for number, name in enumerate(matrices)}
+    matrices = [job for job in day.arrivals(len(machine.workers)) if not job.matrix_of]
+    return {job: hosts[k % len(hosts)] for k, job in enumerate(matrices) if day.sent_from == "one-host"}
 
 
 def send_own_matrices(machine: Machine, day: Day) -> None:
-    """Returns when the day is over, since its clients stay until their jobs are acknowledged."""
-    arrivals = [job for job in day.arrivals(len(machine.workers)) if not job.matrix_of]
-    hosts, sending = birthplaces(machine, arrivals), threading.Lock()
-    leader = join(machine.leader, machine.host)
+    """Tells the leader whenever one has its answer, or has been given up."""
+    own = [job for job, host in birthplaces(machine, day).items() if host == machine.host]
+    leader, sending = join(machine.leader, machine.host), threading.Lock()
     leader.receive()
     origin = time.monotonic()
 
     def send(job: Arrival) -> None:
         time.sleep(max(0, origin + job.at_s - time.monotonic()))
-        with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
-            if day.sent_from == "one-host" and hosts[job.id] == machine.host:
-                send_rows(machine, job, "0/1")
+        succeeded = False
+        with suppress(SystemExit):
+            solve_whole(machine, job)
+            succeeded = True
         with sending:
-            leader.send(job.id)
+            leader.send([job.id, succeeded])
 
-    with ThreadPoolExecutor(len(arrivals)) as threads:
-        list(threads.map(send, arrivals))
+    with ThreadPoolExecutor(1 + len(own)) as threads:
+        list(threads.map(send, own))
     leader.receive()

@@ -1,5 +1,6 @@
 """The sweep day: one user's hundred frequencies, thirty new models of uneven users, and twenty changes."""
 
+import math
 import random
 from dataclasses import replace
 
@@ -11,6 +12,7 @@ FREQUENCIES, MODELS, CHANGES = 100, 30, 20
 SWEEP_N, SMALLEST_N, LARGEST_N = 105_000, 150_000, 250_000
 FEWEST_LOADS, MOST_LOADS, MANY_LOADS, MANY_LOADS_CHANCE = 3, 24, 500, 0.1
 SHARES = 50  # a change is to one of so many
+KEPT_S = HOUR_S  # by every other user who comes back to a model; the rest rely on the cache
 
 
 def whole_day(seed: int, workers: int) -> list[Arrival]:
@@ -36,11 +38,17 @@ def whole_day(seed: int, workers: int) -> list[Arrival]:
                for k, model in enumerate(chance.choices(models, k=CHANGES))]
     studies = [replace(after(model, f"loads{k}"), loads=MANY_LOADS)
                for k, model in enumerate(models) if chance.random() < MANY_LOADS_CHANCE]
+    wanted_again = {job.matrix_of for job in changes + studies}
+    models[::2] = [replace(model, keep_s=KEPT_S * (model.id in wanted_again)) for model in models[::2]]
     return sorted(sweep + models + changes + studies, key=lambda job: job.at_s)
 
 
+def matrix_bytes(job: Arrival) -> int:
+    return job.n * job.n * (16 if job.example == "valley" else 8)
+
+
 def sent_bytes(job: Arrival) -> float:
-    whole = job.n**2 * (16 if job.example == "valley" else 8)
+    whole = matrix_bytes(job)
     return whole / SHARES if job.changed_share else 0 if job.matrix_of else whole
 
 
@@ -54,4 +62,4 @@ def busiest_quarter(day: list[Arrival]) -> list[Arrival]:
 
 def scaled(jobs: list[Arrival], largest_n: int, pace: float, calm: bool) -> list[Arrival]:
     return [replace(job, n=job.n * largest_n // LARGEST_N, at_s=job.at_s * pace,
-                    crash=None if calm else job.crash) for job in jobs]
+                    keep_s=math.ceil(job.keep_s * pace), crash=None if calm else job.crash) for job in jobs]
