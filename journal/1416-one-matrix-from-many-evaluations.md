@@ -34,3 +34,5 @@ Faults go to the coordinator directly. As errors of a pass they would only make 
 **One found by a profile.** The copy out of the shared window and the checksum were one loop. `perf` showed a `memmove` beside it: GCC had split the loop, so the sum was of the window, which a hostile program can change. It is now taken of the copy, 8 KiB at a time.
 
 **The simulation** sends models in eight kinds of world. Of seeds 1 to 700, one failed, by a stall of 600 s. A worker restarted just after the fence, and only 10 of its 19 orders for strips arrived, while its twin waited for the rest. That code is the same for stored matrices. The seed stopped failing when other changes moved the timing, so it does not test a remedy.
+
+Seed 793 found a real hole. A holder of the role that has no sandbox must give the job to a delegate, and chose the first idle worker every time, which was cut off from the others for good. With the choice made at random, seeds 701 to 1,300 passed.
