@@ -157,7 +157,6 @@ class RealWorker {
                 spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
-    directory_ = &worker_.members();
     server_.emplace(
         loop, config.api_address, net::tls::Context::for_api(config.tls),
         [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads);
@@ -166,7 +165,6 @@ class RealWorker {
   }
   ~RealWorker() {
     memory_is_short = [] { return false; };
-    directory_ = nullptr;
   }
 
   void leave() {
@@ -182,13 +180,10 @@ class RealWorker {
 
  private:
   std::string site_of(const Address& peer) const {
-    if (!directory_) return "";
-    const std::vector<Member> workers = directory_->workers();
-    const auto found = std::ranges::find(workers, peer, &Member::address);
-    return found == workers.end() ? "" : found->site;
+    const std::string* site = router_.far_site_of(peer);
+    return site ? *site : "";
   }
 
-  const Directory* directory_ = nullptr;  // while the worker is whole
   FolderDisk disk_;
   std::unique_ptr<Disk> capped_disk_;
   std::unique_ptr<Network> network_;

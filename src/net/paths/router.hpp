@@ -33,6 +33,7 @@ class Router final : public Network {
   // Until it has been told of the workers, it only passes packets on.
   void set_workers(const Member& self, const std::vector<Member>& workers);
   void set_troubles(const Troubles& troubles);
+  const std::string* far_site_of(const Address& peer) const { return relays_.far_site_of(peer); }
   void review();  // at least once a second
 
   // Bytes that are only there to be measured, and take no detour.

@@ -1,6 +1,7 @@
 #include "net/tls/context.hpp"
 
 #include "core/fork_guard.hpp"
+#include "net/tls/lean_library.hpp"
 #include "net/tls/openssl.hpp"
 #include "net/tls/vector_gcm.hpp"
 
@@ -23,6 +24,10 @@ int agree_to_http2(SSL*, const unsigned char** chosen, unsigned char* size, cons
   const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), size, kHttp2, sizeof kHttp2,
                                             offers, offers_size);
   return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
+OSSL_LIB_CTX* fastest_library() {
+  return library_with_vector_gcm() ? library_with_vector_gcm() : lean_library();
 }
 
 void free_context(SSL_CTX* handle) {
@@ -65,10 +70,10 @@ Context Context::mutual(const Credentials& own, OSSL_LIB_CTX* library) {
 
 Context Context::for_client(const std::string& ca) {
   const ForkGuard guard;
-  return trusting(ca, library_with_vector_gcm());
+  return trusting(ca, fastest_library());
 }
 
-Context Context::between_nodes(const Credentials& own) { return mutual(own, library_with_vector_gcm()); }
+Context Context::between_nodes(const Credentials& own) { return mutual(own, fastest_library()); }
 
 Context Context::for_etcd(const Credentials& own) {
   const Context context = mutual(own, nullptr);

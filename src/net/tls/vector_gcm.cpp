@@ -12,6 +12,7 @@
 #include <optional>
 #include <utility>
 
+#include "net/tls/lean_library.hpp"
 #include "net/tls/openssl.hpp"
 
 namespace farsolve::net::tls {
@@ -178,9 +179,8 @@ OSSL_LIB_CTX* make_library() {
   if (!routines || (routines->features & kNeeded) != kNeeded) return nullptr;
   init_mb_mgr_avx512(routines);
   if (imb_get_errno(routines) != 0) return nullptr;
-  OSSL_LIB_CTX* const library = OSSL_LIB_CTX_new();
-  check(library && OSSL_PROVIDER_load(library, "default") &&
-            OSSL_PROVIDER_add_builtin(library, "vector-gcm", start_provider) &&
+  OSSL_LIB_CTX* const library = lean_library();
+  check(OSSL_PROVIDER_add_builtin(library, "vector-gcm", start_provider) &&
             OSSL_PROVIDER_load(library, "vector-gcm"),
         "set up the cipher");
   return library;

@@ -9,8 +9,8 @@ namespace farsolve::net::tls {
 // Among a library's ciphers, this query takes that one if it is there.
 inline constexpr char kPreferVectorGcm[] = "?provider=vector-gcm";
 
-// OpenSSL's algorithms and that cipher, which serves TLS 1.3 and nothing earlier. If this machine cannot run
-// it, null, which to OpenSSL means its usual library. Throws Failure.
+// The lean library with that cipher, which serves TLS 1.3 and nothing earlier. If this machine cannot run
+// it, null. Throws Failure.
 OSSL_LIB_CTX* library_with_vector_gcm();
 
 }  // namespace farsolve::net::tls

@@ -193,6 +193,15 @@ std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Pl
   return Planner(request, held, cluster_map).run();
 }
 
+std::vector<Member> usual_homes(const BlockId& block, const ClusterMap& cluster_map) {
+  std::map<std::string_view, Workers> sites;
+  for (const Member* worker : cluster_map.ring()) sites[worker->site].push_back(worker);
+  std::vector<Member> homes;
+  for (const auto& [site, workers] : sites)
+    homes.push_back(*workers[pick(block, kGoldenRatio, std::ssize(workers))]);
+  return homes;
+}
+
 Index least_live(Bytes size, const ClusterMap& cluster_map) {
   const Index tolerance = cluster_map.wanted_tolerance();
   Index least = tolerance + 1;

@@ -28,6 +28,9 @@ struct PlanRequest {
 std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
                                             const ClusterMap& cluster_map);
 
+// The worker of each site that gets the home copy, if none is named and all are usable.
+std::vector<Member> usual_homes(const BlockId& block, const ClusterMap& cluster_map);
+
 // How many workers it takes to put a block of this size.
 Index least_live(Bytes size, const ClusterMap& cluster_map);
 

@@ -3,12 +3,19 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "store/coding/plan.hpp"
 #include "store/remote/inventory.hpp"
 
 namespace farsolve::store {
 namespace {
 
 constexpr Seconds kReadTimeout{60};
+// If each of more workers than that asks all the others, the handshakes cost more than a wrong guess.
+constexpr Index kMostAskedAtOnce = 32;
+
+bool has_copy(const pb::StorePieces& reply) {
+  return !reply.pieces().empty() && reply.pieces(0).needed() == 0;
+}
 
 }  // namespace
 
@@ -18,6 +25,7 @@ Result<LoadedPiece> Fetcher::fetch(const BlockId& id, const std::vector<std::str
   const bool has_better = !holders.empty() && peers_.has_slow_disk(peers_.self().name);
   if (auto copy = has_better ? std::nullopt : read_here(id)) return *copy;
   if (auto copy = read_copy(id, holders)) return *copy;
+  if (auto copy = read_copy(id, guess_holders(id))) return *copy;
   if (auto copy = fetch(id, locate(id, Until::first_copy).placement)) return copy;
 
   // A pause is not a death, so those who did not answer get the failure timeout to come back.
@@ -62,9 +70,8 @@ Fetcher::Located Fetcher::locate(const BlockId& id, Until until) {
   *request.mutable_block() = to_message(id);
   const auto cluster_map = peers_.confirmed_cluster_map();
   const auto replies = peers_.ask<pb::StorePieces>(
-      cluster_map->live(), request, Peers::Wait::unless_silent, [&](const pb::StorePieces& reply) {
-        return until == Until::first_copy && !reply.pieces().empty() && reply.pieces(0).needed() == 0;
-      });
+      cluster_map->live(), request, Peers::Wait::unless_silent,
+      [&](const pb::StorePieces& reply) { return until == Until::first_copy && has_copy(reply); });
   // A worker that has just started with an empty disk knows only itself.
   const bool knows_cluster = cluster_map->workers().size() > 1 || peers_.is_only_worker();
   Located located{.conclusive = knows_cluster && is_conclusive(std::ssize(replies), *cluster_map)};
@@ -75,6 +82,18 @@ Fetcher::Located Fetcher::locate(const BlockId& id, Until until) {
     }
   }
   return located;
+}
+
+std::vector<std::string> Fetcher::guess_holders(const BlockId& id) {
+  const auto cluster_map = peers_.cluster_map();
+  if (cluster_map->width() <= kMostAskedAtOnce) return {};
+  pb::StoreLocate request;
+  *request.mutable_block() = to_message(id);
+  for (const auto& [worker, reply] :
+       peers_.ask<pb::StorePieces>(usual_homes(id, *cluster_map), request, Peers::Wait::briefly, has_copy)) {
+    if (has_copy(reply)) return {worker};
+  }
+  return {};
 }
 
 // One fragment is all that a small block needs, so nearly every worker can read it alone.

@@ -28,6 +28,7 @@ class Fetcher {
     Shape shape;
   };
 
+  std::vector<std::string> guess_holders(const BlockId& id);
   std::optional<LoadedPiece> read_here(const BlockId& id);
   std::optional<LoadedPiece> read_copy(const BlockId& id, const std::vector<std::string>& holders);
   std::optional<LoadedPiece> rebuild(const BlockId& id, const std::vector<LoadedPiece>& fragments);

@@ -17,6 +17,10 @@ constexpr Seconds kLeastDelay{3};
 constexpr Seconds kLongestDelay{600};
 constexpr Seconds kLongestInterval{6 * 3600};
 constexpr double kRoutineAsksPerSecond = 100;  // by the whole cluster
+// Every worker gets a hint at the same moment. More than so many would swamp the voters, and spread their
+// asks.
+constexpr Index kMostAskingTogether = 64;
+constexpr double kHintedAsksPerSecond = 250;
 
 bool is_settled(const LocalStore::BucketState& state) { return now() - state.touched_at >= kGrace; }
 
@@ -71,6 +75,17 @@ Bytes GarbageCollector::evictable() const {
   return sum;
 }
 
+bool GarbageCollector::has_turn_for_hint() {
+  if (!hint_turn_at_) {
+    const Index workers = std::ssize(peers_.cluster_map()->ring());
+    if (workers <= kMostAskingTogether) return true;
+    hint_turn_at_ =
+        now() + Seconds(2 * runtime_.random_fraction() * double(workers) / kHintedAsksPerSecond) - kTick / 2;
+  }
+  if (now() < *hint_turn_at_) return false;
+  return hint_turn_at_.reset(), true;
+}
+
 void GarbageCollector::collect() {
   std::erase_if(verdicts_, [&](const auto& entry) { return !local_store_.state(entry.first); });
   std::vector<std::pair<Bytes, std::string>> due;
@@ -79,7 +94,7 @@ void GarbageCollector::collect() {
     if (!state || !is_settled(*state)) continue;
     const Verdict& verdict = verdicts_[bucket];
     if (verdict.hinted) {
-      ask(bucket, *state);
+      if (has_turn_for_hint()) ask(bucket, *state);
     } else if (verdict.due <= now() || verdict.version != state->version) {
       due.emplace_back(state->bytes, bucket);
     }

@@ -34,6 +34,7 @@ class GarbageCollector {
     bool hinted = false;
   };
 
+  bool has_turn_for_hint();
   void collect();
   void evict(LocalStore::Portion portion, Bytes wanted_free);
   bool is_worth_asking(const std::string& bucket, const LocalStore::BucketState& state,
@@ -53,6 +54,7 @@ class GarbageCollector {
   std::map<std::string, Verdict> verdicts_;
   std::map<LocalStore::Portion, Instant> short_since_;
   Index workers_ = 1;
+  std::optional<Instant> hint_turn_at_;
   Instant next_routine_ask_{};
   Bytes room_ = 0;
   Instant room_until_{};

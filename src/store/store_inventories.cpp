@@ -1,0 +1,182 @@
+// What the cluster holds, and giving that its protection.
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+#include "store/store_parts.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr int kProtectRounds = 4, kCopyRounds = 2;
+
+std::vector<Holding> readable_in(const Inventory& found) {
+  std::vector<Holding> result;
+  for (const auto& [id, health] : found.block_health) {
+    if (!health.is_readable()) continue;
+    result.push_back({id, health.holders(), health.is_protected(*found.cluster_map), health.wan_bytes(),
+                      std::max<Index>(0, health.tolerance()), health.block_size(),
+                      health.has_its_copies(*found.cluster_map)});
+  }
+  return result;
+}
+
+std::vector<Holding> holdings(const Inventory& found) {
+  std::vector<Holding> result;
+  offload(Lane::io, [&] { result = readable_in(found); });
+  return result;
+}
+
+// A majority alone can miss a block: some of it may have lost their disks, or been down at the put.
+Status check_heard(const std::set<std::string>& answered, const ClusterMap& cluster_map,
+                   const std::vector<std::string>& witnesses) {
+  for (const std::string& witness : witnesses) {
+    if (!answered.contains(witness)) return error(Code::unavailable, "worker {} does not answer", witness);
+  }
+  const Index answers = std::ssize(answered), live = std::ssize(cluster_map.live());
+  if (2 * answers > live) return {};
+  return error(Code::unavailable, "only {} of the {} live workers answer; try again", answers, live);
+}
+
+// Fails if one cannot be read.
+Result<std::vector<BlockId>> unprotected(const Inventory& found, const std::vector<BlockId>& wanted,
+                                         Redundancy redundancy) {
+  std::vector<BlockId> blocks;
+  for (const BlockId& id : wanted) {
+    const auto health = found.block_health.find(id);
+    if (health == found.block_health.end() || !health->second.is_readable()) {
+      if (is_conclusive(std::ssize(found.answered), *found.cluster_map)) {
+        return error(Code::not_found, "{} is no longer in the store", describe(id));
+      }
+      return error(Code::unavailable, "too few of the workers that hold {} answer", describe(id));
+    }
+    if (!health->second.is_protected(*found.cluster_map, purpose_of(redundancy))) blocks.push_back(id);
+  }
+  return blocks;
+}
+
+}  // namespace
+
+Glimpse Store::glimpse(const std::string& bucket) {
+  const Inventory found = take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::briefly, .pin = true});
+  return {holdings(found), std::ssize(found.cluster_map->live()) - std::ssize(found.answered)};
+}
+
+Result<std::vector<Holding>> Store::inventory(const std::string& bucket, Redundancy expected, Pin pin) {
+  if (expected == Redundancy::full) {
+    const Inventory found = take_inventory(parts_->peers, bucket, {.pin = pin == Pin::yes});
+    std::vector<Holding> listed = holdings(found);
+    const bool all_answered = found.answered.size() >= found.cluster_map->live().size();
+    if (all_answered || std::ranges::all_of(listed, &Holding::protected_fully)) return listed;
+    // Of many workers, more can be pausing at any moment than a code has slack.
+    probe("store.inventory_waited_for_the_silent");
+  }
+  return holdings(take_inventory(parts_->peers, bucket,
+                                 {.wait = Peers::Wait::for_failure_timeout, .pin = pin == Pin::yes}));
+}
+
+Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
+                                              const std::vector<std::string>& workers) {
+  return holdings(take_inventory(
+      parts_->peers, bucket, {.workers = workers, .wait = Peers::Wait::for_failure_timeout, .pin = true}));
+}
+
+Result<std::vector<Holding>> Store::quorum_inventory(const std::string& bucket,
+                                                     const std::vector<std::string>& witnesses, Pin pin) {
+  Inventory found = take_inventory(parts_->peers, bucket, {.pin = pin == Pin::yes});
+  if (holdings(found).empty() || !check_heard(found.answered, *found.cluster_map, witnesses))
+    found = take_inventory(parts_->peers, bucket,
+                           {.wait = Peers::Wait::for_failure_timeout, .pin = pin == Pin::yes});
+  if (const Status heard = check_heard(found.answered, *found.cluster_map, witnesses); !heard)
+    return heard.error();
+  return holdings(found);
+}
+
+Result<std::vector<std::vector<Holding>>> Store::quorum_inventories(
+    std::span<const std::string> buckets, const std::vector<std::string>& witnesses) {
+  std::vector<Inventory> all = take_inventories(parts_->peers, buckets, Peers::Wait::unless_silent);
+  const auto is_doubtful = [&](const Inventory& found) {
+    return readable_in(found).empty() || !check_heard(found.answered, *found.cluster_map, witnesses);
+  };
+  if (std::ranges::any_of(all, is_doubtful))
+    all = take_inventories(parts_->peers, buckets, Peers::Wait::for_failure_timeout);
+  std::vector<std::vector<Holding>> results;
+  for (const Inventory& found : all) {
+    if (const Status heard = check_heard(found.answered, *found.cluster_map, witnesses); !heard)
+      return heard.error();
+    results.push_back(readable_in(found));
+  }
+  return results;
+}
+
+Result<std::vector<Holding>> Store::protect(const std::string& bucket, const std::vector<Digest>& digests,
+                                            Redundancy redundancy, Bytes* wan_bytes) {
+  std::vector<BlockId> blocks;
+  for (const Digest& digest : digests) blocks.push_back({bucket, std::ssize(blocks), digest});
+  return protect_blocks(bucket, blocks, redundancy, wan_bytes);
+}
+
+Result<std::vector<Holding>> Store::protect_blocks(const std::string& bucket,
+                                                   const std::vector<BlockId>& blocks, Redundancy redundancy,
+                                                   Bytes* wan_bytes) {
+  require(parts_->repairer.has_value(), "the store is open");
+  require(redundancy != Redundancy::one_copy, "one copy protects nothing");
+  Bytes uncounted = 0;
+  Bytes& sent = wan_bytes ? *wan_bytes : uncounted;
+  Status repaired;
+  // Second copies come in a round of their own, which does not count.
+  for (int round = 0, copy_rounds = 0; round < kProtectRounds;) {
+    const Inventory found =
+        take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
+    const auto wanting = unprotected(found, blocks, redundancy);
+    if (!wanting) return wanting.error();
+    if (wanting->empty()) return holdings(found);
+    if (!repaired && round > 1) return repaired.error();
+    if (copy_rounds++ < kCopyRounds &&
+        parts_->copy_sender->order(wanting.value(), found, CopySender::Haste::awaited).size() <
+            wanting->size())
+      continue;
+    std::vector<BlockId> bare, damaged;
+    for (const BlockId& id : wanting.value()) {
+      const BlockHealth& health = found.block_health.at(id);
+      (round == 0 && health.has_its_copies(*found.cluster_map) && !health.has_fragments() ? bare : damaged)
+          .push_back(id);
+    }
+    side_by_side([&] { parts_->parity_sender->order(bare, found, sent); },
+                 [&] {
+                   repaired = parts_->repairer->repair_all(damaged, found, Repairer::Pace::full_speed,
+                                                           redundancy, sent);
+                 });
+    ++round;
+  }
+  return error(Code::unavailable, "workers kept failing while {} was being protected", bucket);
+}
+
+Room Store::room(const std::vector<std::string>& buckets) {
+  pb::StoreAskRoom request;
+  request.mutable_buckets()->Assign(buckets.begin(), buckets.end());
+  std::vector<Member> workers = parts_->peers.cluster_map()->live();
+  std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+  Room sum;
+  for (const auto& [name, room] :
+       parts_->peers.ask<pb::StoreRoom>(workers, request, Peers::Wait::unless_silent)) {
+    sum.free += room.free();
+    sum.stored += room.stored();
+    sum.free_by_worker[name] = room.free();
+    sum.pages.push_back(room.pages());
+  }
+  return sum;
+}
+
+Result<std::vector<std::string>> Store::buckets(const std::string& prefix,
+                                                const std::vector<std::string>& witnesses) {
+  pb::StoreList request;
+  request.set_prefix(prefix);
+  const auto cluster_map = parts_->peers.cluster_map();
+  const Listing listing = list_buckets(parts_->peers, cluster_map->workers(), request);
+  if (const Status heard = check_heard(listing.answered, *cluster_map, witnesses); !heard)
+    return heard.error();
+  return std::vector(listing.buckets.begin(), listing.buckets.end());
+}
+
+}  // namespace farsolve::store
