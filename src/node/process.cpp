@@ -157,6 +157,7 @@ class RealWorker {
                 spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
+    disk_.set_cores(config.settings.threads);
     server_.emplace(
         loop, config.api_address, net::tls::Context::for_api(config.tls),
         [this](const HttpRequest& request) { return api_.handle(request); }, config.settings.threads);

@@ -20,6 +20,8 @@ class Compression {
 
   // Of two workers with as many strips, the quicker gets the next.
   void set_paces(std::vector<double> paces) { paces_ = std::move(paces); }
+  // By strip, in a new attempt with so many.
+  Holders likely_holders(Index blocks) const;
   // Gives every worker the analysis. If the strips are `needed`, returns once each has a holder. The twins'
   // copies follow in the background.
   std::optional<AttemptFailure> run(const Tiling& tiling, const Buffer& encoded_analysis, bool needed);
@@ -42,7 +44,7 @@ class Compression {
 
  private:
   void share_analysis(const Buffer& encoded_analysis);
-  Holders deal_strips(const Tiling& tiling, const std::set<Index>& strips, Index copies) const;
+  Holders deal_strips(Index blocks, const std::set<Index>& strips, Index copies) const;
   wire::MakeStrip request_for(const Tiling& tiling, Index strip) const;
   void make_strip(const Tiling& tiling, Index strip, WorkerId holder, WorkerId compressor);
   void hedge_late_strips(const Tiling& tiling);

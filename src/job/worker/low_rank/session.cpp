@@ -4,6 +4,7 @@
 #include "core/probe.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
+#include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
 
 namespace farsolve::job::low_rank {
@@ -23,7 +24,10 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
   validate(is_below(plan.self(), plan.worker_group_size()), "a worker is in its own worker group");
   validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
   validate(is_sketch_width(plan.attempt().samples()), "a sketch has few samples");
-  validate(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
+  const Index n = plan.attempt().has_borrowed() ? plan.attempt().borrowed().n() : plan.n();
+  validate(is_below(n - 1, plan.n()) && (!factors_->analysis || factors_->tiling().n() == n),
+           "an attempt keeps its matrix");
+  factors_->n = n;
   factors_->keep_to(plan.origin(), {plan.links().data(), std::size_t(plan.links_size())},
                     History(plan.ring_origin(), {plan.history().data(), std::size_t(plan.history_size())}));
   factors_->attempt.set_skeleton_levels(plan.attempt().skeleton_levels());
@@ -140,25 +144,11 @@ pb::Blob Session::save(const wire::SaveGroup& request) {
   return blob;
 }
 
-Buffer Session::solve(const wire::SolveColumns& request, const Buffer& rows) {
-  const Team& team = member().team();
-  validate(shelves_ && request.history_size() == team.slabs.back().end, "a solve is through all the factors");
-  if (!solver_) {
-    history_.emplace(factors_->ring_origin, std::span(request.history().data(), request.history_size()));
-    solver_.emplace(peers_, epoch(), team, &host_->plan(), *factors_->analysis, *history_);
-  }
-  return solver_->solve(factors_->attempt.dtype(), request, rows);
-}
-
 pb::Blob Session::save(const wire::SaveStrip& request) {
   const pb::Blob blob =
       save_blob(services_.store, job_id_, request.strip(), compressor_.pack(request.strip()), peers_);
   probe("low_rank.saved_strip");
   return blob;
-}
-
-void Session::yield_to_tasks() {
-  if (host_) host_->await_urgent_tasks();
 }
 
 HelperLane& Session::lane(Index number) {
