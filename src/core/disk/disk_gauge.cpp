@@ -22,9 +22,10 @@ std::shared_ptr<void> DiskGauge::note(Call call, Bytes size) {
 }
 
 void DiskGauge::end(Call call, Bytes size) {
-  if (call == Call::read) return;  // it may have come from the page cache
+  moved_ += size;  // or a disk that is busy reading would fail its trial
+  if (call == Call::read) return;
   --writers_;
-  written_ += size, moved_ += size;
+  written_ += size;
   writing_ += now() - std::exchange(writing_since_, now());
   if (call != Call::sync || written_ < kShowsASpeed) return;
   const double speed = double(std::exchange(written_, 0)) / std::exchange(writing_, {}).count();

@@ -8,7 +8,7 @@
 namespace farsolve {
 
 // How fast a disk is. Calls that are quick show that it is fast. One that takes long may have other causes,
-// so it only calls for a trial, which keeps the disk busy for a moment and counts all that it writes
+// so it only calls for a trial, which keeps the disk busy for a moment and counts all that it moves
 // meanwhile.
 class DiskGauge {
  public:
