@@ -10,7 +10,8 @@ from typing import Any
 
 from farsolve_machines.day.schedule import Day
 
-from . import answer, burst, compare, dashboard, day, formats, gallery, layouts, model, solve, upkeep, upload
+from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, layouts, model, solve, upkeep,
+               upload)
 from . import bad_links
 from .case import ROOT, Case
 from .disturbances import KINDS
@@ -124,6 +125,16 @@ def add_many_jobs(commands: Commands) -> None:
     many.add_argument("--ways", nargs="*", default=["farsolve"], choices=burst.WAYS)
     many.add_argument("--matrices", type=Path, help="where they go, if --scratch has no room for them")
     many.add_argument("--xhpl", type=Path, help="compare with one HPL run in each site, side by side")
+
+    small = command(commands, "crowd", "small jobs and load cases of many users", cluster_options,
+                    lambda asked: crowd.benchmark(Case.of(asked), asked.users, asked.clients, asked.seconds,
+                                                  asked.alone, asked.kill))
+    small.add_argument("--users", type=int, default=40, help="the k-th sends 1/k as much as the first")
+    small.add_argument("--clients", type=int, default=40, help="how many jobs are under way at once")
+    small.add_argument("--seconds", type=float, default=60)
+    small.add_argument("--alone", type=int, default=10, help="tiny jobs and load cases that go first, singly")
+    small.add_argument("--kill", action="store_true", help="the coordinator, after a third of the time")
+    small.add_argument("--seed", type=int, default=Case.seed)
 
     Day.add_options(command(commands, "day", "30 jobs, among faults", job_options,
                             lambda asked: day.benchmark(Case.of(asked), Day.of(asked))))

@@ -27,7 +27,7 @@ class Sample:
     writes: float  # that have passed through etcd's log
 
 
-def _etcd_writes(cluster: Cluster) -> float:
+def raft_commits(cluster: Cluster) -> float:
     with socket.socket(socket.AF_UNIX) as etcd:
         etcd.connect(f"{cluster.nodes('voter')[0].data_dir}.run/client:0")
         etcd.sendall(ASK_FOR_METRICS)
@@ -39,7 +39,7 @@ def _sample(cluster: Cluster, coordinator: str) -> Sample:
     workers = {node.name: node.pid for node in cluster.nodes("worker") if node.pid}
     supervisors = [node.pid for node in cluster.nodes("voter") if node.pid]
     etcds = [each.pid for leader in supervisors for each in process_group(leader) if each.pid != leader]
-    writes, at = _etcd_writes(cluster), time.monotonic()
+    writes, at = raft_commits(cluster), time.monotonic()
     loop_s = usage(workers[coordinator], "loop").cpu_s
     of_etcds, of_supervisors, of_workers = (
         {pid: usage(pid) for pid in pids} for pids in (etcds, supervisors, workers.values()))

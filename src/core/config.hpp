@@ -38,7 +38,7 @@ struct Settings {
   double max_lost_work_s = 600;      // promise 4
   double cache_retention_s = 86400;  // of a finished job's matrix and factors
   double upload_expiry_s = 3600;     // after which an untouched upload is collected
-  Index max_running_jobs = 8;        // at once; 1 gives each job the cluster to itself
+  Index max_running_jobs = 256;      // at once; 1 gives each job the cluster to itself
   // Off at 0. It spares the links between sites, by how much was not measured. It is off since it gained no
   // time: a burst of 12 jobs took 36.7 s with it and 34.2 s without (journal/0350; 23.0 and 24.5 s in the
   // noisier journal/0110). Turn it on where traffic between sites is scarce or paid for.

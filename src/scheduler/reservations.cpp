@@ -24,6 +24,9 @@ constexpr double kMostTimeout = 2.5;
 // Of each method. Two more jobs fill the gaps of one, and a fourth would only slow the others. But a low-rank
 // job is over long before a dense one would make way for it.
 constexpr Index kMostJobsOnWorker = 3;
+// For a user who has nothing running, so that a sweep that fills the cluster keeps nobody waiting.
+constexpr Index kSpareLowRankPlaces = 1;
+constexpr Index kMostSlightJobsOnWorker = 8, kMostJobsOnMatrix = 64;
 // A job does not wait for one that has this many times its own length still to go. While it computes beside
 // older jobs, they do this many times as much (see ThreadScheduler).
 constexpr double kMuchLonger = 4;
@@ -75,6 +78,7 @@ Reservations::Reservations(std::span<const QueuePlace> queue, std::vector<Member
   hardware_.memory = workers_.front().memory;
   for (Index i = 0; i < std::ssize(queue) && (queue[i].running || i < kMostCounted); ++i) {
     if (!queue[i].has_turn()) break;
+    if (queue[i].running && jobs_on_[queue[i].outline.matrix().bucket()]++ > 0) continue;
     const Reservation reservation = queue[i].running ? reserve_running(queue[i]) : on_all_workers(queue[i]);
     backlog_ += reservation.busy * reservation.workers.size() / workers_.size();
     if (queue[i].running) running_.push_back(reservation);
@@ -107,7 +111,7 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
                              .panel_width = has_width ? attempt.panel_width() : 0},
                             hardware_);
   Cost cost = cost_of(problem, team, hardware_);
-  if (place.follows && method == pb::LOW_RANK)
+  if (place.finds_factors() && method == pb::LOW_RANK)
     cost = {.loading = {},
             .factoring = {},
             .refining = cost.refining,
@@ -191,7 +195,7 @@ void Reservations::count_loads() {
     for (const Index worker : reservation.ring_holders) ++loads_[worker].teams;
     for (const Index worker : reservation.workers) {
       Load& load = loads_[worker];
-      ++load.jobs, ++load.jobs_by_method[reservation.method];
+      ++load.jobs, ++(reservation.is_slight() ? load.slight_jobs : load.jobs_by_method[reservation.method]);
       load.busy += reservation.busy;
       load.utilisation += reservation.utilisation();
       load.memory += reservation.memory;
@@ -219,9 +223,17 @@ std::vector<Reservation> Reservations::candidates(const QueuePlace& place, pb::M
     if (workers.size() < workers_.size() && holds(reservation))
       reservations.push_back(std::move(reservation));
   };
-  if (place.follows) {  // where the factors are, so that no tile has to move
+  const pb::Affinity& affinity = place.outline.affinity();
+  if (affinity.has_factored_by() ? affinity.factored_by() == method : place.follows) {
+    // Where the factors are, so that no tile has to move.
     Reservation reservation = on_its_allocation(place, method);
-    if (holds(reservation)) return {std::move(reservation)};
+    const bool is_gone = place.outline.allocation_size() == 1 && reservation.workers.size() > 1;
+    if (holds(reservation) && !is_gone) return {std::move(reservation)};
+  }
+  if (method == pb::DENSE) {
+    // Where all of the matrix is, so that it needs no other worker.
+    for (const Index holder : numbers_of(affinity.holders())) consider({holder});
+    if (reservations.size() > 1) return {reservations.begin() + 1, reservations.end()};
   }
   const std::size_t largest = std::ranges::max(sites_, {}, &std::vector<Index>::size).size();
   for (std::size_t count = 1; count < 2 * largest; count *= 2) {
@@ -245,6 +257,14 @@ void Reservations::fit_in(Reservation& reservation) const {
   const Seconds length = reservation.ends;
   Seconds busy{};
   Index company = 0;
+  const auto is_own = [&](const Reservation& other) { return other.place->user == reservation.place->user; };
+  const bool has_spare = reservation.method == pb::LOW_RANK && std::ranges::none_of(running_, is_own);
+  const auto is_full = [&](const Load& load) {
+    if (reservation.is_slight()) return load.slight_jobs >= kMostSlightJobsOnWorker;
+    return load.jobs_by_method[reservation.method] >= kMostJobsOnWorker + has_spare * kSpareLowRankPlaces;
+  };
+  const bool factors_densely =
+      reservation.method == pb::DENSE && !reservation.place->finds_factors() && !reservation.is_slight();
   const auto wait_for = [&](Seconds time, const auto& reason) {
     if (time <= reservation.starts && !reservation.reason.empty()) return;
     reservation.starts = time;
@@ -261,11 +281,11 @@ void Reservations::fit_in(Reservation& reservation) const {
         return fmt::format("Waiting for memory: it needs {:.2f} GB on each of {} workers.",
                            reservation.memory / 1e9, reservation.workers.size());
       });
-    } else if (load.jobs_by_method[reservation.method] >= kMostJobsOnWorker) {
+    } else if (is_full(load)) {
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for {} to end.", as_known_to(*reservation.place, *first.place));
       });
-    } else if (reservation.method == pb::DENSE && !reservation.place->follows && 2 * load.busy > last.ends &&
+    } else if (factors_densely && 2 * load.busy > last.ends &&
                last.ends < kMuchLonger * length * last.overrun) {
       wait_for(2 * load.busy - last.ends, [&] {
         return fmt::format("Waiting for {} to near its end.", as_known_to(*reservation.place, *last.place));
@@ -300,20 +320,45 @@ Reservation Reservations::choose(std::vector<Reservation> candidates) const {
   });
 }
 
+Index Reservations::jobs_with(const Reservation& running) const {
+  return running.place->running ? jobs_on_.at(running.place->outline.matrix().bucket()) : 1;
+}
+
+// Both must find factors, or the one would only wait for the other in another place.
+bool Reservations::may_join(const QueuePlace& place, pb::Method method, const Reservation& running) const {
+  const auto shares = [](const QueuePlace& one) {
+    return control::may_share_passes(one.outline) &&
+           (one.finds_factors() || one.outline.progress().phase() == "refining");
+  };
+  return shares(place) && shares(*running.place) && method == running.method &&
+         jobs_with(running) < kMostJobsOnMatrix;
+}
+
 Reservation Reservations::offer(const QueuePlace& place, pb::Method method) const {
   const pb::Job& job = place.outline;
   const auto after = [&](const Reservation& other, std::string reason) {
     return Reservation{.place = &place, .workers = {}, .starts = other.ends, .reason = std::move(reason)};
   };
+  Index running_jobs = 0;
+  const Reservation* on_its_matrix = nullptr;
   for (const Reservation& other : running_) {
-    if (other.place->outline.matrix().bucket() == job.matrix().bucket())
-      return after(
-          other, fmt::format("Waiting for {}, whose factors it may use.", as_known_to(place, *other.place)));
+    running_jobs += jobs_with(other);
+    if (other.place->outline.matrix().bucket() == job.matrix().bucket()) on_its_matrix = &other;
   }
-  if (std::ssize(running_) >= settings_.max_running_jobs) {
+  if (on_its_matrix && !may_join(place, method, *on_its_matrix)) {
+    return after(*on_its_matrix, fmt::format("Waiting for {}, whose factors it may use.",
+                                             as_known_to(place, *on_its_matrix->place)));
+  }
+  if (running_jobs >= settings_.max_running_jobs) {
     return after(*std::ranges::min_element(running_, {}, &Reservation::ends),
-                 fmt::format("Waiting for a running job to end: max_running_jobs is {}.", running_.size()));
+                 fmt::format("Waiting for a running job to end: max_running_jobs is {}.", running_jobs));
   }
+  if (on_its_matrix) {
+    Reservation reservation = reserve(place, method, on_its_matrix->workers);
+    reservation.memory = 0, reservation.joins = true;
+    return reservation;
+  }
+
   std::vector<Reservation> reservations = candidates(place, method);
   if (job.n() <= settings_.one_site_up_to_n)
     prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites == 1; });
@@ -331,7 +376,7 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
   }
   for (Reservation& reservation : reservations) fit_in(reservation);
   Reservation chosen = choose(std::move(reservations));
-  if (method == pb::LOW_RANK && !place.follows) chosen.ring_holders = ring_holders_for(chosen);
+  if (method == pb::LOW_RANK && !place.finds_factors()) chosen.ring_holders = ring_holders_for(chosen);
   return chosen;
 }
 
@@ -370,7 +415,7 @@ control::Allocation Reservations::allocation_of(const Reservation& reservation,
     allocation.dense_time = slowdown * reservation.cost.total();
     return allocation;
   }
-  if (running_.empty() && !place.outline.has_reserved_for()) {
+  if (running_.empty() && !place.outline.has_reserved_for() && !place.finds_factors()) {
     allocation = allocation_of(offer(place, pb::DENSE), slowdown_of);
     allocation.method.reset();
   }

@@ -17,6 +17,8 @@ namespace farsolve::scheduler {
 // What one job takes of the cluster. Times are from now.
 struct Reservation {
   double utilisation() const;  // of its workers' threads, if it had them to itself
+  // It mostly waits for its own bookkeeping.
+  bool is_slight() const { return joins || (workers.size() == 1 && control::is_small(place->outline)); }
 
   const control::QueuePlace* place;
   std::vector<Index> workers;  // none if no room would let it start
@@ -32,6 +34,7 @@ struct Reservation {
   Seconds starts{};
   Seconds ends{};
   std::string reason = {};  // why it does not start now; empty if it can
+  bool joins = false;       // the load cases that run on its matrix, whose reservation serves it too
 };
 
 // The cluster as the running jobs have it reserved. The queue must outlive it.
@@ -61,6 +64,7 @@ class Reservations {
   struct Load {
     Index jobs = 0;
     std::array<Index, pb::Method_ARRAYSIZE> jobs_by_method{};
+    Index slight_jobs = 0;  // which are not among those
     Index teams = 0;
     Seconds busy{};
     double utilisation = 0;
@@ -78,6 +82,8 @@ class Reservations {
   std::vector<Index> ring_holders_for(const Reservation& reservation) const;
   pb::LowRankAllocation low_rank_allocation_of(const Reservation& reservation, double slowdown) const;
   Reservation reserve_running(const control::QueuePlace& place) const;
+  Index jobs_with(const Reservation& running) const;
+  bool may_join(const control::QueuePlace& place, pb::Method method, const Reservation& running) const;
   void count_loads();
   std::vector<Reservation> candidates(const control::QueuePlace& place, pb::Method method) const;
   void fit_in(Reservation& reservation) const;
@@ -90,6 +96,7 @@ class Reservations {
   std::vector<Index> site_of_;
   std::vector<std::vector<Index>> sites_;  // each one's workers, the least loaded first
   std::vector<Reservation> running_;
+  std::map<std::string, Index> jobs_on_;  // how many run, by matrix. Only the first is among those.
   std::vector<Load> loads_;
   Seconds backlog_{};  // the work of the jobs that have their turn, if all workers shared it
 };

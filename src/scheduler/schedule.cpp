@@ -33,6 +33,7 @@ bool is_brief(const Reservation& reservation, const QueuePlace& blocked, const R
 bool may_pass(const Reservation& reservation, const Reservation& blocked, const Reservations& reservations) {
   const QueuePlace &place = *reservation.place, &other = *blocked.place;
   if (place.outline.matrix().bucket() == other.outline.matrix().bucket()) return false;
+  if (!other.has_turn()) return reservation.is_slight();
   const bool in_turn =
       place.user == other.user || place.free_since < std::max(other.queued, other.free_since);
   if (is_brief(reservation, other, reservations)) return in_turn || place.lone;
@@ -131,6 +132,7 @@ std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::
   if (queue.empty() || queue.back().running) return std::nullopt;
   const Reservations reservations(queue, std::move(workers), settings, hardware);
   const auto slowdown_of = [&](const Reservation& reservation) {
+    if (reservation.is_slight()) return 1.0;
     Forecast forecast(reservations, background);
     forecast.start(reservation);
     return forecast
@@ -141,10 +143,12 @@ std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::
   std::vector<Reservation> blocked;
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
-    if (!place.has_turn() || std::ssize(blocked) == kMostPassed) break;
+    if (std::ssize(blocked) == kMostPassed) break;
     Reservation reservation = reservations.offer(place);
     const auto passes = [&](const Reservation& other) { return may_pass(reservation, other, reservations); };
-    if (reservation.reason.empty() && std::ranges::all_of(blocked, passes))
+    // Out of its turn, a job takes only room that nobody waits for, and that it will soon give back.
+    const bool may_start = place.has_turn() || reservation.is_slight() || reservation.method == pb::LOW_RANK;
+    if (may_start && reservation.reason.empty() && std::ranges::all_of(blocked, passes))
       return control::Admission{place.id, reservations.allocation_of(reservation, slowdown_of)};
     blocked.push_back(std::move(reservation));
   }

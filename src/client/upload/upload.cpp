@@ -7,13 +7,17 @@
 #include "client/rows/complex_rows.hpp"
 #include "client/rows/parallel.hpp"
 #include "client/rows/steady_rows.hpp"
+#include "client/upload/part_reader.hpp"
 #include "client/upload/scales.hpp"
 #include "client/upload/uploader.hpp"
 #include "core/api/accuracy.hpp"
+#include "core/api/compact.hpp"
+#include "core/api/http_status.hpp"
 #include "core/api/label.hpp"
 #include "core/api/method.hpp"
 #include "core/api/parts.hpp"
 #include "core/api/run.hpp"
+#include "core/api/whole.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::client {
@@ -229,11 +233,60 @@ struct Tries {
   bool has_seen_it_uploading = false;
 };
 
+// Nothing if it is too large for one request, or is not all this client's to send.
+std::optional<Result<Json>> submit_whole(Failover& cluster, Submission submission, Dtype matrix_dtype,
+                                         const UploadObserver& observer) {
+  const RowSource *const a = submission.matrix, &b = *submission.rhs;
+  if ((!a && submission.matrix_of.empty()) || submission.scales || !is_rereadable(submission) ||
+      b.dtype() != common_dtype(b.dtype(), matrix_dtype))
+    return std::nullopt;
+  const MatrixParts cut{b.rows(), matrix_dtype};
+  const Part rhs{"rhs", 0, b.dtype(), &b, 0, 0, b.rows() * b.cols()};
+  if (rhs.size() == 0 || rhs.size() > kMostWholeBytes ||
+      rhs.size() + (a ? cut.n * cut.row_size() : 0) > kMostWholeBytes)
+    return std::nullopt;
+
+  return capture([&] {
+    submission.run = private_run_of(submission, 0);
+    std::vector<Part> parts;
+    for (Index p = 0; a && p < cut.count(); ++p)
+      parts.push_back({"matrix", p, cut.dtype, a, 0, cut.first_row(p) * cut.n, cut.rows(p) * cut.n});
+    parts.push_back(rhs);
+    Fingerprint fingerprint(submission.id, cut);
+    PartReader reader({parts, kLeastUploadMemory, [](const Part&) { return true; }, &fingerprint});
+    std::string body;
+    for (Index i = 0; i < std::ssize(parts); ++i) {
+      const Body part = reader.take(i);
+      body += (part.expands_to > 0 ? expand(part.bytes.view(), part.expands_to).value() : part.bytes).view();
+    }
+    reader.finish();
+    if (a) a->check_unchanged();
+    b.check_unchanged();
+
+    Json document = commit_document(submission, matrix_dtype, false, parts);
+    for (const Part& part : parts) fingerprint.add(part.terms);
+    if (a) document["fingerprint"] = fingerprint.hex();
+    const Bytes size = std::ssize(body);
+    body += encode(document);
+    const std::string target =
+        fmt::format("{}/submit?document_bytes={}", job_path(submission.id), std::ssize(body) - size);
+    const Json job = cluster.call({"POST", target, body, "application/octet-stream"}).value();
+    observer.on_created(job), observer.on_progress(size, size);
+    return job;
+  });
+}
+
 Result<Json> submit_once(Failover& cluster, Submission submission, const UploadObserver& observer,
                          Tries& tries) {
   const auto checked = capture([&] { return check_input(cluster, submission); });
   if (!checked) return checked.error();
   Dtype matrix_dtype = checked.value();
+  // The longer way waits for room, inherits scales, sends again what is lost, and tidies up.
+  if (const auto job = submit_whole(cluster, submission, matrix_dtype, observer)) {
+    if (job->ok() ? job->value().value("acknowledged", false)
+                  : job->error().code == Code::unavailable || is_refusal(job->error().code))
+      return *job;
+  }
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
   std::vector<double> scales;

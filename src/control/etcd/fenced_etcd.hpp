@@ -29,22 +29,18 @@ struct Fence {
 // etcd for as long as a fence stands. Afterwards its calls fail with unavailable, and write nothing.
 // Its revisions contain the ballot's number. So they rise from one generation to the next, and no condition
 // that was read in one holds in another.
-class FencedEtcd final : public KeyValue {
+class FencedEtcd final : public ForwardingKeyValue {
  public:
   // `fence` is asked at each call. It may throw Failure, and may wait if it is told to.
   FencedEtcd(KeyValue& etcd, std::function<Fence(bool may_wait)> fence)
-      : etcd_(etcd), fence_(std::move(fence)) {}
+      : ForwardingKeyValue(etcd), fence_(std::move(fence)) {}
   FencedEtcd(KeyValue& etcd, const Fence& fence) : FencedEtcd(etcd, [fence](bool) { return fence; }) {}
 
   Result<Outcome> commit(const Transaction& transaction) override;
   Result<Outcome> peek(const std::vector<Read>& reads) override;
   Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) override;
-  std::vector<std::string> reachable_voters() override { return etcd_.reachable_voters(); }
-  bool reaches_sites(Index count) override { return etcd_.reaches_sites(count); }
-  void set_crowded(bool crowded) override { etcd_.set_crowded(crowded); }
 
  private:
-  KeyValue& etcd_;
   const std::function<Fence(bool)> fence_;
 };
 

@@ -27,6 +27,8 @@ struct KeyRange {
     ++end.back();
     return {prefix, end};
   }
+
+  bool operator==(const KeyRange&) const = default;
 };
 
 struct Read {
@@ -84,6 +86,9 @@ class KeyValue {
   virtual Result<Outcome> commit(const Transaction& transaction) = 0;
   // Cheap: what one nearby voter has applied so far, at one revision. It was true once, so it is a hint.
   virtual Result<Outcome> peek(const std::vector<Read>& reads) = 0;
+  // As a peek, but each read may be of another revision, from a second ago. The outcome has only the reads.
+  virtual Result<Outcome> recall(const std::vector<Read>& reads) { return peek(reads); }
+
   // Cheaper still: that voter's word alone, which may be false. Only for deciding whether to peek.
   virtual Result<Outcome> glance(const std::vector<Read>& reads) { return peek(reads); }
   // A peek at voters without a leader, however far behind they are. If too few answer, it is the word of all
@@ -95,6 +100,22 @@ class KeyValue {
   virtual bool reaches_sites(Index count) = 0;
   // In a crowd, calls repeat themselves more sparingly. Never waits.
   virtual void set_crowded(bool crowded) = 0;
+};
+
+// For a layer that changes only some of the calls.
+class ForwardingKeyValue : public KeyValue {
+ public:
+  explicit ForwardingKeyValue(KeyValue& etcd) : etcd_(etcd) {}
+
+  Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) override {
+    return etcd_.peek_without_quorum(reads);
+  }
+  std::vector<std::string> reachable_voters() override { return etcd_.reachable_voters(); }
+  bool reaches_sites(Index count) override { return etcd_.reaches_sites(count); }
+  void set_crowded(bool crowded) override { etcd_.set_crowded(crowded); }
+
+ protected:
+  KeyValue& etcd_;
 };
 
 }  // namespace farsolve::control

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/probe.hpp"
+#include "core/repeated_field.hpp"
 #include "core/runtime/log.hpp"
 
 namespace farsolve::control {
@@ -19,6 +20,18 @@ constexpr Seconds kPauseAfterError{5};
 constexpr Seconds kTimeToTidyUp{30};
 constexpr Seconds kTimeoutToStop{1};
 constexpr Index kErrorsThatFailAJob = 3;
+
+// As the queue will show it, once its start has been written.
+void show_as_running(QueuePlace& place, const Allocation& allocation) {
+  place.running = true;
+  place.free_since = 0;
+  place.follows = false;
+  pb::Job& outline = place.outline;
+  assign(outline.mutable_allocation(), allocation.workers);
+  outline.set_panel_width(allocation.panel_width);
+  allocation.method ? outline.set_reserved_for(*allocation.method) : outline.clear_reserved_for();
+  *outline.mutable_low_rank_allocation() = allocation.low_rank;
+}
 
 }  // namespace
 
@@ -53,67 +66,74 @@ void Dispatcher::stop() {
 // Losing the role or the quorum looks like a crash in a job's record, until this has been written.
 void Dispatcher::report_survivals() {
   for (const std::string& job_id : std::set(survived_)) {
-    if (survived_.contains(job_id) && jobs_.report_survival(job_id)) survived_.erase(job_id);
+    if (survived_.contains(job_id) && jobs_.report_survival(job_id, membership_.self().name))
+      survived_.erase(job_id);
   }
 }
 
-void Dispatcher::expect_change() {
+void Dispatcher::expect_change(const std::string& queued) {
+  if (!queued.empty() && membership_.quorum().coordinator == membership_.self().name)
+    newcomers_.insert(queued);
   eager_until_ = runtime_.now() + kEagerFor;
   ++news_;
   told_.notify();
 }
 
-void Dispatcher::await_change() {
-  told_.wait_for(now() < eager_until_ ? kEagerPoll : kPoll,
-                 [this, before = news_] { return news_ > before; });
-}
-
 void Dispatcher::serve_queue() {
-  std::set<std::string> active;
+  Active active;
   std::set<std::string> ended;  // a hint may still list them
   Scope runs;
-  auto freshness = Freshness::confirmed;  // at first, so as not to overlook a predecessor's running jobs
-  for (;;) {
-    auto queue = jobs_.queue(freshness);
-    std::optional<Admission> next;
-    if (queue && membership_.quorum().check()) {
-      freshness = Freshness::hint;
-      std::erase_if(
-          ended, [&](const auto& id) { return std::ranges::count(queue.value(), id, &QueuePlace::id) == 0; });
-      std::erase_if(queue.value(), [&](const QueuePlace& place) { return ended.contains(place.id); });
-      next = next_to_run(queue.value(), active);
-    }
-    if (!next) {
-      await_change();
-      continue;
-    }
-    active.insert(next->job_id);
-    expect_change();
-    runs.spawn([&, admission = *next] {
+  const auto start = [&](const Admission& admission) {
+    runs.spawn([&, admission] {
       if (see_through(admission)) ended.insert(admission.job_id);
       active.erase(admission.job_id);
       expect_change();
     });
+  };
+  auto freshness = Freshness::confirmed;  // at first, so as not to overlook a predecessor's running jobs
+  for (;;) {
+    const Index news = news_;
+    auto queue = jobs_.queue(freshness, std::exchange(newcomers_, {}));
+    if (queue && membership_.quorum().check()) {
+      freshness = Freshness::hint;
+      listed_.clear();
+      for (const QueuePlace& place : queue.value()) listed_.insert(place.id);
+      ++looks_, looked_.notify();
+      std::erase_if(ended, [&](const std::string& id) { return !listed_.contains(id); });
+      std::erase_if(queue.value(), [&](const QueuePlace& place) { return ended.contains(place.id); });
+      const std::vector<Admission> admitted = admit_all(std::move(queue).value(), active);
+      std::ranges::for_each(admitted, start);
+      if (std::ssize(admitted) >= kMostJobsInAWrite) continue;
+    }
+    told_.wait_for(now() < eager_until_ ? kEagerPoll : kPoll, [&] { return news_ > news; });
   }
 }
 
-std::optional<Admission> Dispatcher::next_to_run(const std::vector<QueuePlace>& queue,
-                                                 const std::set<std::string>& active) const {
-  std::set<std::string> matrices;
-  std::size_t seen_running = 0;
+// The invariant: `admit_` is shown every active job as running, on its allocation. The queue lags behind a
+// start, and forgets a cancelled job before its workers have let go of it.
+std::vector<Admission> Dispatcher::admit_all(std::vector<QueuePlace> queue, Active& active) const {
+  std::vector<Admission> admitted;
   for (const QueuePlace& place : queue) {
-    if (!place.running || !active.contains(place.id)) continue;
-    matrices.insert(place.outline.matrix().bucket());
-    ++seen_running;
+    if (place.running && active.insert_or_assign(place.id, place).second) admitted.push_back({place.id});
   }
-  // While a job is starting or ending, the queue does not say what is free or whose turn it is.
-  if (seen_running < active.size()) return std::nullopt;
-  for (const QueuePlace& place : queue) {
-    // Jobs on one matrix may share their factors. Two are running only if a start took effect after it had
-    // failed.
-    if (place.running && !matrices.contains(place.outline.matrix().bucket())) return Admission{place.id};
+  while (std::ssize(admitted) < kMostJobsInAWrite) {
+    std::erase_if(queue, [&](const QueuePlace& place) { return active.contains(place.id); });
+    if (queue.empty()) break;
+    for (const auto& [id, place] : active) queue.push_back(place);
+    std::ranges::rotate(queue, queue.end() - std::ssize(active));
+    std::ranges::stable_sort(queue.begin(), queue.begin() + std::ssize(active), {}, &QueuePlace::queued);
+    require(std::ranges::count(queue, true, &QueuePlace::running) == std::ssize(active),
+            "the running jobs are the active ones");
+
+    const std::optional<Admission> next = admit_(queue);
+    if (!next) break;
+    const auto [entry, is_new] =
+        active.emplace(next->job_id, *std::ranges::find(queue, next->job_id, &QueuePlace::id));
+    require(is_new, "only a waiting job is admitted");
+    show_as_running(entry->second, next->allocation);
+    admitted.push_back(*next);
   }
-  return admit_(queue);
+  return admitted;
 }
 
 bool Dispatcher::see_through(const Admission& admission) {
@@ -166,15 +186,14 @@ Status Dispatcher::give_up(const pb::Job& seen, const Error& cause) {
 
 bool Dispatcher::wait_until_unwanted(const std::string& job_id) {
   for (;;) {
-    await_change();
+    looked_.wait_for(kPoll, [this, before = looks_] { return looks_ > before; });
     const Quorum quorum = membership_.quorum();
     if (quorum.etcd_answers && !quorum.check()) {
       probe("control.job_paused");
       return false;
     }
-    const auto queue = jobs_.queue();
-    if (!queue || std::ranges::count(queue.value(), job_id, &QueuePlace::id) > 0) continue;
-    const auto job = jobs_.get(job_id);
+    if (listed_.contains(job_id)) continue;
+    const auto job = jobs_.peek(job_id);
     if (!job || !has_ended(job->state())) continue;
     if (job->state() == pb::SOLVED || job->state() == pb::FAILED) sleep_for(kTimeToTidyUp);  // its own doing
     probe("control.job_stopped");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -31,16 +32,17 @@ class Dispatcher {
   Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings, Admit admit,
              RunJob run_job);
 
-  // A job has been queued or has ended. Without this hint it is noticed a little later.
-  void expect_change();
+  // A job has been `queued`, or some job has ended. Without this hint it is noticed a little later.
+  void expect_change(const std::string& queued = {});
   // Takes a second at most.
   void stop();
 
  private:
-  void await_change();
+  // By id, the place of each job that this worker has started or taken over, and not yet let go of.
+  using Active = std::map<std::string, QueuePlace>;
+
   void serve_queue();
-  std::optional<Admission> next_to_run(const std::vector<QueuePlace>& queue,
-                                       const std::set<std::string>& active) const;
+  std::vector<Admission> admit_all(std::vector<QueuePlace> queue, Active& active) const;
   bool see_through(const Admission& admission);                // returns whether the job has ended
   bool wait_until_unwanted(const std::string& job_id);         // likewise
   bool run_until_ended_or_paused(const Admission& admission);  // likewise
@@ -57,6 +59,10 @@ class Dispatcher {
   Instant eager_until_;
   Index news_ = 0;
   Signal told_;
+  std::set<std::string> newcomers_;  // that have been queued since the last look
+  std::set<std::string> listed_;     // in the queue, at the last look
+  Index looks_ = 0;
+  Signal looked_;
   std::set<std::string> survived_;  // unfinished jobs whose records may still name this process
   Signal let_go_;
   Scope scope_;

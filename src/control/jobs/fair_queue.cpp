@@ -38,9 +38,10 @@ std::string reason_for(const QueuePlace& place) {
   return fmt::format("Waiting for {} job{} ahead of it.", place.position, place.position == 1 ? "" : "s");
 }
 
-void follow(pb::Job& outline, const pb::Job& solved) {
-  *outline.mutable_allocation() = solved.allocation();
-  if (!outline.has_reserved_for() && !outline.options().has_method() && solved.reserved_for() == pb::DENSE)
+void follow(pb::Job& outline, const google::protobuf::RepeatedPtrField<std::string>& allocation,
+            pb::Method method) {
+  *outline.mutable_allocation() = allocation;
+  if (!outline.has_reserved_for() && !outline.options().has_method() && method == pb::DENSE)
     outline.set_reserved_for(pb::DENSE);
 }
 
@@ -85,7 +86,11 @@ std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<
       place.lone = user.unfinished == 1 && (user.ends.empty() || user.ends.front() < place.queued);
       const auto solved = last_solved.find(place.outline.matrix().bucket());
       place.follows = solved != last_solved.end() && solved->second.first > place.queued;
-      if (place.follows) follow(place.outline, solved->second.second);
+      if (const pb::Affinity& affinity = place.outline.affinity(); affinity.has_factored_by()) {
+        follow(place.outline, affinity.allocation(), affinity.factored_by());
+      } else if (place.follows) {
+        follow(place.outline, solved->second.second.allocation(), solved->second.second.reserved_for());
+      }
     }
     const auto turn = turn_of(place, user);
     ++user.ahead;

@@ -1,6 +1,8 @@
 #include "control/jobs/job_record.hpp"
 
 #include <algorithm>
+#include <charconv>
+#include <map>
 
 #include "control/etcd/keys.hpp"
 #include "control/jobs/job_table.hpp"
@@ -9,6 +11,7 @@
 #include "core/api/job_id.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
+#include "core/validation.hpp"
 #include "farsolve/control.pb.h"
 
 namespace farsolve::control {
@@ -70,6 +73,10 @@ pb::Job outline_of(const pb::Job& job) {
   outline.set_rhs_count(job.rhs_count());
   outline.set_dtype(job.dtype());
   outline.set_epoch(job.epoch());
+  outline.set_has_scales(job.has_scales());
+  outline.set_matrix_of(job.matrix_of());
+  if (job.attempts().empty() || (job.state() == pb::RUNNING && job.attempts().rbegin()->reused_factors()))
+    *outline.mutable_affinity() = job.affinity();
   outline.mutable_matrix()->set_bucket(job.matrix().bucket());
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());
   outline.mutable_matrix()->set_kept_at_site(job.matrix().kept_at_site());
@@ -122,6 +129,10 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   if (awaited < awaits_acknowledgement(after)) transaction.puts.push_back({kProvisional.key(after.id()), ""});
   if (awaited > awaits_acknowledgement(after))
     transaction.erasures.push_back(KeyRange::only(kProvisional.key(after.id())));
+  const bool lacked_record = before && needs_record(*before);
+  if (lacked_record < needs_record(after)) transaction.puts.push_back({kUnrecorded.key(after.id()), ""});
+  if (lacked_record > needs_record(after))
+    transaction.erasures.push_back(KeyRange::only(kUnrecorded.key(after.id())));
   const auto was = listing_of(before);
   const auto is = listing_of(after);
   if (was && (!is || is->key != was->key)) transaction.erasures.push_back(KeyRange::only(was->key));
@@ -130,91 +141,147 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   keep_charge_in_step(before, after, transaction);
 }
 
+// A later put takes the place of an earlier one.
+void merge(const Transaction& part, Transaction& whole) {
+  for (const Transaction::Put& put : part.puts) {
+    std::erase_if(whole.puts, [&](const Transaction::Put& earlier) { return earlier.key == put.key; });
+    whole.puts.push_back(put);
+  }
+  for (const KeyRange& range : part.erasures) {
+    if (std::ranges::count(whole.erasures, range) == 0) whole.erasures.push_back(range);
+  }
+}
+
 class Rewrite {
  public:
-  Rewrite(KeyValue& etcd, const std::string& id, const std::vector<std::string>& guard_keys) : etcd_(etcd) {
-    keys_.push_back(kJobs.key(id));
-    keys_.insert(keys_.end(), guard_keys.begin(), guard_keys.end());
-    for (const auto& key : keys_) reads_.push_back({KeyRange::only(key)});
+  Rewrite(KeyValue& etcd, const std::vector<std::string>& guard_keys, const std::vector<JobEdit>& edits)
+      : etcd_(etcd), guard_keys_(guard_keys), edits_(edits), outcomes_(edits.size()) {
+    require(std::ssize(edits) <= kMostJobsInAWrite, "the jobs fit one transaction");
+    for (const JobEdit& edit : edits) reads_.push_back({KeyRange::only(kJobs.key(edit.id))});
+    for (const std::string& key : guard_keys) reads_.push_back({KeyRange::only(key)});
   }
 
   // It starts from a hint, which saves a round between sites: the write's conditions confirm it.
-  pb::Job run(const std::function<void(Draft&)>& edit) {
-    seen_ = etcd_.peek(reads_).value();
-    bool confirmed = false;
-    for (int round = 0; round < kMaxRounds; ++round, confirmed = true) {
-      const auto record = decode<pb::JobRecord>(seen_.single(0));
-      auto draft = capture([&] { return draft_from(record, edit); });
-      if (draft && !(record.has_job() && same(record.job(), *draft->job) && draft->also.puts.empty())) {
-        if (write(record, draft.value())) return *draft->job;
-      } else if (confirmed) {
-        return *draft->job;  // or throws the refusal
-      } else {
-        seen_ = etcd_.commit({.reads = reads_}).value();
+  std::vector<Result<pb::Job>> run() {
+    const Status status = capture([&] {
+      seen_ = etcd_.recall(reads_).value();
+      for (int round = 0; !is_settled(); ++round) {
+        if (round == kMaxRounds)
+          throw Failure(error(Code::unavailable, "Too many others are changing the job. Try again."));
+        try_once(/*confirmed=*/round > 0);
       }
-    }
-    throw Failure(error(Code::unavailable, "Too many others are changing the job. Try again."));
+    });
+    std::vector<Result<pb::Job>> all;
+    for (auto& outcome : outcomes_) all.push_back(outcome ? std::move(*outcome) : status.error());
+    return all;
   }
 
  private:
-  Draft draft_from(const pb::JobRecord& record, const std::function<void(Draft&)>& edit) const {
+  bool is_settled() const {
+    return std::ranges::all_of(outcomes_, [](const auto& outcome) { return outcome.has_value(); });
+  }
+
+  // A refusal, or an edit that changes nothing, counts only if what it saw was `confirmed`.
+  void try_once(bool confirmed) {
+    Transaction transaction{.reads = reads_};
+    std::map<std::size_t, pb::JobRecord> written;
+    for (std::size_t i = 0; i < edits_.size(); ++i) {
+      if (outcomes_[i]) continue;
+      auto job = capture([&] {
+        const auto record = decode<pb::JobRecord>(seen_.single(i));
+        const Draft draft = draft_from(record, edits_[i], transaction);
+        if (!record.has_job() || !same(record.job(), *draft.job) || !draft.also.puts.empty())
+          written.emplace(i, add(record, seen_.single(i).modified, draft, transaction));
+        return *draft.job;
+      });
+      if (confirmed && !written.contains(i)) outcomes_[i] = std::move(job);
+    }
+    if (is_settled()) return;
+    for (std::size_t i = 0; i < guard_keys_.size() && !written.empty(); ++i)
+      transaction.conditions.push_back({guard_keys_[i], seen_.single(edits_.size() + i).modified});
+    seen_ = etcd_.commit(transaction).value();
+    for (const auto& [i, record] : written) outcomes_[i] = seen_.held ? record.job() : fate_of(i, record);
+  }
+
+  Draft draft_from(const pb::JobRecord& record, const JobEdit& edit, const Transaction& so_far) const {
     Draft draft;
     if (record.has_job()) draft.job = record.job();
-    for (std::size_t i = 1; i < keys_.size(); ++i) draft.guards.push_back(seen_.single(i));
-    edit(draft);
+    for (std::size_t i = 0; i < guard_keys_.size(); ++i) {
+      draft.guards.push_back(seen_.single(edits_.size() + i));
+      const auto put = std::ranges::find(so_far.puts, guard_keys_[i], &Transaction::Put::key);
+      if (put != so_far.puts.end()) draft.guards.back().value = put->value;
+    }
+    edit.edit(draft);
     require(draft.job.has_value(), "an edit leaves a job");
     if (record.has_job() && same(record.job(), *draft.job)) return draft;
-
     if (record.has_job() && !draft.overrules) check_change(record.job(), *draft.job).value();
     if (has_ended(draft.job->state()) && draft.job->timing().ended_at_s() == 0) {
       draft.job->mutable_timing()->set_ended_at_s(this_runtime().cluster_time_s());
     }
+    validate(draft.job->id() == edit.id, "a job is listed under its id");
     return draft;
   }
 
-  // Returns whether the draft was written.
-  bool write(pb::JobRecord record, const Draft& draft) {
-    Transaction transaction = draft.also;
-    keep_lists_in_step(record.has_job() ? std::optional(record.job()) : std::nullopt, *draft.job,
-                       transaction);
-
-    const std::uint64_t mark = this_runtime().random();
+  // Returns the record that the transaction now writes.
+  static pb::JobRecord add(pb::JobRecord record, Revision modified, const Draft& draft,
+                           Transaction& transaction) {
+    Transaction own = draft.also;
+    keep_lists_in_step(record.has_job() ? std::optional(record.job()) : std::nullopt, *draft.job, own);
     *record.mutable_job() = *draft.job;
     record.set_version(record.version() + 1);
-    record.add_marks(mark);
+    record.add_marks(this_runtime().random());
     if (record.marks_size() > kMarksKept) record.mutable_marks()->erase(record.marks().begin());
-    transaction.puts.push_back({keys_.front(), encode(record)});
-    for (std::size_t i = 0; i < keys_.size(); ++i)
-      transaction.conditions.push_back({keys_[i], seen_.single(i).modified});
-    transaction.reads = reads_;
-
-    seen_ = etcd_.commit(transaction).value();
-    return seen_.held || was_applied_earlier(mark, record.version());
+    const std::string key = kJobs.key(draft.job->id());
+    own.puts.push_back({key, encode(record)});
+    merge(own, transaction);
+    transaction.conditions.push_back({key, modified});
+    return record;
   }
 
-  bool was_applied_earlier(std::uint64_t mark, Index version) const {
-    const auto latest = decode<pb::JobRecord>(seen_.single(0));
-    if (std::ranges::find(latest.marks(), mark) != latest.marks().end()) {
+  // A transaction whose conditions fail may have been applied earlier. Nothing if it was not.
+  std::optional<Result<pb::Job>> fate_of(std::size_t i, const pb::JobRecord& written) const {
+    const auto latest = decode<pb::JobRecord>(seen_.single(i));
+    if (std::ranges::count(latest.marks(), *written.marks().rbegin()) > 0) {
       probe("control.found_own_write");
-      return true;
+      return written.job();
     }
-    if (latest.version() - version >= kMarksKept) {
-      throw Failure(error(Code::unavailable, "It is not known whether the job was changed. Try again."));
-    }
-    return false;
+    if (latest.version() - written.version() < kMarksKept) return std::nullopt;
+    return error(Code::unavailable, "It is not known whether the job was changed. Try again.");
   }
 
   KeyValue& etcd_;
-  std::vector<std::string> keys_;  // the job's, then the guards
-  std::vector<Read> reads_;
+  const std::vector<std::string>& guard_keys_;
+  const std::vector<JobEdit>& edits_;
+  std::vector<std::optional<Result<pb::Job>>> outcomes_;
+  std::vector<Read> reads_;  // the jobs, then the guards
   Outcome seen_;
 };
 
 }  // namespace
 
+Epoch epoch_in(const Entry& counter) {
+  const std::string_view text = counter.value;
+  Epoch epoch = text.empty() ? 0 : -1;
+  const bool whole = std::from_chars(text.begin(), text.end(), epoch).ptr == text.end();
+  validate(whole && is_below(epoch, kLargestNumber), "the highest epoch is a number");
+  return epoch;
+}
+
+Error no_such_job(const std::string& id) { return error(Code::not_found, "There is no job {}.", id); }
+
+pb::Job& existing(Draft& draft, const std::string& id) {
+  if (!draft.job) throw Failure(no_such_job(id));
+  return *draft.job;
+}
+
 Result<pb::Job> rewrite_job(KeyValue& etcd, const std::string& id, const std::vector<std::string>& guard_keys,
                             const std::function<void(Draft&)>& edit) {
-  return capture([&] { return Rewrite(etcd, id, guard_keys).run(edit); });
+  return std::move(rewrite_jobs(etcd, guard_keys, {{id, edit}}).front());
+}
+
+std::vector<Result<pb::Job>> rewrite_jobs(KeyValue& etcd, const std::vector<std::string>& guard_keys,
+                                          const std::vector<JobEdit>& edits) {
+  return Rewrite(etcd, guard_keys, edits).run();
 }
 
 std::vector<Transaction> transactions_to_enter(std::vector<pb::Job> jobs) {

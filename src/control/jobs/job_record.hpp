@@ -18,12 +18,31 @@ struct Draft {
   Transaction also;            // writes that go with it
 };
 
+// The entry at kEpochKey. Throws Failure.
+Epoch epoch_in(const Entry& counter);
+
+Error no_such_job(const std::string& id);
+// Throws Failure if there is none.
+pb::Job& existing(Draft& draft, const std::string& id);
+
 // Reads the job and the `guard_keys`, runs `edit`, and writes the outcome if none of them has changed
 // meanwhile; otherwise starts again. So the edit takes effect at most once, however often it runs. It
 // leaves a job in the draft or throws Failure. Keeps the queue, the uploads, the charges, the matrices and
 // the log in step, and refuses any change that would break promise 3.
 Result<pb::Job> rewrite_job(KeyValue& etcd, const std::string& id, const std::vector<std::string>& guard_keys,
                             const std::function<void(Draft&)>& edit);
+
+struct JobEdit {
+  std::string id;
+  std::function<void(Draft&)> edit;
+};
+
+inline constexpr Index kMostJobsInAWrite = 16;
+
+// The same for several jobs, in one transaction. Each edit finds the values of the guards as those before it
+// have left them. One that refuses does not stop the others.
+std::vector<Result<pb::Job>> rewrite_jobs(KeyValue& etcd, const std::vector<std::string>& guard_keys,
+                                          const std::vector<JobEdit>& edits);
 
 // As few transactions as enter these ended jobs, in their order. Each has a condition for each of its jobs:
 // that the table lacks it.

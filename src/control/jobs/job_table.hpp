@@ -5,10 +5,12 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "control/etcd/key_value.hpp"
+#include "control/jobs/group_commit.hpp"
 #include "control/jobs/matrix_use.hpp"
 #include "control/jobs/pause.hpp"
 #include "core/api/claim.hpp"
@@ -26,6 +28,7 @@ inline constexpr Index kPlacesPerUser = 2;
 struct QueuePlace {
   static constexpr Revision kNotYet = std::numeric_limits<Revision>::max();
 
+  bool finds_factors() const { return follows || outline.affinity().has_factored_by(); }
   bool has_turn() const { return free_since != kNotYet; }
   Revision turn() const { return follows ? free_since : std::max(queued, free_since); }
 
@@ -63,6 +66,11 @@ struct DiskDemand {
   std::vector<Bytes> matrix_sizes;  // of those, also where the matrix is another job's
 };
 
+// One worker solves such a matrix sooner than several could agree on it. `job` may be an outline.
+bool is_small(const pb::Job& job);
+// A load case that can run in one batch with others on its matrix. Likewise.
+bool may_share_passes(const pb::Job& job);
+
 struct JobChanges {
   std::vector<pb::Job> jobs;
   Index created = 0;  // of those
@@ -79,6 +87,7 @@ bool awaits_more_room(const pb::Job& job);
 enum class Freshness {
   confirmed,  // through the voters' log
   hint,       // from one nearby voter
+  recalled,   // a hint that may be a second older, and then costs nothing
 };
 
 constexpr bool has_ended(pb::JobState state) {
@@ -101,6 +110,7 @@ class JobTable {
   // With `users`, create() and update() fail with over_quota rather than take a job's owner past the quota.
   explicit JobTable(KeyValue& etcd, Users users = {}, Instant process_start = {});
 
+  KeyValue& etcd() { return etcd_; }
   // Those that the jobs refer to.
   MatrixTable& matrices() { return matrices_; }
   bool make_matrices_agree() { return control::make_matrices_agree(etcd_); }
@@ -109,8 +119,9 @@ class JobTable {
   Result<pb::Job> create(const pb::Job& job);
   // Never stale, and not_found is confirmed by a write.
   Result<pb::Job> get(const std::string& id);
-  // Only hints, from one voter. The second may be very old.
+  // Only hints: see Freshness. The last may be very old.
   Result<pb::Job> peek(const std::string& id);
+  Result<pb::Job> recall(const std::string& id);
   Result<pb::Job> peek_without_quorum(const std::string& id);
   // Gives `take` the jobs written since `after`, a page at a time. Returns the revision up to which none is
   // missing.
@@ -135,12 +146,12 @@ class JobTable {
   // A job that has outlived too many coordinators is paused instead.
   Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator,
                               const Allocation& allocation = {});
-  // Starts a queued job likewise, but under `delegate`, who may then begin its epochs until a holder of the
-  // role does. Fails with fenced if the job is not queued.
+  // Starts a queued job likewise, but under `delegate`, who may run this epoch once, and begin others until a
+  // holder of the role does. Fails with fenced if the job is not queued.
   Result<pb::Job> appoint(const std::string& id, const std::string& role_holder, const std::string& delegate,
                           const Allocation& allocation);
   // This process no longer coordinates the job, and is not among those that it has outlived.
-  Status report_survival(const std::string& id);
+  Status report_survival(const std::string& id, const std::string& worker);
 
   // These three fail with fenced unless the job is running in `epoch`.
   Result<pb::Job> update_in_epoch(const std::string& id, Epoch epoch, const Change& change);
@@ -150,13 +161,17 @@ class JobTable {
   Result<std::vector<std::string>> read_log(const std::string& id, Epoch epoch);
 
   // The running jobs, then the queued ones in the order of their turns. Its cost does not grow with the
-  // finished jobs.
-  Result<std::vector<QueuePlace>> queue(Freshness freshness = Freshness::hint);
+  // finished jobs. With it come the records of those `about_to_start`, so that their next writes need no
+  // read.
+  Result<std::vector<QueuePlace>> queue(Freshness freshness = Freshness::hint,
+                                        const std::set<std::string>& about_to_start = {});
   // Those that the queue leaves out. Only a hint.
   Result<std::vector<pb::Job>> paused();
 
   // The ids of those that await their acknowledgement, ended or not. Only a hint.
   Result<std::vector<std::string>> provisional();
+  // Likewise of those that needs_record(), unless an earlier release has last written them.
+  Result<std::vector<std::string>> unrecorded();
 
   // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading, or to one that
   // others are known to have touched within `leeway`: hundreds of workers may be taking its parts.
@@ -183,10 +198,14 @@ class JobTable {
     Instant seen_at;
   };
 
+  Outcome read(const std::vector<Read>& reads, Freshness freshness);
+  pb::Incarnation incarnation_of(const std::string& worker);
+
   KeyValue& etcd_;
   MatrixTable matrices_{etcd_};
   const Users users_;
   const Instant process_start_;
+  GroupCommit new_epochs_;
   std::optional<pb::Incarnation> incarnation_;  // from the first epoch that this process begins
   std::map<std::string, Touch> touches_;        // the latest that this worker knows of, by upload
 };

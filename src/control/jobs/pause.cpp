@@ -43,6 +43,12 @@ void note_loss_of_coordinator(pb::Job& job, const pb::Incarnation& successor) {
   last.set_lost_in_phase(last_saved_s > last.took_job_at_s() ? job.progress().phase() : "taking over");
 }
 
+// Whoever appoints a delegate knows the worker, and not which of its processes will get the job.
+bool is_same_process(const pb::Incarnation& listed, const pb::Incarnation& own) {
+  if (listed.number() != 0) return listed.number() == own.number();
+  return listed.worker() == own.worker() && own.started_at_s() <= listed.took_job_at_s();
+}
+
 Index saved_rhs_count(const pb::Job& job) {
   Index count = 0;
   for (const pb::SavedBatch& batch : job.progress().saved_batches()) count += batch.count();
@@ -103,7 +109,8 @@ bool has_outlived_too_many(const pb::Job& job) {
 
 void hand_to(pb::Job& job, const pb::Incarnation& coordinator) {
   const auto& recent = job.recent_coordinators();
-  if (std::ranges::count(recent, coordinator.number(), &pb::Incarnation::number) > 0) return;
+  const auto is_it = [&](const pb::Incarnation& listed) { return is_same_process(listed, coordinator); };
+  if (std::ranges::any_of(recent, is_it)) return;
   if (job.state() == pb::RUNNING) note_loss_of_coordinator(job, coordinator);
   if (job.state() != pb::RUNNING || !has_outlived_too_many(job)) {
     *job.add_recent_coordinators() = coordinator;
@@ -118,9 +125,18 @@ void hand_to(pb::Job& job, const pb::Incarnation& coordinator) {
             recent.size(), fmt::join(recent | std::views::transform(&pb::Incarnation::worker), ", ")));
 }
 
+void hand_to_delegate(pb::Job& job, const std::string& worker) {
+  if (job.recent_coordinators_size() == kMostRemembered)
+    job.mutable_recent_coordinators()->DeleteSubrange(0, 1);
+  pb::Incarnation& delegate = *job.add_recent_coordinators();
+  delegate.set_worker(worker);
+  delegate.set_took_job_at_s(this_runtime().cluster_time_s());
+}
+
 void note_survival(pb::Job& job, const pb::Incarnation& coordinator) {
   auto& recent = *job.mutable_recent_coordinators();
-  const auto entry = std::ranges::find(recent, coordinator.number(), &pb::Incarnation::number);
+  const auto entry = std::ranges::find_if(
+      recent, [&](const pb::Incarnation& listed) { return is_same_process(listed, coordinator); });
   if (entry != recent.end()) recent.erase(entry);
 }
 

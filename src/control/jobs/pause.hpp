@@ -22,6 +22,8 @@ bool may_risk_another_coordinator(const pb::Job& job, const std::vector<Member>&
 bool has_outlived_too_many(const pb::Job& job);
 // Enters `coordinator` in the job's record, or pauses the job if it has outlived too many others.
 void hand_to(pb::Job& job, const pb::Incarnation& coordinator);
+// For a queued job.
+void hand_to_delegate(pb::Job& job, const std::string& worker);
 // The job did not end the life of this coordinator.
 void note_survival(pb::Job& job, const pb::Incarnation& coordinator);
 // A job that gets on is not to blame for the faults that came before.

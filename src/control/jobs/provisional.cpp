@@ -17,6 +17,16 @@ bool awaits_acknowledgement(const pb::Job& job) {
   return job.has_provisional() && job.state() != pb::CANCELLED;
 }
 
+pb::JobState state_to_record(const pb::Job& job) {
+  return job.state() == pb::RUNNING ? pb::QUEUED : job.state();
+}
+
+bool needs_record(const pb::Job& job) {
+  const pb::JobState state = state_to_record(job);
+  if (job.acknowledgement_unrecorded()) return true;
+  return job.recorded_state() != state && !(state == pb::QUEUED && job.has_provisional());
+}
+
 bool is_on_record(const pb::Job& job) {
   return job.recorded_state() == job.state() && !job.acknowledgement_unrecorded();
 }

@@ -18,6 +18,9 @@ bool defers_parity(const pb::Job& job, const Settings& settings);
 // No client may be told so before the job is on record.
 bool is_acknowledged(const pb::Job& job);
 bool awaits_acknowledgement(const pb::Job& job);
+pb::JobState state_to_record(const pb::Job& job);
+// The job table does not know of a record in the store that has all that a client would be told.
+bool needs_record(const pb::Job& job);
 // Of a job that has ended: the store is known to hold a record of all that a client would be told.
 bool is_on_record(const pb::Job& job);
 // It has ended, and nobody has come to send the parts that it lacks for an acknowledgement.

@@ -24,6 +24,11 @@ pb::Root read_root(KeyValue& etcd, const Line& line) {
   }
 }
 
+// The first two change whenever the last does.
+std::vector<Read> roster_reads() {
+  return {{KeyRange::only(kCountedKey)}, {KeyRange::only(kRegistryKey)}, {kWorkers.all()}};
+}
+
 }  // namespace
 
 pb::Generation generation_in(const Entry& entry) {
@@ -189,24 +194,58 @@ Status Generations::anchor(const std::string& key, const std::function<bool(cons
                            const Store& store) {
   return capture([&] {
     const Fence fence = this->fence(true);
-    FencedEtcd etcd(etcd_, fence);
-    const std::vector<Read> reads{{KeyRange::only(key)},
-                                  {kWorkers.all()},
-                                  {KeyRange::only(kCountedKey)},
-                                  {KeyRange::only(kRegistryKey)}};
-    const Outcome seen = etcd.commit({.reads = reads}).value();
-    if (!is_decided(seen.single(0))) throw Failure(generation_ended());
-    if (store) store(fence.ballot, seen.single(0));
+    std::vector<Read> reads = roster_reads();
+    reads.push_back({KeyRange::only(key)});
+    Outcome seen = FencedEtcd(etcd_, fence).commit({.reads = reads}).value();
+    if (!is_decided(seen.single(3))) throw Failure(generation_ended());
+    if (store) store(fence.ballot, seen.single(3));
+    confirm_after_storing(fence, std::move(seen));
+  });
+}
 
+Status Generations::anchor_lasting(const Entry& hint, const std::string& key,
+                                   const std::function<bool(const Entry&)>& is_decided, const Store& store) {
+  return capture([&] {
+    const Fence fence = this->fence(true);
+    if (fence.raw(hint.modified) <= 0 || !is_decided(hint)) return anchor(key, is_decided, store).value();
+    Outcome roster;
+    const auto guess_roster = [&] {
+      const bool is_known = anchored_at_ == std::pair(fence.ballot, registry_.version());
+      roster = is_known ? anchored_roster_ : FencedEtcd(etcd_, fence).peek(roster_reads()).value();
+    };
+    side_by_side([&] { store(fence.ballot, hint); }, guess_roster);
+    confirm_after_storing(fence, std::move(roster));
+  });
+}
+
+// The workers' confirmations count only for the roster that the voters then show. A disk that was rolled back
+// has forgotten its promise, but voters that have started anew confirm nothing.
+void Generations::confirm_after_storing(const Fence& fence, Outcome roster) {
+  FencedEtcd etcd(etcd_, fence);
+  const auto gather = [&] {
     pb::ConfirmGeneration request;
     request.set_generation(fence.ballot);
-    request.set_roster_revision(fence.raw(seen.single(3).modified));
-    const WorkerRows rows = rows_in(seen.reads[1]);
-    // A disk that was rolled back has forgotten its promise, but voters that have started anew confirm
-    // nothing.
-    side_by_side([&] { gather_confirmations(request, roster_of(rows, seen.single(2)), live_among(rows)); },
-                 [&] { etcd.commit({}).value(); });
-  });
+    request.set_roster_revision(fence.raw(roster.single(1).modified));
+    const WorkerRows rows = rows_in(roster.reads[2]);
+    gather_confirmations(request, roster_of(rows, roster.single(0)), live_among(rows));
+  };
+  const std::vector<Read> reads = roster_reads();
+  const Index version = registry_.version();
+  Status gathered;
+  Outcome marks;
+  side_by_side([&] { gathered = capture(gather); },
+               [&] {
+                 marks = etcd.commit({.reads = {reads[0], reads[1]}}).value();
+               });
+  if (marks.reads[0] == roster.reads[0] && marks.reads[1] == roster.reads[1]) {
+    gathered.value();
+  } else {
+    probe("control.roster_changed_under_anchor");
+    roster = etcd.commit({.reads = reads}).value();
+    side_by_side(gather, [&] { etcd.commit({}).value(); });
+  }
+  anchored_roster_ = std::move(roster);
+  anchored_at_ = {fence.ballot, version};
 }
 
 void Generations::gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster,

@@ -37,6 +37,11 @@ class Generations {
   using Store = std::function<void(Ballot generation, const Entry& entry)>;
   Status anchor(const std::string& key, const std::function<bool(const Entry&)>& is_decided,
                 const Store& store = {});
+  // The same in half the time, for a test that holds for the rest of a generation once it has. `hint` may be
+  // old.
+  Status anchor_lasting(const Entry& hint, const std::string& key,
+                        const std::function<bool(const Entry&)>& is_decided, const Store& store);
+
   // Makes full members of the latecomers, once the earlier workers have saved a roster that has them.
   Status count_latecomers();
 
@@ -64,6 +69,7 @@ class Generations {
   bool is_stranger_to(const pb::Root& root, const Roster& listed);
   void take_root(const pb::Root& root, const pb::Roster& roster);
   void note_roster(Revision at_least);
+  void confirm_after_storing(const Fence& fence, Outcome roster);
   void gather_confirmations(const pb::ConfirmGeneration& request, const Roster& roster, const Names& live);
   void confirm(const pb::ConfirmGeneration& request);
   void promise(const pb::Promise& request);
@@ -85,6 +91,8 @@ class Generations {
   ClusterId told_of_roster_ = 0;
   bool disk_has_past_ = false;
   Ballot refused_by_ = 0;
+  Outcome anchored_roster_;               // of the latest anchor, which the next one tries first
+  std::pair<Ballot, Index> anchored_at_;  // its generation, and the registry's version
   Semaphore following_{1};
   std::vector<Rpc::Registration> services_;
   Scope calls_;

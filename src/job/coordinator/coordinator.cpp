@@ -39,15 +39,18 @@ class Coordinator {
         allocation_(allocation),
         stand_aside_(std::move(stand_aside)) {}
 
-  void run() {
+  void run(std::optional<pb::Job> appointed) {
     for (Index failures = 0;;) {
-      JobJournal job_journal(services_, job_id_, allocation_);
+      JobJournal job_journal(services_, appointed ? *std::exchange(appointed, std::nullopt) : begin_epoch());
       if (!std::exchange(begun_, true)) take_over(job_journal.job());
+      if (!turn_) turn_ = services_.matrix_turns.wait(job_journal.job());
+
       const Instant began = carried_.epoch_began = now();
       const Status status =
           race({[&] { run_epoch(job_journal); }, [&] { progress_.watch(job_journal.job()); }});
       if (status && job_journal.job().state() != pb::RUNNING) return;
       if (status) continue;
+      may_go_alone_ = false;
 
       JobLog{job_id_, job_journal.epoch()}.warn("The epoch ended: {}", status.error().message);
       if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
@@ -61,8 +64,35 @@ class Coordinator {
   }
 
  private:
+  pb::Job begin_epoch() {
+    return services_.jobs.begin_epoch(job_id_, services_.directory.self().name, allocation_).value();
+  }
+
+  // A small job whose matrix and allocation are all on this worker calls no other, so no other's fault or
+  // distance costs it anything.
+  bool goes_alone(const pb::Job& job) const {
+    const std::string& self = services_.directory.self().name;
+    if (!may_go_alone_ || job.has_provisional() || job.allocation_size() != 1 || job.allocation(0) != self)
+      return false;
+    const auto parts = locate_parts(services_, job, {.all_others = true});
+    return std::ranges::none_of(parts, [](const wire::StoredBlock& part) { return part.holders().empty(); });
+  }
+
+  void take_answer(JobJournal& job_journal, MatrixTurns::Answer& answer) {
+    probe("solve.shared_passes");
+    JobLog{job_id_, job_journal.epoch()}.info(
+        "It has shared another load case's passes, and an earlier job's factors");
+    pb::Job& job = job_journal.job();
+    *job.mutable_attempts() = answer.job.attempts();
+    *job.mutable_progress() = answer.job.progress();
+    *job.mutable_accuracy() = answer.job.accuracy();
+    job.mutable_timing()->set_refine_s(answer.job.timing().refine_s());
+    publish(job_journal, *answer.rhs);
+  }
+
   void take_over(const pb::Job& job) {
     carried_.job_started = now();
+    may_go_alone_ = job.attempts().empty() && control::is_small(job);
     if (job.attempts().empty()) return;
     probe("solve.took_over_job");
     // The record is saved all the time, so the clock says when the fault was.
@@ -82,6 +112,9 @@ class Coordinator {
     pb::Job& job = job_journal.job();
     if (job.attempts().empty())
       job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
+    if (const auto answer = turn_->answer) return turn_.reset(), take_answer(job_journal, *answer);
+    if ((carried_.exclusions.all_others = goes_alone(job)))
+      probe("solve.went_alone"), job_journal.keep_log_back();
     if (job.has_progress()) job.mutable_progress()->clear_result_lacks_room();
     if (job.too_large_for_dense() && fits_densely_on_all(job)) job.set_too_large_for_dense(false);
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
@@ -132,7 +165,7 @@ class Coordinator {
     last_group_ = worker_group.names();
     const EpochContext context{services_, job_journal, worker_group, input, carried_};
     const bool dense = (fresh ? *fresh : job_journal.attempt()).method() == pb::DENSE;
-    const auto run = dense ? DenseRun::begin(context, fresh) : low_rank::Run::begin(context, fresh);
+    auto run = dense ? DenseRun::begin(context, fresh) : low_rank::Run::begin(context, fresh);
     JobLog{job_id_, job_journal.epoch()}.info(
         "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
         worker_group.size(), run->first_step(), job.progress().steps(),
@@ -140,7 +173,11 @@ class Coordinator {
               : fmt::format("low rank at tolerance {:g}", job_journal.attempt().tolerance()),
         job_journal.attempt().panel_width(),
         job_journal.attempt().reused_factors() ? ", and an earlier job's factors" : "");
-    std::visit([&](const auto& ending) { conclude(job_journal, ending); }, run->run());
+    const EpochRun::Ending ending = run->run();
+    // The next batch need not wait until this x is stored.
+    if (std::holds_alternative<Solution>(ending) && control::may_share_passes(job))
+      run.reset(), turn_.reset();
+    std::visit([&](const auto& how) { conclude(job_journal, how); }, ending);
   }
 
   // Fails if they are invalid: parts that were uploaded as loads can be committed as scales.
@@ -246,7 +283,7 @@ class Coordinator {
   // If most are out of reach, the cut is more likely around the coordinator: it heals, or another takes over.
   void refuse_minority(const WorkerGroup& worker_group) {
     const Index live = std::ranges::count(services_.directory.workers(), true, &Member::live);
-    if (2 * worker_group.size() >= live) return isolated_since_.reset();
+    if (carried_.exclusions.all_others || 2 * worker_group.size() >= live) return isolated_since_.reset();
     probe("solve.refused_minority_group");
     if (!isolated_since_) isolated_since_ = now();
     carried_.exclusions.absent.clear();
@@ -271,9 +308,8 @@ class Coordinator {
     wire::FindFactors request;
     request.set_matrix(matrix_key(job_journal.job()));
     std::map<std::uint64_t, wire::FoundFactors> found;
-    const auto workers = services_.directory.workers();
+    const auto workers = workers_to_ask(services_.directory, {.all_others = carried_.exclusions.all_others});
     const auto ask = [&](Index i) {
-      if (!workers[i].live) return;
       const auto reply =
           services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsTimeout);
       if (!reply || !reply->message.has_attempt()) return;
@@ -363,10 +399,12 @@ class Coordinator {
     JobLog{job_id_, job.epoch()}.warn("Paused. {}", job.reason());
   }
 
+  void conclude(JobJournal& job_journal, Solution) { publish(job_journal, *carried_.rhs); }
+
   // x is in the store, at two sites, before the one write that makes it the job's result.
-  void conclude(JobJournal& job_journal, Solution) {
+  void publish(JobJournal& job_journal, RightHandSides& solved) {
     wait_while_held(job_id_, "storing", services_.directory.self().name);
-    store_result(services_, job_journal, *carried_.rhs);
+    store_result(services_, job_journal, solved);
     wait_while_held(job_id_, "publishing", services_.directory.self().name);
     job_journal.attempt().set_outcome("solved");
     job_journal.job().mutable_progress()->set_fraction(1);
@@ -399,14 +437,17 @@ class Coordinator {
   std::optional<Instant> isolated_since_;  // from most live workers
   std::vector<std::string> last_group_;
   Index epochs_without_room_ = 0;  // in a row
+  std::shared_ptr<MatrixTurns::Ticket> turn_;
+  bool may_go_alone_ = false;  // from its start until the first fault
   bool begun_ = false;
 };
 
 }  // namespace
 
 Status coordinate(Services services, const std::string& job_id, const control::Allocation& allocation,
-                  std::function<void()> stand_aside) {
-  return capture([&] { Coordinator(services, job_id, allocation, std::move(stand_aside)).run(); });
+                  std::function<void()> stand_aside, std::optional<pb::Job> appointed) {
+  return capture(
+      [&] { Coordinator(services, job_id, allocation, std::move(stand_aside)).run(std::move(appointed)); });
 }
 
 }  // namespace farsolve::job

@@ -59,7 +59,7 @@ std::vector<Member> workers_to_ask(const Directory& directory, const Exclusions&
   std::erase_if(asked, [&](const Member& worker) {
     const auto absent = exclusions.absent.find(worker.name);
     const bool is_excluded = absent != exclusions.absent.end() && absent->second > now();
-    return worker.name != directory.self().name && (!worker.live || is_excluded);
+    return worker.name != directory.self().name && (!worker.live || is_excluded || exclusions.all_others);
   });
   return asked;
 }

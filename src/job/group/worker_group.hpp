@@ -23,11 +23,12 @@ struct Fault {
 
 // Workers that the next epochs do not count on, and until when.
 struct Exclusions {
-  std::map<std::string, Instant> absent;   // left out without asking
-  std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
-  std::set<std::string> recalled;          // that were let in again once, for parts that only they hold
+  bool all_others = false;                      // the coordinator needs no worker but its own
+  std::map<std::string, Instant> absent = {};   // left out without asking
+  std::map<std::string, Instant> crowded = {};  // they keep their tiles, and get no more
+  std::set<std::string> recalled = {};          // that were let in again once, for parts that only they hold
   // Of each worker, the processes that have answered a fence.
-  std::map<std::string, std::set<std::uint64_t>> incarnations;
+  std::map<std::string, std::set<std::uint64_t>> incarnations = {};
 };
 
 // Those that seem live, and are not excluded.

@@ -14,6 +14,7 @@ class Surveys;
 
 namespace farsolve::job {
 
+class MatrixTurns;
 class UtilisationMeter;
 class RefinementMemory;
 
@@ -30,6 +31,7 @@ struct Services {
   RefinementMemory& refinement_memory;
   matrix::Surveys& surveys;
   matrix::Models& models;
+  MatrixTurns& matrix_turns;
 };
 
 }  // namespace farsolve::job

@@ -105,6 +105,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/jobs/{id}/abort", &Api::abort},
     {"POST", "/v1/jobs/{id}/assemble", &Api::assemble},
     {"POST", "/v1/jobs/{id}/commit", &Api::commit},
+    {"POST", "/v1/jobs/{id}/submit", &Api::submit},
     {"GET", "/v1/jobs/{id}/acknowledgement", &Api::acknowledgement},
     {"POST", "/v1/jobs/{id}/senders", &Api::hear_sender},
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
@@ -235,9 +236,12 @@ Api::Document Api::read_document(const HttpRequest& request) {
   const bool is_small = request.content_length <= kSmallDocument;
   const auto permit =
       is_small ? nullptr : document_memory_.acquire(request.caller.name, request.content_length);
-  const Buffer body = request.read_body();
+  return document_in(request, request.read_body());
+}
+
+Api::Document Api::document_in(const HttpRequest& request, const Buffer& body) {
   Document document;
-  if (!is_small) {
+  if (body.size() > kSmallDocument) {
     Bytes size = 0;
     offload(Lane::io, [&] { size = most_parsed_size(body.view()); });
     document.memory = parsed_memory_.acquire(request.caller.name, size);

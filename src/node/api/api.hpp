@@ -44,6 +44,7 @@ class Api {
   HttpReply serve(const Route& route, HttpRequest& request);
   void pace(const Caller& caller);
   Document read_document(const HttpRequest& request);
+  Document document_in(const HttpRequest& request, const Buffer& body);
 
   // In cluster_routes.cpp.
   HttpReply health(const HttpRequest&);
@@ -66,6 +67,7 @@ class Api {
   HttpReply pieces(const HttpRequest&);
   HttpReply assemble(const HttpRequest&);
   HttpReply commit(const HttpRequest&);
+  HttpReply submit(const HttpRequest&);
   HttpReply acknowledgement(const HttpRequest&);
   HttpReply compare(const HttpRequest&);
   HttpReply abort(const HttpRequest&);
@@ -77,6 +79,7 @@ class Api {
   HttpReply scales(const HttpRequest&);
   HttpReply timeline(const HttpRequest&);
   HttpReply logs(const HttpRequest&);
+  void open_job(const std::string& id, const std::function<void()>& open);
   void measure_uploads(std::span<JobView> views);
   // These give ids as they are inside the service.
   std::string managed_job(const HttpRequest& request);

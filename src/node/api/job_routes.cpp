@@ -5,6 +5,7 @@
 #include "core/api/compact.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/whole.hpp"
 #include "core/site_sizes.hpp"
 #include "core/validation.hpp"
 #include "job/protocol/stated_accuracy.hpp"
@@ -129,6 +130,23 @@ HttpReply Api::list(const HttpRequest& request) {
   return reply;
 }
 
+void Api::open_job(const std::string& id, const std::function<void()>& open) {
+  const auto open_if_it_may = [&] {
+    // Files that were written by hand can found any layout. What has been committed may be sent again.
+    if (const Status may_take = check_may_take_jobs(site_sizes(worker_.members().workers())); !may_take) {
+      worker_.members().quorum().check().value();
+      const auto earlier = worker_.table().get(id);
+      if (!earlier || earlier->state() == pb::UPLOADING) may_take.value();
+    }
+    open();
+  };
+  // A call to the voters that began just before this worker gave them up would wait its full time again.
+  const auto fail_without_quorum = [&] {
+    for (;;) sleep_for(Seconds(0.1)), worker_.members().quorum().check().value();
+  };
+  race({open_if_it_may, fail_without_quorum}).value();
+}
+
 HttpReply Api::create(const HttpRequest& request) {
   const std::string id = managed_job(request);
   check_user_exists(owner_of(id));
@@ -148,23 +166,12 @@ HttpReply Api::create(const HttpRequest& request) {
                       parse_rounding(json, "matrix_rounding").value_or(0)};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
-  const auto create = [&] {
-    // Files that were written by hand can found any layout. What has been committed may be sent again.
-    if (const Status may_take = check_may_take_jobs(site_sizes(worker_.members().workers())); !may_take) {
-      worker_.members().quorum().check().value();
-      const auto earlier = worker_.table().get(id);
-      if (!earlier || earlier->state() == pb::UPLOADING) may_take.value();
-    }
+  open_job(id, [&] {
     plan = worker_.uploads()
                .create(id, shape, matrix_to_reuse(request, matrix_of), turn_for(request.caller, id, user),
                        label, sender)
                .value();
-  };
-  // A call to the voters that began just before this worker gave them up would wait its full time again.
-  const auto fail_without_quorum = [&] {
-    for (;;) sleep_for(Seconds(0.1)), worker_.members().quorum().check().value();
-  };
-  race({create, fail_without_quorum}).value();
+  });
   return reply_with(plan_document(plan, job_document({plan.job}, request.caller)));
 }
 
@@ -262,6 +269,32 @@ HttpReply Api::commit(const HttpRequest& request) {
   submission.user = turn_for(request.caller, id, submission.user);
   return reply_with(
       job_document(worker_.jobs().view(worker_.uploads().commit(submission).value()), request.caller));
+}
+
+HttpReply Api::submit(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  check_user_exists(owner_of(id));
+  limit_body(request, kMostWholeBytes + kMostWholeDocumentBytes);
+  const auto document_size = parse_number<Bytes>("document_bytes", parameter(request, "document_bytes"));
+  if (document_size > std::min(request.content_length, kMostWholeDocumentBytes))
+    throw Failure(error(Code::invalid, "document_bytes is more than the body has, or than {}",
+                        kMostWholeDocumentBytes));
+  const auto permit =
+      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
+  const Buffer body = part_memory_.receive(permit, request.read_body);
+  const Bytes size = body.size() - document_size;
+  Submission submission = parse_submission(id, document_in(request, body.slice(size, document_size)).json);
+  const Sender sender{.rereadable = submission.rereadable,
+                      .run = submission.run,
+                      .check_waits = request.check_client_waits,
+                      .rounding = submission.matrix_rounding.value_or(0)};
+  pb::Job job;
+  open_job(id, [&] {
+    submission.matrix_of = matrix_to_reuse(request, submission.matrix_of);
+    submission.user = turn_for(request.caller, id, submission.user);
+    job = worker_.uploads().submit(submission, body.slice(0, size), sender).value();
+  });
+  return reply_with(job_document(worker_.jobs().view(std::move(job)), request.caller));
 }
 
 HttpReply Api::acknowledgement(const HttpRequest& request) {

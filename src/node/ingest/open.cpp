@@ -10,6 +10,7 @@
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/uploads/homes.hpp"
+#include "scheduler/ladder.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -41,12 +42,22 @@ pb::Claim claim_for(const pb::Job& fresh) {
   return claim;
 }
 
+// That a job had to go dense says nothing of whether its matrix compresses.
+void note_factors(const pb::Job& lender, pb::Affinity& affinity, const Settings& settings) {
+  if (lender.state() != pb::SOLVED || lender.attempts().empty()) return;
+  if (lender.n() >= settings.low_rank_from_n && !scheduler::may_be_low_rank(lender, settings)) return;
+  affinity.set_factored_by(lender.attempts().rbegin()->method());
+  *affinity.mutable_allocation() = lender.allocation();
+}
+
 // The job shows the shape of the upload that was opened last, and claims room for that.
 void reshape(pb::Job& job, const pb::Job& fresh) {
   set_shape(job, shape_of(fresh));
   job.set_matrix_of(fresh.matrix_of());
   if (!fresh.label().empty()) job.set_label(fresh.label());
   *job.mutable_matrix() = fresh.matrix();
+  *job.mutable_affinity() = fresh.affinity();
+  if (!fresh.has_affinity()) job.clear_affinity();
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
   if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
@@ -109,7 +120,10 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     check_user(user).value();
     check_shape(shape).value();
     members_.quorum().check().value();
-    const auto earlier = table_.peek(id);
+    // One round serves for both, and the lists are recalled below.
+    Result<pb::Job> earlier = pb::Job();
+    side_by_side([&] { earlier = table_.peek(id); },
+                 [&] { std::ignore = table_.disk_demand(control::Freshness::hint); });
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id, false);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender)};
@@ -147,7 +161,7 @@ void Uploads::limit_open_uploads(const std::string& id, bool opened) {
   if (owner.admin() || owner.max_unfinished_jobs() > 0) return;
   const auto owner_of_upload = [](const control::Upload& upload) { return owner_of(upload.id); };
   const std::vector<control::Upload> uploads =
-      table_.uploads(opened ? control::Freshness::confirmed : control::Freshness::hint).value();
+      table_.uploads(opened ? control::Freshness::confirmed : control::Freshness::recalled).value();
   if (std::ranges::count(uploads, owner_of(id), owner_of_upload) < kMostOpenUploads + opened) return;
   if (opened) {
     const auto own = std::ranges::find(uploads, id, &control::Upload::id);
@@ -168,7 +182,8 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
     if (!matrix_of.empty()) {
-      *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
+      *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape, sender.is_whole);
+      note_factors(table_.recall(matrix_of).value(), *fresh.mutable_affinity(), settings_);
       shape = shape.with_matrix(fresh.matrix().dtype());
       check_shape(shape).value();
     }
@@ -195,9 +210,13 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
   if (!sender.admit_only) join(fresh, shape.parts(), sender);
 
+  claims_.grant_if_slight(fresh);
   sender.check_waits();
   const pb::Job holder = table_.create(fresh).value();
-  if (holder.SerializeAsString() == fresh.SerializeAsString()) return limit_open_uploads(id, true), holder;
+  if (holder.SerializeAsString() == fresh.SerializeAsString()) {
+    if (!sender.is_whole) limit_open_uploads(id, true);
+    return holder;
+  }
   if (holder.state() != pb::UPLOADING) return holder;
   touch_now_and_then(id);
   if (sender.admit_only && !holder.uploads().empty()) return holder;
@@ -227,8 +246,9 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const Sender& sender)
   for (const Index home : deal_homes(members_.workers(), parts)) upload.add_homes(std::uint32_t(home));
 }
 
-pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
-  const pb::Job job = table_.get(owner).value();
+pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape, bool was_confirmed) {
+  pb::Job job = was_confirmed ? table_.recall(owner).value() : pb::Job();
+  if (job.state() != pb::SOLVED) job = table_.get(owner).value();
   check_has_matrix(job, owner).value();
   // Its id could still be bound to other data, whose commit would erase these parts.
   if (job.has_provisional() && !control::has_ended(job.state()))

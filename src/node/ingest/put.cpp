@@ -92,12 +92,26 @@ void Uploads::check_part(Part& part, Bytes expected_size, std::string_view array
   part.checksum = sum;
 }
 
+void Uploads::check_matrix_part(Part& part) {
+  check_shape(part.shape).value();
+  const MatrixParts parts = part.shape.parts();
+  check_index(part.index, parts.count());
+  check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
+}
+
+void Uploads::check_rhs_part(Part& part) {
+  check_shape(part.shape).value();
+  const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
+  check_index(part.index, std::ssize(sizes));
+  check_part(part, sizes[part.index], "b", part.shape.rhs_count,
+             part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype));
+  if (part.shape.has_scales) check_scales_in(part);
+}
+
 Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* parity_deferred) {
   return capture([&] {
-    check_shape(part.shape).value();
+    check_matrix_part(part);
     const MatrixParts parts = part.shape.parts();
-    check_index(part.index, parts.count());
-    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
     const auto admitted =
         capture([&] { return admit(part.job_id, part.run, parts.n, parts.dtype, part.asked_at); });
     if (!admitted && admitted.error().code == Code::conflict) {
@@ -113,12 +127,7 @@ Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* p
 
 Status Uploads::put_rhs_part(Part part) {
   return capture([&] {
-    check_shape(part.shape).value();
-    const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
-    check_index(part.index, std::ssize(sizes));
-    check_part(part, sizes[part.index], "b", part.shape.rhs_count,
-               part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype));
-    if (part.shape.has_scales) check_scales_in(part);
+    check_rhs_part(part);
     store_part(admit(part.job_id, part.run, part.shape.n, {}), part, "rhs", {}, {});
   });
 }

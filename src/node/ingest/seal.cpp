@@ -76,6 +76,10 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());
   matrix.set_with_scales(submission.shape.has_scales);
   *job.mutable_rhs() = input.rhs;
+  for (const auto& [worker, parts] : input.whole_parts) {
+    if (control::is_small(job) && parts == MatrixParts{job.n(), matrix.dtype()}.count())
+      job.mutable_affinity()->add_holders(worker);
+  }
   job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
   job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
   if (input.has_parity) return control::acknowledge(job, pb::PARITY);
@@ -187,16 +191,16 @@ Result<Completion> Uploads::assemble(const std::string& id, const std::string& r
   });
 }
 
-Result<pb::Job> Uploads::commit(const Submission& submission) {
+Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* just_opened) {
   auto outcome = capture([&] {
     const std::string& id = submission.job_id;
     check_submission(submission).value();
     members_.quorum().check().value();
-    pb::Job job = table_.get(id).value();
-    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
+    pb::Job job = just_opened ? *just_opened : table_.get(id).value();
+    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty() && !just_opened)
       job = open(id, submission.shape, submission.matrix_of, submission.user, submission.label,
                  {upload_for(job, submission.run)->rereadable(), submission.run});
-    if (job.state() == pb::UPLOADING) {
+    if (job.state() == pb::UPLOADING && !just_opened) {
       touch_now_and_then(id);
       job = claims_.obtain(job);
     }

@@ -42,6 +42,8 @@ struct Sender {
   // Throws Failure if it has hung up, and so may have opened another upload since.
   std::function<void()> check_waits = [] {};
   double rounding = 0;  // of its entries of A, before they were widened
+  // All its numbers have come already, and a quorum has shown the job that lends its matrix since.
+  bool is_whole = false;
 };
 
 // What a request says of the upload that it is for.
@@ -115,11 +117,17 @@ class Uploads {
   // been committed, whose matrix may be another run's.
   Result<Completion> assemble(const std::string& id, const std::string& run = {});
   // Success is the acknowledgement, unless the submission is rereadable and the job comes back provisional.
-  // Fails with corrupt if parts that it names must be sent again.
-  Result<pb::Job> commit(const Submission& submission);
+  // Fails with corrupt if parts that it names must be sent again. `just_opened` is the job as this very
+  // submission has opened it, with its claim granted.
+  Result<pb::Job> commit(const Submission& submission, const pb::Job* just_opened = nullptr);
   // Returns the job as it is now. Fails with conflict if it has been committed, and is not shown to have the
   // share's numbers.
   Result<pb::Job> compare(const RunOfJob& of, const pb::Share& share);
+  // whole.cpp
+
+  // All three at once. `numbers` are A, unless that is another job's, and then b.
+  Result<pb::Job> submit(const Submission& submission, const Buffer& numbers, Sender sender);
+
   Shares& shares() { return shares_; }
 
  private:
@@ -140,10 +148,12 @@ class Uploads {
   pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
                const std::string& label, const Sender& sender);
   void join(pb::Job& job, const MatrixParts& parts, const Sender& sender);
-  pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
+  pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape, bool was_confirmed = false);
   void touch_now_and_then(const std::string& id);
 
   void check_part(Part& part, Bytes expected_size, std::string_view array, Index cols, Index first);
+  void check_matrix_part(Part& part);
+  void check_rhs_part(Part& part);
   Admitted admit(const std::string& id, const std::string& run, Index n, std::optional<Dtype> matrix_dtype,
                  Instant asked_at = Instant::max());
   Admitted admit_pieces(const RunOfJob& to);

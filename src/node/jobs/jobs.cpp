@@ -15,13 +15,11 @@ constexpr Index kRecordsAtOnce = 16;
 constexpr Index kAmplePages = 1024;
 // By all workers together, if a client waits at each, until there is news of the job.
 constexpr double kPollsPerSecond = 512;
+constexpr Seconds kLeastPoll{0.02};
 
-// Short when the end may be near.
+// An ending is announced, so these find only what is not, and make up for lost news.
 Seconds poll_interval(const pb::Job& job) {
-  if (control::is_paused(job)) return Seconds(0.25);
-  if (job.state() != pb::RUNNING) return Seconds(0.05);
-  const double remaining_s = job.progress().estimated_remaining_s();
-  return Seconds(remaining_s > 10 ? 1 : remaining_s > 4 ? 0.25 : 0.05);
+  return Seconds(job.state() == pb::RUNNING && job.progress().estimated_remaining_s() > 10 ? 1 : 0.25);
 }
 
 void check_is_meant(const pb::Job& job, const Intent& intent) {
@@ -69,7 +67,8 @@ Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
     if (known) return paused(*known, job.error());
   }
   return capture([&] {
-    JobView view = this->view(shown(job.value()));
+    JobView view;
+    side_by_side([&] { shown(job.value()); }, [&] { view = this->view(job.value()); });
     if (view.job.state() == pb::QUEUED) explain_waits({&view, 1});
     return view;
   });
@@ -88,11 +87,13 @@ JobView Jobs::view(pb::Job job) {
   return view;
 }
 
-Status Jobs::check_matrix_is_stored(const pb::Job& job) {
-  const auto matrix = capture([&] { return table_.matrices().get(control::matrix_id_of(job)); });
-  if (!matrix) return matrix.error();
-  if (tenure(job, matrix.value()).stored) return {};
-  const pb::Matrix::State state = matrix->record ? matrix->record->state() : pb::Matrix::WHOLE;
+Result<control::SeenMatrix> Jobs::confirmed_matrix(const std::string& id) {
+  return capture([&] { return members_.quorum().check().value(), table_.matrices().get(id); });
+}
+
+Status Jobs::check_matrix_is_stored(const pb::Job& job, const control::Matrix& matrix) const {
+  if (tenure(job, matrix).stored) return {};
+  const pb::Matrix::State state = matrix.record ? matrix.record->state() : pb::Matrix::WHOLE;
   return error(Code::not_found,
                "the matrix of job {} has been evicted from the store, since {}; submit it again with A.npy",
                job.id(),
@@ -124,10 +125,14 @@ Result<pb::Job> Jobs::with_quorum(const std::function<Result<pb::Job>()>& ask) {
 
 Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
   for (const Instant deadline = now() + wait; now() < deadline && members_.quorum().check();) {
-    const Seconds interval = poll_interval(job);
-    sleep_for(interval);
-    const Seconds sparing(std::ssize(members_.workers()) / kPollsPerSecond);
-    if (sparing > interval) unfinished_.wait_for_news(job.id(), sparing - interval);
+    const Seconds interval =
+        std::max(poll_interval(job), Seconds(std::ssize(members_.workers()) / kPollsPerSecond));
+    if (job.has_provisional() || !unfinished_.all().contains(job.id())) {
+      sleep_for(kLeastPoll);  // news lasts for a while
+      unfinished_.wait_for_news(job.id(), interval);
+    } else {
+      unfinished_.wait_for_ending(job.id(), interval);
+    }
     const auto hint = table_.peek(job.id());
     if (!hint) continue;
     // An ending is final, and this one came after the call began, so it needs no confirmation.

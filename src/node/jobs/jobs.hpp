@@ -63,7 +63,8 @@ class Jobs {
   // With what is known of its matrix.
   JobView view(pb::Job job);
   // Fails with not_found unless new jobs can use the job's matrix.
-  Status check_matrix_is_stored(const pb::Job& job);
+  Status check_matrix_is_stored(const pb::Job& job, const control::Matrix& matrix) const;
+  Result<control::SeenMatrix> confirmed_matrix(const std::string& id);
   // For the many senders who ask again and again. It is a hint, unless it says that the job is acknowledged
   // or has ended.
   Result<pb::Job> glance(const std::string& id);

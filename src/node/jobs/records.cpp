@@ -19,16 +19,11 @@ constexpr Seconds kReportInterval{1}, kReportTimeout{2};
 constexpr Index kNeighboursAsked = 2;
 // For those who read the job before its note was made.
 constexpr Seconds kWritingRemembered{10};
+// Until then a note would only cross the writes of the job's coordinator.
+constexpr Seconds kSmallJobLasts{0.7};
 
-pb::JobState state_to_record(const pb::Job& job) {
-  return job.state() == pb::RUNNING ? pb::QUEUED : job.state();
-}
-
-bool needs_record(const pb::Job& job) {
-  const pb::JobState state = state_to_record(job);
-  if (job.acknowledgement_unrecorded()) return true;
-  return job.recorded_state() != state && !(state == pb::QUEUED && job.has_provisional());
-}
+using control::needs_record;
+using control::state_to_record;
 
 // The same bytes whoever writes it, and whenever.
 pb::Job record_of(pb::Job job) {
@@ -117,7 +112,7 @@ Status Records::secure_again(pb::Job job) {
 
 // The coordinator is writing it anyway, but may be dead or behind a cut. Then one worker does for each site.
 Status Records::have_secured(const pb::Job& job) {
-  if (!needs_record(job)) return {};
+  if (!needs_record(job) || unfinished_.is_on_record(job)) return {};
   const std::vector<Member> workers = members_.workers();
   const auto live_one = [&](const std::string& name) {
     return std::ranges::find_if(workers,
@@ -192,19 +187,21 @@ Status Records::write(const pb::Job& job) {
   };
   const auto put = [&](control::Ballot generation, const control::Entry&) {
     bytes = record_bytes(record_of(job), generation);
-    store_
-        .for_whole_cluster(
-            [&] { side_by_side([&] { members_.confirm_sites().value(); }, [&] { put_block().value(); }); })
-        .value();
+    side_by_side([&] { members_.confirm_sites().value(); }, [&] { put_block().value(); });
   };
-  const Status stored = members_.history().anchor(control::kJobs.key(job.id()), is_decided, put);
+  const Status stored = store_.for_whole_cluster([&] {
+    const std::string key = control::kJobs.key(job.id());
+    const control::Entry hint = table_.etcd().recall({{control::KeyRange::only(key)}})->single(0);
+    members_.history().anchor_lasting(hint, key, is_decided, put).value();
+  });
   if (!stored) return stored;
   if (state == pb::QUEUED) unfinished_.announce_on_record(job);
   // Nobody need wait for the note: without it, the record is only written once more.
   std::vector<std::string> buckets = control::input_buckets(job);
   buckets.insert(buckets.end(), {bucket_name("result", job.id()), job.matrix().bucket()});
   scope_.spawn([this, id = job.id(), input = job.input_digest(), buckets, state,
-                acknowledged = control::is_acknowledged(job)] {
+                acknowledged = control::is_acknowledged(job), is_small = control::is_small(job)] {
+    if (state == pb::QUEUED && is_small && unfinished_.wait_for_ending(id, kSmallJobLasts)) return;
     std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
       if (latest.input_digest() != input || stage_of(latest.state()) != stage_of(state)) return {};
       latest.set_recorded_state(state);
@@ -221,6 +218,15 @@ Status Records::secure_all() {
   const auto jobs = table_.list();
   if (!jobs) return jobs.error();
   return for_each_index(std::ssize(jobs.value()), kWidth, [&](Index i) { secure(jobs.value()[i]).value(); });
+}
+
+Status Records::secure_listed() {
+  const auto ids = table_.unrecorded();
+  if (!ids) return ids.error();
+  sleep_for(kReportTimeout);  // most are being written just now
+  return for_each_index(std::ssize(ids.value()), kWidth, [&](Index i) {
+    if (const auto job = table_.peek(ids.value()[i])) secure(job.value()).value();
+  });
 }
 
 Status Records::secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided) {

@@ -43,6 +43,8 @@ class Records {
   void announce(const pb::Job& job) { unfinished_.announce(job); }
   // Secures the jobs that no client has asked about.
   Status secure_all();
+  // The same without reading every job, once that has succeeded in this generation.
+  Status secure_listed();
 
   // Returns once the shares of a job that passes the test outlive the voters.
   Status secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided);

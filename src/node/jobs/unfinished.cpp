@@ -8,6 +8,7 @@
 namespace farsolve::node {
 namespace {
 
+constexpr Index kJobsPerPeek = 64;
 constexpr Seconds kLeastRefreshInterval{2};
 constexpr double kRefreshesPerSecond = 8;  // by all workers together
 constexpr Seconds kNewsLasts{0.5};         // until the nearest voter knows
@@ -78,6 +79,16 @@ bool UnfinishedJobs::wait_for_news(const std::string& id, Seconds timeout) {
   });
 }
 
+bool UnfinishedJobs::wait_for_ending(const std::string& id, Seconds timeout) {
+  return announced_.wait_for(timeout, [&] { return !jobs_.contains(id); });
+}
+
+bool UnfinishedJobs::is_on_record(const pb::Job& job) const {
+  const auto known = jobs_.find(job.id());
+  return !control::has_ended(job.state()) && known != jobs_.end() &&
+         known->second.input_digest() == job.input_digest() && known->second.recorded_state() == pb::QUEUED;
+}
+
 std::optional<pb::Job> UnfinishedJobs::last_known(const std::string& id) {
   if (const auto hint = table_.peek_without_quorum(id)) note(hint.value());
   return jobs_.contains(id) ? std::optional(jobs_.at(id)) : std::nullopt;
@@ -93,9 +104,10 @@ void UnfinishedJobs::refresh() {
     const bool still_queued = !place.running && changed.erase(place.id) > 0;
     if (!still_queued || jobs_.at(place.id).recorded_state() == pb::UPLOADING) changed.insert(place.id);
   }
-  for (const std::string& id : changed) {
-    if (const auto hint = table_.peek(id)) note(hint.value());
-  }
+  const std::vector ids(changed.begin(), changed.end());
+  std::ignore = for_each_index(std::ssize(ids), kJobsPerPeek, [&](Index i) {
+    if (const auto hint = table_.peek(ids[i])) note(hint.value());
+  });
 }
 
 }  // namespace farsolve::node

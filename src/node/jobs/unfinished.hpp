@@ -23,6 +23,11 @@ class UnfinishedJobs {
   // Returns early once the job is announced, and at once for a moment after that. Says whether it was.
   bool wait_for_news(const std::string& id, Seconds timeout);
 
+  // Returns early, and true, once the job is no longer among these.
+  bool wait_for_ending(const std::string& id, Seconds timeout);
+  // Whether this unfinished job has been announced as on record.
+  bool is_on_record(const pb::Job& job) const;
+
   // Also asks any voter that is left, for up to a second.
   std::optional<pb::Job> last_known(const std::string& id);
   const std::map<std::string, pb::Job>& all() const { return jobs_; }

@@ -64,6 +64,16 @@ pb::Job Claims::obtain(const pb::Job& job) {
   return table_.update(job.id(), let_in).value();
 }
 
+void Claims::grant_if_slight(pb::Job& job) {
+  constexpr Index kMany = 256;
+  pb::Claim many = claim_of(job);
+  if (many.matrix_size() + many.rhs_size() > 2 * kMaxPartBytes) return;
+  many.set_matrix_size(kMany * many.matrix_size());
+  many.set_rhs_size(kMany * many.rhs_size());
+  const store::Ledger ledger = finder_.ledger_for(job.id(), control::Freshness::recalled);
+  if (ledger.line.waiting_ahead.empty() && ledger.is_ample(many)) grant(*job.mutable_claim());
+}
+
 void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   const pb::Claim held = claim_of(job);
   const bool takes_parity =

@@ -28,6 +28,9 @@ class Claims {
   // Returns the job once its claim is granted, or it is past uploading. Until then fails with no_space,
   // and shows the reason in the job.
   pb::Job obtain(const pb::Job& job);
+  // For a job that is about to be created. By a hint, so only if hundreds like it would fit at the same
+  // moment.
+  void grant_if_slight(pb::Job& job);
   // This comes before anything else that needs a quorum, since hundreds of senders may be waiting.
   void check_worth_asking(const pb::Job& job) { finder_.check_worth_asking(job); }
   // Fails with no_space if a granted upload cannot have another b, another shared matrix, or parity that is

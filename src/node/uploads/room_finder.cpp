@@ -48,8 +48,8 @@ RoomFinder::RoomFinder(Rpc& rpc, control::JobTable& table, const Directory& dire
       settings_(settings),
       lapse_after_(lapse_after(settings)) {}
 
-store::Ledger RoomFinder::ledger_for(const std::string& id) {
-  control::DiskDemand demand = table_.disk_demand().value();
+store::Ledger RoomFinder::ledger_for(const std::string& id, control::Freshness freshness) {
+  control::DiskDemand demand = table_.disk_demand(freshness).value();
   store::Disks disks = disks_of(directory_);
   if (disks.count() == 0) throw Failure(error(Code::unavailable, "no worker is taking jobs"));
   return {std::move(disks), settings_, store::Line::of(id, demand.uploads, std::move(demand.acknowledged))};

@@ -26,7 +26,8 @@ class RoomFinder {
              const Settings& settings);
 
   const Settings& settings() const { return settings_; }
-  store::Ledger ledger_for(const std::string& id);
+  store::Ledger ledger_for(const std::string& id,
+                           control::Freshness freshness = control::Freshness::confirmed);
   // Fails with no_space, and says why.
   Status find(const pb::Job& job, const pb::Claim& claim, const store::Ledger& ledger);
   bool could_fit_alone(const pb::Job& job, const store::Ledger& ledger);

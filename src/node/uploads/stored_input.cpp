@@ -225,6 +225,7 @@ class InputCheck {
     if (is_own_matrix && only_starts() && !holding.holders.empty())
       ++homes_at_[site_of(holding.holders.front())];
     for (const std::string& holder : holding.holders) {
+      if (is_own_matrix || array.bucket == shared_bucket_) ++input_.whole_parts[holder];
       if (site_of_.contains(holder)) input_.sites.insert(site_of_.at(holder));
     }
   }

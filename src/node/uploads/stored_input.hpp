@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,11 +15,12 @@ namespace farsolve::node {
 struct StoredInput {
   pb::StoredMatrix matrix;
   pb::Blob rhs;
-  std::set<std::string> sites;         // with whole copies of some of it
-  Bytes wan_bytes = 0;                 // what its puts and their second copies have sent
-  Bytes uncopied_size = 0;             // of the parts of A that were not seen at two sites
-  bool has_parity = true;              // all of it
-  std::vector<store::BlockId> strays;  // versions of its parts that the commit does not name
+  std::set<std::string> sites;                    // with whole copies of some of it
+  Bytes wan_bytes = 0;                            // what its puts and their second copies have sent
+  Bytes uncopied_size = 0;                        // of the parts of A that were not seen at two sites
+  bool has_parity = true;                         // all of it
+  std::vector<store::BlockId> strays;             // versions of its parts that the commit does not name
+  std::map<std::string, Index> whole_parts = {};  // of A, by the worker that has them
 };
 
 // What is stored of each part of a job's own matrix: one block for each digest.

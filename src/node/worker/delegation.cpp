@@ -4,7 +4,6 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
-#include "farsolve/node.pb.h"
 #include "job/coordinator/coordinator.hpp"
 
 namespace farsolve::node {
@@ -16,14 +15,20 @@ constexpr Seconds kLongestWithoutVoters{15};
 // A delegate is busy. Taking its job back costs an epoch, as its death would.
 constexpr double kTimeoutsOfSilence = 1.5;
 
+// Only a job that has yet to begin gets a delegate: so a job that kills its coordinators is counted in one
+// place.
+bool has_yet_to_begin(const pb::Job& job) {
+  return job.state() == pb::QUEUED && job.attempts().empty() && job.retries() == 0;
+}
+
 }  // namespace
 
-Delegation::Delegation(job::Services services, control::Membership& members)
-    : services_(services), members_(members), scope_(services.runtime) {
+Delegation::Delegation(job::Services services, control::Membership& members, AfterRun after_run)
+    : services_(services), members_(members), after_run_(std::move(after_run)), scope_(services.runtime) {
   service_ =
       services.rpc.serve<pb::Coordinate, pb::Coordinating>([this](const pb::Coordinate& request, Buffer) {
         With<pb::Coordinating> reply;
-        reply.message.set_done(report(request.job_id(), request.epoch()));
+        reply.message.set_done(report(request));
         return reply;
       });
 }
@@ -35,47 +40,68 @@ void Delegation::resign() {
 }
 
 Status Delegation::coordinate(const control::Admission& admission) {
-  const std::optional<Member> delegate = choose(admission);
-  const std::string name = delegate ? delegate->name : members_.self().name;
-  ++jobs_[name];
+  const std::string& id = admission.job_id;
+  auto job = services_.jobs.recall(id);
+  if (!job || job->state() == pb::UPLOADING) job = services_.jobs.get(id);
+  if (!job) return job.error();
+
+  const Member worker = host_for(job.value(), admission.allocation);
+  const auto host = hosts_.try_emplace(job->matrix().bucket(), Host{worker}).first;
+  require(host->second.worker.name == worker.name, "the jobs on a matrix have one coordinator");
+  ++host->second.jobs, ++jobs_[worker.name];
   const std::shared_ptr<void> uncount(nullptr, [&](void*) {
-    if (--jobs_[name] == 0) jobs_.erase(name);
+    if (--jobs_[worker.name] == 0) jobs_.erase(worker.name);
+    if (--host->second.jobs == 0) hosts_.erase(host), host_left_.notify();
   });
-  if (delegate) return capture([&] { see_through(admission, *delegate); });
-  supersede(admission.job_id);
-  JobLog{admission.job_id}.info("Coordinating it");
-  return job::coordinate(services_, admission.job_id, admission.allocation,
-                         [this] { members_.stand_aside(); });
+
+  if (worker.name != members_.self().name) return capture([&] { see_through(admission, worker); });
+  supersede(id);
+  JobLog{id}.info("Coordinating it");
+  const Status outcome =
+      job::coordinate(services_, id, admission.allocation, [this] { members_.stand_aside(); });
+  after_run_(id);
+  return outcome;
 }
 
-// Only a job that has yet to begin gets one: so a job that kills its coordinators is counted in one place.
-std::optional<Member> Delegation::choose(const control::Admission& admission) const {
-  if (!jobs_.contains(members_.self().name)) return std::nullopt;
-  const auto job = services_.jobs.peek(admission.job_id);
-  if (!job || job->state() != pb::QUEUED || !job->attempts().empty() || job->retries() > 0 ||
-      job->n() < services_.settings.low_rank_from_n)
-    return std::nullopt;
-  std::vector<Member> idle = sparing_voters(members_.workers());
-  std::erase_if(idle, [&](const Member& worker) {
-    return !worker.live || worker.draining || jobs_.contains(worker.name);
-  });
-  if (idle.empty()) return std::nullopt;
-  std::ranges::rotate(idle, idle.begin() + services_.runtime.random() % idle.size());
-  return std::ranges::min(idle, {}, [&](const Member& worker) {
-    return std::ranges::count(admission.allocation.low_rank.team(), worker.name);
+Member Delegation::host_for(const pb::Job& job, const control::Allocation& allocation) {
+  const Member& self = members_.self();
+  for (const std::string& matrix = job.matrix().bucket(); hosts_.contains(matrix);) {
+    Host& host = hosts_.at(matrix);
+    if (host.worker.name == self.name || (has_yet_to_begin(job) && !host.is_closing)) return host.worker;
+    host.is_closing = true;
+    host_left_.wait([&] { return !hosts_.contains(matrix) || !hosts_.at(matrix).is_closing; });
+    if (!hosts_.contains(matrix)) return self;
+  }
+  return has_yet_to_begin(job) ? choose(job, allocation) : self;
+}
+
+Member Delegation::choose(const pb::Job& job, const control::Allocation& allocation) const {
+  std::vector<Member> able = sparing_voters(members_.workers());
+  std::erase_if(able, [](const Member& worker) { return !worker.live || worker.draining; });
+  if (control::is_small(job) && allocation.workers.size() == 1 && allocation.method == pb::DENSE) {
+    const auto solver = std::ranges::find(able, allocation.workers.front(), &Member::name);
+    if (solver != able.end()) return *solver;
+  }
+  if (able.empty() || !jobs_.contains(members_.self().name) || job.n() < services_.settings.low_rank_from_n)
+    return members_.self();
+  std::ranges::rotate(able, able.begin() + services_.runtime.random() % able.size());
+  return std::ranges::min(able, {}, [&](const Member& worker) {
+    return std::pair(jobs_.contains(worker.name) ? jobs_.at(worker.name) : 0,
+                     std::ranges::count(allocation.low_rank.team(), worker.name));
   });
 }
 
 void Delegation::see_through(const control::Admission& admission, const Member& delegate) {
   pb::Coordinate request;
   request.set_job_id(admission.job_id);
-  request.set_epoch(
+  *request.mutable_job() =
       services_.jobs.appoint(admission.job_id, members_.self().name, delegate.name, admission.allocation)
-          ->epoch());
+          .value();
+  request.set_epoch(request.job().epoch());
   probe("node.delegate_appointed");
   const Seconds timeout =
       kReportInterval + Seconds(kTimeoutsOfSilence * services_.settings.failure_timeout_s);
-  for (;;) {
+  for (;; request.clear_job()) {
     const auto reply = services_.rpc.call<pb::Coordinating>(delegate.address, request, timeout);
     if (reply && reply->message.done()) return;
     if (reply) continue;
@@ -86,17 +112,23 @@ void Delegation::see_through(const control::Admission& admission, const Member& 
 }
 
 // Returns whether it is done. Running a job again, after its outcome was forgotten, is fenced.
-bool Delegation::report(const std::string& job_id, Epoch appointment) {
+bool Delegation::report(const pb::Coordinate& request) {
+  const std::string& job_id = request.job_id();
+  const Epoch appointment = request.epoch();
   if (members_.is_coordinator()) throw Failure(error(Code::fenced, "it holds the role itself now"));
   if (!tasks_.contains(job_id) || tasks_.at(job_id)->appointment < appointment) {
     supersede(job_id);
     std::erase_if(tasks_, [](const auto& entry) { return entry.second->outcome.has_value(); });
     const auto task = tasks_[job_id] = std::make_shared<Task>();
     task->appointment = appointment;
-    scope_.spawn([this, job_id, task] {
-      task->outcome = act_as_delegate(job_id, *task);
+    scope_.spawn([this, request, task] {
+      const std::string& id = request.job_id();
+      task->outcome = act_as_delegate(request, *task);
       task->changed.notify();
-      if (!task->superseded) std::ignore = services_.jobs.report_survival(job_id);
+      if (task->superseded) return;
+      after_run_(id);
+      if (const auto job = services_.jobs.recall(id); !job || !control::has_ended(job->state()))
+        std::ignore = services_.jobs.report_survival(id, members_.self().name);
     });
   }
   const auto task = tasks_.at(job_id);
@@ -113,7 +145,9 @@ void Delegation::supersede(const std::string& job_id) {
   entry.mapped()->changed.notify();
 }
 
-Status Delegation::act_as_delegate(const std::string& job_id, Task& task) {
+Status Delegation::act_as_delegate(const pb::Coordinate& request, Task& task) {
+  const std::string& job_id = request.job_id();
+  const auto appointed = request.has_job() ? std::optional(request.job()) : std::nullopt;
   JobLog{job_id}.info("Coordinating it, as a delegate");
   const auto stand_aside = [] {
     throw Failure(error(Code::unavailable, "most workers are out of its reach"));
@@ -129,7 +163,8 @@ Status Delegation::act_as_delegate(const std::string& job_id, Task& task) {
     probe("node.delegate_superseded");
     throw Failure(error(Code::fenced, "job {} has been given to it again", job_id));
   };
-  return race({[&] { job::coordinate(services_, job_id, {}, stand_aside).value(); }, until_it_must_stop});
+  return race(
+      {[&] { job::coordinate(services_, job_id, {}, stand_aside, appointed).value(); }, until_it_must_stop});
 }
 
 }  // namespace farsolve::node

@@ -6,16 +6,23 @@
 #include <string>
 
 #include "control/jobs/dispatcher.hpp"
+#include "farsolve/node.pb.h"
 #include "job/protocol/services.hpp"
 
 namespace farsolve::node {
 
 // Spreads the coordination of jobs over the workers, since one core cannot order, poll and refine for several
 // large ones. The holder of the role coordinates one itself, and appoints a *delegate* for each that starts
-// beside it. A job whose delegate fails comes back to the holder. One in every worker.
+// beside it. A small job goes to the worker that solves it. A job whose delegate fails comes back to the
+// holder.
+//
+// The invariant: all the jobs that a holder has on one matrix are with one worker, where they take turns.
+// Two coordinators would take the factors from each other for ever. One in every worker.
 class Delegation {
  public:
-  Delegation(job::Services services, control::Membership& members);
+  // `after_run` is called on the worker that has coordinated a job, when it stops. It must not wait.
+  using AfterRun = std::function<void(const std::string& job_id)>;
+  Delegation(job::Services services, control::Membership& members, AfterRun after_run);
 
   // As job::coordinate(), for the holder of the role.
   Status coordinate(const control::Admission& admission);
@@ -30,14 +37,24 @@ class Delegation {
     Signal changed;
   };
 
-  std::optional<Member> choose(const control::Admission& admission) const;
+  struct Host {
+    Member worker;
+    Index jobs = 0;
+    bool is_closing = false;  // a job waits that must come to the holder
+  };
+
+  Member host_for(const pb::Job& job, const control::Allocation& allocation);
+  Member choose(const pb::Job& job, const control::Allocation& allocation) const;
   void see_through(const control::Admission& admission, const Member& delegate);
-  bool report(const std::string& job_id, Epoch appointment);
-  Status act_as_delegate(const std::string& job_id, Task& task);
+  bool report(const pb::Coordinate& request);
+  Status act_as_delegate(const pb::Coordinate& request, Task& task);
   void supersede(const std::string& job_id);
 
   const job::Services services_;
   control::Membership& members_;
+  const AfterRun after_run_;
+  std::map<std::string, Host> hosts_;  // by matrix
+  Signal host_left_;
   std::map<std::string, Index> jobs_;  // that this holder has given to each worker, itself too
   std::map<std::string, std::shared_ptr<Task>> tasks_;  // by job
   Scope scope_;

@@ -69,7 +69,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       members_(seams.runtime, seams.rpc, seams.etcd, disk_, config_,
                member_of(config_, memory, seams.launcher)),
       table_(
-          members_.history().believed(), [this](const std::string& name) { return accounts_.user(name); },
+          recent_reads_, [this](const std::string& name) { return accounts_.user(name); },
           seams.runtime.now()),
       accounts_(seams.runtime, seams.rpc, disk_, members_, config_),
       store_(seams.runtime, seams.rpc, disk_, members_, config_.settings),
@@ -94,11 +94,11 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
     });
   };
   const auto retention = [this](const std::string& bucket, Retention confirm_from) {
-    return control::retention_of(bucket, etcd(), config_.settings, confirm_from);
+    return control::retention_of(bucket, grouped_reads_, config_.settings, confirm_from);
   };
   store_.maintain(retention, record_eviction);
   solver_.emplace(services());
-  delegation_.emplace(services(), members_);
+  delegation_.emplace(services(), members_, [this](const std::string& id) { tell_of_run(id); });
   dispatcher_.emplace(
       seams.runtime, table_, members_, config_.settings,
       [this](const auto& queue) {
@@ -112,7 +112,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
     if (const pb::Job& job = news.job(); control::is_paused(job))
       solver_->release(job.id(), job.epoch(), keeps_tiles_while_paused(job));
-    if (dispatcher_) dispatcher_->expect_change();
+    if (dispatcher_) dispatcher_->expect_change(news.job().state() == pb::QUEUED ? news.job().id() : "");
     if (news.job().has_provisional()) acknowledger_->expect_change();
     if (control::waits_for_parity(news.job()) && check_shape(shape_of(news.job())))
       solver_->expect(shape_of(news.job()).matrix_size());
@@ -138,8 +138,8 @@ void Worker::wait_until_disk_is_dead() {
 }
 
 job::Services Worker::services() {
-  return {seams_.runtime,   seams_.rpc,    seams_.disk,        members_, store_, table_,
-          config_.settings, utilisations_, refinement_memory_, surveys_, models_};
+  return {seams_.runtime,   seams_.rpc,    seams_.disk,        members_, store_,  table_,
+          config_.settings, utilisations_, refinement_memory_, surveys_, models_, matrix_turns_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {
@@ -150,21 +150,29 @@ Status Worker::run_job(const control::Admission& admission) {
   const Status outcome = delegation_->coordinate(admission);
   const bool alone =
       began_alone && number == jobs_begun_ && parts_before == cluster_profiler_.meter().parts_noted();
-  scope_.spawn([this, id, alone] {
-    const pb::Job job = table_.get(id).value();
-    if (control::is_paused(job)) return unfinished_.announce(job);
-    records_.secure(job).value();
-    cluster_profiler_.learn_from(job, alone);
-  });
+  if (const auto job = table_.recall(id); !job || !control::is_small(job.value()))
+    scope_.spawn([this, id, alone] { cluster_profiler_.learn_from(table_.get(id).value(), alone); });
   return outcome;
+}
+
+// This worker has just stopped coordinating the job.
+void Worker::tell_of_run(const std::string& id) {
+  scope_.spawn([this, id] {
+    auto job = table_.recall(id);
+    if (!job || !control::has_ended(job->state())) job = table_.get(id);
+    if (control::is_paused(job.value())) return unfinished_.announce(job.value());
+    records_.secure(job.value()).value();
+  });
 }
 
 // An ended job's input is kept until its ending is on record, and whoever ended it may have crashed.
 void Worker::keep_records_while_coordinator() {
-  for (;;) {
+  for (control::Ballot swept_in = 0;;) {
     members_.history().keep_room_for(store_.usage().buckets);
     sleep_for(kRecordSweepInterval);
-    if (members_.is_coordinator()) std::ignore = records_.secure_all();
+    if (!members_.is_coordinator()) continue;
+    const control::Ballot generation = members_.generation();
+    if (generation == swept_in ? records_.secure_listed() : records_.secure_all()) swept_in = generation;
   }
 }
 

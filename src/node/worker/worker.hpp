@@ -3,12 +3,15 @@
 #include <optional>
 
 #include "control/accounts/accounts.hpp"
+#include "control/etcd/grouped_reads.hpp"
+#include "control/etcd/recent_reads.hpp"
 #include "control/jobs/dispatcher.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
 #include "core/config.hpp"
 #include "core/disk/disk_monitor.hpp"
 #include "core/runtime/rpc.hpp"
+#include "job/coordinator/epoch/matrix_turns.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/protocol/services.hpp"
@@ -64,6 +67,7 @@ class Worker {
 
  private:
   Status run_job(const control::Admission& admission);
+  void tell_of_run(const std::string& id);
   void keep_records_while_coordinator();
   void review_pauses_while_coordinator();
   void count_newcomers_while_coordinator();
@@ -72,6 +76,8 @@ class Worker {
   const Seams seams_;  // with that disk
   const NodeConfig config_;
   control::Membership members_;
+  control::GroupedReads grouped_reads_{seams_.runtime, members_.history().believed()};
+  control::RecentReads recent_reads_{grouped_reads_};
   control::JobTable table_;
   control::Accounts accounts_;
   store::Store store_;
@@ -86,13 +92,14 @@ class Worker {
   CoordinatorMonitor coordinator_monitor_{seams_.runtime, seams_.rpc, members_};
   job::UtilisationMeter utilisations_{seams_.rpc};
   job::RefinementMemory refinement_memory_;
+  job::MatrixTurns matrix_turns_;
   Overview overview_{seams_.runtime, seams_.rpc,
                      members_,       required_data_,
                      unfinished_,    JobCache(table_, members_, cluster_profiler_, config_.settings)};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<job::Worker> solver_;
+  Scope scope_;  // outlives the next two, whose jobs start fibers in it as they end
   std::optional<Delegation> delegation_;
-  Scope scope_;  // outlives the dispatcher, whose jobs start fibers in it as they end
   std::optional<control::Dispatcher> dispatcher_;
   std::optional<Acknowledger> acknowledger_;
   Rpc::Registration news_;

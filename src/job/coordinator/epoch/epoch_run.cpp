@@ -37,7 +37,8 @@ std::optional<numeric::Certificate> certificate_from(const std::optional<pb::Job
 
 void Carried::read_owner(const Services& services, const pb::Job& job) {
   if (owner) return;
-  const auto found = services.jobs.get(job.matrix_of());
+  auto found = services.jobs.recall(job.matrix_of());  // an ending is final
+  if (!found || found->state() != pb::SOLVED) found = services.jobs.get(job.matrix_of());
   if (found && found->state() == pb::SOLVED && !found->attempts().empty() &&
       matrix_key(found.value()) == matrix_key(job))
     owner = found.value();
@@ -170,6 +171,9 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     return count_pass(), matrix_.multiply(x, summation);
   };
   run_in_fibers(remote);
+  remote.certificate = certificate_;
+  remote.seed = job_journal_.attempt().factors();  // drawn after the commit, and the same in every epoch
+  const auto serve_passengers = passengers_.emplace(services_, job).share(remote);
   carried_.reply_cache.keep_to(job_journal_.attempt().factors(), history);
   carried_.reply_cache.assist(remote);
   const auto multiply_adjoint = [this](const numeric::Scaling& scaling) {
@@ -187,9 +191,13 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     remote = numeric::transposed_system<E>(remote, scaling.of_transpose, transposition_of(job),
                                            multiply_adjoint(scaling.of_stored));
   }
-  remote.certificate = certificate_;
-  remote.seed = job_journal_.attempt().factors();  // drawn after the commit, and the same in every epoch
-  return carried_.rhs->solve(remote, job, carried_.reply_cache, helpers);
+  numeric::Findings findings;
+  const auto search = [&] {
+    findings = carried_.rhs->solve(remote, job, carried_.reply_cache, helpers);
+    passengers_->driver_is_done();
+  };
+  side_by_side(search, serve_passengers);
+  return findings;
 }
 
 template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<double>, std::uint64_t, Helpers*);
@@ -202,6 +210,7 @@ EpochRun::Ending EpochRun::conclude(const numeric::Findings& answer, const lu::G
   describe(answer, accuracy);
   accuracy.set_growth(growth.max_u);
   accuracy.set_max_multiplier(growth.max_multiplier);
+  if (passengers_) passengers_->set_down(job_journal_.job());
   if (answer.verdict == Verdict::solved) return Solution{};
   return attempt_failure_of(answer);
 }

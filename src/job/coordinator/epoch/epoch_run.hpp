@@ -5,6 +5,7 @@
 
 #include "core/runtime/log.hpp"
 #include "job/coordinator/epoch/load_balancer.hpp"
+#include "job/coordinator/epoch/passengers.hpp"
 #include "job/coordinator/epoch/reply_cache.hpp"
 #include "job/coordinator/epoch/right_hand_sides.hpp"
 #include "job/coordinator/record/job_journal.hpp"
@@ -109,6 +110,7 @@ class EpochRun {
   void count_pass();  // for those who watch: the answer brings the final count
 
   std::optional<numeric::Certificate> certificate_;
+  std::optional<Passengers> passengers_;
   Instant clock_;  // up to when the phases' times are counted
   bool keep_tiles_ = true;
   bool solved_ = false;

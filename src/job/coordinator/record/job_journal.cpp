@@ -4,19 +4,16 @@
 
 namespace farsolve::job {
 
-JobJournal::JobJournal(const Services& services, const std::string& job_id,
-                       const control::Allocation& allocation)
-    : services_(services),
-      job_(services.jobs.begin_epoch(job_id, services.directory.self().name, allocation).value()) {
+JobJournal::JobJournal(const Services& services, pb::Job job) : services_(services), job_(std::move(job)) {
   if (job_.attempts().empty() || attempt().outcome() != "running") return;
-  entries_ = services.jobs.read_log(job_id, epoch()).value();
+  entries_ = services.jobs.read_log(job_.id(), epoch()).value();
   // A record that was restored from the store has no log.
   if (entries_.empty()) job_.mutable_attempts()->RemoveLast();
 }
 
 std::vector<std::string> JobJournal::running_jobs() const {
   // A hint that shows this epoch shows all the earlier ones.
-  auto queue = services_.jobs.queue();
+  auto queue = services_.jobs.queue(control::Freshness::hint, {job_.id()});
   const auto shows_this_epoch = [this](const control::QueuePlace& place) {
     return place.outline.epoch() == epoch();
   };
@@ -38,6 +35,7 @@ void JobJournal::start_attempt(const pb::Attempt& attempt, Index steps,
   progress.set_activity(activity);
   progress.set_steps(steps);
   entries_.clear();
+  if (written_) written_ = 0;
   append(first_entry, 0).value();
 }
 
@@ -48,25 +46,42 @@ void JobJournal::begin_activity(const std::string& activity) {
 
 // A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.
 void JobJournal::save() {
+  const bool needs_log =
+      has_attempt() && attempt().outcome() == "running" && !control::has_ended(job_.state());
+  if (written_ && needs_log) {
+    for (; *written_ < entries(); ++*written_)
+      write(*written_, entries_[*written_], checkpoint_steps_.at(*written_)).value();
+    written_.reset();
+  }
   const auto change = [this](pb::Job& stored) {
-    return copy_into(stored, stored.progress().checkpoint_step());
+    const bool is_behind = written_ && *written_ < entries();
+    return copy_into(stored,
+                     is_behind ? checkpoint_steps_.at(entries() - 1) : stored.progress().checkpoint_step());
   };
   services_.jobs.update_in_epoch(job_.id(), epoch(), control::if_same_input(job_, change)).value();
 }
 
 Status JobJournal::append(const google::protobuf::Message& entry, Index checkpoint_step) {
   const std::string bytes = entry.SerializeAsString();
-  const auto change = [&](pb::Job& stored) { return copy_into(stored, checkpoint_step); };
-  const auto written =
-      services_.jobs.write_log(job_.id(), epoch(), entries(), bytes, control::if_same_input(job_, change));
-  if (!written) return written.error();
+  if (written_) {
+    checkpoint_steps_[entries()] = checkpoint_step;
+  } else if (const Status written = write(entries(), bytes, checkpoint_step); !written) {
+    return written;
+  }
   entries_.push_back(bytes);
   return {};
 }
 
+Status JobJournal::write(Index sequence, const std::string& entry, Index checkpoint_step) {
+  const auto change = [&](pb::Job& stored) { return copy_into(stored, checkpoint_step); };
+  const auto written =
+      services_.jobs.write_log(job_.id(), epoch(), sequence, entry, control::if_same_input(job_, change));
+  return written ? Status() : written.error();
+}
+
 Status JobJournal::copy_into(pb::Job& stored, Index checkpoint_step) const {
   // Voters that have gone back within the epoch have no log of this attempt, or that of an earlier one.
-  if (has_attempt() && stored.attempts_size() < job_.attempts_size())
+  if (written_.value_or(entries()) > 0 && stored.attempts_size() < job_.attempts_size())
     return error(Code::fenced, "The voters have lost the latest attempt of job {}.", job_.id());
   stored.set_state(job_.state());
   stored.set_reason(job_.reason());

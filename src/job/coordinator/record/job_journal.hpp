@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/validation.hpp"
 #include "job/protocol/services.hpp"
 
@@ -9,8 +11,12 @@ namespace farsolve::job {
 // epoch. A call that throws may still have written, so the next epoch reads everything afresh.
 class JobJournal {
  public:
-  // Begins the epoch.
-  JobJournal(const Services& services, const std::string& job_id, const control::Allocation& allocation);
+  // `job` is as the start of the epoch has left it.
+  JobJournal(const Services& services, pb::Job job);
+
+  // For an attempt that may end sooner than a write would: its log is kept back until the next save(), and
+  // is never written if that ends the job. Without a log, the next epoch starts the attempt afresh.
+  void keep_log_back() { written_ = entries(); }
 
   pb::Job& job() { return job_; }
   Epoch epoch() const { return job_.epoch(); }
@@ -37,11 +43,14 @@ class JobJournal {
   void begin_activity(const std::string& activity);
 
  private:
+  Status write(Index sequence, const std::string& entry, Index checkpoint_step);
   Status copy_into(pb::Job& stored, Index checkpoint_step) const;
 
   const Services& services_;
   pb::Job job_;
   std::vector<std::string> entries_;
+  std::optional<Index> written_;             // of those, while the others are kept back
+  std::map<Index, Index> checkpoint_steps_;  // of the others
 };
 
 }  // namespace farsolve::job

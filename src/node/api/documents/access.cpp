@@ -19,10 +19,16 @@ std::string resolve(const Caller& caller, const std::string& name) {
   return id;
 }
 
-bool is_readable(const Caller& caller, const std::string& id, Jobs& jobs) {
-  if (may_manage(caller, id)) return true;
-  const auto job = jobs.confirmed(id);
+bool is_shared(const Caller& caller, const Result<pb::Job>& job) {
   return (job || job.error().code != Code::not_found) && may_read(caller, job.value());
+}
+
+bool is_readable(const Caller& caller, const std::string& id, Jobs& jobs) {
+  return may_manage(caller, id) || is_shared(caller, jobs.confirmed(id));
+}
+
+Error not_shared(const Caller& caller, const std::string& name) {
+  return error(Code::denied, "there is no job {} that is shared with {}", name, caller.name);
 }
 
 // By sharing a job of their own on it: this one, the one that it was lent by, or the first.
@@ -56,17 +62,25 @@ std::string job_to_manage(const Caller& caller, const std::string& name) {
 std::string job_to_read(const Caller& caller, const std::string& name, Jobs& jobs) {
   const std::string id = resolve(caller, name);
   if (is_readable(caller, id, jobs)) return id;
-  throw Failure(error(Code::denied, "there is no job {} that is shared with {}", name, caller.name));
+  throw Failure(not_shared(caller, name));
 }
 
 std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jobs) {
-  const pb::Job job = jobs.confirmed(job_to_read(caller, name, jobs)).value();
+  // Mostly the matrix is that job's own, and then one round serves for all.
+  const std::string id = resolve(caller, name);
+  Result<pb::Job> lender = pb::Job();
+  Result<control::SeenMatrix> matrix = control::SeenMatrix();
+  side_by_side([&] { lender = jobs.confirmed(id); }, [&] { matrix = jobs.confirmed_matrix(id); });
+  if (!may_manage(caller, id) && !is_shared(caller, lender)) throw Failure(not_shared(caller, name));
+  const pb::Job& job = lender.value();
   check_has_matrix(job, name).value();
   if (!is_lent_by_owner(caller, job, jobs)) {
     throw Failure(error(Code::denied, "the matrix of job {} is another user's, who does not share it with {}",
                         name, caller.name));
   }
-  if (control::has_ended(job.state())) jobs.check_matrix_is_stored(job).value();
+  if (!control::has_ended(job.state())) return job.id();
+  if (control::matrix_id_of(job) != id) matrix = jobs.confirmed_matrix(control::matrix_id_of(job));
+  jobs.check_matrix_is_stored(job, matrix.value()).value();
   return job.id();
 }
 

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "job/coordinator/epoch/matrix_turns.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/dense/band_solver.hpp"
@@ -40,6 +41,7 @@ class Slabs : public testing::Test {
     const auto at_worker = [&](store::Store& store) {
       const auto connection = etcd.connect(node);
       control::JobTable jobs(*connection);
+      MatrixTurns turns;
       Peers peers(node.rpc(), {plan.worker_group().begin(), plan.worker_group().end()}, 0);
       UtilisationMeter utilisations(node.rpc());
       RefinementMemory memory(kGiB, [] { return 0; });
@@ -56,7 +58,8 @@ class Slabs : public testing::Test {
             utilisations,
             memory,
             surveys,
-            models},
+            models,
+            turns},
            peers);
       return true;
     };
