@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/coordinator.hpp"
+#include "matrix/models/models.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -14,6 +15,10 @@ constexpr Seconds kReportInterval{1}, kGlance{0.4};
 constexpr Seconds kLongestWithoutVoters{15};
 // A delegate is busy. Taking its job back costs an epoch, as its death would.
 constexpr double kTimeoutsOfSilence = 1.5;
+
+bool is_able(const Member& worker, const pb::Job& job) {
+  return !job.matrix().has_computed() || matrix::may_run(worker, job.matrix().computed());
+}
 
 // Only a job that has yet to begin gets a delegate: so a job that kills its coordinators is counted in one
 // place.
@@ -45,8 +50,10 @@ Status Delegation::coordinate(const control::Admission& admission) {
   if (!job || job->state() == pb::UPLOADING) job = services_.jobs.get(id);
   if (!job) return job.error();
 
-  const Member worker = host_for(job.value(), admission.allocation);
-  const auto host = hosts_.try_emplace(job->matrix().bucket(), Host{worker}).first;
+  const auto chosen = capture([&] { return host_for(job.value(), admission.allocation); });
+  if (!chosen) return chosen.error();
+  const Member& worker = chosen.value();
+  const auto host = hosts_.try_emplace(control::name_of_entries(job->matrix()), Host{worker}).first;
   require(host->second.worker.name == worker.name, "the jobs on a matrix have one coordinator");
   ++host->second.jobs, ++jobs_[worker.name];
   const std::shared_ptr<void> uncount(nullptr, [&](void*) {
@@ -65,25 +72,30 @@ Status Delegation::coordinate(const control::Admission& admission) {
 
 Member Delegation::host_for(const pb::Job& job, const control::Allocation& allocation) {
   const Member& self = members_.self();
-  for (const std::string& matrix = job.matrix().bucket(); hosts_.contains(matrix);) {
+  for (const std::string matrix = control::name_of_entries(job.matrix()); hosts_.contains(matrix);) {
     Host& host = hosts_.at(matrix);
     if (host.worker.name == self.name || (has_yet_to_begin(job) && !host.is_closing)) return host.worker;
     host.is_closing = true;
     host_left_.wait([&] { return !hosts_.contains(matrix) || !hosts_.at(matrix).is_closing; });
-    if (!hosts_.contains(matrix)) return self;
+    if (!hosts_.contains(matrix) && is_able(self, job)) return self;
   }
-  return has_yet_to_begin(job) ? choose(job, allocation) : self;
+  return has_yet_to_begin(job) || !is_able(self, job) ? choose(job, allocation) : self;
 }
 
 Member Delegation::choose(const pb::Job& job, const control::Allocation& allocation) const {
+  const bool must_delegate = !is_able(members_.self(), job);
   std::vector<Member> able = sparing_voters(members_.workers());
-  std::erase_if(able, [](const Member& worker) { return !worker.live || worker.draining; });
+  std::erase_if(able, [&](const Member& worker) {
+    return !worker.live || (worker.draining && !must_delegate) || !is_able(worker, job);
+  });
+  if (able.empty() && must_delegate)
+    throw Failure(error(Code::unavailable, "no worker that can run its model is live"));
   if (control::is_small(job) && allocation.workers.size() == 1 && allocation.method == pb::DENSE) {
     const auto solver = std::ranges::find(able, allocation.workers.front(), &Member::name);
     if (solver != able.end()) return *solver;
   }
-  if (able.empty() || !jobs_.contains(members_.self().name) || job.n() < services_.settings.low_rank_from_n)
-    return members_.self();
+  const bool pays = jobs_.contains(members_.self().name) && job.n() >= services_.settings.low_rank_from_n;
+  if (able.empty() || !(pays || must_delegate)) return members_.self();
   std::ranges::rotate(able, able.begin() + services_.runtime.random() % able.size());
   return std::ranges::min(able, {}, [&](const Member& worker) {
     return std::pair(jobs_.contains(worker.name) ? jobs_.at(worker.name) : 0,
@@ -98,6 +110,8 @@ void Delegation::see_through(const control::Admission& admission, const Member& 
       services_.jobs.appoint(admission.job_id, members_.self().name, delegate.name, admission.allocation)
           .value();
   request.set_epoch(request.job().epoch());
+  if (request.job().first_epoch() != request.epoch())
+    request.clear_job();  // a take-over is counted by an epoch
   probe("node.delegate_appointed");
   const Seconds timeout =
       kReportInterval + Seconds(kTimeoutsOfSilence * services_.settings.failure_timeout_s);

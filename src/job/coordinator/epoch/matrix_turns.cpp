@@ -3,7 +3,7 @@
 namespace farsolve::job {
 
 std::shared_ptr<MatrixTurns::Ticket> MatrixTurns::wait(const pb::Job& job) {
-  const auto line = lines_.try_emplace(job.matrix().bucket()).first;
+  const auto line = lines_.try_emplace(control::name_of_entries(job.matrix())).first;
   const auto ticket = std::make_shared<Ticket>();
   if (control::may_share_passes(job) && job.attempts().empty()) ticket->passenger = job;
   line->second.push_back(ticket);
@@ -17,7 +17,7 @@ std::shared_ptr<MatrixTurns::Ticket> MatrixTurns::wait(const pb::Job& job) {
 }
 
 std::vector<std::shared_ptr<MatrixTurns::Ticket>> MatrixTurns::passengers_for(const pb::Job& job) const {
-  const auto& line = lines_.at(job.matrix().bucket());
+  const auto& line = lines_.at(control::name_of_entries(job.matrix()));
   std::vector<std::shared_ptr<Ticket>> waiting(std::next(line.begin()), line.end());
   std::erase_if(waiting, [](const auto& ticket) { return !ticket->passenger; });
   return waiting;

@@ -36,7 +36,7 @@ class MatrixTurns {
   std::vector<std::shared_ptr<Ticket>> passengers_for(const pb::Job& job) const;
 
  private:
-  std::map<std::string, std::list<std::shared_ptr<Ticket>>> lines_;  // by bucket; the first has the turn
+  std::map<std::string, std::list<std::shared_ptr<Ticket>>> lines_;  // by matrix; the first has the turn
 };
 
 }  // namespace farsolve::job
