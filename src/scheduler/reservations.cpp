@@ -40,7 +40,9 @@ void prefer(std::vector<Reservation>& reservations, const auto& passes) {
   if (std::ranges::any_of(reservations, passes)) std::erase_if(reservations, std::not_fn(passes));
 }
 
-bool is_large(const pb::Job& job, const std::vector<Member>& workers) {
+bool is_large(const Reservation& reservation, const std::vector<Member>& workers) {
+  const pb::Job& job = reservation.place->outline;
+  if (job.matrix().has_computed() && reservation.method == pb::LOW_RANK) return false;  // it is never whole
   Bytes memory = 0;
   for (const Member& worker : workers) memory += worker.memory;
   return job.n() * job.n() * entry_bytes(job.matrix().dtype()) > kLargeShare * memory;
@@ -258,7 +260,8 @@ void Reservations::fit_in(Reservation& reservation) const {
   Seconds busy{};
   Index company = 0;
   const auto is_own = [&](const Reservation& other) { return other.place->user == reservation.place->user; };
-  const bool has_spare = reservation.method == pb::LOW_RANK && std::ranges::none_of(running_, is_own);
+  const bool has_spare = reservation.method == pb::LOW_RANK && !is_large(reservation, workers_) &&
+                         std::ranges::none_of(running_, is_own);
   const auto is_full = [&](const Load& load) {
     if (reservation.is_slight()) return load.slight_jobs >= kMostSlightJobsOnWorker;
     return load.jobs_by_method[reservation.method] >= kMostJobsOnWorker + has_spare * kSpareLowRankPlaces;
@@ -308,7 +311,7 @@ Reservation Reservations::choose(std::vector<Reservation> candidates) const {
     return reservation.ends + pause_allowance(n, reservation.team.groups, reservation.team.panel_width);
   };
   const Seconds soonest = end_of(*std::ranges::min_element(candidates, {}, end_of));
-  const bool large = is_large(candidates.front().place->outline, workers_);
+  const bool large = is_large(candidates.front(), workers_);
   // Every worker reads its rows of such a matrix in every pass, so none is set free by sparing it.
   const double least_timeout = large && candidates.front().method == pb::LOW_RANK ? 1 : kLeastTimeout;
   const Seconds deadline =

@@ -117,8 +117,7 @@ std::vector<Admission> Dispatcher::admit_all(std::vector<QueuePlace> queue, Acti
     if (place.running && active.insert_or_assign(place.id, place).second) admitted.push_back({place.id});
   }
   while (std::ssize(admitted) < kMostJobsInAWrite) {
-    std::erase_if(queue, [&](const QueuePlace& place) { return active.contains(place.id); });
-    if (queue.empty()) break;
+    std::erase_if(queue, [&](const QueuePlace& place) { return place.running || active.contains(place.id); });
     for (const auto& [id, place] : active) queue.push_back(place);
     std::ranges::rotate(queue, queue.end() - std::ssize(active));
     std::ranges::stable_sort(queue.begin(), queue.begin() + std::ssize(active), {}, &QueuePlace::queued);

@@ -22,7 +22,7 @@ struct Admission {
 // uploads. One in every worker. To stop gracefully, call stop() and then call Membership::leave().
 class Dispatcher {
  public:
-  // The waiting job that may start beside the running ones, if there is one. Never waits.
+  // The waiting job that may start beside the running ones, if there is one.
   using Admit = std::function<std::optional<Admission>(const std::vector<QueuePlace>&)>;
   // Called again for as long as the job has neither ended nor gone back into the queue, and cancelled once
   // somebody else has ended it. An error other than unavailable or fenced fails the job on its third

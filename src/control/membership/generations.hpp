@@ -58,6 +58,7 @@ class Generations {
 
   // These never wait.
   Ballot current() const { return fence_.ballot; }  // or 0
+  Revision raw(Revision believed) const { return current() == 0 ? -1 : fence_.raw(believed); }
   // Whether the latest look found an etcd cluster without a generation.
   bool awaits_founding() const { return cluster_ != 0 && !is_founded_; }
   bool disk_has_past() const { return disk_has_past_; }

@@ -231,6 +231,8 @@ class Membership::State {
   Instant aside_until{};
   std::string crashed;  // a coordinator, as reported since the last look
   Index accounts_version = 0;
+  Revision glimpsed_roster = 0;
+  Instant glimpsed_at;
   Signal changed;
   Generations history;
   Founder founder;
@@ -599,6 +601,16 @@ std::vector<Member> Membership::workers() const {
 
 Status Membership::refresh() const {
   return capture([&] { state_->refresh_registry(); });
+}
+
+Status Membership::refresh_unless_recent() const {
+  const Revision roster = state_->history.raw(state_->glimpsed_roster);
+  if (roster <= 0 || !state_->joined || now() - state_->glimpsed_at > kRecent) return refresh();
+  return capture([&] { state_->registry.refresh(roster, 0); });
+}
+
+void Membership::note_roster(Revision believed, Instant asked_at) {
+  if (asked_at > state_->glimpsed_at) state_->glimpsed_roster = believed, state_->glimpsed_at = asked_at;
 }
 
 bool Membership::wait_until_informed() { return state_->wait_until_informed(); }

@@ -31,6 +31,9 @@ class Membership final : public Directory {
   std::vector<Member> workers() const override;
   const std::vector<std::string>& sites() const override;
   Status refresh() const override;
+  Status refresh_unless_recent() const override;
+  // A write of a job that was sent at that time has found this revision at kRegistryKey. Never waits.
+  void note_roster(Revision believed, Instant asked_at);
   Quorum quorum() const;        // never waits
   bool is_coordinator() const;  // as far as it knows, and with a quorum
 

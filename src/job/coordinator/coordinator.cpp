@@ -75,7 +75,8 @@ class Coordinator {
   // distance costs it anything.
   bool goes_alone(const pb::Job& job) const {
     const std::string& self = services_.directory.self().name;
-    if (!may_go_alone_ || job.has_provisional() || job.allocation_size() != 1 || job.allocation(0) != self)
+    if (!may_go_alone_ || !job.has_reserved_for() || job.reserved_for() != pb::DENSE ||
+        job.has_provisional() || job.allocation_size() != 1 || job.allocation(0) != self)
       return false;
     const auto parts = locate_parts(services_, job, {.all_others = true});
     return std::ranges::none_of(parts, [](const wire::StoredBlock& part) { return part.holders().empty(); });

@@ -18,8 +18,8 @@ constexpr Index kChunksInFlight = 8;
 // With a parent, once another source has the chunk. That is well above the time that a chunk takes from one
 // level to the next, and below a pause. Helpers' streams queue behind each other, and fill the relays' cores.
 constexpr Patience kPatience{Seconds(0.04), Seconds(0.25)}, kPatienceOfHelper{Seconds(0.2), Seconds(1.2)};
-// Before that, nobody else is even asked.
-constexpr Seconds kSlowParent{0.1};
+// For so many times its quiet, nobody else is even asked, and nobody is pinged twice.
+constexpr double kQuietsPerQuestion = 2.5;
 // A relay that has not heard of a pass by then has lost its request, which is not sent again.
 constexpr Seconds kLostRequest{10};
 
@@ -159,7 +159,7 @@ Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sour
   question.set_only_wait(true);
   const Patience patience = wanted.stream() == kCoordinatorsStream ? kPatience : kPatienceOfHelper;
   Index failures = 0;
-  return hedged_request(std::ssize(sources), kSlowParent,
+  return hedged_request(std::ssize(sources), kQuietsPerQuestion * patience.quiet,
                         [&, order = sources](Index i) {
                           if (const Index ahead = i - failures; ahead > 0) {
                             const auto has_it = peers_.call<wire::Done>(order[i], question);
@@ -180,7 +180,7 @@ Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sour
 
 void Broadcast::await_turn(std::span<const WorkerId> ahead, Patience patience) {
   for (const Instant end = now() + patience.longest; now() < end; sleep_for(patience.quiet / 2)) {
-    for (const WorkerId worker : ahead) peers_.probe(worker, 2.5 * patience.quiet);
+    for (const WorkerId worker : ahead) peers_.probe(worker, kQuietsPerQuestion * patience.quiet);
     if (std::ranges::all_of(ahead, [&](WorkerId one) { return peers_.silence(one) >= patience.quiet; }))
       return;
   }

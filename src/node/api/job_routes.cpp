@@ -12,6 +12,7 @@
 #include "job/protocol/stated_accuracy.hpp"
 #include "job/protocol/timeline.hpp"
 #include "node/api/api.hpp"
+#include "node/api/documents/job_filter.hpp"
 #include "node/api/documents/trace.hpp"
 
 namespace farsolve::node {
@@ -109,10 +110,10 @@ HttpReply Api::list(const HttpRequest& request) {
   const auto limit =
       parse_number<Index>("limit", parameter(request, "limit", std::to_string(kLargestNumber)));
   if (limit == 0) throw Failure(error(Code::invalid, "limit must be above 0"));
-  const auto is_readable = [&](const pb::Job& job) { return may_read(request.caller, job); };
+  const auto is_wanted = job_filter_of(request, worker_.jobs());
   // A client that does not know of `withheld` would take those jobs for deleted.
   const bool may_withhold = parameter(request, "withhold") == "1";
-  JobPage page = worker_.jobs().list(is_readable, parameter(request, "after"), limit, may_withhold).value();
+  JobPage page = worker_.jobs().list(is_wanted, parameter(request, "after"), limit, may_withhold).value();
   measure_uploads(page.views);
   const Json queue = queue_counts_at(worker_);
   HttpReply reply;
@@ -165,7 +166,8 @@ HttpReply Api::create(const HttpRequest& request) {
                       json.value("admit_only", false),
                       request.check_client_waits,
                       parse_rounding(json, "matrix_rounding").value_or(0),
-                      parse_model(json)};
+                      parse_model(json),
+                      json.value("group", "")};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   open_job(id, [&] {
@@ -302,7 +304,8 @@ HttpReply Api::submit(const HttpRequest& request) {
   const Sender sender{.rereadable = submission.rereadable,
                       .run = submission.run,
                       .check_waits = request.check_client_waits,
-                      .rounding = submission.matrix_rounding.value_or(0)};
+                      .rounding = submission.matrix_rounding.value_or(0),
+                      .group = submission.group};
   pb::Job job;
   open_job(id, [&] {
     submission.matrix_of = matrix_to_reuse(request, submission.matrix_of);

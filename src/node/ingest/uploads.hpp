@@ -12,6 +12,7 @@
 #include "node/ingest/job_hints.hpp"
 #include "node/ingest/shares.hpp"
 #include "node/ingest/upload.hpp"
+#include "node/ingest/warmer.hpp"
 #include "node/jobs/records.hpp"
 #include "node/uploads/claims.hpp"
 #include "node/uploads/completion.hpp"
@@ -46,6 +47,7 @@ struct Sender {
   std::function<void()> check_waits = [] {};
   double rounding = 0;                           // of its entries of A, before they were widened
   std::optional<pb::ComputedMatrix> model = {};  // which it sends in place of A
+  std::string group = {};
   // All its numbers have come already, and a quorum has shown the job that lends its matrix since.
   bool is_whole = false;
 };
@@ -201,6 +203,7 @@ class Uploads {
   Claims claims_;
   Shares shares_;
   Greeter greeter_;
+  Warmer warmer_;
   KnownInput known_input_{store_};
   JobHints hints_{table_};
   DigestQueue digests_{settings_.threads};

@@ -15,6 +15,7 @@ constexpr Seconds kReportInterval{1}, kGlance{0.4};
 constexpr Seconds kLongestWithoutVoters{15};
 // A delegate is busy. Taking its job back costs an epoch, as its death would.
 constexpr double kTimeoutsOfSilence = 1.5;
+constexpr Seconds kFailureRemembered{60};
 
 bool is_able(const Member& worker, const pb::Job& job) {
   return !job.matrix().has_computed() || matrix::may_run(worker, job.matrix().computed());
@@ -50,7 +51,9 @@ Status Delegation::coordinate(const control::Admission& admission) {
   if (!job || job->state() == pb::UPLOADING) job = services_.jobs.get(id);
   if (!job) return job.error();
 
-  const auto chosen = capture([&] { return host_for(job.value(), admission.allocation); });
+  const std::optional<Member> earlier = earlier_delegate(job.value());
+  const auto chosen =
+      capture([&] { return earlier ? *earlier : host_for(job.value(), admission.allocation); });
   if (!chosen) return chosen.error();
   const Member& worker = chosen.value();
   const auto host = hosts_.try_emplace(control::name_of_entries(job->matrix()), Host{worker}).first;
@@ -61,6 +64,14 @@ Status Delegation::coordinate(const control::Admission& admission) {
     if (--host->second.jobs == 0) hosts_.erase(host), host_left_.notify();
   });
 
+  if (earlier) {
+    probe("node.delegate_kept");
+    pb::Coordinate request;
+    request.set_job_id(id);
+    request.set_epoch(job->first_epoch());
+    request.set_only_asks(true);
+    return capture([&] { await_ending(request, worker); });
+  }
   if (worker.name != members_.self().name) return capture([&] { see_through(admission, worker); });
   supersede(id);
   JobLog{id}.info("Coordinating it");
@@ -68,6 +79,19 @@ Status Delegation::coordinate(const control::Admission& admission) {
       job::coordinate(services_, id, admission.allocation, [this] { members_.stand_aside(); });
   after_run_(id);
   return outcome;
+}
+
+// The death of the role's holder need not disturb a job that it had given to another.
+std::optional<Member> Delegation::earlier_delegate(const pb::Job& job) {
+  std::erase_if(failed_at_, [](const auto& entry) { return now() - entry.second > kFailureRemembered; });
+  if (job.state() != pb::RUNNING || !job.run_by_delegate() || failed_at_.contains(job.id()))
+    return std::nullopt;
+  const auto host = hosts_.find(control::name_of_entries(job.matrix()));
+  if (host != hosts_.end() && host->second.worker.name != job.coordinator()) return std::nullopt;
+  for (const Member& worker : members_.workers()) {
+    if (worker.live && worker.name == job.coordinator()) return worker;
+  }
+  return std::nullopt;
 }
 
 Member Delegation::host_for(const pb::Job& job, const control::Allocation& allocation) {
@@ -113,6 +137,10 @@ void Delegation::see_through(const control::Admission& admission, const Member& 
   if (request.job().first_epoch() != request.epoch())
     request.clear_job();  // a take-over is counted by an epoch
   probe("node.delegate_appointed");
+  await_ending(std::move(request), delegate);
+}
+
+void Delegation::await_ending(pb::Coordinate request, const Member& delegate) {
   const Seconds timeout =
       kReportInterval + Seconds(kTimeoutsOfSilence * services_.settings.failure_timeout_s);
   for (;; request.clear_job()) {
@@ -120,6 +148,7 @@ void Delegation::see_through(const control::Admission& admission, const Member& 
     if (reply && reply->message.done()) return;
     if (reply) continue;
     probe("node.delegate_failed");
+    failed_at_[request.job_id()] = now();
     throw Failure(
         error(Code::unavailable, "its delegate {} failed: {}", delegate.name, reply.error().message));
   }
@@ -129,8 +158,9 @@ void Delegation::see_through(const control::Admission& admission, const Member& 
 bool Delegation::report(const pb::Coordinate& request) {
   const std::string& job_id = request.job_id();
   const Epoch appointment = request.epoch();
-  if (members_.is_coordinator()) throw Failure(error(Code::fenced, "it holds the role itself now"));
   if (!tasks_.contains(job_id) || tasks_.at(job_id)->appointment < appointment) {
+    if (request.only_asks()) throw Failure(error(Code::unavailable, "it no longer has the job"));
+    if (members_.is_coordinator()) throw Failure(error(Code::fenced, "it holds the role itself now"));
     supersede(job_id);
     std::erase_if(tasks_, [](const auto& entry) { return entry.second->outcome.has_value(); });
     const auto task = tasks_[job_id] = std::make_shared<Task>();

@@ -46,6 +46,8 @@ class Delegation {
   Member host_for(const pb::Job& job, const control::Allocation& allocation);
   Member choose(const pb::Job& job, const control::Allocation& allocation) const;
   void see_through(const control::Admission& admission, const Member& delegate);
+  void await_ending(pb::Coordinate request, const Member& delegate);
+  std::optional<Member> earlier_delegate(const pb::Job& job);
   bool report(const pb::Coordinate& request);
   Status act_as_delegate(const pb::Coordinate& request, Task& task);
   void supersede(const std::string& job_id);
@@ -55,7 +57,8 @@ class Delegation {
   const AfterRun after_run_;
   std::map<std::string, Host> hosts_;  // by matrix
   Signal host_left_;
-  std::map<std::string, Index> jobs_;  // that this holder has given to each worker, itself too
+  std::map<std::string, Instant> failed_at_;  // by job, for those whose delegate has lately failed
+  std::map<std::string, Index> jobs_;         // that this holder has given to each worker, itself too
   std::map<std::string, std::shared_ptr<Task>> tasks_;  // by job
   Scope scope_;
   Rpc::Registration service_;

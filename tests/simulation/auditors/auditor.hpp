@@ -38,6 +38,7 @@ class Auditor {
   void check_checkpoint(const pb::Job& job);
   void check_agreement(Epoch epoch, FactorsId factors, std::span<const Index> winners,
                        std::string_view whose);
+  void note_unlogged_attempt(const std::string& worker, const job::Factors& factors);
   void check_factors(const std::string& worker, const job::Factors& factors, Epoch epoch);
   template <numeric::Entry E>
   void check_tile(const std::string& worker, const job::Factors& factors, const lu::Tile& tile);
@@ -54,6 +55,7 @@ class Auditor {
   std::map<std::pair<std::string, FactorsId>, History> checkpoints_;  // by job and attempt
   std::map<std::pair<Epoch, FactorsId>, History> histories_;
   std::map<FactorsId, const System*> systems_;
+  std::map<std::pair<std::string, std::string>, const System*> lone_systems_;  // by worker and matrix
   std::tuple<Replays<double>, Replays<numeric::Complex>> replays_;
   std::map<std::pair<std::string, FactorsId>, std::map<lu::TileId, TileVersion>> judged_;  // by worker
 };

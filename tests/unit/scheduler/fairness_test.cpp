@@ -22,7 +22,8 @@ class RandomDay {
       workers_.push_back({.name = std::to_string(i), .site = std::to_string(i % 4), .memory = 4 * kGiB});
   }
 
-  // Returns the most jobs of one busy user that ran while a light user's waited.
+  // Returns the most jobs of one busy user that ran while a light user's waited, but for brief ones that had
+  // taken idle room before it came.
   Index play() {
     while (std::ssize(jobs_) < 30 || !listed(control::kQueue, {pb::QUEUED, pb::RUNNING}).empty()) {
       const auto running = listed(control::kQueue, {pb::RUNNING});
@@ -47,6 +48,7 @@ class RandomDay {
     pb::JobSummary summary;
     control::Revision revision;
     std::map<std::string, std::set<Index>> waited_behind = {};
+    std::optional<control::Revision> took_idle_room_at = {};  // out of its turn
   };
 
   void arrive() {
@@ -86,6 +88,10 @@ class RandomDay {
     const auto admitted = admit(queue, workers_, Settings(), Hardware());
     if (!admitted) return false;
     pb::JobSummary& summary = jobs_[std::stoi(admitted->job_id)].summary;
+    if (!std::ranges::find(queue, admitted->job_id, &control::QueuePlace::id)->has_turn()) {
+      EXPECT_TRUE(admitted->allocation.method == pb::LOW_RANK || control::is_small(summary.outline()));
+      jobs_[std::stoi(admitted->job_id)].took_idle_room_at = revision_;
+    }
     summary.set_state(pb::RUNNING);
     summary.mutable_outline()->mutable_allocation()->Assign(admitted->allocation.workers.begin(),
                                                             admitted->allocation.workers.end());
@@ -97,6 +103,7 @@ class RandomDay {
       if (job.summary.state() != pb::QUEUED || !job.summary.user().starts_with("light")) continue;
       for (Index i = 0; i < std::ssize(jobs_); ++i) {
         if (jobs_[i].summary.state() != pb::RUNNING) continue;
+        if (jobs_[i].took_idle_room_at && *jobs_[i].took_idle_room_at < job.revision) continue;
         auto& ahead = job.waited_behind[jobs_[i].summary.user()];
         ahead.insert(i);
         most_ahead_ = std::max(most_ahead_, std::ssize(ahead));

@@ -54,9 +54,7 @@ void JobJournal::begin_activity(const std::string& activity) {
 
 // A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.
 void JobJournal::save() {
-  const bool needs_log =
-      has_attempt() && attempt().outcome() == "running" && !control::has_ended(job_.state());
-  if (written_ && needs_log) {
+  if (written_ && !control::has_ended(job_.state())) {
     for (; *written_ < entries(); ++*written_)
       write(*written_, entries_[*written_], checkpoint_steps_.at(*written_)).value();
     written_.reset();
