@@ -387,6 +387,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/submit:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Opens, fills and commits a job of up to 4 MiB in one request. Success is the acknowledgement.
+      description: |
+        The body is A, row after row, unless the document names matrix_of; then b; then the document of a commit, with the digests of all parts.
+        A load case must bring its scales, and a b of its matrix's dtype. Repeating the request is as safe as repeating a commit.
+      parameters:
+        - {name: document_bytes, in: query, required: true, description: "The length of the document at the body's end.", schema: {type: integer, maximum: 65536}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/acknowledgement:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:

@@ -53,6 +53,13 @@ node::Submission submission_of(const ClientTask& client_task) {
   return submission;
 }
 
+Result<pb::Job> submit_whole(node::Worker& worker, const ClientTask& client_task) {
+  const System& system = *client_task.system;
+  const Buffer numbers =
+      client_task.matrix_of.empty() ? concatenate(std::vector{system.a, system.b}) : system.b;
+  return worker.uploads().submit(submission_of(client_task), numbers, {.run = private_run_of(client_task)});
+}
+
 bool same_data(const System& one, const System& other) {
   return one.a.view() == other.a.view() && one.b.view() == other.b.view() && one.dtype == other.dtype &&
          one.transpose == other.transpose && one.conjugate == other.conjugate;
@@ -146,10 +153,10 @@ void Clients::open(const ClientTask& client_task, const std::string& run) {
 Result<pb::Job> Clients::submit(const ClientTask& client_task) {
   return capture([&] {
     if (const auto job = client_task.in_shares ? commit_shares(client_task) : std::nullopt) return *job;
-    open(client_task, private_run_of(client_task));
-    send_parts(client_task);
+    if (!client_task.in_one_request) open(client_task, private_run_of(client_task)), send_parts(client_task);
     const auto commit = [&client_task, &cluster = cluster_](node::Worker& worker) {
-      const auto job = worker.uploads().commit(submission_of(client_task));
+      const auto job = client_task.in_one_request ? submit_whole(worker, client_task)
+                                                  : worker.uploads().commit(submission_of(client_task));
       const std::string& name = worker.members().self().name;
       if (job && !job->has_provisional())
         cluster.announce({Event::kind_of(Event::kAcknowledgement), name, name});

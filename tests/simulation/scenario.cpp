@@ -340,6 +340,28 @@ Scenario Scenario::draw_burst(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_crowd(Seed seed, Index workers) {
+  Scenario scenario = seed % 2 == 0 ? draw_burst(seed, workers) : draw_low_rank(seed, workers);
+  if (scenario.directed_fault != DirectedFault::none || scenario.wipes_team) return scenario;
+  Random rng(23 * seed);
+  std::vector<ClientTask>& client_tasks = scenario.client_tasks;
+  const ClientTask lender = client_tasks.front();
+  const Seconds together = lender.starts_after + Seconds(rng.between(3, 20));
+  const bool has_rival = std::ranges::count(client_tasks, lender.id, &ClientTask::id) > 1;
+  for (Index left = has_rival ? 0 : rng.from_to(3, 6); left > 0; --left) {
+    ClientTask& borrower = client_tasks.emplace_back(draw_borrower(rng, lender));
+    borrower.id = fmt::format("crowd{}", left);
+    borrower.user = rng.pick(std::array{"ann", "ann", "bob"});
+    borrower.options.clear_panel_width();
+    borrower.starts_after = together + Seconds(rng.between(0, 0.5));
+    if (!rng.happens(0.15)) continue;
+    borrower.withdrawal = ClientTask::Withdrawal::cancel;
+    borrower.withdraws_after = Seconds(rng.between(0.5, 2));
+  }
+  for (ClientTask& client_task : client_tasks) client_task.in_one_request = true;
+  return scenario;
+}
+
 Scenario Scenario::draw_hidden_fault(Seed seed, Index workers) {
   Scenario scenario = draw(seed * kOneSeedStragglesIn, workers);
   scenario.fault_level = FaultLevel::storm;

@@ -54,6 +54,7 @@ struct ClientTask {
   // Before that, half of this system's matrix is left under its id, and it fails to send its own.
   std::shared_ptr<const System> abandoned = {};
   bool as_model = false;
+  bool in_one_request = false;
 };
 
 enum class FaultLevel {
@@ -69,7 +70,9 @@ enum class DirectedFault { none, restarting_worker, deadly_job, lost_input };
 struct Scenario {
   // Without `workers`, the seed chooses up to 16.
   static Scenario draw(Seed seed, Index workers = 0);
-  // Likewise, but most matrices are complex, and the real ones have real or complex right-hand sides.
+  // Small jobs in one request each, and load cases that come together once their matrix is solved.
+  static Scenario draw_crowd(Seed seed, Index workers = 0);
+  // As draw(), but most matrices are complex, and the real ones have real or complex right-hand sides.
   static Scenario draw_complex(Seed seed, Index workers = 0);
   // One of those two, in which most jobs are for the transpose of their matrix.
   static Scenario draw_transposed(Seed seed, Index workers = 0);

@@ -186,6 +186,20 @@ TEST(Simulation, KeepsEveryPromiseInABurstOfJobs) {
   }
 }
 
+TEST(Simulation, KeepsEveryPromiseInACrowdOfSmallJobsAndLoadCases) {
+  constexpr Seed kSeeds = 100;
+  Campaign campaign = chosen_campaign(kSeeds);
+  campaign.draw = Scenario::draw_crowd;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kSeeds || campaign.workers != 0) return;
+  for (const char* path : {"node.submitted_whole", "control.jobs_written_together", "solve.went_alone",
+                           "solve.shared_passes", "solve.joint_call"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
+}
+
 TEST(Simulation, KeepsEveryPromiseWithDamagedVoters) {
   Campaign campaign = chosen_campaign(kDamagedVoterSeeds);
   campaign.draw = Scenario::draw_damaged_voters;

@@ -4,6 +4,7 @@
 #include "core/api/parts.hpp"
 #include "farsolve/compression.pb.h"
 #include "job/passes/broadcast.hpp"
+#include "job/passes/input.hpp"
 #include "job/protocol/packed_products.hpp"
 #include "numeric/low_rank/compression/joined_buffers.hpp"
 #include "numeric/refinement/doubled_products.hpp"
@@ -48,6 +49,9 @@ std::vector<std::uint64_t> fingerprints_of_columns(const System& system, const B
 
 void PassAuditor::on_record(const pb::Job& job) {
   jobs_[job.id()].has_ended = control::has_ended(job.state());
+  const bool may_ride = job.state() == pb::RUNNING && job.attempts().empty() && !job.matrix_of().empty();
+  jobs_[job.id()].rides_with = may_ride ? job.coordinator() : "";
+  jobs_[job.id()].matrix = job::matrix_key(job);
   if (job.state() == pb::RUNNING) epochs_[job.epoch()] = {job.id(), job.coordinator()};
 }
 
@@ -79,6 +83,11 @@ void PassAuditor::on_event(const Event& event) {
 void PassAuditor::keep(Epoch epoch, const Address& receiver, bool is_helper, Product product) {
   const auto& [job_id, coordinator] = epochs_.at(epoch);
   Job& job = jobs_.at(job_id);
+  for (auto& [id, other] : jobs_) {
+    if (id != job_id && receiver == coordinator && other.rides_with == coordinator &&
+        other.matrix == job.matrix)
+      other.products.push_back(product);
+  }
   if ((is_helper || receiver == coordinator) && !job.has_ended) job.products.push_back(std::move(product));
 }
 

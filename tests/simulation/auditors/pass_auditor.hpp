@@ -23,6 +23,8 @@ class PassAuditor {
     Index columns = 0;  // of a product with the adjoint, whose scaling follows them
   };
   struct Job {
+    std::string matrix;
+    Address rides_with;  // its coordinator, while it may share the passes of others on its matrix
     bool has_ended = false;
     std::vector<Product> products;
   };

@@ -334,6 +334,33 @@ TEST_F(FullSize, ThreeJobsFactorSideBySideOnDifferentTeams) {
   EXPECT_EQ(start_next(), "none");
 }
 
+TEST_F(FullSize, ASweepFillsTheClusterAndLeavesALightUserAPlace) {
+  for (int i = 0; i < 100; ++i) {
+    pb::StoredMatrix& matrix = *add(std::to_string(i), 105'000, "sweeper").outline.mutable_matrix();
+    matrix.set_dtype(pb::COMPLEX128);
+    matrix.mutable_computed()->set_ns_per_entry(25), matrix.mutable_computed()->set_has_points(true);
+  }
+  std::map<std::string, Index> jobs_on;
+  for (std::string id; (id = start_next()) != "none";) {
+    job(id).set_reserved_for(pb::LOW_RANK);
+    *job(id).mutable_allocation() = job(id).low_rank_allocation().workers();
+    fmt::print("SWEEP {} {} {}\n", id, job(id).allocation_size(),
+               job(id).low_rank_allocation().expected().ShortDebugString());
+    for (const Member& worker : workers)
+      jobs_on[worker.name] +=
+          job(id).allocation().empty() || std::ranges::count(job(id).allocation(), worker.name);
+  }
+  EXPECT_GE(std::ranges::count(queue, true, &QueuePlace::running), 6);
+  EXPECT_GE(std::ranges::min(jobs_on | std::views::values), 2);
+
+  add("light", 30'000, "light");
+  for (QueuePlace& place : queue) {
+    if (!place.running && place.user == "sweeper") place.free_since = QueuePlace::kNotYet;
+  }
+  std::ranges::stable_partition(queue, &QueuePlace::has_turn);
+  EXPECT_EQ(start_next(), "light");
+}
+
 TEST_F(FullSize, ALowRankJobWaitsNeitherForThreeDenseOnesNorBehindAFourth) {
   for (const char* id : {"1", "2", "3", "4"}) {
     pb::JobOptions& options = *add(id, 64'000, id).outline.mutable_options();

@@ -1,0 +1,148 @@
+// Many small jobs, and load cases on one matrix, in virtual time.
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+class SmallJobs : public testing::Test {
+ protected:
+  static System load_case(const std::string& id, const System& lender, examples::Seed seed) {
+    System system(id, lender.submission.shape.n, seed);
+    system.submission.matrix_parts.reset();
+    system.submission.matrix_of = lender.submission.job_id;
+    system.parts.clear();
+    return system;
+  }
+
+  static Buffer numbers_of(const System& system) {
+    std::vector<Buffer> all;
+    for (const Part& part : system.parts) all.push_back(part.bytes);
+    all.push_back(system.rhs.bytes);
+    return concatenate(all);
+  }
+
+  Result<pb::Job> submit(const std::string& via, const System& system, const Buffer& numbers) {
+    return cluster.at(
+        via, [&](Worker& worker) { return worker.uploads().submit(system.submission, numbers, {}); });
+  }
+
+  pb::Job await(const std::string& via, const std::string& id) {
+    for (;;) {
+      const auto view =
+          cluster.at(via, [&](Worker& worker) { return worker.jobs().status(id, Seconds(30)); });
+      if (control::has_ended(view->job.state())) return view->job;
+    }
+  }
+
+  pb::Job solve(const std::string& via, const System& system) {
+    EXPECT_TRUE(control::is_acknowledged(submit(via, system, numbers_of(system)).value()));
+    return await(via, system.submission.job_id);
+  }
+
+  void expect_right(const System& matrix, const System& loads) {
+    const Buffer x = Buffer::copy_of(cluster.result("a1", loads.submission.job_id).value());
+    const Buffer a = numbers_of(matrix);
+    const Index n = matrix.submission.shape.n;
+    for (Index i = 0; i < n; ++i) {
+      double residual = loads.rhs.bytes.as<const double>()[i], size = std::abs(residual);
+      for (Index j = 0; j < n; ++j) {
+        const double term = a.as<const double>()[i * n + j] * x.as<const double>()[j];
+        residual -= term, size += std::abs(term);
+      }
+      ASSERT_LE(std::abs(residual), 1e-11 * size) << loads.submission.job_id;
+    }
+  }
+
+  const std::vector<std::string> names{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+  Cluster cluster{1};
+};
+
+TEST_F(SmallJobs, OneTakesUnderASecond) {
+  cluster.run([&] {
+    for (const std::string& via : names) {
+      const System system(via, 40, 1);
+      const Instant began = now();
+      EXPECT_EQ(solve(via, system).state(), pb::SOLVED);
+      EXPECT_LT(Seconds(now() - began).count(), 1) << via;
+      expect_right(system, system);
+    }
+  });
+}
+
+TEST_F(SmallJobs, FortyTakeLittleLongerThanOne) {
+  cluster.run([&] {
+    const Instant began = now();
+    for_each_index(40, 40, [&](Index i) {
+      System system(std::to_string(i), 8, i);
+      system.submission.user = i % 4 == 0 ? "light" : "busy";
+      EXPECT_EQ(solve(names[i % names.size()], system).state(), pb::SOLVED);
+    }).value();
+    EXPECT_LT(Seconds(now() - began).count(), 4);
+  });
+}
+
+TEST_F(SmallJobs, ARepetitionIsTheSameJobAndWrongNumbersAreRefused) {
+  cluster.run([&] {
+    const System system("job", 8, 1), other("job", 8, 2);
+    EXPECT_EQ(submit("a1", system, numbers_of(other)).error().code, Code::corrupt);
+    EXPECT_EQ(submit("a1", system, system.rhs.bytes).error().code, Code::invalid);
+    const pb::Job job = solve("a1", system);
+    EXPECT_EQ(solve("b1", system).result_sha256(), job.result_sha256());
+    EXPECT_EQ(submit("c1", other, numbers_of(other)).error().code, Code::conflict);
+  });
+}
+
+TEST_F(SmallJobs, OneGoesOnInItsEpochWhenTheHolderOfTheRoleDies) {
+  cluster.run([&] {
+    const std::string holder =
+        cluster.at("a1", [](Worker& worker) { return Result(worker.members().quorum()); })->coordinator;
+    const std::string via = holder.front() == 'a' ? "b1" : "a1";
+    const System system("job", 40, 1);
+    submit(via, system, numbers_of(system)).value();
+    cluster.world.conditions().work_time = Seconds(0.5);
+    const auto look = [&] {
+      return cluster.at(via, [](Worker& worker) { return worker.table().get("job"); });
+    };
+    ASSERT_TRUE(world::eventually([&] { return look()->state() == pb::RUNNING; }));
+    const Epoch epoch = look()->epoch();
+    cluster.world.node(holder).crash();
+    const Instant died = now();
+    const pb::Job job = await(via, "job");
+    EXPECT_GT(Seconds(now() - died).count(), 6) << "the role has not moved meanwhile";
+    EXPECT_EQ(job.state(), pb::SOLVED);
+    EXPECT_EQ(job.epoch(), epoch);
+  });
+}
+
+class LoadCases : public SmallJobs, public testing::WithParamInterface<pb::Method> {};
+
+TEST_P(LoadCases, ThatComeTogetherShareTheirPassesAndEachHasItsOwnAnswerAndVerdict) {
+  cluster.run([&] {
+    System lender("lender", 96, 1, "dam");
+    lender.submission.options.set_method(GetParam());
+    lender.submission.options.set_panel_width(16);
+    ASSERT_EQ(solve("a1", lender).state(), pb::SOLVED);
+    Instant began = now();
+    solve("a1", load_case("alone", lender, 2));
+    const Seconds alone = now() - began;
+
+    constexpr Index kCases = 24, kHopeless = 13;
+    std::vector<System> cases;
+    for (Index i = 0; i < kCases; ++i) cases.push_back(load_case(std::to_string(i), lender, 3 + i));
+    cases[kHopeless].submission.options.set_entry_error(0.09);
+    began = now();
+    for_each_index(kCases, kCases, [&](Index i) {
+      const pb::Job job = solve(names[i % names.size()], cases[i]);
+      EXPECT_EQ(job.state(), i == kHopeless ? pb::FAILED : pb::SOLVED) << job.reason();
+      if (i == kHopeless) return;
+      EXPECT_LT(Seconds(now() - began) / alone, 4);
+      EXPECT_TRUE(job.attempts(0).reused_factors());
+      expect_right(lender, cases[i]);
+    }).value();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Methods, LoadCases, testing::Values(pb::DENSE, pb::LOW_RANK));
+
+}  // namespace
+}  // namespace farsolve::node
