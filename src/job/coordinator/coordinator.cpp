@@ -96,7 +96,8 @@ class Coordinator {
 
   void take_over(const pb::Job& job) {
     carried_.job_started = now();
-    may_go_alone_ = job.attempts().empty() && control::is_small(job) && !job.matrix().has_computed();
+    may_go_alone_ = job.attempts().empty() && control::is_small(job) && !job.matrix().has_computed() &&
+                    job.affinity().factored_by() == pb::DENSE;
     if (job.attempts().empty()) return;
     probe("solve.took_over_job");
     // The record is saved all the time, so the clock says when the fault was.

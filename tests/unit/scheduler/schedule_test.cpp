@@ -344,8 +344,6 @@ TEST_F(FullSize, ASweepFillsTheClusterAndLeavesALightUserAPlace) {
   for (std::string id; (id = start_next()) != "none";) {
     job(id).set_reserved_for(pb::LOW_RANK);
     *job(id).mutable_allocation() = job(id).low_rank_allocation().workers();
-    fmt::print("SWEEP {} {} {}\n", id, job(id).allocation_size(),
-               job(id).low_rank_allocation().expected().ShortDebugString());
     for (const Member& worker : workers)
       jobs_on[worker.name] +=
           job(id).allocation().empty() || std::ranges::count(job(id).allocation(), worker.name);

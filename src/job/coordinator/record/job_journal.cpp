@@ -35,7 +35,7 @@ void JobJournal::start_attempt(const pb::Attempt& attempt, Index steps,
   progress.set_activity(activity);
   progress.set_steps(steps);
   entries_.clear();
-  if (written_) written_ = 0;
+  written_ = written_ && attempt.method() == pb::DENSE ? std::optional<Index>(0) : std::nullopt;
   append(first_entry, 0).value();
 }
 

@@ -14,8 +14,8 @@ class JobJournal {
   // `job` is as the start of the epoch has left it.
   JobJournal(const Services& services, pb::Job job);
 
-  // For an attempt that may end sooner than a write would: its log is kept back until the next save(), and
-  // is never written if that ends the job. Without a log, the next epoch starts the attempt afresh.
+  // For a dense attempt that may end sooner than a write would: its log is kept back until the next save(),
+  // and is never written if that ends the job. Without a log, the next epoch starts the attempt afresh.
   void keep_log_back() { written_ = entries(); }
 
   pb::Job& job() { return job_; }
