@@ -53,7 +53,7 @@ void Cluster::run_worker(world::Node& machine, const Machine& spec, Settings set
   const Status ended = capture([&] {
     wait_until_disk_works(machine.disk());
     node::Worker worker({machine.runtime(), machine.disk(), machine.rpc(), *key_value,
-                         spec.runs_models ? &launcher : nullptr},
+                         spec.runs_models ? &launcher : nullptr, machine.router()},
                         config, spec.memory);
     Scope requests;
     processes_[spec.name] = {&worker, &requests};

@@ -8,6 +8,7 @@
 #include "control/jobs/dispatcher.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
+#include "control/membership/roster_glimpses.hpp"
 #include "core/config.hpp"
 #include "core/disk/disk_monitor.hpp"
 #include "core/runtime/rpc.hpp"
@@ -27,6 +28,11 @@
 #include "node/worker/overview.hpp"
 #include "store/store.hpp"
 
+namespace farsolve::net {
+class Router;
+class SpeedWatch;
+}  // namespace farsolve::net
+
 namespace farsolve::node {
 
 // All that a worker needs from its surroundings, real or simulated.
@@ -36,6 +42,7 @@ struct Seams {
   Rpc& rpc;
   control::KeyValue& etcd;
   const matrix::ModelLauncher* launcher = nullptr;  // without one it runs no model
+  net::Router* router = nullptr;  // under `rpc`. Without one, no link or disk is ever found bad
 };
 
 // A whole worker, short of its HTTP API. Make and destroy it in a fiber.
@@ -43,6 +50,7 @@ class Worker {
  public:
   // Joins in the background. `memory` is what it may spend on jobs. Throws Failure if its disk is unreadable.
   Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed speed = {});
+  ~Worker();
 
   // Hands over the coordinator's role and says that it is down, so that nobody waits for a timeout.
   void leave();
@@ -64,6 +72,7 @@ class Worker {
   job::Worker& solver() { return *solver_; }
   const job::Worker& solver() const { return *solver_; }
   job::Services services();
+  pb::Speeds speeds();  // of the links and disks. Waits for a moment at most
 
  private:
   Status run_job(const control::Admission& admission);
@@ -76,7 +85,9 @@ class Worker {
   const Seams seams_;  // with that disk
   const NodeConfig config_;
   control::Membership members_;
-  control::GroupedReads grouped_reads_{seams_.runtime, members_.history().believed()};
+  std::unique_ptr<net::SpeedWatch> speed_watch_;
+  control::RosterGlimpses roster_glimpses_{members_};
+  control::GroupedReads grouped_reads_{seams_.runtime, roster_glimpses_};
   control::RecentReads recent_reads_{grouped_reads_};
   control::JobTable table_;
   control::Accounts accounts_;
@@ -93,9 +104,13 @@ class Worker {
   job::UtilisationMeter utilisations_{seams_.rpc};
   job::RefinementMemory refinement_memory_;
   job::MatrixTurns matrix_turns_;
-  Overview overview_{seams_.runtime, seams_.rpc,
-                     members_,       required_data_,
-                     unfinished_,    JobCache(table_, members_, cluster_profiler_, config_.settings)};
+  Overview overview_{seams_.runtime,
+                     seams_.rpc,
+                     members_,
+                     required_data_,
+                     unfinished_,
+                     JobCache(table_, members_, cluster_profiler_, config_.settings),
+                     [this] { return speeds(); }};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<job::Worker> solver_;
   Scope scope_;  // outlives the next two, whose jobs start fibers in it as they end
