@@ -124,6 +124,8 @@ std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
   pb::MatrixUse use;
   use.set_phase(phase_of(job));
   use.set_needs((uploading ? job.rereadable() : job.has_provisional()) ? pb::TWO_SITES : pb::PARITY);
+  // Or a repair scan between an acknowledgement by the outcome and its record would make parity for all of A.
+  if (job.acknowledgement_unrecorded()) use.set_needs(durability_to_be_saved(job));
   use.set_since_s(has_ended(job.state()) ? job.timing().ended_at_s() : job.timing().created_at_s());
   if (use.phase() == pb::MatrixUse::UNACKNOWLEDGED)
     use.set_awaited_since_s(std::max(use.since_s(), job.parts_requested_at_s()));
