@@ -13,6 +13,8 @@ from farsolve_machines.day.schedule import Day
 from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, layouts, model, solve, upkeep,
                upload)
 from . import bad_links
+from . import patches
+from . import computed
 from .case import ROOT, Case
 from .disturbances import KINDS
 from .table import Table
@@ -83,6 +85,21 @@ def add_single_jobs(commands: Commands) -> None:
     waited.add_argument("--site", help="in which the client runs; by default it is outside them all")
     waited.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT")
     waited.add_argument("--only-answer", action="store_true", help="do not wait for the acknowledgement")
+
+    patched = command(commands, "patches", "changes to a stored matrix, one over the other",
+                      repeated_job_options,
+                      lambda asked: patches.benchmark(Case.of(asked), asked.repeats, asked.shapes,
+                                                      asked.chain, asked.link))
+    patched.set_defaults(example="dam", n=16000)
+    patched.add_argument("--shapes", nargs="*", default=["100+0", "100+100", "320+320"], metavar="ROWS+COLS")
+    patched.add_argument("--chain", type=int, default=0, help="so many small patches follow, side by side")
+    patched.add_argument("--link", type=int, default=12, help="the rows, and the columns, of each of those")
+
+    sent = command(commands, "computed", "CPU-seconds as a model, beside hmat-oss", repeated_job_options,
+                   lambda asked: computed.benchmark(Case.of(asked), asked.repeats, asked.hmat, asked.alone))
+    sent.add_argument("--hmat", nargs=2, type=float, default=[], metavar=("FINE", "ROUGH"), help="tolerances")
+    sent.add_argument("--alone", action="store_true", help="without hmat-oss")
+    sent.set_defaults(example="dam")
 
     hindered = command(commands, "bad-links", "beside a bad link, a slow disk or a flapping site",
                        repeated_job_options,

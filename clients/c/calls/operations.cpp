@@ -79,11 +79,22 @@ Json submit(Call& call, const Json& given) {
   Order order(call, request);
   if (request.contains("A")) request["A"].emplace("shape", Json{order.b->rows(), order.b->rows()});
   const auto a = request.contains("A") ? open_input(call, request, "A", Wanted::matrix) : nullptr;
+  const auto indices = [&](const char* name) {
+    return request.contains(name) ? client::read_indices(*open_input(call, request, name, Wanted::rhs), name)
+                                  : std::vector<Index>();
+  };
+  const auto entries = [&](const char* name, Index columns) {
+    return request.contains(name) ? open_input(call, request, name, Wanted::matrix, columns) : nullptr;
+  };
+  const PatchIndices named{indices("I"), indices("J")};
+  const auto r = entries("R", order.b ? order.b->rows() : 0), c = entries("C", std::ssize(named.cols));
+  const client::Patch patch(named, r.get(), c.get());
   client::Submission& submission = order.submission;
   submission.id = text(request, "id");
   submission.id_is_generated = request.at("id_is_generated");
   submission.matrix = a.get();
   submission.matrix_of = text(request, "matrix_of");
+  if (r || c) submission.patch = &patch;
   submission.run = text(request, "run");
   submission.only_needs_result = request.at("only_needs_result");
   return client::submit(call.cluster(), submission, reporter(call, request)).value();

@@ -49,8 +49,8 @@ bool is_small(const pb::Job& job) {
 
 bool may_share_passes(const pb::Job& job) {
   constexpr Index kFewRhs = 24;
-  return !job.matrix_of().empty() && job.rhs_count() <= kFewRhs && !job.has_scales() &&
-         !job.options().transpose() && job.options().panel_width() == 0;
+  return !job.matrix_of().empty() && !job.matrix().has_patched() && job.rhs_count() <= kFewRhs &&
+         !job.has_scales() && !job.options().transpose() && job.options().panel_width() == 0;
 }
 
 bool awaits_more_room(const pb::Job& job) {

@@ -5,6 +5,7 @@
 #include "control/etcd/keys.hpp"
 #include "control/jobs/job_table.hpp"
 #include "control/jobs/provisional.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/runtime/fiber.hpp"
 #include "farsolve/control.pb.h"
 
@@ -41,6 +42,12 @@ Retention of_matrix(const std::string& bucket, const BucketName& name, const pb:
   return matrix.record && matrix.record->stored().bucket() == bucket ? std::min(sealed, unsealed) : unsealed;
 }
 
+// It has had its parity from the start.
+Retention of_patch(const BucketName& name, const Matrix& root, const Settings& settings) {
+  const Tenure tenure = tenure_of(with_patches(root, {&name.upload, 1}), settings, time_for_expiry_s());
+  return tenure.is_held() ? Retention::keep : tenure.retention;
+}
+
 // The others could only ask for more.
 Tenure tenure_by_some_uses(const std::string& id, const Look& look, const Settings& settings) {
   return tenure_of(matrix_in(look({some_of_matrix(id)}).reads[0]), settings, time_for_expiry_s());
@@ -52,7 +59,8 @@ Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& se
   if (job.matrix().has_computed() && tenure_by_some_uses(matrix_id_of(job), look, settings).stored)
     return Retention::cache;
   const Outcome seen = look({{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(matrix_id_of(job))}});
-  const Tenure tenure = tenure_of(matrix_in(seen.reads[1]), settings, time_for_expiry_s());
+  const Tenure tenure =
+      tenure_of(with_patches(matrix_in(seen.reads[1]), patches_of(job)), settings, time_for_expiry_s());
   return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
 }
 
@@ -87,7 +95,7 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
 
 Retention judge(const std::string& bucket, const BucketName& name, const Look& look,
                 const Settings& settings) {
-  const bool is_matrix = name.kind == "matrix" || name.kind == "manifest";
+  const bool is_matrix = name.kind == "matrix" || name.kind == "manifest" || name.kind == "patch";
   if (is_model_id(name.job_id) &&
       tenure_by_some_uses(name.job_id, look, settings).retention == Retention::keep)
     return Retention::keep;
@@ -99,6 +107,7 @@ Retention judge(const std::string& bucket, const BucketName& name, const Look& l
   if (!is_matrix) return of_job(name, record, look, settings);
   if (seen.single(1).value != kMatricesAgree)
     throw Failure(error(Code::unavailable, "The records of the matrices are being restored."));
+  if (name.kind == "patch") return of_patch(name, matrix_in(seen.reads[2]), settings);
   return of_matrix(bucket, name, record, matrix_in(seen.reads[2]), settings);
 }
 
@@ -110,6 +119,10 @@ std::vector<std::string> input_buckets(const pb::Job& job) {
     if (job.uploads().empty()) buckets.push_back(bucket_name(kind, job.id()));
     for (const pb::Upload& upload : job.uploads())
       buckets.push_back(bucket_name(kind, job.id(), upload.number()));
+  }
+  for (const pb::Upload& upload : job.uploads()) {
+    if (job.has_patch())
+      buckets.push_back(patch_bucket(job.matrix(), patch_number(job.id(), upload.number())));
   }
   return buckets;
 }

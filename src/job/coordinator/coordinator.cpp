@@ -17,6 +17,7 @@
 #include "job/group/rounding.hpp"
 #include "job/protocol/hold_points.hpp"
 #include "job/protocol/stated_accuracy.hpp"
+#include "scheduler/borrowing.hpp"
 #include "scheduler/exposure.hpp"
 #include "scheduler/ladder.hpp"
 #include "scheduler/memory_model.hpp"
@@ -97,7 +98,7 @@ class Coordinator {
   void take_over(const pb::Job& job) {
     carried_.job_started = now();
     may_go_alone_ = job.attempts().empty() && control::is_small(job) && !job.matrix().has_computed() &&
-                    job.affinity().factored_by() == pb::DENSE;
+                    !job.matrix().has_patched() && job.affinity().factored_by() == pb::DENSE;
     if (job.attempts().empty()) return;
     probe("solve.took_over_job");
     // The record is saved all the time, so the clock says when the fault was.
@@ -338,6 +339,9 @@ class Coordinator {
   void adopt_earlier_factors(JobJournal& job_journal) {
     wire::FindFactors request;
     request.set_matrix(matrix_key(job_journal.job()));
+    const std::vector<pb::Ancestor> ancestors = ancestors_worth_asking_for(job_journal.job());
+    for (const pb::Ancestor& ancestor : ancestors)
+      request.add_ancestors(matrix_key(job_journal.job(), ancestor.identity()));
     std::map<std::uint64_t, wire::FoundFactors> found;
     const auto workers = workers_to_ask(services_.directory, {.all_others = carried_.exclusions.all_others});
     const auto ask = [&](Index i) {
@@ -368,7 +372,7 @@ class Coordinator {
         [&] { carried_.read_owner(services_, job_journal.job()); });
     add_saved_factors(found);
 
-    for (auto& [id, factors] : found) {
+    for (wire::FoundFactors& factors : nearest_first(found, job_journal.job(), ancestors)) {
       factors.mutable_attempt()->set_reused_factors(true);
       factors.mutable_attempt()->clear_passes();
       const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
@@ -381,10 +385,43 @@ class Coordinator {
     }
   }
 
+  bool is_worth_borrowing(const pb::Job& job, const pb::Ancestor& ancestor, pb::Method method) const {
+    return scheduler::is_worth_borrowing(job, ancestor, method, services_.directory.self().memory);
+  }
+
+  // The nearest first.
+  std::vector<pb::Ancestor> ancestors_worth_asking_for(const pb::Job& job) const {
+    const auto& all = job.matrix().patched().ancestors();
+    std::vector<pb::Ancestor> ancestors;
+    std::copy_if(all.rbegin(), all.rend(), std::back_inserter(ancestors), [&](const pb::Ancestor& ancestor) {
+      return is_worth_borrowing(job, ancestor, pb::LOW_RANK) || is_worth_borrowing(job, ancestor, pb::DENSE);
+    });
+    return ancestors;
+  }
+
+  // Those of the job's own matrix, and then those that it would borrow.
+  std::vector<wire::FoundFactors> nearest_first(const std::map<std::uint64_t, wire::FoundFactors>& found,
+                                                const pb::Job& job,
+                                                std::span<const pb::Ancestor> ancestors) const {
+    std::vector<wire::FoundFactors> all;
+    for (const auto& [id, factors] : found) {
+      if (factors.matrix() == matrix_key(job)) all.emplace_back(factors).mutable_attempt()->clear_borrowed();
+    }
+    for (const pb::Ancestor& ancestor : ancestors) {
+      for (const auto& [id, factors] : found) {
+        if (factors.matrix() == matrix_key(job, ancestor.identity()) &&
+            is_worth_borrowing(job, ancestor, factors.attempt().method()))
+          *all.emplace_back(factors).mutable_attempt()->mutable_borrowed() = ancestor;
+      }
+    }
+    return all;
+  }
+
   void add_saved_factors(std::map<std::uint64_t, wire::FoundFactors>& found) const {
     const std::optional<pb::Job>& owner = carried_.owner;
     if (!owner || !owner->attempts().rbegin()->has_saved_factors()) return;
     wire::FoundFactors& factors = found[owner->attempts().rbegin()->factors()];
+    factors.set_matrix(key_of_factored(*owner));
     *factors.mutable_attempt() = *owner->attempts().rbegin();
     factors.mutable_attempt()->set_outcome("running");
     factors.mutable_attempt()->clear_passes();
@@ -405,11 +442,12 @@ class Coordinator {
     job_journal.attempt().set_outcome(attempt_failure.outcome);
     job_journal.attempt().set_detail(attempt_failure.detail);
     // Factors that have lain in memory since another job do not get the last word.
-    // Nor do those that an earlier release began in A's scales for a transposed job.
+    // Nor do those that an earlier release began in A's scales for a transposed job, nor those in
+    // estimated scales.
     const pb::Attempt& attempt = job_journal.attempt();
     const bool in_other_scales = attempt.precision() == pb::FP64 &&
                                  attempt.scaled_for_transpose() != job_journal.job().options().transpose();
-    if (attempt_failure.final && !attempt.reused_factors() && !in_other_scales)
+    if (attempt_failure.final && !attempt.reused_factors() && !in_other_scales && !attempt.cross())
       return end(job_journal, pb::FAILED, attempt_failure.detail);
     job_journal.save();
     if (attempt_failure.keeps_tiles) carried_.rhs.reset(), low_rank::Run::pass_on_tiles(job_journal);

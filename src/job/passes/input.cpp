@@ -4,7 +4,10 @@
 #include <map>
 
 #include "core/api/parts.hpp"
+#include "core/api/patched_matrix.hpp"
 #include "core/validation.hpp"
+#include "job/passes/open_source.hpp"
+#include "matrix/sources/patched.hpp"
 #include "matrix/sources/stored.hpp"
 
 namespace farsolve::job {
@@ -41,10 +44,13 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
       parts.emplace_back().set_index(part);
     return parts;
   }
+  std::vector<matrix::Part> located =
+      matrix::locate_stored(services.store, job.matrix(), root_order(job), asked);
+  matrix::add_appended_parts(matrix_shape(job), located);
   const auto is_slow = [&](const std::string& name) {
     return services.directory.troubles().slow_disks.contains(name);
   };
-  for (matrix::Part& part : matrix::locate_stored(services.store, job.matrix(), job.n(), asked)) {
+  for (matrix::Part& part : located) {
     if (!std::ranges::all_of(part.holders, is_slow)) std::erase_if(part.holders, is_slow);
     parts.push_back(encode(store::Holding{{{}, part.index, part.digest}, part.holders}));
   }
@@ -173,9 +179,16 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal_computed(
   return readers;
 }
 
-std::string matrix_key(const pb::Job& job) {
-  return sha256(fmt::format("{} {}", control::name_of_entries(job.matrix()),
-                            fmt::join(job.matrix().manifest().digests(), "")));
+std::string key_of_factored(const pb::Job& job) {
+  const pb::Attempt& attempt = *job.attempts().rbegin();
+  return attempt.has_borrowed() ? matrix_key(job, attempt.borrowed().identity()) : matrix_key(job);
+}
+
+std::string matrix_key(const pb::Job& job) { return matrix_key(job, job.matrix().patched().identity()); }
+
+std::string matrix_key(const pb::Job& job, const Digest& patches) {
+  return sha256(fmt::format("{} {}{}", control::name_of_entries(job.matrix()),
+                            fmt::join(job.matrix().manifest().digests(), ""), patches));
 }
 
 }  // namespace farsolve::job

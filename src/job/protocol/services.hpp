@@ -9,6 +9,7 @@
 
 namespace farsolve::matrix {
 class Models;
+class PatchReader;
 class Surveys;
 }  // namespace farsolve::matrix
 
@@ -31,6 +32,7 @@ struct Services {
   RefinementMemory& refinement_memory;
   matrix::Surveys& surveys;
   matrix::Models& models;
+  matrix::PatchReader& patch_reader;
   MatrixTurns& matrix_turns;
 };
 

@@ -152,8 +152,8 @@ class Worker::State {
   static Epoch epoch_of(const wire::AdoptAnalysis& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"equilibration and load", "load",         "", "scale columns", "",
-                      "equilibration",          "equilibration"}[pass.task()];
+    return std::array{"equilibration and load", "load",          "", "scale columns", "",
+                      "equilibration",          "equilibration", ""}[pass.task()];
   }
   static std::string span_name(const wire::ReadParts& pass) {
     if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
@@ -166,6 +166,7 @@ class Worker::State {
   static std::string span_name(const wire::GetScales& request) {
     return request.workers().empty() ? "" : "add up scales";
   }
+  static std::string span_name(const wire::SurveyModel&) { return "find neighbours"; }
   static std::string span_name(const wire::SumPatches&) { return "add up patches"; }
   static std::string span_name(const wire::FillPatch&) { return "fill a patch"; }
   static std::string span_name(const wire::MultiplyPatch&) { return "multiply by a patch"; }
@@ -223,7 +224,7 @@ class Worker::State {
                                                   : job_entry->second->timeline.recorded()};
     });
     serve<wire::FindFactors, wire::FoundFactors>(
-        [this](const auto& request, Buffer) { return With{factor_cache_.find_finished(request.matrix())}; });
+        [this](const auto& request, Buffer) { return With{factor_cache_.find_finished(request)}; });
     serve<wire::Fence, wire::SurvivingState>(
         [this](const auto& request, Buffer) { return With{fence(request)}; });
     serve<wire::Prepare, wire::Prepared>(
@@ -340,6 +341,9 @@ class Worker::State {
     using low_rank::Session;
     serve_bytes<wire::AdoptAnalysis>([](Session& session, const auto& request, const Buffer& analysis) {
       return session.adopt(request, analysis), Buffer();
+    });
+    serve_bytes<wire::SurveyModel>([](Session& session, const auto& request, const Buffer& payload) {
+      return session.compressor().model().survey(request, payload);
     });
     serve_bytes<wire::ReadRuns>([](Session& session, const auto& request, const Buffer&) {
       return session.compressor().read(request);

@@ -20,8 +20,9 @@ Result<pb::Job> Uploads::submit(const Submission& submission, const Buffer& numb
     check_submission(submission).value();
     const Shape& shape = submission.shape;
     const Bytes size = shape.rhs_size() + (submission.matrix_parts ? shape.matrix_size() : 0);
-    if (!submission.matrix_parts && submission.matrix_of.empty())
-      throw Failure(error(Code::invalid, "give matrix_parts or matrix_of"));
+    if ((!submission.matrix_parts && submission.matrix_of.empty()) || shape.has_patch() ||
+        submission.computes_rhs)
+      throw Failure(error(Code::invalid, "give matrix_parts or matrix_of, a b, and no patch"));
     if (numbers.size() != size)
       throw Failure(
           error(Code::invalid, "the numbers must have {} bytes, and they have {}", size, numbers.size()));

@@ -32,6 +32,9 @@ struct Submission {
   std::optional<pb::ComputedMatrix> model = {};  // in place of matrix_parts and matrix_of
   bool computes_rhs = false;                     // then the commit fills in the shape and rhs_parts
   std::string failure = {};                      // of the model, which the commit has tried
+  // If the shape has a patch, which is laid over matrix_of's matrix. The rounding is then its own.
+  PatchIndices patch = {};
+  std::vector<Digest> patch_parts = {};
 };
 
 // Whether it agrees with itself.
@@ -47,7 +50,8 @@ pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts
 pb::Blob manifest_of(const pb::StoredMatrix& matrix);
 // With its file in the bucket that the job's owner has for it.
 pb::StoredMatrix matrix_of_model(const std::string& job_id, const pb::ComputedMatrix& model);
-// Equal for the same system, however it is to be solved and whichever job stores the matrix.
-Digest input_digest(const Submission& submission, const pb::Blob& manifest);
+// Equal for the same system, however it is to be solved and whichever job stores the matrix. `patches` is
+// the identity of those that lie over it.
+Digest input_digest(const Submission& submission, const pb::Blob& manifest, const Digest& patches = {});
 
 }  // namespace farsolve::node

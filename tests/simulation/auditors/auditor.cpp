@@ -66,7 +66,8 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
   if (job.state() == pb::RUNNING && job.allocation_size() == 1 && job.allocation(0) == job.coordinator())
     lone_systems_[{job.coordinator(), job::matrix_key(job)}] = &scenario_.system_with_matrix_of(job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
-  systems_[job.attempts().rbegin()->factors()] = &scenario_.system_with_matrix_of(job);
+  if (const pb::Attempt& attempt = *job.attempts().rbegin(); !attempt.has_borrowed())
+    systems_[attempt.factors()] = &scenario_.system_with_entries_of(job);
   check_checkpoint(job);
 }
 
