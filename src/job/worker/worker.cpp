@@ -7,6 +7,7 @@
 #include "core/probe.hpp"
 #include "job/group/link_check.hpp"
 #include "job/protocol/checks.hpp"
+#include "job/protocol/pace_trial.hpp"
 #include "job/worker/dense/dense_session.hpp"
 #include "job/worker/dense/snapshots.hpp"
 #include "job/worker/dense/tile_migration.hpp"
@@ -362,10 +363,10 @@ class Worker::State {
       return session.compressor().tiles(request);
     });
     serve_bytes<wire::GetFineTiles>([](Session& session, const auto& request, const Buffer&) {
-      return session.yield_to_tasks(), session.compressor().fine_tiles(request);
+      return session.compressor().fine_tiles(request);
     });
     serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
-      return session.yield_to_tasks(), session.patches().fill(request), Buffer();
+      return session.patches().fill(request), Buffer();
     });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
       return session.relay().keep(request.slice(), x), Buffer();
@@ -400,9 +401,6 @@ class Worker::State {
       return request.rhs_count() == 0 ? session.shelves().footprints(request)
                                       : session.shelves().sweep(request, rows);
     });
-    serve_bytes<wire::SolveColumns>([](Session& session, const auto& request, const Buffer& rows) {
-      return session.solve(request, rows);
-    });
     serve_in_session<wire::SaveGroup, pb::Blob, Session>(
         [](Session& session, const auto& request, const Buffer&) { return With{session.save(request)}; });
   }
@@ -426,9 +424,12 @@ class Worker::State {
         [](Session& session, const auto& request, const Buffer& rows) {
           return Done{{}, Buffer::copy_of(session.batches().store(request, rows))};
         });
+    serve_in_session<wire::TryPace, wire::TriedPace, Session>([this](Session&, const auto&, const Buffer&) {
+      return With{try_pace(std::min(services_.settings.batch_bytes, Settings().batch_bytes))};
+    });
     serve_in_session<wire::Convene, wire::Convened, Session>(
         [](Session& session, const auto& request, const Buffer& parts) {
-          return With{session.lane(request.lane()).convene(request, parts)};
+          return With{session.convene(request, parts)};
         });
     serve_in_session<wire::Certify, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {

@@ -18,8 +18,8 @@ constexpr double kMostEntries = 0.6;
 constexpr Index kStripsPerDenseOne = 8;
 // Once all but one in so many compressors are done, those may take so many times as long, and a little more.
 constexpr Index kCompressorsPerLateOne = 8;
-constexpr double kLateFactor = 1.3;
-constexpr Seconds kLateMargin{1}, kBetweenLooks{0.1};
+constexpr double kLateFactor = 1.05;
+constexpr Seconds kLateMargin{0.7}, kBetweenLooks{0.1};
 // If there are workers to spare, the coordinator is the first of them.
 constexpr double kCoordinatorsShare = 0.45;
 constexpr double kMoreForQuickest = 0.2;
@@ -257,6 +257,10 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder,
   const bool has_holder = lu::each_has_one_left({able_[strip]}, worker_group_.lost());
   if (!may_pass || (!has_holder && !worker_group_.is_lost(holder))) failure_ = status.error();
   changed_.notify();
+  // The request may never have arrived, and then its twin would wait for ever to copy the strip.
+  if (failure_ || holder != compressor || worker_group_.is_lost(holder)) return;
+  for (const WorkerId twin : able_[strip])
+    scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, twin, twin); });
 }
 
 // A compressor may be slow, and yet answer pings. Then its twin starts too, and each copies from the other.
@@ -375,7 +379,8 @@ pb::Blob Compression::save_strip(Index strip) {
   request.set_strip(strip);
   Result<With<pb::Blob>> saved = error(Code::unavailable, "nobody has strip {}", strip);
   for (const WorkerId holder : std::vector(holders_[strip])) {
-    if (!saved) saved = worker_group_.call<pb::Blob>(holder, request);
+    if (!saved && std::ranges::count(able_[strip], holder) > 0)
+      saved = worker_group_.call<pb::Blob>(holder, request);
   }
   return saved->message;
 }
