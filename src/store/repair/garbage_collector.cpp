@@ -16,6 +16,7 @@ constexpr Bytes kLargeBucket = kMiB;
 constexpr Seconds kLeastDelay{3};
 constexpr Seconds kLongestDelay{600};
 constexpr Seconds kLongestInterval{6 * 3600};
+constexpr Index kAsksAtOnce = 128;
 constexpr double kRoutineAsksPerSecond = 100;  // by the whole cluster
 // Every worker gets a hint at the same moment. More than so many would swamp the voters, and spread their
 // asks.
@@ -89,17 +90,19 @@ bool GarbageCollector::has_turn_for_hint() {
 void GarbageCollector::collect() {
   std::erase_if(verdicts_, [&](const auto& entry) { return !local_store_.state(entry.first); });
   std::vector<std::pair<Bytes, std::string>> due;
+  std::vector<std::string> asked;
   for (const std::string& bucket : local_store_.buckets()) {
     const auto state = local_store_.state(bucket);
     if (!state || !is_settled(*state)) continue;
     const Verdict& verdict = verdicts_[bucket];
     if (verdict.hinted) {
-      if (has_turn_for_hint()) ask(bucket, *state);
+      asked.push_back(bucket);
     } else if (verdict.due <= now() || verdict.version != state->version) {
       due.emplace_back(state->bytes, bucket);
     }
   }
-  if (due.empty()) return;
+  if (!asked.empty() && !has_turn_for_hint()) asked.clear();
+  if (due.empty() && asked.empty()) return;
 
   workers_ = std::max<Index>(1, std::ssize(peers_.cluster_map()->ring()));
   std::ranges::sort(due, std::greater());
@@ -107,8 +110,12 @@ void GarbageCollector::collect() {
   for (const auto& [bytes, bucket] : due) {
     if (next_routine_ask_ > now()) break;
     next_routine_ask_ += Seconds(double(workers_) / kRoutineAsksPerSecond);
-    if (const auto state = local_store_.state(bucket); state && is_settled(*state)) ask(bucket, *state);
+    asked.push_back(bucket);
   }
+  // Questions that are put together share their rounds to the voters.
+  for_each_index(std::ssize(asked), kAsksAtOnce, [&](Index i) {
+    if (const auto state = local_store_.state(asked[i]); state && is_settled(*state)) ask(asked[i], *state);
+  }).value();
 }
 
 void GarbageCollector::evict(LocalStore::Portion portion, Bytes wanted_free) {

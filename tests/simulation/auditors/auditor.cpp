@@ -4,6 +4,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "farsolve/control.pb.h"
+#include "job/passes/input.hpp"
 #include "numeric/refinement/local_system.hpp"
 #include "tests/simulation/auditors/special_scales.hpp"
 #include "tests/simulation/expect.hpp"
@@ -62,6 +63,8 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
   check_change(writer, std::exchange(jobs_[job.id()], job), job);
   passes_.on_record(job);
   completeness_.on_record(job);
+  if (job.state() == pb::RUNNING && job.allocation_size() == 1 && job.allocation(0) == job.coordinator())
+    lone_systems_[{job.coordinator(), job::matrix_key(job)}] = &scenario_.system_with_matrix_of(job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
   if (const pb::Attempt& attempt = *job.attempts().rbegin(); !attempt.has_borrowed())
     systems_[attempt.factors()] = &scenario_.system_with_entries_of(job);
@@ -143,9 +146,17 @@ void Auditor::watch_workers() {
   }
 }
 
+// Only a coordinator that is its job's whole allocation may keep its log back. Its tiles are judged as any
+// are.
+void Auditor::note_unlogged_attempt(const std::string& worker, const job::Factors& factors) {
+  const auto known = lone_systems_.find({worker, factors.matrix});
+  if (known != lone_systems_.end()) systems_[factors.attempt.factors()] = known->second;
+}
+
 void Auditor::check_factors(const std::string& worker, const job::Factors& factors, Epoch epoch) {
   const lu::PanelLog& log = factors.shard.log;
   if (epoch != 0) check_agreement(epoch, factors.attempt.factors(), log.winners_since(0), worker);
+  if (!systems_.contains(factors.attempt.factors())) note_unlogged_attempt(worker, factors);
   auto& judged = judged_[{worker, factors.attempt.factors()}];
   for (const auto& [id, tile] : factors.shard.tiles) {
     // A tile with no history may still be loading. What it was given shows when it has one.
