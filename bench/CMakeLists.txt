@@ -11,7 +11,7 @@ target_link_libraries(transport_bench PRIVATE net lab)
 add_executable(forecast lu/forecast.cpp)
 target_link_libraries(forecast PRIVATE lu)
 
-add_executable(model_bench model/main.cpp model/day.cpp model/sharing.cpp)
+add_executable(model_bench model/main.cpp)
 target_link_libraries(model_bench PRIVATE scheduler)
 
 # A peer, from Debian's libhmat-oss-dev, which nothing else needs.

@@ -13,7 +13,7 @@ from farsolve_machines.day.schedule import Day
 from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, layouts, model, solve, upkeep,
                upload)
 from . import bad_links
-from . import patches
+from . import patches, predicted_day
 from . import computed
 from .case import ROOT, Case
 from .disturbances import KINDS
@@ -158,6 +158,12 @@ def add_many_jobs(commands: Commands) -> None:
     Day.add_options(played)
     played.add_argument("--records", type=Path, metavar="FOLDER", help="keep the day's record and the logs")
 
+    whole = command(commands, "predict", "the sweep day, from the record of its busiest quarter of an hour",
+                    lambda parser: parser.add_argument("record", type=Path, metavar="RECORD.json"),
+                    lambda asked: predicted_day.benchmark(asked.record, asked.measured_gbit, asked.gbit))
+    whole.add_argument("--measured-gbit", type=float, default=1000, help="the record's cap between two sites")
+    whole.add_argument("--gbit", nargs="+", type=float, default=[10, 2.2, 1], help="the caps to predict for")
+
     hard = command(commands, "gallery", "every example family, beside LAPACK", method_options,
                    lambda asked: gallery.benchmark(Case.of(asked), asked.sizes, asked.families,
                                                    asked.clients))
@@ -166,14 +172,10 @@ def add_many_jobs(commands: Commands) -> None:
     hard.add_argument("--families", nargs="+", default=[], metavar="NAME", help="default: all")
     hard.add_argument("--clients", type=int, default=4, help="how many families are under way at once")
 
-    fit = command(commands, "model", "predictions from measured runs",
+    fit = command(commands, "model", "the scaling, predicted from measured runs",
                   lambda parser: parser.add_argument("runs", type=Path, metavar="RUNS.csv"),
-                  lambda asked: model.benchmark(asked.runs, asked.commits, asked.slowdowns,
-                                                asked.upload_mb_s, asked.plot))
+                  lambda asked: model.benchmark(asked.runs, asked.commits, asked.plot))
     fit.add_argument("--commits", nargs="+", default=[], help="use only their runs")
-    fit.add_argument("--slowdowns", nargs="+", type=float, default=[1.2, 2],
-                     help="of a solve, by crashes; bursts and compressed days take the first")
-    fit.add_argument("--upload-mb-s", type=float, default=22, help="a machine, until two copies are down")
     fit.add_argument("--plot", type=Path, metavar="FILE.png", help="draw strong and weak scaling")
 
 

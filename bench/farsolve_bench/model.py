@@ -1,18 +1,16 @@
-"""Fits the service's cost model to runs on separate machines, and predicts a real day and the scaling."""
+"""Fits the service's cost model to runs on separate machines, and predicts the scaling."""
 
 import csv
 import functools
 import json
 import subprocess
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from farsolve_lab import program
 from matplotlib.figure import Figure
 
-from . import played_days
 from .table import Table
 
 # Of one of the machines, before the fit's corrections. Their links between sites were not capped.
@@ -30,10 +28,6 @@ PRECISIONS = ("fp32", "fp64")
 FAULTS = ("paused", "crash", "kill", "cut")
 QUICKER = "quicker"  # machines: plotted, and left out of the fit and the predictions
 SHARED = "shared_cores"  # by 1,000 workers
-PLAYERS = 5
-# Of a matrix, for each machine with its core to itself; and the senders' part of an upload's processor time.
-# docs/predictions.md says where they come from.
-UPLOADS = {"protected_bytes_per_s": 14e6, "senders_share": 0.4}
 
 Row = dict[str, Any]
 
@@ -44,8 +38,8 @@ def _read(file: Path, commits: Sequence[str]) -> list[Row]:
                 for row in csv.DictReader(lines) if not commits or row["commit"] in commits]
 
 
-def _ask(runs: list[Row], points: Sequence[Row] = (), days: Sequence[Row] = ()) -> Row:
-    request = json.dumps(MACHINES | {"runs": runs, "points": points, "days": days})
+def _ask(runs: list[Row], points: Sequence[Row] = ()) -> Row:
+    request = json.dumps(MACHINES | {"runs": runs, "points": points})
     reply = subprocess.run([program().with_name("model_bench")], input=request, stdout=subprocess.PIPE,
                            text=True, check=True)
     return json.loads(reply.stdout)
@@ -58,11 +52,6 @@ def _fit(runs: list[Row]) -> Table:
         {name: str(run[name]) for name in ("commit", "conditions", "n", "precision", "machines")}
         | {"measured": f"{run['solve_s']:.0f}", "model, if healthy": f"{fitted_s:.0f}"}
         for run, fitted_s in zip(runs, reply["fitted_s"])])
-
-
-def _play(runs: list[Row], days: list[Row]) -> list[list[Row]]:
-    with ThreadPoolExecutor(PLAYERS) as pool:
-        return list(pool.map(lambda day: _ask(runs, days=[day])["days"][0], days))
 
 
 def _mark(axes: Any, runs: list[Row], value: Callable[[Row], float], name: str, colour: str) -> None:
@@ -122,15 +111,8 @@ def _plot(runs: list[Row], file: Path) -> None:
     figure.savefig(file, dpi=80)
 
 
-def benchmark(file: Path, commits: Sequence[str], slowdowns: Sequence[float], upload_mb_s: float,
-              plot: Path | None) -> list[Table]:
+def benchmark(file: Path, commits: Sequence[str], plot: Path | None) -> list[Table]:
     runs = _read(file, commits)
     if plot:
         _plot(runs, plot)
-    play = functools.partial(_play, runs)
-    conditions = UPLOADS | {"uploaded_bytes_per_s": upload_mb_s * 1e6, "slowdown": slowdowns[0],
-                            "pausing": True, "disk_bytes": 32 * 2**30}
-    with file.with_name("bursts.csv").open(newline="") as lines:
-        bursts = played_days.bursts(play, conditions, list(csv.DictReader(lines)))
-    return [_fit(runs), bursts, played_days.compressed(play, conditions),
-            played_days.real(play, conditions, slowdowns)]
+    return [_fit(runs)]

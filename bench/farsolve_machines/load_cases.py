@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from .machine import Machine
-from .npy import write_loads
+from .npy import MAGIC, write_loads
 from .relay import pass_down
 from .rendezvous import Leader, join
 from .pauses import PAUSE_PERIOD_S, pausing
@@ -30,7 +30,7 @@ class LoadCases:
 def _reverse_signs(file: Path, cases: LoadCases, count: int) -> None:
     """Of so many rows in the middle, as `farsolve example --patch` has them."""
     content = bytearray(file.read_bytes())
-    start = content.index(b"\n", len(NPY_MAGIC) + 2) + 1
+    start = content.index(b"\n", len(MAGIC) + 2) + 1
     row_size = (len(content) - start) // cases.n
     start += (cases.n - count) // 2 * row_size
     signs = slice(start + 7, start + count * row_size, 8)

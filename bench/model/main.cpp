@@ -3,7 +3,6 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "bench/model/day.hpp"
 #include "scheduler/reservations.hpp"
 
 namespace farsolve::bench {
@@ -13,7 +12,6 @@ using Json = nlohmann::json;
 
 constexpr Index kSites = 4, kFittingRounds = 200;
 constexpr double kBytesPerGigabit = 125e6;
-constexpr Seconds kPause{2}, kPausePeriod{30};
 
 // The table of runs has the method in place of the precision, if it is low rank.
 pb::Method method_in(const Json& row) { return row.at("precision") == "low-rank" ? pb::LOW_RANK : pb::DENSE; }
@@ -55,6 +53,14 @@ std::vector<double> fit(scheduler::Hardware& hardware, const std::vector<Run>& r
   return fitted;
 }
 
+std::vector<Member> small_machines(Index count) {
+  std::vector<Member> machines;
+  for (Index i = 0; i < count; ++i)
+    machines.push_back(
+        {.name = std::to_string(i), .site = std::to_string(i % kSites), .memory = 4 * kGiB * 5 / 6});
+  return machines;
+}
+
 // A job that has the cluster to itself.
 Json predict(const Json& point, const scheduler::Hardware& hardware) {
   std::vector<control::QueuePlace> queue(1);
@@ -69,53 +75,18 @@ Json predict(const Json& point, const scheduler::Hardware& hardware) {
           {"chosen_workers", chosen.team.workers}};
 }
 
-// A cluster that is never idle learns no corrections, and goes by the nominal figures.
-Json play_day(const Json& asked, const scheduler::Hardware& nominal, const scheduler::Hardware& fitted) {
-  Day day{.machines = asked.at("machines"),
-          .disk_bytes = asked.at("disk_bytes"),
-          .hardware = fitted,
-          .believed = asked.at("has_learnt") ? fitted : nominal,
-          .uploaded_bytes_per_s = asked.at("uploaded_bytes_per_s"),
-          .protected_bytes_per_s = asked.at("protected_bytes_per_s"),
-          .senders_share = asked.at("senders_share"),
-          .pauses = {kPause, asked.at("pausing") ? kPause / kPausePeriod : 0},
-          .slowdown = asked.at("slowdown"),
-          .tick = Seconds(asked.at("tick_s").get<double>()),
-          .arrivals = {}};
-  for (scheduler::Hardware* hardware : {&day.hardware, &day.believed}) {
-    hardware->link_bytes_per_s = asked.at("link_gbit").get<double>() * kBytesPerGigabit;
-    hardware->corrections[scheduler::Hardware::links] = 1;
-  }
-  for (const Json& job : asked.at("jobs")) {
-    const Json& site = job.at("site");
-    day.arrivals.push_back({job.at("user"), Seconds(job.at("at_s").get<double>()), job.at("n"),
-                            job.at("matrix"), job.at("compresses"),
-                            site.is_null() ? std::nullopt : std::optional<Index>(site)});
-  }
-  Json fates;
-  for (const Fate& fate : play(day)) {
-    fates.push_back({{"uploaded_s", fate.uploaded.count()},
-                     {"started_s", fate.started.count()},
-                     {"ended_s", fate.ended.count()},
-                     {"reused_factors", fate.reused_factors}});
-  }
-  return fates;
-}
-
 Json answer(const Json& request) {
   scheduler::Hardware hardware{.speed = {request.at("fp64_flops_per_s"), request.at("fp32_flops_per_s")},
                                .worker_bytes_per_s = request.at("worker_bytes_per_s"),
                                .link_bytes_per_s = request.at("link_gbit").get<double>() * kBytesPerGigabit,
                                .sites = kSites,
                                .memory = small_machines(1)[0].memory};
-  const scheduler::Hardware nominal = hardware;
   std::vector<Run> runs;
   for (const Json& row : request.at("runs")) runs.emplace_back(row, hardware);
   Json reply;
   reply["fitted_s"] = fit(hardware, runs);
   reply["corrections"] = hardware.corrections;
   for (const Json& point : request.at("points")) reply["points"].push_back(predict(point, hardware));
-  for (const Json& day : request.at("days")) reply["days"].push_back(play_day(day, nominal, hardware));
   return reply;
 }
 

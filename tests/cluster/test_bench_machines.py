@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -76,6 +77,17 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     assert "plain TCP: " in with_sender("tcp", "--length-s", 0.1)
     alone = Running(BENCH, "--program", program(), "--folder", scratch / HOSTS[0], "send", "one", "dam", 500)
     assert json.loads(alone.wait().checked().stdout)["verified"]
+
+
+def test_two_senders_play_a_quarter_of_the_sweep_day_from_which_the_whole_is_predicted(
+        on_every_machine: OnEveryMachine, scratch: Path) -> None:
+    senders = [host + "0" for host in HOSTS[:2]]
+    on_every_machine("start", scratch / "plan", hosts=senders)
+    report = on_every_machine(*(f"--sender={host}" for host in senders), "day", "--sweep", "quarter",
+                              "--seed", 8, "-n", 2400, "--length-s", 2, "--calm", hosts=senders + HOSTS)
+    assert "verified: 9 of 9" in report and "-change" in report and "not acknowledged: 0" in report
+    days = Running(ROOT / "bench/run", "predict", scratch / senders[0] / "day8.json", "--gbit", 1)
+    assert re.search(r"\| 1 +\| one site +\| \d", days.wait().checked().stdout)
 
 
 def test_the_rows_of_a_machine_lost_in_the_check_are_checked_by_another(

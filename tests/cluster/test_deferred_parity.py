@@ -300,6 +300,25 @@ def test_a_commit_does_not_take_the_rows_of_a_sender_that_has_gone(new_cluster: 
     cluster.finish("job", system)
 
 
+def test_a_commit_whose_sender_is_held_up_during_a_fault_may_be_repeated(new_cluster: NewCluster,
+                                                                         example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+
+    def send(share: str) -> Running:
+        sender = cluster.start("upload", system.a, id="job", n=N, share=share, stay=True, run="r")
+        wait_until(lambda: "staying" in sender.said(), "its rows to be sent")
+        return sender
+
+    cluster.kill("worker4")
+    senders = [send("0/2")]
+    refusal = cluster.start("commit", "job", system.b, run="r").wait(300)
+    assert refusal.code == 3 and "missing rows" in refusal.stderr
+    senders.append(send("1/2"))
+    cluster.ask("commit", "job", system.b, run="r")
+    assert [sender.wait().code for sender in senders] == [0, 0]
+    cluster.finish("job", system)
+
+
 def test_a_cache_outlives_both_of_its_disks_if_may_stop_was_asked(new_cluster: NewCluster,
                                                                   example: Example) -> None:
     # Spare copies need a disk that is half free, or has 16 GiB. The machine's own may be neither.

@@ -128,7 +128,7 @@ class DayLeader:
         load = write_loads(machine.folder / f"{job.id}.b.npy", job.id, job.n, job.loads)
         self._await_senders(job, len(machine.workers))
         self._last_byte_s[job.id] = self._clock_s()
-        machine.ask("commit", job.id, load, "--user", job.user, *keep_option(job))
+        machine.ask("commit", job.id, load, "--user", job.user, "--run", job.id, *keep_option(job))
         self._submitted[job.id].set()
         machine.ask("wait", job.id)
         machine.ask("result", job.id, "-o", machine.folder / f"{job.id}.x.npy")

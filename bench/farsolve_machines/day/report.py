@@ -8,6 +8,7 @@ from ..report import combined_verdict
 from .arrival import BUSY_USERS
 
 MOST_JOBS_AHEAD = 2
+TOGETHER_S = 0.5  # jobs that leave the queue together start side by side, in any order
 PHASES = ("queued", "solve", "load", "factor", "refine")
 
 Record = dict[str, Any]
@@ -29,11 +30,11 @@ def _moments(job: Record) -> tuple[float, float, float]:
 
 
 def jobs_ahead(job: Record, jobs: list[Record]) -> int:
-    """The most jobs of one other, busy user that started or ended while this one was in the queue."""
+    """The most jobs of one other, busy user that started while this one was in the queue."""
     acknowledged, started, _ = _moments(job)
     ahead = Counter(other["user"] for other in jobs
                     if other["status"] and other["user"] in BUSY_USERS and other["user"] != job["user"]
-                    and any(acknowledged < moment < started for moment in _moments(other)[1:]))
+                    and acknowledged < _moments(other)[1] < started - TOGETHER_S)
     return max(ahead.values(), default=0)
 
 
@@ -102,8 +103,8 @@ def _most_ahead_of_light_user(record: Record) -> int:
 
 
 def passed(record: Record) -> bool:
-    all_verified = len(_verified(record)) == len(record["jobs"])
-    return all_verified and _most_ahead_of_light_user(record) <= MOST_JOBS_AHEAD
+    done = sum(job["status"]["acknowledged"] for job in _verified(record))
+    return done == len(record["jobs"]) and _most_ahead_of_light_user(record) <= MOST_JOBS_AHEAD
 
 
 def summary(record: Record) -> dict[str, str]:

@@ -378,6 +378,11 @@ bool has_senders_that_stay(Failover& cluster, const Submission& submission) {
   return upload && upload->value("rereadable", false);
 }
 
+bool has_node_down(Failover& cluster) {
+  const Json nodes = cluster.call({"GET", "/v1/cluster"})->at("nodes");
+  return std::ranges::any_of(nodes, [](const Json& node) { return node.at("live") == false; });
+}
+
 }  // namespace
 
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
@@ -388,6 +393,7 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
     const auto patience = has_rows_at_stake ? cluster.ride_out_outages() : nullptr;
     Tries tries;
     std::string missing;
+    bool saw_fault = false;  // which may hold up a sender, since the gaps last changed
     for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {
       const auto job = submit_once(cluster, submission, observer, tries);
       if (job && has_rows_at_stake && submission.run.empty() && !tries.has_seen_it_uploading)
@@ -395,8 +401,11 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
       if (job || job.error().code != Code::incomplete || !has_senders_that_stay(cluster, submission))
         return job.value();
       const Instant now = std::chrono::steady_clock::now();
-      if (std::exchange(missing, job.error().message) != job.error().message) changed_at = now;
-      if (now - changed_at > kTimeoutWithSenders) return job.value();
+      if (std::exchange(missing, job.error().message) != job.error().message)
+        changed_at = now, saw_fault = false;
+      saw_fault = saw_fault || has_node_down(cluster);
+      if (now - changed_at > kTimeoutWithSenders)
+        throw Failure({saw_fault ? Code::unavailable : Code::incomplete, missing});
       observer.on_waiting("the senders of some rows have yet to send them");
     }
   });

@@ -68,7 +68,8 @@ struct Submission {
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged, or
 // has ended if it `only_needs_result` and pins no matrix. Fails with incomplete if a matrix that was put
-// together has gaps, which no senders that stay have closed within a minute.
+// together has gaps, which no senders that stay have closed within a minute; or with unavailable, if a node
+// was down meanwhile.
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer);
 
 // Any run of rows of an n x n matrix.

@@ -239,7 +239,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
                   "another, or submit the whole matrix to learn whether it is the same",
                   id));
       }
-      if (takes_parts(job)) named.matrix_parts = complete(job, upload_for(job, named.run).value()).digests;
+      if (takes_parts(job)) named.matrix_parts = parts_sent_again(job, named.run);
     }
     Digest patches;  // of the matrix that it shares
     const pb::Blob manifest = [&] {
@@ -259,6 +259,14 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
   if (!outcome && is_refusal_of_matrix(outcome.error()) && !submission.matrix_of.empty())
     std::ignore = capture([&] { close_load_case(submission); });
   return outcome;
+}
+
+// The matrix was whole once. While its senders stay, a gap is a loss that they make good, and no bad input.
+std::vector<Digest> Uploads::parts_sent_again(const pb::Job& job, const std::string& run) {
+  const auto completion = capture([&] { return complete(job, upload_for(job, run).value()); });
+  if (!completion && completion.error().code == Code::invalid && job.has_provisional())
+    throw Failure({Code::corrupt, completion.error().message});
+  return completion->digests;
 }
 
 // Returns the job that holds the id now, which may be another run's.

@@ -189,6 +189,7 @@ class Uploads {
   bool has_one_copy(const pb::Job& job, const pb::Upload& upload) const;
   void note_other_version(const Admitted& to, const Part& part);
   Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max());
+  std::vector<Digest> parts_sent_again(const pb::Job& job, const std::string& run);
   pb::Job seal(const pb::Job& open_job, Submission submission);
   pb::StoredMatrix apply_patch(const pb::Job& open_job, const Submission& submission);
   void put_listing(const pb::StoredMatrix& patched, const Submission& submission);

@@ -164,6 +164,21 @@ TEST_F(OneCopy, AJobThatLosesOnlyCopiesAsksForThoseAndGoesOnWithItsAttempt) {
   EXPECT_EQ(passes("solve.paused_for_input"), 0);
 }
 
+TEST_F(OneCopy, ACommitThatMeetsALossIsNotToldThatItsInputIsBad) {
+  system.submission.assembled = true;
+  cluster.run([&] {
+    cluster.world.node(start_and_await_factoring()).crash();
+    while (!job().takes_parts_again()) sleep_for(Seconds(0.01));
+    system.submission.matrix_parts.reset();
+    Result<pb::Job> again = Error{Code::unavailable, ""};
+    while (!again && again.error().code == Code::unavailable) again = cluster.commit(via, system);
+    ASSERT_FALSE(again);
+    EXPECT_EQ(again.error().code, Code::corrupt) << again.error().message;
+    send(wanted_parts());
+    EXPECT_TRUE(cluster.commit(via, system));
+  });
+}
+
 class OneCopyWhile : public OneCopy, public testing::WithParamInterface<const char*> {};
 
 TEST_P(OneCopyWhile, LostOnlyCopiesComeBackWithinTheEpoch) {

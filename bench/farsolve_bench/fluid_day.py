@@ -1,0 +1,72 @@
+"""A day as a fluid: each job is sent, solved and saved, and shares the cluster evenly with the others."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+Work = dict[str, float]  # the seconds that it takes of each resource, if it has that to itself
+
+
+@dataclass(eq=False)
+class Job:
+    user: str
+    at_s: float
+    room: float  # its share of the disks, from its first byte until it is saved
+    phases: list[Work]
+    base: "Job | None" = None  # which must have its answer first
+    ends_s: list[float] = field(default_factory=list)  # of its phases so far
+
+
+SENT, ANSWERED, SAVED = range(3)
+
+
+def fair_rates(works: list[Work]) -> list[float]:
+    """Max-min fairness, by the share that each gets of the speed that it would have alone."""
+    full = [1 / max(work.values()) for work in works]
+    rates, rising = [0.0] * len(works), set(range(len(works)))
+    free: dict[str, float] = defaultdict(lambda: 1.0)
+    while rising:
+        asked: dict[str, float] = defaultdict(float)
+        for i in rising:
+            for resource, seconds in works[i].items():
+                asked[resource] += seconds * full[i]
+        rise, scarce = min((free[resource] / load, resource) for resource, load in asked.items() if load)
+        for resource, load in asked.items():
+            free[resource] -= rise * load
+        for i in rising:
+            rates[i] += rise * full[i]
+        rising = {i for i in rising if not works[i].get(scarce)}
+    return rates
+
+
+def _admit(due: list[Job], left: dict[Job, float]) -> None:
+    """Users take turns for the room on the disks, and nobody passes one whose turn it is."""
+    while ready := [job for job in due if not job.base or len(job.base.ends_s) > ANSWERED]:
+        under_way = Counter(job.user for job in left)
+        job = min(ready, key=lambda job: under_way[job.user])
+        if left and job.room + sum(other.room for other in left) > 1:
+            return
+        due.remove(job)
+        left[job] = 1
+
+
+def play(jobs: list[Job]) -> None:
+    """Fills in their `ends_s`. They are in the order of their times."""
+    to_come, clock_s = jobs[::-1], 0.0
+    due: list[Job] = []
+    left: dict[Job, float] = {}  # of the phase that each is in
+    while to_come or left:
+        rates = dict(zip(left, fair_rates([job.phases[len(job.ends_s)] for job in left])))
+        events = {job: left[job] / rates[job] for job in left}
+        events |= {job: job.at_s - clock_s for job in to_come[-1:]}
+        first = min(events, key=events.__getitem__)
+        clock_s += events[first]
+        for job in left:
+            left[job] -= rates[job] * events[first]
+        if first in left:
+            first.ends_s.append(clock_s)
+            left[first] = 1
+            if len(first.ends_s) > SAVED:
+                del left[first]
+        else:
+            due.append(to_come.pop())
+        _admit(due, left)

@@ -1,0 +1,108 @@
+"""Predicts whole sweep days from the record of a quarter of an hour. docs/day.md has the assumptions."""
+
+import json
+import statistics
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from itertools import permutations
+from pathlib import Path
+
+from farsolve_machines.day import sweep_day
+from farsolve_machines.day.arrival import Arrival
+from farsolve_machines.day.report import Record
+from farsolve_machines.day.schedule import Day
+from farsolve_machines.day.sweep_day import matrix_bytes, sent_bytes
+
+from . import fluid_day
+from .fluid_day import ANSWERED, SAVED, SENT, Work
+from .table import Table
+
+SITES, BYTES_PER_GBIT = 4, 125e6
+CARRIED = 0.85  # of a cap between sites, by an upload on separate machines
+ROOM = 5.9  # so many of the largest matrices are under way at once: a third of 256 disks of 32 GiB
+SEEDS, FITTING_ROUNDS = range(1, 11), 60
+AIM_S = 900
+
+
+@dataclass
+class Costs:
+    """For each byte: seconds of the whole cluster, and bytes between sites."""
+    upload_s: float
+    solve_s: float
+    upload_wan: float
+    solve_wan: float
+
+
+def _phases(job: Arrival, site: int, costs: Costs, gbit: float) -> list[Work]:
+    """The first copy is spread evenly from the sender's site, and all else goes evenly over all links."""
+    def spread(size: float, sources: Sequence[int] = range(SITES)) -> Work:
+        links = [f"{a} to {b}" for a, b in permutations(range(SITES), 2) if a in sources]
+        return dict.fromkeys(links, size / len(links) / (CARRIED * gbit * BYTES_PER_GBIT))
+
+    sent, whole = sent_bytes(job) + 8 * job.n * job.loads, matrix_bytes(job)
+    abroad = 1 - 1 / SITES
+    return [{"intake": sent * costs.upload_s} | spread(sent * abroad, [site]),
+            {"cores": whole * costs.solve_s} | spread(whole * costs.solve_wan),
+            spread(sent * max(1, costs.upload_wan - abroad))]
+
+
+def _play(arrivals: list[Arrival], costs: Costs, gbit: float, from_all_sites: bool) -> list[fluid_day.Job]:
+    jobs: dict[str | None, fluid_day.Job] = {}
+    room = ROOM * max(map(matrix_bytes, arrivals))
+    for number, job in enumerate(arrivals):
+        site = (number if from_all_sites else int(job.user.removeprefix("user"))) % SITES
+        jobs[job.id] = fluid_day.Job(job.user, job.at_s, sent_bytes(job) / room,
+                                     _phases(job, site, costs, gbit), jobs.get(job.matrix_of))
+    fluid_day.play(list(jobs.values()))
+    return list(jobs.values())
+
+
+def _fit(arrivals: list[Arrival], measured: list[Record], gbit: float) -> Costs:
+    """So that the record's new matrices take as long in all as they did, to their last byte and after it."""
+    new = [i for i, job in enumerate(measured) if job["status"] and not job["matrix_of"]]
+
+    def total(figure: Callable[[int], float]) -> float:
+        return sum(map(figure, new))
+
+    size = total(lambda i: matrix_bytes(arrivals[i]))
+    upload_s = total(lambda i: measured[i]["last_byte_s"] - measured[i]["at_s"])
+    solve_s = total(lambda i: measured[i]["ended_s"] - measured[i]["last_byte_s"])
+    costs = Costs(upload_s / size, solve_s / size,
+                  *(total(lambda i: measured[i]["status"]["wan_bytes"][phase]) / size
+                    for phase in ("upload", "solve")))
+    for _ in range(FITTING_ROUNDS):  # in small steps, since a queue makes times grow faster than costs
+        jobs = _play(arrivals, costs, gbit, True)
+        costs.upload_s *= (upload_s / total(lambda i: jobs[i].ends_s[SENT] - jobs[i].at_s))**0.25
+        costs.solve_s *= (solve_s / total(lambda i: jobs[i].ends_s[ANSWERED] - jobs[i].ends_s[SENT]))**0.25
+    return costs
+
+
+def _figures(days: list[list[fluid_day.Job]]) -> dict[str, str]:
+    slowest = [max(job.ends_s[ANSWERED] - job.at_s for job in day) for day in days]
+    jobs = [job for day in days for job in day]
+    return {"slowest job, median day": f"{statistics.median(slowest):.0f}",
+            "worst day": f"{max(slowest):.0f}",
+            "median job": f"{statistics.median(job.ends_s[ANSWERED] - job.at_s for job in jobs):.0f}",
+            "slowest acknowledgement": f"{max(job.ends_s[SAVED] - job.at_s for job in jobs):.0f}",
+            "days within 15 minutes": str(sum(seconds <= AIM_S for seconds in slowest))}
+
+
+def benchmark(file: Path, measured_gbit: float, caps: Sequence[float]) -> list[Table]:
+    record = json.loads(file.read_text())
+    day = Day(**record["day"])
+    if day.sweep != "quarter":
+        raise SystemExit(f"{file} is not the record of a day with --sweep quarter")
+    arrivals = [Arrival(**{name: job[name] for name in Arrival.__annotations__}) for job in record["jobs"]]
+    costs = _fit(arrivals, record["jobs"], measured_gbit)
+    days = [sweep_day.scaled(sweep_day.whole_day(seed, 1), day.n, day.length_s / sweep_day.QUARTER_S, True)
+            for seed in SEEDS]
+    return [Table(f"The record's jobs, in seconds. Fitted: {1e-6 / costs.upload_s:.0f} MB/s are taken in, "
+                  f"and {1e-6 / costs.solve_s:.0f} solved; {costs.upload_wan:.2f} and {costs.solve_wan:.2f} "
+                  "times a matrix cross between sites.",
+                  [{"job": job["id"], "measured": f"{job['ended_s'] - job['at_s']:.0f}",
+                    "played": f"{played.ends_s[ANSWERED] - played.at_s:.0f}"}
+                   for job, played in zip(record["jobs"], _play(arrivals, costs, measured_gbit, True))]),
+            Table(f"Predicted, not measured: {len(days)} sweep days, in seconds from a job's first byte.",
+                  [{"Gbit/s a pair": f"{gbit:g}", "a user sends from": "all sites" if spread else "one site",
+                    **_figures([_play(each, costs, gbit, spread) for each in days])}
+                   for gbit in caps for spread in (False, True)])]
