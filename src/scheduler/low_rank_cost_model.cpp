@@ -31,9 +31,9 @@ struct Compressing {
   double cross_share, cross_flops_per_entry;          // of a model with points: see journal/1430
 };
 constexpr std::array<Compressing, 3> kWaysToCompress{
-    {{0, 0, 1.6e9, 350, 0, 0.22, 110},
-     {numeric::low_rank::kSixDigits, 3, 3.7e9, 550, 1.3e9, 0.27, 200},
-     {numeric::low_rank::kNineDigits, 2.3, 6.7e9, 800, 2.6e9, 0.35, 280}}};
+    {{0, 0, 1.6e9, 350, 0, 0.22, 150},
+     {numeric::low_rank::kSixDigits, 3, 3.7e9, 550, 1.3e9, 0.31, 260},
+     {numeric::low_rank::kNineDigits, 2.3, 6.7e9, 800, 2.6e9, 0.39, 400}}};
 constexpr double kFetchedGrowth = 1.56, kFlopsGrowth = -0.3, kFineGrowth = 1.43, kCrossGrowth = -0.65;
 // Of that order.
 constexpr double kAllNearUpTo = 0.1;

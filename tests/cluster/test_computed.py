@@ -121,3 +121,10 @@ def test_a_job_outlives_killed_programs_and_its_coordinator(new_cluster: NewClus
             os.kill(child, signal.SIGKILL)
         cluster.wipe(coordinator)
     check(cluster, "job", matrix(1200), own_rhs(1200))
+
+
+def test_useless_points_cost_one_attempt(cluster: Cluster) -> None:
+    job_id = new_id()
+    assert commit(cluster, job_id, "900 one-point", method="low-rank").json["acknowledged"]
+    job = check(cluster, job_id, matrix(900), own_rhs(900))
+    assert [attempt["outcome"] for attempt in job["attempts"]] == ["scattered", "solved"]

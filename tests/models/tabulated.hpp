@@ -7,13 +7,14 @@
 #include "farsolve/job.pb.h"
 #include "matrix/models/process.hpp"
 
-// A model that runs inside the test's process. Its data is n, the dtype, the columns of b, all of A, and b.
+// A model that runs inside the test's process. Its data is n, the dtype, the columns of b, whether
+// it has points, all of A, and b. The points lie on a line, whatever A is.
 namespace farsolve::matrix {
 
 struct TabulatedModel {
-  TabulatedModel(Index n, Dtype dtype, const Buffer& a, const Buffer& b = {}) {
-    const Buffer head = Buffer::allocate(3 * sizeof(Index)), program = Buffer::copy_of("tabulate");
-    std::ranges::copy(std::array<Index, 3>{n, dtype, b.size() / (n * entry_bytes(dtype))},
+  TabulatedModel(Index n, Dtype dtype, const Buffer& a, const Buffer& b = {}, bool has_points = false) {
+    const Buffer head = Buffer::allocate(4 * sizeof(Index)), program = Buffer::copy_of("tabulate");
+    std::ranges::copy(std::array<Index, 4>{n, dtype, b.size() / (n * entry_bytes(dtype)), has_points},
                       head.as<Index>().begin());
     file = concatenate(std::array{program, head, a, b});
     model.set_program_size(program.size());
@@ -41,10 +42,14 @@ class TabulatedLauncher final : public ModelLauncher {
   class Process final : public ModelProcess {
    public:
     Process(const TabulatedLauncher& launcher, const Buffer& data)
-        : launcher_(launcher), data_(data), head_(data.as<const Index>().first(3)) {}
+        : launcher_(launcher), data_(data), head_(data.as<const Index>().first(4)) {}
 
-    Description description() const override { return {head_[0], Dtype(head_[1]), false, head_[2]}; }
-    std::vector<double> points() override { return {}; }
+    Description description() const override { return {head_[0], Dtype(head_[1]), head_[3] != 0, head_[2]}; }
+    std::vector<double> points() override {
+      std::vector<double> points(3 * head_[0] * head_[3]);
+      for (std::size_t i = 0; i < points.size(); i += 3) points[i] = double(i);
+      return points;
+    }
     void rhs(Indices rows, std::span<double> out) override {
       for (double* to = out.data(); const Index row : rows)
         to = std::copy_n(entry(head_[0] * head_[0] + row * head_[2]), head_[2] * width(), to);

@@ -426,6 +426,12 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
   }
   for (const pb::Attempt& attempt : job.attempts()) {
     const std::string& outcome = attempt.outcome();
+    // The points say nothing of most matrices, so it may fail in any way. But it never has the last word.
+    if (attempt.cross()) {
+      expect(job.state() != pb::FAILED || &attempt != &*job.attempts().rbegin(),
+             "{} failed on a part of its entries", job.id());
+      continue;
+    }
     if (outcome == "out_of_memory") {
       expect(scenario_.has_tiny_worker, "{} had memory to spare, and yet {}", job.id(), attempt.detail());
       probe("client.saw_out_of_memory");

@@ -33,7 +33,8 @@ struct ClientTask {
     return as_model && system->dtype == system->matrix_dtype && system->n % 2 == 0;
   }
   matrix::TabulatedModel model() const {
-    return {system->n, system->matrix_dtype, system->a, model_computes_rhs() ? system->b : Buffer()};
+    return {system->n, system->matrix_dtype, system->a, model_computes_rhs() ? system->b : Buffer(),
+            system->n % 3 != 0};
   }
 
   std::string id;

@@ -366,8 +366,8 @@ TEST(Simulation, KeepsEveryPromiseForComputedMatrices) {
   const Campaign::Findings findings = campaign.run();
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kModelSeeds || campaign.workers != 0) return;
-  for (const char* path : {"audit.x_met_every_row", "model.read_cached_rows", "model.started_again",
-                           "solve.reused_factors", "solve.took_over_job"})
+  for (const char* path : {"audit.x_met_every_row", "cross.compressed_strip", "model.read_cached_rows",
+                           "model.started_again", "solve.reused_factors", "solve.took_over_job"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

@@ -49,12 +49,15 @@ void favour_the_quick(std::vector<double>& shares, const std::vector<double>& pa
   }
 }
 
-Index fine_copies(const Settings& settings, const WorkerGroup& worker_group) {
+// A second holder mostly hides pauses. Without those, it would cost a model's job more than making the copy
+// did.
+Index fine_copies(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt) {
   if (settings.twins == 0) return 1;
   double paused = 0;
   for (const wire::SurvivingState& surviving : worker_group.surviving())
     paused += surviving.paused_share() / double(worker_group.size());
-  return paused >= settings.least_paused_share && worker_group.size() >= kWorkersForThirdHolder ? 3 : 2;
+  if (paused < settings.least_paused_share) return attempt.cross() ? 1 : 2;
+  return worker_group.size() >= kWorkersForThirdHolder ? 3 : 2;
 }
 
 // What the rounds of the strips that were just compressed took: the median, and the most.
@@ -126,6 +129,8 @@ std::optional<AttemptFailure> Compression::run(const Tiling& tiling, const Buffe
     changed_.wait([this] { return given_up_ == 0; });
   };
   race({await_strips, [this] { await_failure(); }}).value();
+  if (std::ranges::any_of(made_, [](const auto& strip) { return strip.second.misscaled(); }))
+    return AttemptFailure{"scattered", "some rows have their largest entries far from their points"};
   if (is_too_large() && attempt.cross())
     return AttemptFailure{"incompressible", "the blocks that the model's points give do not compress"};
   if (is_too_large()) {
@@ -305,7 +310,7 @@ void Compression::await_failure() {
 // Nobody waits for any of this, and whatever fails of it only leaves refinement to the exact passes.
 void Compression::place_fine_copy(const Tiling& tiling) {
   const std::vector<lu::WorkerSlot> worker_slots = worker_slots_for_team(worker_group_, job_journal_.job());
-  FineSize size{0, 0, fine_copies(services_.settings, worker_group_)};
+  FineSize size{0, 0, fine_copies(services_.settings, worker_group_, job_journal_.attempt())};
   for (const auto& [strip, made] : made_) {
     if (!(made.fine_tolerance() > 0)) return;
     size.bytes += made.fine_bytes();

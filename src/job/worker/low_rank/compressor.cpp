@@ -167,6 +167,7 @@ std::optional<Index> Compressor::compress_from_model(Index strip, Purpose purpos
   if (!made) return height * analysis->tiling.n();
   keep(strip, std::move(made->strip));
   factors_.made.at(strip).set_evaluated_entries(made->evaluated_entries);
+  factors_.made.at(strip).set_misscaled(made->is_misscaled);
   return std::nullopt;
 }
 

@@ -67,7 +67,7 @@ auto ModelCompressor::compress(const Analysis& analysis, Index strip, Accuracy a
       });
     }).value();
     probe("cross.compressed_strip");
-    return Made{std::move(*cross).result(), cross->evaluated_entries()};
+    return Made{std::move(*cross).result(), cross->evaluated_entries(), cross->is_misscaled()};
   });
 }
 

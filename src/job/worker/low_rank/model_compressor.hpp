@@ -14,6 +14,7 @@ class ModelCompressor {
   struct Made {
     Strip strip;
     Index evaluated_entries;
+    bool is_misscaled;
   };
 
   // The source must outlive it.

@@ -20,8 +20,12 @@ constexpr double kMostMissed = 10;
 constexpr Index kFewestSamples = 12, kMostSamples = 32, kSpareSamples = 4;
 // Of the most terms. If a usual far tile needs more, the entries are noisy or the ranks high.
 constexpr double kMostUsualTerms = 0.7;
+// So few cost little even if they stay dense.
+constexpr Index kFewFarTiles = 16;
 // In narrower ones, no rank is low.
 constexpr Index kNarrowestJudged = 200;
+// In true scales, none is over 2, and no tile's norm is over this.
+constexpr double kLargestEntry = 4 * kWidestTile;
 // Of a whole tile, so that a request stays in the cache.
 constexpr Index kRowsAtOnce = 48;
 
@@ -60,7 +64,7 @@ Fill CrossStrip<E>::counting(const Fill& fill) {
 }
 
 template <Entry E>
-Matrix<E> CrossStrip<E>::evaluate_whole(const Fill& fill, Index column) const {
+Matrix<E> CrossStrip<E>::evaluate_whole(const Fill& fill, Index column) {
   const Index width = tiling_.width(column);
   const Selection columns = Selection::of_columns(analysis_, column, all_of(column));
   const Matrix<E> padded = Sketcher::padded<E>(width, height_);
@@ -68,6 +72,7 @@ Matrix<E> CrossStrip<E>::evaluate_whole(const Fill& fill, Index column) const {
     const View<E> some = padded.clipped(0, top, width, kRowsAtOnce);
     const Selection rows = Selection::of_rows(analysis_, strip_, all_of(strip_).subspan(top, some.cols));
     evaluate_transposed<E>(fill, rows, columns, some);
+    if (max_abs<double>(as_reals(some)) > kLargestEntry) misscaled_ = true;
   }
   return padded;
 }
@@ -141,6 +146,9 @@ template <Entry E>
 bool CrossStrip<E>::keep(Index column, const Cross<E>& cross) {
   const auto terms = cross.rank_for(keeper_.allowed_error(cross.norm));
   if (!terms) return false;
+  if (std::ranges::any_of(cross.squares,
+                          [](double square) { return square > kLargestEntry * kLargestEntry; }))
+    misscaled_ = true;
   keeper_.keep_terms(column, cross.x(*terms), cross.y(*terms), cross.norm,
                      cross.rank_for(keeper_.rough_error(cross.norm)).value());
   return true;
@@ -158,7 +166,8 @@ bool CrossStrip<E>::choose_digits(const Fill& fill, std::span<const Index> far) 
     return ranks[1];
   };
   const double most = kMostUsualTerms * double(keeper_.goal(height_, height_).most_terms);
-  while (keeper_.fine().tolerance > 0 && double(usual_rank(&TileKeeper<E>::allowed_error)) > most)
+  while (std::ssize(far) > kFewFarTiles && keeper_.fine().tolerance > 0 &&
+         double(usual_rank(&TileKeeper<E>::allowed_error)) > most)
     keeper_.give_up_a_digit();
   const Index wanted = std::min(usual_rank(&TileKeeper<E>::allowed_error), height_) + kSpareSamples;
   samples_ = std::clamp(ceil_div(wanted, ceil_div(wanted, kMostSamples)) + kSpareSamples, kFewestSamples,

@@ -24,13 +24,15 @@ class CrossStrip {
   // Then once for each tile. Any number of threads may call it at once.
   void work(const Fill& fill, Index column);
 
+  // Some tile has far larger entries than the estimated scales allow.
+  bool is_misscaled() const { return misscaled_; }
   Index evaluated_entries() const { return evaluated_; }
   Strip result() && { return std::move(keeper_).result(); }
 
  private:
   Fill counting(const Fill& fill);
   // The transpose, with room below it.
-  Matrix<E> evaluate_whole(const Fill& fill, Index column) const;
+  Matrix<E> evaluate_whole(const Fill& fill, Index column);
   Cross<E> approximate(const Fill& fill, Index column) const;
   bool choose_digits(const Fill& fill, std::span<const Index> far);
   void take_near_field(const Fill& fill, std::span<const Index> far);
@@ -50,6 +52,7 @@ class CrossStrip {
   TileKeeper<E> keeper_;
   Index samples_;
   std::atomic<Index> evaluated_ = 0;
+  std::atomic<bool> misscaled_ = false;
 };
 
 }  // namespace farsolve::numeric::low_rank

@@ -8,8 +8,9 @@ namespace {
 
 // Its square is in range.
 constexpr double kFarthest = 1e100;
-// A cut may move by one part in so many of a cluster, to where it finds a gap.
-constexpr Index kWidthPerShift = 64, kLeastShift = 3;
+// A cut may move by one part in so many of a cluster, to where it finds a gap. A node on an interface has a
+// dozen unknowns.
+constexpr Index kWidthPerShift = 64, kLeastShift = 12;
 // Cuts lean a little. Rounding errors alone would otherwise decide the sides of a face that lies in one.
 constexpr Point kLeaning{1, 0.0093, 0.0031};
 

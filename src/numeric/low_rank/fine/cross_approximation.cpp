@@ -1,13 +1,12 @@
 #include "numeric/low_rank/fine/cross_approximation.hpp"
 
-#include <cstring>
-#include <numeric>
 #include <random>
 
 #include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/fine/digits.hpp"
 #include "numeric/low_rank/fine/interpolation.hpp"
+#include "numeric/low_rank/fine/lanes.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -42,22 +41,22 @@ Matrix<E> with_room(Index rows, Index cols) {
 template <Entry E>
 FARSOLVE_VECTORIZED double subtract_multiple(std::span<double> line, E factor, const double* pivot,
                                              const double* turned) {
-  using Lanes [[gnu::vector_size(8 * sizeof(double))]] = double;
   const double re = std::real(factor), im = std::imag(factor);
-  const auto step = [&]<class V>(std::size_t i, V & squares) __attribute__((always_inline)) {
-    V x, y;
-    std::memcpy(&x, &line[i], sizeof x), std::memcpy(&y, pivot + i, sizeof y);
-    x -= re * y;
-    if constexpr (!std::floating_point<E>) std::memcpy(&y, turned + i, sizeof y), x -= im * y;
-    std::memcpy(&line[i], &x, sizeof x);
+  const auto step = [&](std::size_t i, Lanes & squares) __attribute__((always_inline)) {
+    Lanes x = *reinterpret_cast<const Lanes*>(&line[i]) - re * *reinterpret_cast<const Lanes*>(pivot + i);
+    if constexpr (!std::floating_point<E>) x -= im * *reinterpret_cast<const Lanes*>(turned + i);
+    *reinterpret_cast<Lanes*>(&line[i]) = x;
     squares += x * x;
   };
-  Lanes even = {}, odd = {};
+  Lanes a = {}, b = {}, c = {}, d = {};
   std::size_t i = 0;
-  for (; i + 16 <= line.size(); i += 16) step(i, even), step(i + 8, odd);
-  even += odd;
-  double sum = ((even[0] + even[4]) + (even[2] + even[6])) + ((even[1] + even[5]) + (even[3] + even[7]));
-  for (; i < line.size(); ++i) step(i, sum);
+  for (; i + 16 <= line.size(); i += 16) step(i, a), step(i + 4, b), step(i + 8, c), step(i + 12, d);
+  double sum = sum_of_lanes(a, b, c, d);
+  for (; i < line.size(); ++i) {
+    line[i] -= re * pivot[i];
+    if constexpr (!std::floating_point<E>) line[i] -= im * turned[i];
+    sum += line[i] * line[i];
+  }
   return sum;
 }
 

@@ -5,6 +5,7 @@
 
 #include "core/validation.hpp"
 #include "core/vectorize.hpp"
+#include "numeric/low_rank/fine/lanes.hpp"
 #include "numeric/range.hpp"
 
 namespace farsolve::numeric::low_rank::digits {
@@ -105,15 +106,13 @@ std::uint32_t header_for(std::span<const double> numbers, Allowance allowance) {
 }  // namespace
 
 FARSOLVE_VECTORIZED double sum_of_squares(std::span<const double> numbers) {
-  using Lanes [[gnu::vector_size(8 * sizeof(double))]] = double;
-  Lanes even = {}, odd = {}, x, y;
+  Lanes a = {}, b = {}, c = {}, d = {};
   std::size_t i = 0;
   for (; i + 16 <= numbers.size(); i += 16) {
-    std::memcpy(&x, &numbers[i], sizeof x), std::memcpy(&y, &numbers[i + 8], sizeof y);
-    even += x * x, odd += y * y;
+    const Lanes* const x = reinterpret_cast<const Lanes*>(&numbers[i]);
+    a += x[0] * x[0], b += x[1] * x[1], c += x[2] * x[2], d += x[3] * x[3];
   }
-  even += odd;
-  double sum = ((even[0] + even[4]) + (even[2] + even[6])) + ((even[1] + even[5]) + (even[3] + even[7]));
+  double sum = sum_of_lanes(a, b, c, d);
   for (; i < numbers.size(); ++i) sum += numbers[i] * numbers[i];
   return sum;
 }

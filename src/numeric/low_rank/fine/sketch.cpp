@@ -5,13 +5,13 @@
 
 #include "core/vectorize.hpp"
 #include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/low_rank/fine/lanes.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
 
 constexpr Index kLanes = Sketcher::kLanes, kBands = Sketcher::kBands;
-using Lanes [[gnu::vector_size(kLanes * sizeof(double)), gnu::aligned(sizeof(double)), gnu::may_alias]] =
-    double;
+static_assert(kLanes * sizeof(double) == 2 * sizeof(Lanes));
 using Slots = std::array<std::uint16_t, kBands>;
 
 struct Draws {
@@ -37,30 +37,40 @@ FARSOLVE_VECTORIZED void add_columns(View<const double> columns, const Slots* sl
                                      const std::array<double, kProbes>* weights, View<double> sums) {
   constexpr Index kAhead = 16;
   Lanes* const buckets = reinterpret_cast<Lanes*>(sums.data);
-  Lanes* const last = buckets + sums.cols - kProbes;
-  Lanes probes[kProbes];
-#pragma GCC unroll 4
-  for (Index k = 0; k < kProbes; ++k) probes[k] = last[k];
+  Lanes* const last = buckets + 2 * (sums.cols - kProbes);
+  Lanes probes[2 * kProbes];
+#pragma GCC unroll 8
+  for (Index k = 0; k < 2 * kProbes; ++k) probes[k] = last[k];
   for (Index p = 0; p < columns.cols; ++p) {
     __builtin_prefetch(columns.column(std::min(p + kAhead, columns.cols - 1)));
-    const Lanes x = *reinterpret_cast<const Lanes*>(columns.column(p));
+    const Lanes* const x = reinterpret_cast<const Lanes*>(columns.column(p));
+    const Lanes low = x[0], high = x[1];
 #pragma GCC unroll 4
-    for (Index k = 0; k < kProbes; ++k) probes[k] += x * weights[p][k];
+    for (Index k = 0; k < kProbes; ++k)
+      probes[2 * k] += low * weights[p][k], probes[2 * k + 1] += high * weights[p][k];
 #pragma GCC unroll 4
-    for (Index band = 0; band < kBands; ++band) buckets[slots[p][band]] += x;
+    for (Index band = 0; band < kBands; ++band) {
+      Lanes* const bucket = buckets + 2 * slots[p][band];
+      bucket[0] += low, bucket[1] += high;
+    }
   }
-#pragma GCC unroll 4
-  for (Index k = 0; k < kProbes; ++k) last[k] = probes[k];
+#pragma GCC unroll 8
+  for (Index k = 0; k < 2 * kProbes; ++k) last[k] = probes[k];
 }
 
 FARSOLVE_VECTORIZED void take_samples(View<double> sums, double factor, View<double> y) {
-  Lanes* const buckets = reinterpret_cast<Lanes*>(sums.data);
+  const Lanes* const buckets = reinterpret_cast<const Lanes*>(sums.data);
   const Index sparse = y.cols - kProbes;
   for (Index j = 0; j < y.cols; ++j) {
-    Lanes sample = buckets[sparse + j];
-    if (j < sparse) sample = (buckets[2 * j] - buckets[2 * j + 1]) * factor;
-    if (y.rows == kLanes) *reinterpret_cast<Lanes*>(y.column(j)) = sample;
-    for (Index i = 0; i < y.rows % kLanes; ++i) y(i, j) = sample[i];
+    for (Index half = 0, top = 0; top < y.rows; ++half, top += kLanes / 2) {
+      Lanes sample = buckets[2 * (sparse + j) + half];
+      if (j < sparse) sample = (buckets[4 * j + half] - buckets[4 * j + 2 + half]) * factor;
+      if (top + kLanes / 2 <= y.rows) {
+        *reinterpret_cast<Lanes*>(&y(top, j)) = sample;
+      } else {
+        for (Index i = top; i < y.rows; ++i) y(i, j) = sample[i - top];
+      }
+    }
   }
   std::fill_n(sums.data, kLanes * sums.cols, 0);
 }
