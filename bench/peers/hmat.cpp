@@ -39,6 +39,24 @@ void add(double factor, const Vector& x, Vector& y) {
   for (std::size_t i = 0; i < x.size(); ++i) y[i] += factor * x[i];
 }
 
+// On faces that lie along the axes, the library's ACA+ misses whole components, and x never converges. So it
+// gets the same body turned. See examples/models/mesh.h for the layout.
+Vector turned(Vector mesh) {
+  constexpr std::size_t kGauge = 5, kFirstFacet = 8, kFacet = 16;
+  constexpr std::array<std::size_t, 5> kVectorsOfFacet{0, 3, 6, 9, 13};
+  const auto turn = [](double* v) {
+    for (int k = 0; k < 3; ++k) {
+      const double a = v[k], b = v[(k + 1) % 3];
+      v[k] = 0.8 * a - 0.6 * b, v[(k + 1) % 3] = 0.6 * a + 0.8 * b;
+    }
+  };
+  turn(&mesh[kGauge]);
+  for (std::size_t facet = kFirstFacet; facet < mesh.size(); facet += kFacet) {
+    for (const std::size_t place : kVectorsOfFacet) turn(&mesh[facet + place]);
+  }
+  return mesh;
+}
+
 class Model {
  public:
   explicit Model(Vector mesh) : mesh_(std::move(mesh)) {
@@ -184,7 +202,7 @@ class Hierarchical {
 int run(Vector mesh, double fine, double rough) {
   const Instant began = std::chrono::steady_clock::now();
   const auto cpu_s = [] { return double(std::clock()) / CLOCKS_PER_SEC; };
-  Model model(std::move(mesh));
+  Model model(turned(std::move(mesh)));
   const double before_s = cpu_s();
   Hierarchical matrix(model, fine, rough);
   const double library_s = cpu_s() - before_s;
@@ -203,6 +221,7 @@ int run(Vector mesh, double fine, double rough) {
         "componentwise error {:.1e}: {}\n",
         Seconds(std::chrono::steady_clock::now() - began).count(), cpu_s(), library_s, passes, matrix.steps,
         error, error <= target ? "PASSED" : "FAILED");
+    std::fflush(stdout);
   }
   return error <= kTargets.back() ? 0 : 1;
 }

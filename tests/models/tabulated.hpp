@@ -22,6 +22,12 @@ struct TabulatedModel {
     model.mutable_file()->add_digests(sha256(file.view()));
   }
 
+  static std::vector<double> points(Index n) {
+    std::vector<double> all(3 * n);
+    for (Index i = 0; i < n; ++i) all[3 * i] = double(i);
+    return all;
+  }
+
   Buffer file;
   pb::ComputedMatrix model;
 };
@@ -45,11 +51,7 @@ class TabulatedLauncher final : public ModelLauncher {
         : launcher_(launcher), data_(data), head_(data.as<const Index>().first(4)) {}
 
     Description description() const override { return {head_[0], Dtype(head_[1]), head_[3] != 0, head_[2]}; }
-    std::vector<double> points() override {
-      std::vector<double> points(3 * head_[0] * head_[3]);
-      for (std::size_t i = 0; i < points.size(); i += 3) points[i] = double(i);
-      return points;
-    }
+    std::vector<double> points() override { return TabulatedModel::points(head_[0] * head_[3]); }
     void rhs(Indices rows, std::span<double> out) override {
       for (double* to = out.data(); const Index row : rows)
         to = std::copy_n(entry(head_[0] * head_[0] + row * head_[2]), head_[2] * width(), to);

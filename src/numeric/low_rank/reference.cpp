@@ -44,6 +44,8 @@ Surveyor surveyor_of(const LocalMatrix<E>& a) {
   return {find_neighbours, measure_columns};
 }
 
+}  // namespace
+
 template <Entry E>
 std::vector<Strip> strips_of(const LocalMatrix<E>& a, const LocalModel& model, const Analysis& analysis,
                              Accuracy accuracy) {
@@ -56,8 +58,6 @@ std::vector<Strip> strips_of(const LocalMatrix<E>& a, const LocalModel& model, c
   });
   return strips;
 }
-
-}  // namespace
 
 template <Entry E>
 ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy, Index levels)
@@ -142,10 +142,12 @@ std::optional<Analysis> analyse(const LocalModel& model, Index width) {
   return analysis;
 }
 
-#define INSTANTIATE(E)                                                               \
-  template std::optional<Analysis> analyse<E>(const LocalModel&, Index);             \
-  template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&); \
-  template class ReferenceLu<E>;                                                     \
+#define INSTANTIATE(E)                                                                             \
+  template std::optional<Analysis> analyse<E>(const LocalModel&, Index);                           \
+  template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&);               \
+  template std::vector<Strip> strips_of(const LocalMatrix<E>&, const LocalModel&, const Analysis&, \
+                                        Accuracy);                                                 \
+  template class ReferenceLu<E>;                                                                   \
   template Analysis analyse<E>(const LocalMatrix<E>&, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -15,6 +15,10 @@ struct LocalModel {
   std::vector<Point> points;
 };
 
+template <Entry E>
+std::vector<Strip> strips_of(const LocalMatrix<E>& a, const LocalModel& model, const Analysis& analysis,
+                             Accuracy accuracy);
+
 // The whole low-rank LU in one process. The workers of a cluster compute the same bits.
 template <Entry E>
 class ReferenceLu {

@@ -2,6 +2,7 @@
 
 #include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/reference.hpp"
+#include "tests/models/tabulated.hpp"
 #include "tests/simulation/auditors/special_scales.hpp"
 #include "tests/simulation/expect.hpp"
 
@@ -9,11 +10,34 @@ namespace farsolve::simulation {
 
 using namespace numeric::low_rank;
 
+namespace {
+
+template <numeric::Entry E>
+LocalModel model_of(numeric::RowBlock<E> a) {
+  const auto fill = [a](std::span<const Index> rows, std::span<const Index> cols, std::span<double> out) {
+    for (E* to = reinterpret_cast<E*>(out.data()); const Index row : rows) {
+      for (const Index col : cols) *to++ = a.row(row)[col];
+    }
+  };
+  LocalModel model{fill, {}};
+  const std::vector<double> points = matrix::TabulatedModel::points(a.n);
+  for (Index i = 0; i < 3 * a.n; i += 3) model.points.push_back({points[i], points[i + 1], points[i + 2]});
+  return model;
+}
+
+}  // namespace
+
 LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt, bool rounds)
     : dtype_(attempt.dtype()), accuracy_(job::low_rank::accuracy_of(attempt)) {
   job::with_entry(dtype_, [&]<class E>(E) {
     const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
     const auto a = LocalMatrix<E>::of(rows);
+    if (const auto crossed =
+            attempt.cross() ? analyse<E>(model_of(rows), attempt.panel_width()) : std::nullopt) {
+      tiling_ = std::make_shared<Tiling>(crossed->tiling);
+      columns_ = LocalCopy<E>(a, *crossed, strips_of(a, model_of(rows), *crossed, accuracy_)).take_columns();
+      return;
+    }
     const auto scales = special_scales(attempt, rows);
     const Analysis analysis =
         scales ? analyse(a, attempt.panel_width(), *scales) : analyse(a, attempt.panel_width());
