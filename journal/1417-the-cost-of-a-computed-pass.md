@@ -28,3 +28,12 @@ So a pass costs about 0.45 more than its kernel. On 256 such cores that is, by c
 
 **Balance.** Parts are dealt by threads. Each has two substitutes, and one worker's parts have different ones, so a late worker's share spreads over all the others by the rule for stored matrices.
 Stealing from the first free moment was not built: a reader answers for all its parts at once, and a stolen part loses its cached rows and the sums that the dam keeps for its diagonal.
+
+## On 256 machines, evaluating every entry
+One run of `bench/machines model`, before cross approximation and ordering by points: `dam` 250,000 took **99.4 s** from the client's start, against an aim of 30. The check without the service found 1.2e-15.
+
+| until the acknowledgement | start | ordering | compressing | factoring | refining |
+|---|---|---|---|---|---|
+| 12.9 | 2.6 | 15.0 | 23.7 | 17.6 | 26.1, with 10.1 in three passes |
+
+A pass took ten times the calculated 0.3 s, and that gap was not analysed. Nor was the time until the acknowledgement split up. It has three puts with parity in a row (the model, b and the record), and a load case on a stored matrix took 22 s to get there on the same cluster.
