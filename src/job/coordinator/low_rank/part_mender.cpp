@@ -8,6 +8,9 @@ namespace farsolve::job::low_rank {
 namespace {
 
 constexpr std::size_t kMostParts = 512;
+// On one worker outside the epoch. Stand-ins fetch them in every pass, so with more it had better join the
+// next.
+constexpr Index kMostPartsOutside = 4;
 // In which a worker that answers again is taken back into the epoch, if it can be.
 constexpr Seconds kTimeToReturn{0.2};
 
@@ -25,8 +28,8 @@ void PartMender::find_missing() {
   missing_.clear();
   for (const PlacedPart& part : matrix_.parts()) {
     const auto is_lost = [this](WorkerId reader) { return worker_group_.is_lost(reader); };
-    if (!part.block.holders().empty() && std::ranges::all_of(part.readers, is_lost))
-      missing_.insert(part.block.index());
+    if (part.block.holders().empty() || outside_.contains(part.block.index())) continue;
+    if (std::ranges::all_of(part.readers, is_lost)) missing_.insert(part.block.index());
   }
 }
 
@@ -84,11 +87,22 @@ void PartMender::watch(const Member& worker) {
     if (!reply) continue;
     const auto is_outside = [&] { return !id || worker_group_.is_lost(*id); };
     if (is_outside()) sleep_for(kTimeToReturn);
+    const bool may_stay_outside =
+        std::ranges::count_if(outside_, [&](const auto& entry) { return entry.second == worker.name; }) +
+            reply->message.parts_size() <=
+        kMostPartsOutside;
     for (const wire::StoredBlock& found : reply->message.parts()) {
       if (!missing_.contains(found.index())) continue;
       PlacedPart part = matrix_.parts()[found.index()];
       assign(part.block.mutable_holders(), std::array{worker.name});
-      is_outside() ? void(outsider_ = worker.name) : matrix_.move({part.block, {*id}});
+      if (!is_outside()) {
+        matrix_.move({part.block, {*id}});
+      } else if (may_stay_outside) {
+        probe("low_rank.found_part_outside_epoch");
+        matrix_.move(part), outside_[found.index()] = worker.name;
+      } else {
+        outsider_ = worker.name;
+      }
     }
   }
 }

@@ -22,7 +22,8 @@ class PartMender {
   // After a loss of workers. Returns false if they took so much that the parts had better be dealt anew.
   // Never waits.
   bool take_on_loss();
-  // Throws once the epoch has to end: the parts do not come, or have turned up on a worker that it lacks.
+  // Throws once the epoch has to end: the parts do not come, or many have turned up on a worker that it
+  // lacks.
   [[noreturn]] void run();
 
  private:
@@ -38,8 +39,9 @@ class PartMender {
   Exclusions& exclusions_;
   PartRequest request_{services_, job_, worker_group_};
   std::set<Index> missing_;
-  std::set<Index> posted_;               // as being on their way
-  std::optional<std::string> outsider_;  // that has some
+  std::set<Index> posted_;                // as being on their way
+  std::map<Index, std::string> outside_;  // parts on workers that the epoch lacks
+  std::optional<std::string> outsider_;   // one of those that has too many
   Signal changed_;
 };
 

@@ -190,6 +190,20 @@ TEST_P(OneCopyWhile, LostOnlyCopiesComeBackWithinTheEpoch) {
 INSTANTIATE_TEST_SUITE_P(Phases, OneCopyWhile,
                          testing::Values("loading ordering", "loading compressing", "factoring"));
 
+TEST_F(OneCopy, AFewPartsAreReadFromAWorkerThatHasRestartedSinceTheEpochBegan) {
+  cluster.run([&] {
+    world::Node& victim = cluster.world.node(start_and_await_factoring());
+    const Epoch epoch = job().epoch();
+    victim.crash();
+    ASSERT_TRUE(world::eventually([&] { return job().takes_parts_again(); }));
+    victim.restart();
+    await_ending();
+    EXPECT_EQ(job().state(), pb::SOLVED);
+    EXPECT_EQ(job().epoch(), epoch);
+  });
+  EXPECT_GT(passes("low_rank.found_part_outside_epoch"), 0);
+}
+
 TEST_F(OneCopy, AHolderThatPausesForLongOnlyDelaysAJobWhoseSenderHasGone) {
   cluster.run([&] {
     world::Node& holder = cluster.world.node(start_and_await_factoring());
