@@ -66,7 +66,9 @@ Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds 
                               const std::function<void(const Json& job)>& observe, Instant deadline,
                               const std::string& input) {
   const auto left = [&] { return deadline - Instant(std::chrono::steady_clock::now()); };
-  for (Seconds wait(0);; wait = std::clamp(left(), Seconds(0), interval)) {
+  // Whoever names the input has just seen the job.
+  for (bool is_known = !input.empty();; is_known = true) {
+    const Seconds wait = is_known ? std::clamp(left(), Seconds(0), interval) : Seconds(0);
     const auto job = status(cluster, id, wait, input);
     if (!job && job.error().code != Code::unavailable) return job;
     if (job) observe(job.value());

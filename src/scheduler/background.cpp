@@ -49,7 +49,7 @@ Background BackgroundMeter::read(control::JobTable& table, const Hardware& hardw
   Background background{.pauses = pauses()};
   const double rate = upload_bytes_per_s();
   if (rate == 0) return background;
-  const auto listed = table.uploads();
+  const auto listed = table.uploads(control::Freshness::recalled);
   if (!listed) return background;
   std::multimap<double, const control::Upload*> by_part_left;
   for (const control::Upload& upload : listed.value()) {

@@ -15,6 +15,7 @@ class Surveys;
 
 namespace farsolve::job {
 
+class MatrixTurns;
 class UtilisationMeter;
 class RefinementMemory;
 
@@ -32,6 +33,7 @@ struct Services {
   matrix::Surveys& surveys;
   matrix::Models& models;
   matrix::PatchReader& patch_reader;
+  MatrixTurns& matrix_turns;
 };
 
 }  // namespace farsolve::job

@@ -12,6 +12,7 @@
 #include "node/jobs/admission.hpp"
 #include "node/uploads/homes.hpp"
 #include "node/uploads/patched_input.hpp"
+#include "scheduler/ladder.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -44,6 +45,14 @@ pb::Claim claim_for(const pb::Job& fresh) {
   return claim;
 }
 
+// That a job had to go dense says nothing of whether its matrix compresses.
+void note_factors(const pb::Job& lender, pb::Affinity& affinity, const Settings& settings) {
+  if (lender.state() != pb::SOLVED || lender.attempts().empty()) return;
+  if (lender.n() >= settings.low_rank_from_n && !scheduler::may_be_low_rank(lender, settings)) return;
+  affinity.set_factored_by(lender.attempts().rbegin()->method());
+  *affinity.mutable_allocation() = lender.allocation();
+}
+
 // The job shows the shape of the upload that was opened last, and claims room for that.
 void reshape(pb::Job& job, const pb::Job& fresh) {
   set_shape(job, shape_of(fresh));
@@ -51,6 +60,8 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   if (!fresh.label().empty()) job.set_label(fresh.label());
   if (!fresh.group().empty()) job.set_group(fresh.group());
   *job.mutable_matrix() = fresh.matrix();
+  *job.mutable_affinity() = fresh.affinity();
+  if (!fresh.has_affinity()) job.clear_affinity();
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
   if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
@@ -117,7 +128,10 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     check_shape(shape).value();
     if (shape.has_patch() && matrix_of.empty()) throw Failure({Code::invalid, "a patch needs matrix_of"});
     members_.quorum().check().value();
-    const auto earlier = table_.peek(id);
+    // One round serves for both, and the lists are recalled below.
+    Result<pb::Job> earlier = pb::Job();
+    side_by_side([&] { earlier = table_.peek(id); },
+                 [&] { std::ignore = table_.disk_demand(control::Freshness::hint); });
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id, false);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender)};
@@ -156,7 +170,7 @@ void Uploads::limit_open_uploads(const std::string& id, bool opened) {
   if (owner.admin() || owner.max_unfinished_jobs() > 0) return;
   const auto owner_of_upload = [](const control::Upload& upload) { return owner_of(upload.id); };
   const std::vector<control::Upload> uploads =
-      table_.uploads(opened ? control::Freshness::confirmed : control::Freshness::hint).value();
+      table_.uploads(opened ? control::Freshness::confirmed : control::Freshness::recalled).value();
   if (std::ranges::count(uploads, owner_of(id), owner_of_upload) < kMostOpenUploads + opened) return;
   if (opened) {
     const auto own = std::ranges::find(uploads, id, &control::Upload::id);
@@ -177,7 +191,10 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
     if (!matrix_of.empty()) {
-      *fresh.mutable_matrix() = lender(matrix_of, shape).matrix();
+      const pb::Job lending = lender(matrix_of, shape, sender.is_whole);
+      *fresh.mutable_matrix() = lending.matrix();
+      if (!shape.has_patch() && !lending.matrix().has_patched())
+        note_factors(lending, *fresh.mutable_affinity(), settings_);
       shape = shape.with_matrix(fresh.matrix().dtype());
       check_shape(shape).value();
     } else if (sender.model) {
@@ -210,9 +227,13 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
   if (!sender.admit_only) join(fresh, shape.parts(), sender);
 
+  claims_.grant_if_slight(fresh);
   sender.check_waits();
   const pb::Job holder = table_.create(fresh).value();
-  if (holder.SerializeAsString() == fresh.SerializeAsString()) return limit_open_uploads(id, true), holder;
+  if (holder.SerializeAsString() == fresh.SerializeAsString()) {
+    if (!sender.is_whole) limit_open_uploads(id, true);
+    return holder;
+  }
   if (holder.state() != pb::UPLOADING) return holder;
   touch_now_and_then(id);
   if (sender.admit_only && !holder.uploads().empty()) return holder;
@@ -242,8 +263,9 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const Sender& sender)
   for (const Index home : deal_homes(members_.workers(), parts)) upload.add_homes(std::uint32_t(home));
 }
 
-pb::Job Uploads::lender(const std::string& owner, const Shape& shape) {
-  const pb::Job job = table_.get(owner).value();
+pb::Job Uploads::lender(const std::string& owner, const Shape& shape, bool was_confirmed) {
+  pb::Job job = was_confirmed ? table_.recall(owner).value() : pb::Job();
+  if (job.state() != pb::SOLVED) job = table_.get(owner).value();
   check_has_matrix(job, owner).value();
   // Its id could still be bound to other data, whose commit would erase these parts.
   if (job.has_provisional() && !control::has_ended(job.state()))
