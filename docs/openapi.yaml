@@ -409,7 +409,7 @@ paths:
   /v1/jobs/{id}/submit:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
-      summary: Opens, fills and commits a job of up to 4 MiB in one request. Success is the acknowledgement.
+      summary: Opens, fills and commits a job of up to 4 MiB in one request. Without `rereadable`, success is the acknowledgement.
       description: |
         The body is A, row after row, unless the document names matrix_of; then b; then the document of a commit, with the digests of all parts.
         A load case must bring its scales, and a b of its matrix's dtype. Repeating the request is as safe as repeating a commit.

@@ -342,7 +342,7 @@ def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(new_clu
     with ThreadPoolExecutor() as thread, farsolve.Client(cluster.config) as client:
         command = cluster.start("submit", system.b, matrix_of="owner", id="command", timeout=240)
         call = thread.submit(client.attach("owner").submit, np.load(system.b), id="call", timeout=240)
-        wait_until(lambda: all(f"/jobs/{each}/commit: unavailable" in cluster.log_tails(1000)
+        wait_until(lambda: all(f"/jobs/{each}/submit: unavailable" in cluster.log_tails(1000)
                                for each in ("command", "call")), "both commits to be put off")
         cluster.wipe(*cluster.voters())
         cluster.restart(*cluster.voters(), *holders)

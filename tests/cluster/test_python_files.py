@@ -134,7 +134,7 @@ def test_a_file_that_changes_gets_no_job(
         os.utime(file, (0, 0))
     with (client_under(lambda: change(scratch / "a"), cluster, scratch) as client,
           pytest.raises(farsolve.InvalidInput, match="changed while it was read") as raised):
-        client.solve(a, b)
+        client.solve(a, b, scales=np.ones(63))  # or all of it would be read before any is sent
     with pytest.raises(farsolve.NoSuchJob):
         farsolve.attach(str(raised.value.job_id))
 

@@ -328,7 +328,7 @@ def test_the_audit_log_says_who_did_what_at_any_worker(cluster: Cluster, example
     user.run("delete", "admin/model", via="worker5")
     entries = cluster.ask("audit", user=name, via="worker8")["entries"]
     assert [(each["request"], each["outcome"], each["worker"]) for each in entries] == [
-        ("PUT /v1/jobs/model", "ok", "worker2"), ("POST /v1/jobs/model/commit", "ok", "worker2"),
+        ("POST /v1/jobs/model/submit", "ok", "worker2"),
         ("GET /v1/jobs/model/result", "ok", "worker2"), ("DELETE /v1/jobs/admin/model", "denied", "worker5")]
     token_id = user.ask("whoami")["tokens"][0]["id"]
     assert {each["token_id"] for each in entries} == {token_id}
@@ -392,7 +392,7 @@ def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Ne
     assert wait_until(lambda: {boss.run("recover", via=lonely).code} - {UNAVAILABLE}, "the recovery") == {0}
     ann.finish("model", system)
     assert bob.run("status", "model").code == NOT_ALLOWED
-    assert [each["request"] for each in boss.ask("audit", user="bob")["entries"]][0] == "PUT /v1/jobs/model"
+    assert boss.ask("audit", user="bob")["entries"][0]["request"] == "POST /v1/jobs/model/submit"
 
 
 def test_the_audit_log_outlives_workers_that_are_retired_one_by_one(new_cluster: NewCluster) -> None:

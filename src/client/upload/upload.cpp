@@ -26,7 +26,8 @@ constexpr int kMaxRounds = 6;
 // More than a job has uploads.
 constexpr int kMostRunNames = 16;
 
-constexpr Index kSmallRhs = 1 << 20;  // entries
+constexpr Index kSmallRhs = 1 << 20;      // entries
+constexpr Bytes kWorthCompacting = kMiB;  // saved, for which a small matrix goes in parts
 constexpr Seconds kShortestPause{0.03};
 // For senders that have stayed to close a gap, or to get on with it.
 constexpr Seconds kTimeoutWithSenders{60}, kTimeToSend{3};
@@ -239,12 +240,14 @@ struct Tries {
   bool has_seen_it_uploading = false;
 };
 
-// Nothing if it is too large for one request, or is not all this client's to send.
-std::optional<Result<Json>> submit_whole(Failover& cluster, Submission submission, Dtype matrix_dtype,
-                                         const UploadObserver& observer) {
+// Returns the acknowledged job, or nothing if one request will not do. The longer way also waits for room,
+// inherits scales, sends again what is lost, and tidies up after a refusal.
+std::optional<Json> submit_whole(Failover& cluster, Submission submission, Dtype matrix_dtype,
+                                 const UploadObserver& observer) {
   const RowSource *const a = submission.matrix, &b = *submission.rhs;
   if ((!a && submission.matrix_of.empty()) || submission.patch || submission.scales ||
-      !is_rereadable(submission) || b.dtype() != common_dtype(b.dtype(), matrix_dtype))
+      (a && a->access() != RowSource::Access::any_order) ||
+      b.dtype() != common_dtype(b.dtype(), matrix_dtype))
     return std::nullopt;
   const MatrixParts cut{b.rows(), matrix_dtype};
   const Part rhs{"rhs", 0, b.dtype(), &b, 0, 0, b.rows() * b.cols()};
@@ -252,34 +255,38 @@ std::optional<Result<Json>> submit_whole(Failover& cluster, Submission submissio
       rhs.size() + (a ? cut.n * cut.row_size() : 0) > kMostWholeBytes)
     return std::nullopt;
 
-  return capture([&] {
-    submission.run = private_run_of(submission, 0);
-    std::vector<Part> parts;
-    for (Index p = 0; a && p < cut.count(); ++p)
-      parts.push_back({"matrix", p, cut.dtype, a, 0, cut.first_row(p) * cut.n, cut.rows(p) * cut.n});
-    parts.push_back(rhs);
-    Fingerprint fingerprint(submission.id, cut);
-    PartReader reader({parts, kLeastUploadMemory, [](const Part&) { return true; }, &fingerprint});
-    std::string body;
-    for (Index i = 0; i < std::ssize(parts); ++i) {
-      const Body part = reader.take(i);
-      body += (part.expands_to > 0 ? expand(part.bytes.view(), part.expands_to).value() : part.bytes).view();
-    }
-    reader.finish();
-    if (a) a->check_unchanged();
-    b.check_unchanged();
+  submission.run = private_run_of(submission, 0);
+  std::vector<Part> parts;
+  for (Index p = 0; a && p < cut.count(); ++p)
+    parts.push_back({"matrix", p, cut.dtype, a, 0, cut.first_row(p) * cut.n, cut.rows(p) * cut.n});
+  parts.push_back(rhs);
+  Fingerprint fingerprint(submission.id, cut);
+  PartReader reader({parts, kLeastUploadMemory, [](const Part&) { return true; }, &fingerprint});
+  std::string body;
+  Bytes compact_size = 0;
+  for (Index i = 0; i < std::ssize(parts); ++i) {
+    const Body part = reader.take(i);
+    compact_size += part.bytes.size();
+    body += (part.expands_to > 0 ? expand(part.bytes.view(), part.expands_to).value() : part.bytes).view();
+  }
+  reader.finish();
+  if (a) a->check_unchanged();
+  b.check_unchanged();
+  const Bytes size = std::ssize(body);
+  if (size - compact_size > kWorthCompacting) return std::nullopt;
 
-    Json document = commit_document(submission, matrix_dtype, false, parts);
-    for (const Part& part : parts) fingerprint.add(part.terms);
-    if (a) document["fingerprint"] = fingerprint.hex();
-    const Bytes size = std::ssize(body);
-    body += encode(document);
-    const std::string target =
-        fmt::format("{}/submit?document_bytes={}", job_path(submission.id), std::ssize(body) - size);
-    const Json job = cluster.call({"POST", target, body, "application/octet-stream"}).value();
-    observer.on_created(job), observer.on_progress(size, size);
-    return job;
-  });
+  Json document = commit_document(submission, matrix_dtype, false, parts);
+  for (const Part& part : parts) fingerprint.add(part.terms);
+  if (a) document["fingerprint"] = fingerprint.hex();
+  body += encode(document);
+  const std::string target =
+      fmt::format("{}/submit?document_bytes={}", job_path(submission.id), std::ssize(body) - size);
+  observer.on_progress(0, size);
+  const auto job = cluster.call({"POST", target, body, "application/octet-stream"});
+  if (!job && job.error().code != Code::unavailable && !is_refusal(job.error().code)) return std::nullopt;
+  if (!job->value("acknowledged", false)) return std::nullopt;
+  observer.on_created(job.value()), observer.on_progress(size, size);
+  return job.value();
 }
 
 Result<Json> submit_once(Failover& cluster, Submission submission, const UploadObserver& observer,
@@ -287,12 +294,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
   const auto checked = capture([&] { return check_input(cluster, submission); });
   if (!checked) return checked.error();
   Dtype matrix_dtype = checked.value();
-  // The longer way waits for room, inherits scales, sends again what is lost, and tidies up.
-  if (const auto job = submit_whole(cluster, submission, matrix_dtype, observer)) {
-    if (job->ok() ? job->value().value("acknowledged", false)
-                  : job->error().code == Code::unavailable || is_refusal(job->error().code))
-      return *job;
-  }
+  if (const auto job = submit_whole(cluster, submission, matrix_dtype, observer)) return *job;
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
   std::vector<double> scales;

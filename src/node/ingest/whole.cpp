@@ -27,6 +27,9 @@ Result<pb::Job> Uploads::submit(const Submission& submission, const Buffer& numb
       throw Failure(
           error(Code::invalid, "the numbers must have {} bytes, and they have {}", size, numbers.size()));
 
+    if (submission.matrix_parts && sender.rereadable && shape.n >= settings_.defer_parity_from_n)
+      throw Failure(error(Code::invalid, "a matrix whose parity is deferred must come in parts"));
+
     Bytes offset = 0;
     const std::vector<Bytes> rhs_sizes = blob_block_sizes(shape.rhs_size());
     std::vector<Part> of_a = cut(
