@@ -33,7 +33,7 @@ void key_by_longest_side(std::span<const Point> points, std::span<Keyed> some) {
   Box box{points[some[0].unknown], points[some[0].unknown]};
   for (const Keyed& one : some) include(box, points[one.unknown]);
   const int longest =
-      std::ranges::max({0, 1, 2}, {}, [&](int axis) { return box.high[axis] - box.low[axis]; });
+      std::ranges::max(std::array{0, 1, 2}, {}, [&](int axis) { return box.high[axis] - box.low[axis]; });
   Point direction;
   for (int k = 0; k < 3; ++k) direction[(longest + k) % 3] = kLeaning[k];
   for (Keyed& one : some) {
