@@ -64,6 +64,9 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     assert sorted(machine["host"] for machine in record["machines"]) == HOSTS
     loads = on_every_machine("loads", "more", "dam", 900, "--matrix-of", "job", "--count", 7)
     assert "'verified': True" in loads
+    patched = on_every_machine("loads", "changed", "dam", 900, "--matrix-of", "job", "--count", 2,
+                               "--rows", 5, "--cols", 8)
+    assert "'verified': True" in patched
 
     assert "verified: 8 of 8" in on_every_machine("day", "-n", 600, "--jobs", 8, "--length-s", 5,
                                                   "--sent-from", "everywhere")
