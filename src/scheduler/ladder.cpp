@@ -83,11 +83,12 @@ pb::Attempt low_rank_rung(const pb::Job& job, Index tile, numeric::low_rank::Acc
   return attempt;
 }
 
-// The job's own attempts by one method.
+// The job's own attempts by one method, but for those by cross approximation.
 std::vector<const pb::Attempt*> climbed(const pb::Job& job, pb::Method method) {
   std::vector<const pb::Attempt*> attempts;
   for (const pb::Attempt& attempt : job.attempts()) {
-    if (attempt.method() == method && !attempt.reused_factors()) attempts.push_back(&attempt);
+    if (attempt.method() == method && !attempt.reused_factors() && !attempt.cross())
+      attempts.push_back(&attempt);
   }
   return attempts;
 }
@@ -138,10 +139,25 @@ std::optional<pb::Attempt> low_rank_in_best_scales(const pb::Job& job, const pb:
   return next;
 }
 
+// Cross approximation evaluates an entry about once at most, and the other way four times, so it comes first
+// at any cost of the kernel. However it fails, what it did not see may be to blame: the whole ladder follows.
+std::optional<pb::Attempt> first_low_rank_rung(const pb::Job& job, std::optional<double> sampled) {
+  bool cross = job.matrix().computed().has_points() && !job.has_scales();
+  for (const pb::Attempt& attempt : job.attempts()) {
+    if (!attempt.cross() || attempt.reused_factors()) continue;
+    sampled = attempt.tolerance(), cross = attempt.outcome() == "checkpoint_lost";
+  }
+  if (!sampled && !only_low_rank(job)) return std::nullopt;
+  pb::Attempt attempt = low_rank_rung(job, first_tile(job), {sampled.value_or(kAccuracies[0].tolerance)});
+  attempt.set_cross(cross);
+  return attempt;
+}
+
 std::optional<pb::Attempt> next_rung(const pb::Job& job, std::optional<double> sampled) {
   const auto low_rank = climbed(job, pb::LOW_RANK), dense = climbed(job, pb::DENSE);
-  if (low_rank.empty() && (sampled || only_low_rank(job)))
-    return low_rank_rung(job, first_tile(job), {sampled.value_or(kAccuracies[0].tolerance)});
+  if (low_rank.empty() && dense.empty()) {
+    if (auto first = first_low_rank_rung(job, sampled)) return first;
+  }
   if (!low_rank.empty() && dense.empty()) {
     // Whatever went wrong after the compression, the rounds may be to blame.
     if (const pb::Attempt& last = *low_rank.back(); last.skeleton_levels() > 0 && last.compressed_bytes() > 0)

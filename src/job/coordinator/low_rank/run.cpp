@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
+#include "job/coordinator/low_rank/model_survey.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "scheduler/ladder.hpp"
 
@@ -13,7 +14,6 @@ namespace {
 constexpr double kMostUnsaved = 0.02;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
-constexpr Index kChunksWorthSpreading = 6;  // of a column's rows in a solve
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -46,7 +46,7 @@ void Run::pass_on_tiles(JobJournal& job_journal) {
   const std::optional<pb::Attempt> next = scheduler::next_attempt(job_journal.job());
   const pb::Attempt attempt = job_journal.attempt();
   if (!next || next->method() != pb::LOW_RANK || next->tolerance() != attempt.tolerance() ||
-      next->panel_width() != attempt.panel_width() ||
+      next->panel_width() != attempt.panel_width() || next->cross() != attempt.cross() ||
       next->scaled_for_transpose() != attempt.scaled_for_transpose())
     return;
   pb::Attempt heir = *next;
@@ -159,7 +159,6 @@ EpochRun::Ending Run::factor_on_team() {
     throw Failure(error(Code::unavailable, "a worker was lost with tiles that no other has"));
   team_ = std::move(team);
   factors_.emplace(worker_group_.peers(), job_journal_.epoch(), *team_, plan(), *carried_.analysis, history_);
-  factors_->spread_columns(kChunksWorthSpreading * services_.settings.chunk_bytes);
   update_progress();
   log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
              double(job_journal_.attempt().compressed_bytes()) / 1e6, job_journal_.job().progress().workers(),
@@ -236,14 +235,18 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   if (borrows() && origin == 0) return lost_what_was_borrowed();
   const bool for_transpose = job_journal_.attempt().scaled_for_transpose();
   const std::uint64_t scales = job_journal_.attempt().scales();
-  const bool carried = carried_.analysis && carried_.analysis_for_transpose == for_transpose &&
+  const bool cross = job_journal_.attempt().cross();
+  const bool carried = carried_.analysis && carried_.analysis->scaling.estimated == cross &&
+                       carried_.analysis_for_transpose == for_transpose &&
                        carried_.analysis_scales == scales &&
                        (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
     job_journal_.begin_activity(kOrdering);
     if (auto flaw = job_journal_.job().has_scales() ? find_flaw(matrix_) : std::nullopt) return flaw;
-    auto analysis =
-        has_special_scales() ? analyse(matrix_, width, special_scales()) : analyse(matrix_, width);
+    auto analysis = cross                  ? analyse_model(worker_group_, job_journal_.epoch(), n, width,
+                                                           std::bind_front(&Compression::likely_holders, &compression_))
+                    : has_special_scales() ? analyse(matrix_, width, special_scales())
+                                           : analyse(matrix_, width);
     if (const auto* attempt_failure = std::get_if<AttemptFailure>(&analysis)) return *attempt_failure;
     carried_.analysis = std::get<Analysis>(std::move(analysis));
   } else if (!carried) {
