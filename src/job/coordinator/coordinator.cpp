@@ -17,6 +17,7 @@
 #include "job/group/rounding.hpp"
 #include "job/protocol/hold_points.hpp"
 #include "job/protocol/stated_accuracy.hpp"
+#include "matrix/patches/chain.hpp"
 #include "scheduler/borrowing.hpp"
 #include "scheduler/exposure.hpp"
 #include "scheduler/ladder.hpp"
@@ -102,15 +103,25 @@ class Coordinator {
     Result<std::vector<wire::StoredBlock>> parts = std::vector<wire::StoredBlock>();
     const Instant began = now();
     Seconds roll_call{};
-    side_by_side([&] { responders.emplace(form(job_journal)), roll_call = now() - began; },
-                 [&] { parts = capture([&] { return locate_parts(services_, job, carried_.exclusions); }); });
+    Result<pb::PatchHolders> patch_holders = pb::PatchHolders();
+    const auto find_parts = [&] {
+      parts = capture([&] { return locate_parts(services_, job, carried_.exclusions); });
+    };
+    const auto locate = [&] {
+      if (!job.matrix().has_patched()) return find_parts();
+      side_by_side(find_parts, [&, patched = job.matrix()] {
+        patch_holders = capture([&] { return matrix::locate_patches(services_.store, patched); });
+      });
+    };
+    side_by_side([&] { responders.emplace(form(job_journal)), roll_call = now() - began; }, locate);
     const Instant located = now();
     WorkerGroup& worker_group = *responders;
     if (await_lost_parts(services_, job_journal, worker_group, carried_.exclusions, parts.value()) !=
         Wait::over)
       return;
     referee_.keep_to_fit(job, worker_group);
-    const Input input(std::move(parts).value(), worker_group, job.matrix().has_computed());
+    const Input input(std::move(parts).value(), worker_group, job.matrix().has_computed(),
+                      patch_holders.value());
     std::optional<pb::Attempt> fresh;
     if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
     if (now() - carried_.epoch_began > kSlowStart) {

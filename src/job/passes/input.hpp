@@ -16,9 +16,14 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
 // Where the parts of a job's matrix are, among a worker group.
 class Input {
  public:
-  Input(std::vector<wire::StoredBlock> parts, const WorkerGroup& worker_group, bool is_computed = false)
-      : worker_group_(worker_group), parts_(std::move(parts)), is_computed_(is_computed) {}
+  Input(std::vector<wire::StoredBlock> parts, const WorkerGroup& worker_group, bool is_computed = false,
+        pb::PatchHolders patch_holders = {})
+      : worker_group_(worker_group),
+        parts_(std::move(parts)),
+        is_computed_(is_computed),
+        patch_holders_(std::move(patch_holders)) {}
 
+  const pb::PatchHolders& patch_holders() const { return patch_holders_; }
   // Workers that have a copy of every part between them, as near to the tiles as can be.
   std::set<WorkerId> keepers() const;
   // For each part, the sites that store it, the home copy's first.
@@ -44,6 +49,7 @@ class Input {
   const WorkerGroup& worker_group_;
   std::vector<wire::StoredBlock> parts_;
   const bool is_computed_;  // then every worker that may hold tiles has every part
+  const pb::PatchHolders patch_holders_;
 };
 
 // The digest that names a job's matrix, whichever job stored it.

@@ -2,7 +2,6 @@
 
 #include "farsolve/parts.pb.h"
 #include "job/protocol/peers.hpp"
-#include "matrix/patches/chain.hpp"
 #include "matrix/sources/computed.hpp"
 #include "matrix/sources/patched.hpp"
 #include "matrix/sources/stored.hpp"
@@ -39,14 +38,14 @@ matrix::Shape matrix_shape(const pb::Job& job) {
   return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
 }
 
-wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job) {
+wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job,
+                             const pb::PatchHolders& patch_holders) {
   wire::MatrixPlan plan;
   *plan.mutable_matrix() = job.matrix();
   plan.set_coordinator(services.directory.self().address);
   plan.set_epoch(job.epoch());
   plan.set_borrows(!job.attempts().empty() && job.attempts().rbegin()->has_borrowed());
-  if (job.matrix().has_patched())
-    *plan.mutable_patch_holders() = matrix::locate_patches(services.store, job.matrix());
+  if (job.matrix().has_patched()) *plan.mutable_patch_holders() = patch_holders;
   return plan;
 }
 
@@ -61,8 +60,9 @@ std::shared_ptr<const matrix::Source> open_source(const Services& services, matr
   return matrix::stored_source(services.store, std::move(shape), holder_finder(services, plan));
 }
 
-std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job) {
-  return open_source(services, matrix_shape(job), matrix_plan(services, job));
+std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job,
+                                                  const pb::PatchHolders& patch_holders) {
+  return open_source(services, matrix_shape(job), matrix_plan(services, job, patch_holders));
 }
 
 }  // namespace farsolve::job

@@ -8,13 +8,15 @@ namespace farsolve::job {
 
 matrix::Shape matrix_shape(const pb::Job& job);
 
-// What the coordinator of the job's epoch tells its workers of A. It waits only to find patches.
-wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job);
+// What the coordinator of the job's epoch tells its workers of A.
+wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job,
+                             const pb::PatchHolders& patch_holders);
 
 // The one place where a job's matrix becomes a source, of whichever kind. Never waits, and throws Failure.
 std::shared_ptr<const matrix::Source> open_source(const Services& services, matrix::Shape shape,
                                                   const wire::MatrixPlan& plan);
 // For the coordinator itself.
-std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job);
+std::shared_ptr<const matrix::Source> open_source(const Services& services, const pb::Job& job,
+                                                  const pb::PatchHolders& patch_holders = {});
 
 }  // namespace farsolve::job

@@ -164,7 +164,7 @@ wire::Prepare DenseRun::common_plan() const {
   assign(common.mutable_holders(), plan_.placement.holders);
   assign(common.mutable_first_steps(), plan_.placement.first_steps);
   common.set_matrix_bucket(job.matrix().bucket());
-  *common.mutable_source() = matrix_plan(services_, job);
+  *common.mutable_source() = matrix_plan(services_, job, input_.patch_holders());
   common.set_job_id(job.id());
   common.set_seniority(job.first_epoch());
   return common;

@@ -37,8 +37,8 @@ std::variant<numeric::RemoteSystem<E>, AttemptFailure> EpochRun::correct_for_pat
   std::optional<numeric::Bordering<E>> bordering;
   matrix::ChangedEntries entries;
   const auto fetch_and_begin = [&, patched = job.matrix(), n = job.n()] {
-    const matrix::Changes changes(services_.patch_reader, patched, n,
-                                  matrix::locate_patches(services_.store, patched), ancestor.depth());
+    const matrix::Changes changes(services_.patch_reader, patched, n, input_.patch_holders(),
+                                  ancestor.depth());
     bordering.emplace(std::move(borrowed), n, changes.rows(), changes.cols());
     std::vector<Index> all(n);
     std::iota(all.begin(), all.end(), 0);

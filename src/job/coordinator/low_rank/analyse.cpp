@@ -32,7 +32,7 @@ struct Sampled {
 Sampled sample(const Services& services, const Input& input, const pb::Job& job, Index count, double place) {
   const matrix::Shape shape = matrix_shape(job);
   const std::vector<matrix::Part> parts = input.sample(ceil_div(count, shape.rows_per_part), place);
-  const matrix::Rows rows(open_source(services, job), parts, std::ssize(parts));
+  const matrix::Rows rows(open_source(services, job, input.patch_holders()), parts, std::ssize(parts));
   std::vector<Buffer> pieces(parts.size());
   rows.for_each_part(
       [&](const matrix::Part& part) { pieces[part.index - parts[0].index] = rows.read(part); });

@@ -209,7 +209,7 @@ void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   common.mutable_attempt()->clear_ranks();
   common.set_matrix(key_of_factored(job));
   common.set_matrix_bucket(job.matrix().bucket());
-  *common.mutable_source() = matrix_plan(services_, job);
+  *common.mutable_source() = matrix_plan(services_, job, input_.patch_holders());
   common.set_n(job.n());
   common.set_rows_per_part(job.matrix().rows_per_part());
   assign(common.mutable_worker_group(), worker_group_.peers().all());
