@@ -42,7 +42,7 @@ struct Settings {
   Index model_memory_mb = 0;         // of each of a model's processes; 0 is a share of the worker's
   double model_open_cpu_s = 120;     // that a model may take to open its data
   double model_request_cpu_s = 30;   // and for one block of entries
-  Index max_running_jobs = 8;        // at once; 1 gives each job the cluster to itself
+  Index max_running_jobs = 256;      // at once; 1 gives each job the cluster to itself
   // Off at 0. It spares the links between sites, by how much was not measured. It is off since it gained no
   // time: a burst of 12 jobs took 36.7 s with it and 34.2 s without (journal/0350; 23.0 and 24.5 s in the
   // noisier journal/0110). Turn it on where traffic between sites is scarce or paid for.

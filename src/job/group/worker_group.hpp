@@ -23,12 +23,13 @@ struct Fault {
 
 // Workers that the next epochs do not count on, and until when.
 struct Exclusions {
-  std::map<std::string, Instant> absent;   // left out without asking
-  std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
-  std::set<std::string> recalled;          // that were let in again once, for parts that only they hold
-  Seconds waited_for_senders{};            // in vain, when the last epoch ended for that
+  bool all_others = false;                      // the coordinator needs no worker but its own
+  std::map<std::string, Instant> absent = {};   // left out without asking
+  std::map<std::string, Instant> crowded = {};  // they keep their tiles, and get no more
+  std::set<std::string> recalled = {};          // that were let in again once, for parts that only they hold
+  Seconds waited_for_senders{};                 // in vain, when the last epoch ended for that
   // Of each worker, the processes that have answered a fence.
-  std::map<std::string, std::set<std::uint64_t>> incarnations;
+  std::map<std::string, std::set<std::uint64_t>> incarnations = {};
 };
 
 // Those that seem live, and are not excluded.

@@ -25,7 +25,7 @@ class Peers {
   std::shared_ptr<const ClusterMap> cluster_map() const;
   // When the directory gives up half of the workers at once, they are asked before that is believed.
   std::shared_ptr<const ClusterMap> confirmed_cluster_map();
-  Status refresh_cluster_map() const { return directory_.refresh(); }
+  Status refresh_cluster_map() const { return directory_.refresh_unless_recent(); }
   // False unless the voters have said so.
   bool is_only_worker();
 
