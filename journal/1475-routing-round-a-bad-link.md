@@ -51,10 +51,11 @@ Wrong guesses:
 
 - Forgetting losses whenever a link looked dead. A link that loses 20% looks dead for a moment every few seconds, and was then called good. Now only the losses of an outage itself are left out, which makes 20% read as 11 to 19.
 - Counting only writes in a disk's trial. A disk of 5 MB/s that was busy reading showed 0.3.
+- That a trial alone tells a slow disk from a busy machine. On 256 machines with pauses and sound hardware, no link was ever called bad, but disks were called slow 18 times, for 0.2 to 6 s. A trial during which the worker's own timers are late for a fifth of the time is now void. That has been checked only in the simulation.
 - A lookout's older row could overwrite its newer one. They are numbered now.
 
-Recovery was noticed after 0.3 s (dead), 1.8 (slow), 3.5 (disk) and 12 (lossy, before its memory was shortened). 400 seeds of `*OnBadLinks` kept every promise.
+Recovery was noticed after 0.3 s (dead), 1.8 (slow), 3.5 (disk) and 12 (lossy, before its memory was shortened). 400 seeds of `*OnBadLinks` kept every promise, and so did a storm of two minutes with these faults and restarts: 17 faults, 852 requests.
 
 ## Not covered
 
-A link that is slow but carries over 40 MB/s; a bad path between two machines only; a voter's slow disk; a job that is already reading from a disk when it turns slow. Nothing here has run on separate machines.
+A link that is slow but carries over 40 MB/s; a bad path between two machines only; a voter's slow disk; a job that is already reading from a disk when it turns slow. No bad link has been tried on separate machines.

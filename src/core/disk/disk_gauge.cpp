@@ -11,6 +11,9 @@ constexpr Bytes kRoomForTrial = 512 * kMiB;
 constexpr Bytes kShowsASpeed = 16 * kMiB;
 constexpr Seconds kLongCall{0.25};
 constexpr Seconds kBetweenTrials{2};
+// A process that is paused or short of its core fails a trial on any disk, and its timers ring late.
+constexpr Seconds kPulse{0.02};
+constexpr double kMostLateShare = 0.2;
 
 }  // namespace
 
@@ -47,17 +50,26 @@ void DiskGauge::keep_measuring(const std::function<void()>& on_trial) {
     }
     const bool was_wanted = std::exchange(is_wanted_, false);
     on_trial_ = true, on_trial();
-    if (disk_.space().free >= kRoomForTrial) run_trial(!was_wanted);
+    const bool is_settled = disk_.space().free < kRoomForTrial || run_trial(!was_wanted);
     on_trial_ = false;
-    sleep_for(kBetweenTrials);
+    sleep_for(is_settled ? kBetweenTrials : kTrialLasts);
   }
 }
 
-void DiskGauge::run_trial(bool has_held_up_work) {
+bool DiskGauge::run_trial(bool has_held_up_work) {
   const Instant began = now();
   const Bytes before = moved_;
   const auto speed = [&](Bytes under_way) {
     return double(moved_ - before + under_way) / (now() - began).count();
+  };
+  Seconds late{};  // by how much this process has overslept
+  const auto is_held_up = [&] { return late > kMostLateShare * (now() - began); };
+  const auto tell = [&](double found) {
+    if (found >= kAmple || !is_held_up()) reading_ = {found, now(), has_held_up_work};
+  };
+  Instant due = now();
+  const auto note_lateness = [&] {
+    if (now() > due) late += now() - std::exchange(due, now());
   };
   const auto keep_busy = [&] {
     const Buffer piece = Buffer::copy_of(std::string(kPiece, 't'));
@@ -68,15 +80,18 @@ void DiskGauge::run_trial(bool has_held_up_work) {
       disk_.read(kFile, 0, kPiece).value();
       moved_ += kPiece;
     } while (speed(0) < kAmple && now() - began < kTrialLasts);
-    reading_ = {speed(0), now(), has_held_up_work};
+    note_lateness(), tell(speed(0));
   };
   // The trial may wait behind much else.
   const auto tell_meanwhile = [&] {
-    for (sleep_for(kTrialLasts);; sleep_for(kTrialLasts / 3))
-      reading_ = {speed(kPiece), now(), has_held_up_work};
+    for (;;) {
+      due = now() + kPulse, sleep_for(kPulse), note_lateness();
+      if (now() - began >= kTrialLasts) tell(speed(kPiece));
+    }
   };
   std::ignore = race({keep_busy, tell_meanwhile});  // a disk that fails is the DiskMonitor's business
   std::ignore = disk_.remove(kFile);
+  return reading_.at > began || !is_held_up();
 }
 
 }  // namespace farsolve

@@ -33,7 +33,7 @@ class DiskGauge {
 
  private:
   void end(Call call, Bytes size);
-  void run_trial(bool has_held_up_work);
+  bool run_trial(bool has_held_up_work);  // false if it should be repeated soon
 
   Disk& disk_;
   Reading reading_;

@@ -203,6 +203,20 @@ TEST_F(Paths, ALookoutThatIsCutOffAloneDoesNotBlameItsSite) {
   });
 }
 
+TEST_F(Paths, PausesAreNotTakenForASlowDisk) {
+  run([&] {
+    Node& node = world_.node("b2");
+    node.drive().set_cap(50e6);
+    node.spawn([&] {
+      const Buffer bytes = Buffer::copy_of(std::string(16 * kMiB, 'b'));
+      for (;;) disks_["b2"]->write("file", 0, {bytes}, Reuse::soon).value();
+    });
+    for (int round = 0; round < 10; ++round)
+      sleep_for(Seconds(0.2)), node.pause(), sleep_for(Seconds(2)), node.resume();
+    EXPECT_TRUE(troubles_.empty());
+  });
+}
+
 TEST_F(Paths, ADiskIsSlowOnlyBesideOthersAndUntilItRecovers) {
   run([&] {
     const auto write_at = [&](const std::string& name) {
