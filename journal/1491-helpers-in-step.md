@@ -38,7 +38,7 @@ On 256 machines the same code took **161 s**. They were another set, without AVX
 | In any pass, the last few parts are asked of their late holders by themselves | One load case's pass had waited 4 s for parts whose holders were both busy with their own |
 | A solve leaves a shelf's slow holder for its twin | |
 
-Still open: a helper that turns slow in the middle of its batch keeps it.
+**The hundred has not been run on separate machines with these,** and five hundred never. Still open: a helper that turns slow in the middle of its batch keeps it.
 
 ## Several cores
 

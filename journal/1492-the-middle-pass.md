@@ -1,4 +1,4 @@
-# The middle pass goes beside the iteration
+# A lighter middle pass
 
 **Problem.** With a copy of six digits, a load takes three exact passes, and each waits for the slowest of all workers. The second cannot be the gate, yet it carried all of x, formed |A||x|, and stopped the iteration.
 
@@ -17,10 +17,18 @@ The exact product then replaces the copy's, and a short last cycle ends the corr
 
 It is used when the first pass foretells that a second correction would fall short. With ties it is not used, since they would magnify the rounding.
 
-**Gains.** The pass has half the bytes and two thirds of the arithmetic. On 256 machines one to two steps ran beside it, where we had expected three, because the scan slows the solves on the same cores.
-The whole iteration also became shorter, 11 steps for a load case where two earlier runs took 13 and 14; but those were other matrices.
+**Gains.** The pass has half the bytes and two thirds of the arithmetic, by calculation. **We had expected three steps to run beside it, and hardly any do.**
 
-**The margin.** We first aimed to leave ε/8. One batch of eight then needed a fourth pass, which cost all hundred columns 1.7 s. It is now ε/32. That run was not repeated.
+| error aimed at | steps beside the pass, on 256 machines | batches that needed a fourth pass |
+|---|---|---|
+| ε/8, from two digits on | one or two, slowed by the scan | 10 of 50 there; 1 of 8 on one machine |
+| ε/32 | none, for one load case | not run with many |
+| **ε/256, from four digits on** | not run | none of 7 at n = 11,000 |
+
+We suppose that the soft motions of a correction lag behind its residual. A miss costs all columns a pass, so the wide margin stays.
+
+**One load case on 256 machines is no quicker:** it refined for 11.5 s with ε/32, against 12.1 and 9.8 before, each on other machines, and the client had x after 19.7 s. Twelve steps took 5.5 s, and the passes 2.4, 1.7 and 1.5.
+Each pass still waits for the slowest machines, and the first also for rows that have left the page cache.
 
 **The verdict.** The check against 113 bits had used only a copy of nine digits, and so had the simulation. Both now have one of six as well.
 Seeds 1,000,001 to 1,040,000 gave 114,915 answers, of which none was over 1.3% off, or over its estimate.
