@@ -63,6 +63,9 @@ class Directory {
   }
   // Returns once workers() lists everyone who had joined when it was called. Only this call waits.
   virtual Status refresh() const { return {}; }
+  // The same, as if it had been called up to kRecent earlier.
+  static constexpr Seconds kRecent{0.5};
+  virtual Status refresh_unless_recent() const { return refresh(); }
 };
 
 }  // namespace farsolve

@@ -34,6 +34,9 @@ class Membership final : public Directory {
   // While its site flaps, this worker stays listed as down, if the others are enough.
   void set_troubles(const Troubles& troubles);
   Status refresh() const override;
+  Status refresh_unless_recent() const override;
+  // A write of a job that was sent at that time has found this revision at kRegistryKey. Never waits.
+  void note_roster(Revision believed, Instant asked_at);
   Quorum quorum() const;        // never waits
   bool is_coordinator() const;  // as far as it knows, and with a quorum
 
