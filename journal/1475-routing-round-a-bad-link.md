@@ -52,6 +52,7 @@ Wrong guesses:
 - Forgetting losses whenever a link looked dead. A link that loses 20% looks dead for a moment every few seconds, and was then called good. Now only the losses of an outage itself are left out, which makes 20% read as 11 to 19.
 - Counting only writes in a disk's trial. A disk of 5 MB/s that was busy reading showed 0.3.
 - That a trial alone tells a slow disk from a busy machine. On 256 machines with pauses and sound hardware, no link was ever called bad, but disks were called slow 18 times, for 0.2 to 6 s. A trial during which the worker's own timers are late for a fifth of the time is now void. That has been checked only in the simulation.
+- One threshold both ways. On an overloaded machine the other disks slowed too, and the slow one was twice called good. It now stays slow until it has half their speed.
 - A lookout's older row could overwrite its newer one. They are numbered now.
 
 Recovery was noticed after 0.3 s (dead), 1.8 (slow), 3.5 (disk) and 12 (lossy, before its memory was shortened). 400 seeds of `*OnBadLinks` kept every promise, and so did a storm of two minutes with these faults and restarts: 17 faults, 852 requests.

@@ -17,7 +17,7 @@ constexpr Index kProbesInDoubt = 4;  // for each usual one
 constexpr Seconds kTrialLasts{0.6};
 constexpr Bytes kLeastTrial = 256 * kKiB, kLargestTrial = 24 * kMiB, kLargestProof = 5 * kMiB;
 constexpr Seconds kBetweenTrials{2}, kMostBetweenTrials{8}, kBetweenProofs{10};
-constexpr double kSlowDiskFactor = 6;
+constexpr double kSlowDiskFactor = 6, kStillSlowFactor = 2;
 constexpr Seconds kDiskIsJudgedFor{1.5};  // after its trial: time for the lookouts to try theirs
 
 Bytes trial_size(double bytes_per_s) {
@@ -172,7 +172,7 @@ void Lookout::judge_disks(pb::SiteSpeeds& row) {
       disk.set_slow(false);
     } else if (const double usual = table_.usual_disk_speed(worker.name, now());
                usual > 0 && Seconds(disk.age_s()) < kDiskIsJudgedFor) {
-      disk.set_slow(kSlowDiskFactor * disk.bytes_per_s() < usual);
+      disk.set_slow((was_slow ? kStillSlowFactor : kSlowDiskFactor) * disk.bytes_per_s() < usual);
     }
     if (disk.slow() != was_slow)
       spdlog::info("The disk of {} is {}", worker.name, was_slow ? "good" : "slow");
