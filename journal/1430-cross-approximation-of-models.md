@@ -26,12 +26,13 @@ No verdict but "solved" is final: after any failure the ladder begins again with
 | | passes | CPU-seconds | largest worker, MB |
 |---|---|---|---|
 | no fine copy | 11 | 106 | 936 |
+| the same, which the cost model chose for 8 GB a worker, after later changes | 9 | 93 | 913 |
 | six digits | 3 | 74 | 2,128 |
 | nine digits | 2 | 73 | 3,075 |
 | hmat-oss with the same kernel, ACA+ at 1e-4, to 2e-10; to 8e-16 | 3; 5 | 35; 42 | |
 | the same at 1e-6, to 3e-11; to 1e-15 | 2; 3 | 54; 58 | |
 
-**The aim was half of hmat-oss at 250,000. At 64,000 we take 1.7 times as much.** We did not run 250,000 on one machine.
+**The aim was half of hmat-oss at 250,000. At 64,000 we take 1.7 times as much, and 2.2 times without the copy.** We did not run 250,000 on one machine.
 hmat-oss stalls at an error of 0.2 on the dam as it lies along the axes, at either tolerance, so it gets the dam turned. We solve it as it lies.
 
 At n = 48,000 we evaluate 27% of the entries for the rough tiles, and 47% for nine digits. In a profile of that job, with two holders for each patch, 41% of the samples were in the kernel, half of them clearing fresh pages.
