@@ -1,7 +1,6 @@
 """Fits the service's cost model to runs on separate machines, and predicts the scaling."""
 
 import csv
-import functools
 import json
 import subprocess
 from collections.abc import Callable, Sequence
