@@ -8,8 +8,9 @@ namespace {
 
 // Its square is in range.
 constexpr double kFarthest = 1e100;
-// A cut may move by one part in so many of a cluster, to where it finds a gap.
-constexpr Index kWidthPerShift = 64, kLeastShift = 3;
+// A cut may move by one part in so many of a cluster, to where it finds a gap. A node on an interface has a
+// dozen unknowns.
+constexpr Index kWidthPerShift = 64, kLeastShift = 12;
 // Cuts lean a little. Rounding errors alone would otherwise decide the sides of a face that lies in one.
 constexpr Point kLeaning{1, 0.0093, 0.0031};
 
@@ -32,7 +33,7 @@ void key_by_longest_side(std::span<const Point> points, std::span<Keyed> some) {
   Box box{points[some[0].unknown], points[some[0].unknown]};
   for (const Keyed& one : some) include(box, points[one.unknown]);
   const int longest =
-      std::ranges::max({0, 1, 2}, {}, [&](int axis) { return box.high[axis] - box.low[axis]; });
+      std::ranges::max(std::array{0, 1, 2}, {}, [&](int axis) { return box.high[axis] - box.low[axis]; });
   Point direction;
   for (int k = 0; k < 3; ++k) direction[(longest + k) % 3] = kLeaning[k];
   for (Keyed& one : some) {
