@@ -10,7 +10,7 @@ Work = dict[str, float]  # the seconds that it takes of each resource, if it has
 class Job:
     user: str
     at_s: float
-    room: float  # its share of the disks, from its first byte until it is saved
+    room: float  # its share of the disks, during all its phases
     phases: list[Work]
     base: "Job | None" = None  # which must have its answer first
     ends_s: list[float] = field(default_factory=list)  # of its phases so far
@@ -65,7 +65,7 @@ def play(jobs: list[Job]) -> None:
         if first in left:
             first.ends_s.append(clock_s)
             left[first] = 1
-            if len(first.ends_s) > SAVED:
+            if len(first.ends_s) == len(first.phases):
                 del left[first]
         else:
             due.append(to_come.pop())

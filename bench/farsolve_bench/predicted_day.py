@@ -19,14 +19,18 @@ from .table import Table
 
 SITES, BYTES_PER_GBIT = 4, 125e6
 CARRIED = 0.85  # of a cap between sites, by an upload on separate machines
-ROOM = 5.9  # so many of the largest matrices are under way at once: a third of 256 disks of 32 GiB
+# In matrices of the largest size, 256 disks of 32 GiB, less what is reserved for one job to go dense.
+ROOM = 15
+CLAIMED, CLAIMED_IF_PINNED = 2.25, 4.1  # times a matrix
 SEEDS, FITTING_ROUNDS = range(1, 11), 60
 AIM_S = 900
 
 
 @dataclass
 class Costs:
-    """For each byte: seconds of the whole cluster, and bytes between sites."""
+    """For each byte: seconds of a job that is alone, of the whole cluster, and bytes between sites."""
+    lone_upload_s: float
+    lone_solve_s: float
     upload_s: float
     solve_s: float
     upload_wan: float
@@ -41,9 +45,12 @@ def _phases(job: Arrival, site: int, costs: Costs, gbit: float) -> list[Work]:
 
     sent, whole = sent_bytes(job) + 8 * job.n * job.loads, matrix_bytes(job)
     abroad = 1 - 1 / SITES
-    return [{"intake": sent * costs.upload_s} | spread(sent * abroad, [site]),
-            {"cores": whole * costs.solve_s} | spread(whole * costs.solve_wan),
-            spread(sent * max(1, costs.upload_wan - abroad))]
+    return [{job.id: sent * costs.lone_upload_s, "intake": sent * costs.upload_s}
+            | spread(sent * abroad, [site]),
+            {job.id: whole * costs.lone_solve_s, "cores": whole * costs.solve_s}
+            | spread(whole * costs.solve_wan),
+            spread(sent * max(1, costs.upload_wan - abroad)),
+            *([{job.id: float(job.keep_s)}] if job.keep_s else [])]
 
 
 def _play(arrivals: list[Arrival], costs: Costs, gbit: float, from_all_sites: bool) -> list[fluid_day.Job]:
@@ -51,7 +58,8 @@ def _play(arrivals: list[Arrival], costs: Costs, gbit: float, from_all_sites: bo
     room = ROOM * max(map(matrix_bytes, arrivals))
     for number, job in enumerate(arrivals):
         site = (number if from_all_sites else int(job.user.removeprefix("user"))) % SITES
-        jobs[job.id] = fluid_day.Job(job.user, job.at_s, sent_bytes(job) / room,
+        claim = sent_bytes(job) * (CLAIMED_IF_PINNED if job.keep_s else CLAIMED)
+        jobs[job.id] = fluid_day.Job(job.user, job.at_s, claim / room,
                                      _phases(job, site, costs, gbit), jobs.get(job.matrix_of))
     fluid_day.play(list(jobs.values()))
     return list(jobs.values())
@@ -64,10 +72,14 @@ def _fit(arrivals: list[Arrival], measured: list[Record], gbit: float) -> Costs:
     def total(figure: Callable[[int], float]) -> float:
         return sum(map(figure, new))
 
+    def quickest(seconds: dict[int, float]) -> float:
+        return min(seconds[i] / matrix_bytes(arrivals[i]) for i in new)
+
     size = total(lambda i: matrix_bytes(arrivals[i]))
-    upload_s = total(lambda i: measured[i]["last_byte_s"] - measured[i]["at_s"])
-    solve_s = total(lambda i: measured[i]["ended_s"] - measured[i]["last_byte_s"])
-    costs = Costs(upload_s / size, solve_s / size,
+    uploads_s = {i: measured[i]["last_byte_s"] - measured[i]["at_s"] for i in new}
+    solves_s = {i: measured[i]["ended_s"] - measured[i]["last_byte_s"] for i in new}
+    upload_s, solve_s = sum(uploads_s.values()), sum(solves_s.values())
+    costs = Costs(quickest(uploads_s), quickest(solves_s), upload_s / size, solve_s / size,
                   *(total(lambda i: measured[i]["status"]["wan_bytes"][phase]) / size
                     for phase in ("upload", "solve")))
     for _ in range(FITTING_ROUNDS):  # in small steps, since a queue makes times grow faster than costs

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import asdict, replace
 from http.client import HTTPException
+from itertools import repeat
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any
@@ -56,7 +57,7 @@ class DayLeader:
             list(listening)
         with ThreadPoolExecutor(STATUSES_AT_ONCE) as threads:
             deadline_s = self._clock_s() + ACKNOWLEDGEMENT_S
-            jobs = list(threads.map(lambda job: job | self._outcome(job, deadline_s), jobs))
+            jobs = list(threads.map(self._outcome, self._arrivals, jobs, repeat(deadline_s)))
         cluster = self._machine.ask("cluster")
         solved = [job["id"] for job in jobs if job["status"].get("state") == "solved"]
         self._participants.keep_only(self._machine.workers)
@@ -173,16 +174,25 @@ class DayLeader:
             self._ended[job.id].set()
         print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {'LOST' if is_lost else 'solved'} after "
               f"{ended_s - job.at_s:.0f} s\n", end="", file=sys.stderr, flush=True)
-        return asdict(job) | {"ended_s": ended_s, "lost": is_lost, "resends": self._resends[job.id]}
+        return {"ended_s": ended_s, "lost": is_lost}
 
-    def _outcome(self, job: dict[str, Any], deadline_s: float) -> dict[str, Any]:
+    def _await_acknowledgement(self, job: Arrival, deadline_s: float) -> Any:
+        """An only copy can be lost after `solve` has returned. Its user is then asked to send it again."""
+        while not (status := self._machine.ask("status", job.id))["acknowledged"]:
+            if self._clock_s() > deadline_s:
+                break
+            if status["takes_parts"] and not job.matrix_of and self._resends[job.id] < MOST_RESENDS:
+                self._resends[job.id] += 1
+                solve_whole(self._machine, job, only_submit=True)
+            time.sleep(1)
+        return status
+
+    def _outcome(self, job: Arrival, seen: dict[str, Any], deadline_s: float) -> dict[str, Any]:
         """A job that was refused or has failed is in the record without a status."""
+        outcome = asdict(job) | seen | {"status": {}, "answered_s": min(seen["answered_s"], seen["ended_s"])}
         with suppress(SystemExit):
-            while not job["lost"]:
-                status = self._machine.ask("status", job["id"])
-                if status["acknowledged"] or self._clock_s() > deadline_s:
-                    last_byte_s = self._last_byte_s.get(job["id"], job["at_s"] + status["seconds"]["upload"])
-                    return {"status": status, "last_byte_s": last_byte_s,
-                            "answered_s": min(job["answered_s"], job["ended_s"])}
-                time.sleep(1)
-        return {"status": {}}
+            if not seen["lost"]:
+                outcome["status"] = self._await_acknowledgement(job, deadline_s)
+                started_s = job.at_s + outcome["status"]["seconds"]["upload"]
+                outcome["last_byte_s"] = self._last_byte_s.get(job.id, started_s)
+        return outcome | {"resends": self._resends[job.id]}

@@ -117,7 +117,7 @@ def summary(record: Record) -> dict[str, str]:
         "factorisations an hour": f"{3600 * factored / max(job['ended_s'] for job in jobs):.0f}",
         "the same, while there was work": f"{3600 * factored / _busy_s(jobs):.0f}",
         "not acknowledged": str(sum(not job["status"]["acknowledged"] for job in verified)),
-        "matrices sent again for a change or a load case": str(sum(job["resends"] for job in jobs)),
+        "matrices sent again, being evicted or lost": str(sum(job["resends"] for job in jobs)),
         "matrices no longer stored": str(sum(not job["status"]["matrix"]["stored"] for job in verified)),
         "machines lost": str(record["machines_lost"]),
         "crashes": str(sum(len(machine["crashes"]) for machine in record["machines"])),

@@ -1,9 +1,11 @@
 """The ways to send a job, and a host that does nothing else."""
 
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 from ..machine import Machine
 from ..npy import write_loads
@@ -19,20 +21,20 @@ def send_rows(machine: Machine, job: Arrival, share: str) -> None:
                             "--user", job.user, "--run", job.id)
 
 
-def solve(machine: Machine, job: Arrival, *matrix: object) -> None:
-    b_file, x_file = (machine.folder / f"{job.id}.{name}.npy" for name in "bx")
-    write_loads(b_file, job.id, job.n, job.loads)
-    machine.ask("solve", b_file, "-o", x_file, "--id", job.id, "--user", job.user, *matrix)
-    b_file.unlink()
-    x_file.unlink()
+def solve(machine: Machine, job: Arrival, *matrix: object, only_submit: bool = False) -> None:
+    with tempfile.TemporaryDirectory(dir=machine.folder) as folder:
+        command = ["submit"] if only_submit else ["solve", "-o", f"{folder}/x.npy"]
+        machine.ask(*command, write_loads(Path(folder, "b.npy"), job.id, job.n, job.loads),
+                    "--id", job.id, "--user", job.user, *matrix)
 
 
 def keep_option(job: Arrival) -> list[str]:
     return ["--keep", f"{job.keep_s}s"] if job.keep_s else []
 
 
-def solve_whole(machine: Machine, job: Arrival) -> None:
-    solve(machine, job, "--example", job.example, "--n", job.n, "--seed", job.seed, *keep_option(job))
+def solve_whole(machine: Machine, job: Arrival, only_submit: bool = False) -> None:
+    solve(machine, job, "--example", job.example, "--n", job.n, "--seed", job.seed, *keep_option(job),
+          only_submit=only_submit)
 
 
 def birthplaces(machine: Machine, day: Day) -> dict[Arrival, str]:
