@@ -313,6 +313,32 @@ The numbers are names, and only roughly an order.
 - 1390 [The new upload and solve on one machine](1390-the-aims-on-one-machine.md)
 - 1395 [An independent check of the new solve: its tests, its phases and an audit](1395-an-independent-check-of-the-new-solve.md)
 
+## Models, patches, many jobs and bad links
+
+- 1400 [The sandbox of a model](1400-the-sandbox.md)
+- 1401 [The example models](1401-example-models.md)
+- 1402 [Groups and sweeps](1402-groups-and-sweeps.md)
+- 1415 [A model is kept like a matrix](1415-a-model-is-kept-like-a-matrix.md)
+- 1416 [One matrix from many evaluations](1416-one-matrix-from-many-evaluations.md)
+- 1417 [The cost of a computed pass](1417-the-cost-of-a-computed-pass.md)
+- 1430 [Compressing a model from a part of its entries](1430-cross-approximation-of-models.md)
+- 1445 [Where a patch lies](1445-where-a-patch-lies.md)
+- 1446 [Old factors for a patched matrix](1446-old-factors-for-a-patched-matrix.md)
+- 1460 [A small job's round trips](1460-a-small-job-s-round-trips.md)
+- 1461 [Many jobs at once](1461-many-jobs-at-once.md)
+- 1475 [Routing round a bad link, a slow disk and a flapping site](1475-routing-round-a-bad-link.md)
+- 1476 [The connections of a small job, and of a large cluster](1476-connections-of-a-small-job.md)
+- 1490 [A hundred load cases got slower: the wide kernel on AVX2](1490-the-wide-kernel-on-avx2.md)
+- 1491 [Helpers go in step, and avoid slow workers](1491-helpers-in-step.md)
+- 1492 [A lighter middle pass](1492-the-middle-pass.md)
+- 1505 [The main job again, on separate machines](1505-the-main-job-again-on-separate-machines.md)
+- 1506 [Warm rows, scales in slices, and slow readers](1506-warm-rows-and-slow-readers.md)
+- 1507 [Lost parts come back within the epoch](1507-lost-parts-come-back-within-the-epoch.md)
+- 1508 [Saving before the panels](1508-saving-before-the-panels.md)
+- 1530 [Keeping the ten minutes, or refusing the job](1530-keeping-the-ten-minutes-or-refusing.md)
+- 1531 [A half-closed connection got no reply](1531-a-half-closed-connection-got-no-reply.md)
+- 1532 [Short waves take fewer digits](1532-short-waves-take-fewer-digits.md)
+
 ## The review of 0cc5034, bug by bug
 
 Up to 0663, an entry's last two digits are the bug's number. The later entries are about what was found on the way.
