@@ -59,7 +59,7 @@ std::optional<std::string> objection_to(const Problem& attempt, std::vector<Memb
   };
 
   if (work * lost / alike > budget) {
-    const Bytes needed = count * stored_share(matrix + tiles) + tiles / 2;
+    const Bytes needed = count * stored_share((attempt.model ? 0 : matrix) + tiles) + tiles / 2;
     if (needed > disk) {
       const std::string cause = fmt::format("with snapshots it needs {:.2f} GB of disk, and there are {:.2f}",
                                             double(needed) / 1e9, double(disk) / 1e9);

@@ -234,8 +234,9 @@ class Coordinator {
     const auto stored_share = [this](Bytes size) {
       return services_.store.bytes_per_worker_with_all_live(size);
     };
-    return scheduler::objection_to({job.n(), attempt.precision(), attempt.dtype()},
-                                   services_.directory.workers(), stored_share, services_.settings,
+    scheduler::Problem problem{job.n(), attempt.precision(), attempt.dtype()};
+    if (job.matrix().has_computed()) problem.model.emplace();
+    return scheduler::objection_to(problem, services_.directory.workers(), stored_share, services_.settings,
                                    rounding_otherwise(worker_group));
   }
 

@@ -22,6 +22,11 @@ constexpr Index kOtherPages = 16;
 
 double gigabytes(Bytes bytes) { return double(bytes) / 1e9; }
 
+// The kind that needs least, if the matrix is computed.
+std::optional<scheduler::ModelCost> model_in(const Shape& shape) {
+  return shape.model_size > 0 ? std::optional(scheduler::ModelCost{.has_points = true}) : std::nullopt;
+}
+
 }  // namespace
 
 Status check_job_id(const std::string& id) {
@@ -81,10 +86,9 @@ Status check_capacity(const Shape& shape, std::vector<Member> workers, const sto
   Bytes memory = 0, disk = 0;
   for (const Member& worker : workers) memory += worker.memory, disk += worker.disk_total;
   const Bytes dense = scheduler::memory_needed(shape.matrix_size(), count);
-  const auto model =
-      shape.model_size > 0 ? std::optional(scheduler::ModelCost{.has_points = true}) : std::nullopt;
   const Bytes compressed =
-      count * scheduler::memory_of({shape.n, pb::FP32, shape.matrix_dtype, pb::LOW_RANK, model}, count);
+      count *
+      scheduler::memory_of({shape.n, pb::FP32, shape.matrix_dtype, pb::LOW_RANK, model_in(shape)}, count);
   const Bytes memory_needed = may_be_low_rank ? std::min(dense, compressed) : dense;
   const Bytes disk_needed = count * disk_per_worker(shape, workers, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};
@@ -103,8 +107,8 @@ Status check_capacity(const Shape& shape, std::vector<Member> workers, const sto
 Status check_exposure(const Shape& shape, pb::Precision precision, const std::vector<Member>& workers,
                       const store::Store& store, const Settings& settings) {
   const auto stored_share = [&](Bytes size) { return store.bytes_per_worker_with_all_live(size); };
-  const auto objection =
-      scheduler::objection_to({shape.n, precision, shape.matrix_dtype}, workers, stored_share, settings);
+  const auto objection = scheduler::objection_to(
+      {shape.n, precision, shape.matrix_dtype, pb::DENSE, model_in(shape)}, workers, stored_share, settings);
   return objection ? error(Code::invalid, "{}", *objection) : Status();
 }
 

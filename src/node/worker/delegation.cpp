@@ -134,6 +134,7 @@ void Delegation::see_through(const control::Admission& admission, const Member& 
       services_.jobs.appoint(admission.job_id, members_.self().name, delegate.name, admission.allocation)
           .value();
   request.set_epoch(request.job().epoch());
+  request.set_disk_mark(delegate.disk_mark);
   if (request.job().first_epoch() != request.epoch())
     request.clear_job();  // a take-over is counted by an epoch
   probe("node.delegate_appointed");
@@ -191,7 +192,8 @@ void Delegation::supersede(const std::string& job_id) {
 
 Status Delegation::act_as_delegate(const pb::Coordinate& request, Task& task) {
   const std::string& job_id = request.job_id();
-  const auto appointed = request.has_job() ? std::optional(request.job()) : std::nullopt;
+  const bool is_for_this_process = request.has_job() && request.disk_mark() == members_.self().disk_mark;
+  const auto appointed = is_for_this_process ? std::optional(request.job()) : std::nullopt;
   JobLog{job_id}.info("Coordinating it, as a delegate");
   const auto stand_aside = [] {
     throw Failure(error(Code::unavailable, "most workers are out of its reach"));

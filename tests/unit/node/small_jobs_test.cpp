@@ -114,6 +114,39 @@ TEST_F(SmallJobs, OneGoesOnInItsEpochWhenTheHolderOfTheRoleDies) {
   });
 }
 
+// A relay may bring a request to the process after the one that has had it.
+TEST_F(SmallJobs, ADelegateThatRestartsAndIsAskedAgainBeginsAnotherEpoch) {
+  cluster.run([&] {
+    const std::string holder =
+        cluster.at("a1", [](Worker& worker) { return Result(worker.members().quorum()); })->coordinator;
+    const std::string delegate = holder.front() == 'a' ? "b1" : "a1";
+    const auto look = [&] {
+      return cluster.at(delegate, [](Worker& worker) { return worker.table().get("job"); }).value();
+    };
+    pb::Coordinate request;
+    request.set_disk_mark(
+        cluster.at(delegate, [](Worker& worker) { return Result(worker.members().self()); })->disk_mark);
+    const System system("job", 40, 1);
+    submit(delegate, system, numbers_of(system)).value();
+    world::Node& node = cluster.world.node(delegate);
+    node.set_slowdown(1000);
+    while ((*request.mutable_job() = look()).state() == pb::QUEUED) continue;
+    ASSERT_EQ(request.job().coordinator(), delegate);
+    request.set_job_id("job");
+    request.set_epoch(request.job().epoch());
+
+    cluster.world.node(holder).pause();
+    node.restart();
+    node.set_slowdown(1);
+    ASSERT_EQ(look().epoch(), request.epoch());
+    node.run([&] { std::ignore = node.rpc().call<pb::Coordinating>(delegate, request, Seconds(2)); });
+    EXPECT_GT(look().epoch(), request.epoch());
+    cluster.world.node(holder).resume();
+    EXPECT_EQ(await(delegate, "job").state(), pb::SOLVED);
+    expect_right(system, system);
+  });
+}
+
 class LoadCases : public SmallJobs, public testing::WithParamInterface<pb::Method> {};
 
 TEST_P(LoadCases, ThatComeTogetherShareTheirPassesAndEachHasItsOwnAnswerAndVerdict) {
