@@ -6,6 +6,9 @@ SMALL_MATRICES = (
     "dam:300:1 dam:300:2 random:97:1 random:97:2 helmholtz:200:1 helmholtz:200:2 unsupported-balanced:300:1 "
     "random:1:1 bridge:450:1 twin-rows:300:1 singular-consistent:97:1 wilkinson:97:1 scaled-both:97:1 "
     "complex-random:200:1 large-condition-1e10:300:1 dominant:2:1")
+MODELS = ("model-real:700:1 model-dam:660:1 model-complex:450:2 model-real:700:2 model-crash:700:1 "
+          "model-no-points:700:1 model-real:90:1 model-unsteady:450:1 model-nan:90:1 model-real:1500:1")
+BASES = "dam:660:1 helmholtz:600:1 plain:97:1 conductors:660:1 dam:300:1 plain:640:1"  # of patches
 OPTIONS = {"": 12, "--method dense": 2, "--precision fp64": 1, "--method low-rank": 3, "--panel-width 64": 2,
            "--panel-width 24": 1}
 UPLOADS = dict(solve=4, submit=4, senders=3, freeze=3, race=1, cancel=1, repeat=0.5)

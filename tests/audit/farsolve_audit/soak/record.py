@@ -48,6 +48,21 @@ class Record:
             self.entries.append(entry)
             print(json.dumps(entry), file=self._file, flush=True)
 
+    def keep_answer(self, entry: Json, file: Path) -> None:
+        try:
+            x = np.load(file)
+        except (ValueError, EOFError):
+            entry["x"] = "torn"
+            return
+        entry["x"] = hashlib.sha256(np.ascontiguousarray(x).tobytes()).hexdigest()
+        entry["x_file"] = f"x/{entry['x']}-{x.ndim}.npy"
+        file.replace(self.folder / entry["x_file"])
+
+
+def document(job: Json) -> Json:
+    attempts = [f"{each['method']} {each['precision']} {each['outcome']}" for each in job.get("attempts", [])]
+    return {key: job.get(key) for key in KEPT} | dict(attempts=attempts)
+
 
 def _environment(lab: Cluster) -> dict[str, str]:
     """The Python package is that of the program's own checkout, if it has one."""
@@ -73,7 +88,7 @@ class Call:
             line += ["--id"] * (op in ("solve", "submit", "upload")) + [job.removeprefix(user + "/")]
         if system and op in ("solve", "submit"):
             line += (["--matrix-of", base.removeprefix(user + "/")] if base
-                     else [systems.matrix_file(record.folder, system[0])])
+                     else systems.source(record.folder, system[0]))
         if system and op in SENDS:
             np.save(self._b, systems.load_of(record.folder, system))
             line += [self._b, *FORMS[system[2]].split()]
@@ -130,36 +145,28 @@ class Call:
             self._err.seek(0)
             entry["error"] = self._err.read()[-400:].strip()
         if self._x.exists():
-            self._keep_answer()
+            self._record.keep_answer(entry, self._x)
         self._b.unlink(missing_ok=True)
         self._record.add(**entry)
 
     def _read_reply(self) -> None:
-        entry = self.entry
         self._out.seek(0)
         try:
             reply = json.loads(self._out.read())
         except ValueError:
-            reply, entry["no_json"] = {}, True
+            self.entry["no_json"] = True
+        else:
+            self._take(reply)
+
+    def _take(self, reply: Any) -> None:
+        entry = self.entry
         if isinstance(reply, list) and any(job["state"] is None for job in reply):
             entry["code"] = 3  # a list that withholds a state counts as no answer
         elif isinstance(reply, list):
             entry["listed"] = {f"{job['owner']}/{job['id'].split('/')[-1]}": job["state"] for job in reply}
         elif "state" in reply:
-            entry["doc"] = {key: reply.get(key) for key in KEPT}
-            entry["doc"]["attempts"] = [f"{each['method']} {each['precision']} {each['outcome']}"
-                                        for each in reply.get("attempts", [])]
+            entry["doc"] = document(reply)
             if reply["state"] == "running" and reply.get("phase") in ("factoring", "refining"):
                 self._record.on_moment("running", entry)
             if reply["state"] == "solved":
                 self._record.on_moment("solved", entry)
-
-    def _keep_answer(self) -> None:
-        try:
-            x = np.load(self._x)
-        except (ValueError, EOFError):
-            self.entry["x"] = "torn"
-            return
-        self.entry["x"] = hashlib.sha256(np.ascontiguousarray(x).tobytes()).hexdigest()
-        self.entry["x_file"] = f"x/{self.entry['x']}-{x.ndim}.npy"
-        self._x.replace(self._record.folder / self.entry["x_file"])

@@ -131,6 +131,8 @@ def solvable(job: Job, run: Run) -> Alarms:
 def singular(job: Job, run: Run) -> Alarms:
     if job.solved and _all_are(job, "singular"):
         yield "R5", "a singular system was solved", [job.solved, *job.sent[:1]]
+    if job.solved and _all_are(job, "faulty"):
+        yield "K4", "a faulty model was solved", [job.solved, *job.sent[:1]]
 
 
 def checkpoint(job: Job, run: Run) -> Alarms:
@@ -208,6 +210,8 @@ def commands(run: Run) -> Alarms:
                 ("I4", free and "revoked_at" not in c and code == 5 and "token" in c["error"],
                  "a good token was refused"),
                 ("Q4", c.get("fits") and code, "an upload that fits the disks was not taken"),
+                ("P3", c.get("repeats_patch") and code not in (0, 3), "a patch cannot be repeated"),
+                ("K7", op == "sweep" and code > 0 and code != 3, "a sweep of a sound model failed"),
                 ("L3", c.get("last") and op in ("solve", "list") and code, f"{op} fails after healing")):
             if broken:
                 yield promise, what, [c]

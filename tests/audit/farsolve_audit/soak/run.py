@@ -12,12 +12,13 @@ from pathlib import Path
 
 from farsolve_lab import Cluster
 
-from . import disks, ordinary_faults, special_faults
+from . import disks, ordinary_faults, special_faults, systems
 from .client import Client, User, World
 from .matrix_stories import MATRIX_STORIES, PIN
 from .means import Skipped
-from .profiles import PROFILES, SMALL_MATRICES, UPLOADS, Profile
+from .profiles import BASES, MODELS, PROFILES, SMALL_MATRICES, UPLOADS, Profile
 from .record import ENDED, Record
+from .source_stories import MODEL_STORIES, PATCH_STORIES
 from .special_faults import SpecialFaults
 from .stories import SPECIAL, Actor
 from .systems import OWN_LOAD
@@ -58,8 +59,11 @@ def _users(lab: Cluster, profile: Profile) -> dict[str, User]:
         User("guest", lab.add_user("guest"), small),
         User("keeper", lab.add_user("keeper"), ["dam:660:1", *small[:6]], 10),
         User("reader", lab.add_user("reader"), small),
+        User("patcher", lab.add_user("patcher"), BASES.split(), 12),
+        User("modeller", lab.add_user("modeller"), MODELS.split(), 30),
         User("coder", lab.add_user("coder"), [*small[:6], "dam:660:1", "random:660:1"], 60,
              (0, 0, 3, 20))]  # C cannot tell one column from a vector
+    lab.ask("user", "set", "modeller", models=True)
     return {user.name: user for user in users}
 
 
@@ -78,7 +82,8 @@ def _actors(world: World, plan: Plan) -> list[Actor]:
     if special := [story for story in plan.stories or SPECIAL if story != "none"]:
         roles.append(("coder", {story: 4 if story == "mixed_units" else 1 for story in special}, 0.5))
     roles += [("keeper", MATRIX_STORIES, 1), ("keeper", dict(load_case=1, read=3), 2),
-              ("reader", dict(borrow_again=1, read=1), 4)]
+              ("reader", dict(borrow_again=1, read=1), 4),
+              ("patcher", PATCH_STORIES, 1), ("modeller", MODEL_STORIES, 1)]
     return [Actor(world, world.users[user], f"{plan.seed} {number}", stories, rest_s)
             for number, (user, stories, rest_s) in enumerate(roles)]
 
@@ -124,6 +129,10 @@ def _read_back(world: World, faults: SpecialFaults, seconds: float) -> None:
                    for last in (False, False, True)):
                 break
 
+    def add_load_case(job: str, matrix: str) -> None:
+        owner = clients[job.split("/")[0]]
+        owner.ask("solve", owner.fresh(matrix=False), owner.system(matrix), base=job, pinned=0, last=True)
+
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(read, sorted({entry["job"] for entry in record.entries if entry.get("job")})))
         for client in clients.values():
@@ -132,12 +141,12 @@ def _read_back(world: World, faults: SpecialFaults, seconds: float) -> None:
         fresh, system = clients["small"], ["dam:300:1", OWN_LOAD, ""]
         list(pool.map(lambda via: fresh.ask("solve", fresh.fresh(), system, via=via, last=True),
                       world.workers))
-        keeper = clients["keeper"]
+        kept = {job for name in ("keeper", "patcher", "modeller") for job in world.users[name].jobs}
         pins = {entry["job"]: entry["system"] for entry in record.entries
-                if entry.get("job") in keeper.user.jobs and PIN[1] in entry["words"]}
+                if entry.get("job") in kept and PIN[1] in entry["words"]
+                and systems.nature(entry["system"]) != "faulty"}
         deleted = {entry["job"] for entry in record.entries if entry.get("op") == "delete"}
-        list(pool.map(lambda job: keeper.ask("solve", keeper.fresh(matrix=False), keeper.system(pins[job][0]),
-                                             base=job, pinned=0, last=True), set(pins) - deleted))
+        list(pool.map(lambda job: add_load_case(job, pins[job][0]), set(pins) - deleted))
     lost = any(entry.get("last") and entry["op"] == "result" and entry["code"] for entry in record.entries)
     whole = faults.within(0 if lost else min(180, seconds), faults.repaired)
     faults.survey()

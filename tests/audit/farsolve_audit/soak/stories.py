@@ -9,6 +9,7 @@ from . import systems
 from .client import User, World
 from .matrix_stories import MatrixStories
 from .record import ENDED, Call
+from .source_stories import SourceStories
 from .systems import OWN_LOAD, System
 
 # The stories of the user `coder`, which --stories picks from.
@@ -16,7 +17,7 @@ SPECIAL = ("pieces", "pieces_and_a_rival", "abandoned_rows", "two_runs", "mixed_
 LAYOUTS = ("halves", "columns", "tiles", "rows")
 
 
-class Actor(MatrixStories):
+class Actor(MatrixStories, SourceStories):
     def __init__(self, world: World, user: User, seed: object, stories: Mapping[str, float],
                  rest_s: float) -> None:
         super().__init__(world, user, seed)
@@ -31,8 +32,9 @@ class Actor(MatrixStories):
                 getattr(self, story)()
 
     def solve(self) -> None:
-        self.insist("solve", self.fresh(), self.system(), *self.options(),
-                    library="python" if self.chance(0.2) else "")
+        job, system = self.fresh(), self.system()
+        self.insist("solve", job, system, *self.options(),
+                    library="python" if self.chance(0.2) and not systems.is_model(system[0]) else "")
 
     def submit(self) -> None:
         job, system, options = self.fresh(), self.system(), self.options()

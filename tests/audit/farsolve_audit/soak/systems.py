@@ -2,7 +2,8 @@
 
 matrix is "FAMILY:N:SEED" of `farsolve example`, or of a family in OWN. load is "SEED:COLUMNS:r|c", where
 seed 0 is the family's own b and 0 columns is a vector. form is "" for Ax = b, "T" for the transpose and
-"H" for the conjugate transpose.
+"H" for the conjugate transpose. A model is "model-DEED:N:PARAMETER", and a patched matrix
+"patched:N:SEED:BASE".
 """
 
 import functools
@@ -15,6 +16,8 @@ import numpy as np
 
 from farsolve_lab import Json, farsolve
 from farsolve_lab.system import Array
+
+from . import models, patches
 
 System = Sequence[str]
 OWN_LOAD = "0:0:r"
@@ -63,7 +66,7 @@ OWN: dict[str, tuple[Callable[[int, np.random.Generator], tuple[Array, Array]], 
 def _families() -> dict[str, Json]:
     examples = {each["name"]: each for each in farsolve("example", "--list", json=True).checked().json}
     own = {name: dict(name=name, dtype="float64", nature=nature) for name, (_, nature) in OWN.items()}
-    return examples | own
+    return examples | own | models.FAMILIES
 
 
 def order(matrix: str) -> int:
@@ -71,7 +74,7 @@ def order(matrix: str) -> int:
 
 
 def family(matrix: str) -> Json:
-    return _families()[matrix.split(":")[0]]
+    return _families()[matrix.split(":")[-3]]
 
 
 def nature(system: System) -> str:
@@ -83,18 +86,34 @@ def nature(system: System) -> str:
 
 def matrix_file(folder: Path, matrix: str) -> Path:
     place = folder / "data" / matrix.replace(":", "_")
-    name, n, seed = matrix.split(":")
+    name, n, seed, *base = matrix.split(":")
+    place.mkdir(parents=True, exist_ok=True)
     with _making[matrix]:
         if (place / "b.npy").exists():
             pass
+        elif base:
+            old = np.load(matrix_file(folder, ":".join(base)))
+            np.save(place / "A.npy", patches.write(place, old, int(n), np.random.default_rng(int(seed))))
+            np.save(place / "b.npy", np.ones(int(n)))
+        elif name in models.FAMILIES:
+            models.write(place, name, int(n), int(seed))
         elif name in OWN:
-            place.mkdir(parents=True, exist_ok=True)
             a, b = OWN[name][0](int(n), np.random.default_rng(int(seed)))
             np.save(place / "A.npy", a)
             np.save(place / "b.npy", b)
         else:
             farsolve("example", name, n, place, seed=seed).checked()
     return place / "A.npy"
+
+
+def is_model(matrix: str) -> bool:
+    return matrix.startswith(models.PREFIX)
+
+
+def source(folder: Path, matrix: str) -> list[object]:
+    """The words by which a command gets it."""
+    file = matrix_file(folder, matrix)
+    return models.options(file.parent, int(matrix.split(":")[2])) if is_model(matrix) else [file]
 
 
 def load_of(folder: Path, system: System) -> Array:
