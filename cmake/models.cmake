@@ -8,6 +8,10 @@ install(TARGETS farsolve-model DESTINATION lib)
 install(FILES ${CMAKE_BINARY_DIR}/include/farsolve/farsolve_model.mod DESTINATION include/farsolve)
 provide(COPYONLY include clients/model/farsolve_model.h)
 provide(COPYONLY include/farsolve clients/model/farsolve_model.f90)
+# gfortran reads this before every source. glibc's own has it call a vector exp, sin and so on, whose bits differ from
+# those of a loop's remainder.
+file(CONFIGURE OUTPUT math-vector-fortran.h CONTENT "! A model calls none of glibc's vector functions.\n")
+provide(COPYONLY include/farsolve ${CMAKE_BINARY_DIR}/math-vector-fortran.h)
 
 # The target NAME_model, with the options of farsolve-model.pc.
 function(add_model name folder)

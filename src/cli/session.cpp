@@ -66,7 +66,8 @@ client::UploadObserver show_upload_on(ProgressBar& bar) {
               },
           .on_waiting = [&bar](const std::string& reason) { bar.say("waiting: " + reason); },
           .on_provisional = [&bar](const Json& job) { remember_job(job), show_job_on(bar, job); },
-          .poll_interval = Seconds(bar.visible() ? 0.25 : 2)};
+          .poll_interval = Seconds(bar.visible() ? 0.25 : 2),
+          .on_warning = [&bar](const std::string& warning) { bar.say("warning: " + warning); }};
 }
 
 Json follow(Failover& cluster, const std::string& id, const std::string& output, const std::string& input) {

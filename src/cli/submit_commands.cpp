@@ -113,9 +113,7 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   submission.rhs_comes_with_rows = a && !options.example.empty();
   submission.looks_dense = a && options.method == "auto" && looks_dense(*a);
   submission.patch = patch_files.patch();
-  client::UploadObserver observer = show_upload_on(bar);
-  observer.on_warning = [&bar](const std::string& warning) { bar.say("warning: " + warning); };
-  Json job = client::submit(cluster, submission, observer).value();
+  Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
 }

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from common import Example
+from common import ROOT, Example
 
 from farsolve_lab import Cluster
 from farsolve_lab.bundle import GLIBC, make_bundle
@@ -31,6 +31,16 @@ def test_a_moved_bundle_solves_with_only_its_own_programs_and_libraries(
         assert programs == {bundle / "bin/farsolve", bundle / "bin/etcd"}
         foreign = {path.name for path in mapped_libraries(worker) if bundle not in path.parents}
         assert all(GLIBC.match(name) or name.startswith("ld-linux") for name in foreign), foreign
+
+
+def test_a_moved_bundle_builds_a_model_and_has_the_examples(scratch: Path) -> None:
+    make_bundle(scratch / "made")
+    subprocess.run(["bash", "-ec", f"""
+        export PKG_CONFIG_LIBDIR=$PWD/lib/pkgconfig PKG_CONFIG_PATH=
+        cc -static {ROOT}/examples/models/dam.c $(pkg-config --cflags --libs farsolve-model) -O0 -o own
+        bin/farsolve example dam 90 . --model
+        for model in own share/farsolve/models/dam; do bin/farsolve model check $model --data mesh.bin; done
+        """], cwd=(scratch / "made").rename(scratch / "moved"), check=True)
 
 
 @pytest.mark.wan  # for the privilege to mount

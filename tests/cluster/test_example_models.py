@@ -49,11 +49,18 @@ def test_the_documented_command_builds_a_model_and_others_are_refused(scratch):
     source = ROOT / "tests/models/wayward.c"
     found = check(build(scratch, f"cc -static {source}"), scratch / "data").checked().json
     assert "only 1 points" in found["warning"]
-    for model, reason in (build(scratch, f"cc {source}"), "-static"), (source, "not a program"):
+    (scratch / "cut").write_bytes(WAYWARD.read_bytes()[:100_000])
+    for model, reason in [(build(scratch, f"cc {source}"), "-static"), (source, "not a program"),
+                          (scratch / "cut", "truncated")]:
         reply = check(model, scratch / "data")
         assert reply.code == BAD_INPUT and reason in reply.stderr
     os.truncate(scratch / "data", 1 << 40)
     assert check(WAYWARD, scratch / "data").code == BAD_INPUT
+
+
+def test_the_documented_options_keep_the_bits_of_a_fortran_kernel_that_calls_libm(scratch):
+    model = build(scratch, f"gfortran -static {ROOT}/tests/models/decay.f90")
+    assert check(model, None).checked().json["n"] == 301
 
 
 AS_THE_UNIT = """

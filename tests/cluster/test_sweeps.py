@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from hashlib import sha256
 
 import farsolve
 import numpy as np
@@ -110,6 +111,29 @@ def test_a_sweep_goes_on_after_its_client_is_killed_and_its_jobs_are_cancelled(c
     assert results(scratch) == [answer(50, parameter) for parameter in (1, 2, 3)]
 
 
+def test_a_sweep_completes_the_upload_with_which_its_killed_client_filled_the_quota(cluster, scratch):
+    group, user = new_id(), cluster.add_user(new_id(), models=True, max_jobs=1)
+    options = sweep_options(scratch, [1, 2], group)
+    ids = [job["id"] for job in cluster.ask("sweep", **options | {"output": scratch / "rehearsal"})["jobs"]]
+    file = WAYWARD.read_bytes() + b"50 real"
+    model = dict(program_bytes=len(file) - 7, data_bytes=7, parts=[sha256(file).hexdigest()], parameter=2)
+    assert user.request("PUT", f"/v1/jobs/{ids[1]}", dict(model=model, run="", group=group)).status == 200
+    assert [job["id"] for job in user.ask("sweep", **options)["jobs"]] == ids
+    assert results(scratch) == [answer(50, 1), answer(50, 2)]
+
+
+@pytest.mark.parametrize("in_group", [False, True])
+def test_a_sweep_waits_while_another_job_fills_the_quota(cluster, scratch, in_group):
+    group, user = new_id(), cluster.add_user(new_id(), models=True, max_jobs=1)
+    other = dict(n=20, run="one", group=group if in_group else "another")
+    assert user.request("PUT", "/v1/jobs/other", other).status == 200
+    client = user.start("sweep", **sweep_options(scratch, [1], group))
+    wait_until(lambda: client.done or "a quota of 1" in client.said(), "the sweep to meet the quota")
+    user.ask("cancel", "other")
+    assert ("with other input" in client.wait().checked().stderr) == in_group
+    assert results(scratch) == [answer(50, 1)]
+
+
 def test_one_failed_frequency_stops_no_other(cluster, scratch):
     cluster.ask("example", "dam", 90, scratch, model=True)
     options = sweep_options(scratch, [-1, 1, -2, 2], new_id())
@@ -140,6 +164,8 @@ def test_python_solves_and_sweeps_a_model(scratch):
     assert len(results(scratch)) == 2
     with pytest.raises(ValueError, match="give b"):
         farsolve.solve(np.eye(3))
+    with pytest.raises(ValueError, match="must be real"):
+        farsolve.solve(farsolve.Model(model.program, model.data, np.complex128(1 + 2j)))
     with farsolve.Client() as client:
         assert [job.state for job in client.group(group).wait()] == ["solved"] * 3
         assert [job.id for job in client.jobs(group=group, label="parameter 2")] == [outcomes[1].job.id]

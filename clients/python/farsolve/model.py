@@ -4,6 +4,8 @@ import math
 import os
 from dataclasses import dataclass
 
+import numpy as np
+
 from .errors import InvalidInput
 from .sources import PathLike
 from .status import Json
@@ -19,7 +21,7 @@ class Model:
 
 
 def request_for(model: Model) -> Json:
-    if not math.isfinite(model.parameter):
-        raise InvalidInput(f"a parameter must be finite, and not {model.parameter}")
+    if np.iscomplexobj(model.parameter) or not math.isfinite(model.parameter):
+        raise InvalidInput(f"a parameter must be real and finite, and not {model.parameter}")
     return {"program": list(os.fsencode(model.program)), "data": list(os.fsencode(model.data or "")),
             "parameter": float(model.parameter)}

@@ -9,6 +9,8 @@ from pathlib import Path
 from .command import program
 
 OWN = ["farsolve", "farsolve-hdf5"]
+FOR_MODELS = ["lib/libfarsolve-model.a", "lib/pkgconfig/farsolve-model.pc", "include/*.h",
+              "include/farsolve/*", "share/farsolve/models/*"]
 HELPERS = ["etcd", "etcdctl", "ip", "tc"]
 # These must match the machine's own dynamic loader, so the bundle needs glibc 2.36 or later.
 GLIBC = re.compile(r"lib(c|m|dl|rt|pthread|resolv|mvec)\.so")
@@ -43,6 +45,9 @@ def make_bundle(folder: Path) -> None:
         _copy(path, folder / "bin" / name)
     for name, path in libraries.items():
         _copy(path, folder / "lib" / name)
+    build = program().parents[1]
+    for path in (path for pattern in FOR_MODELS for path in build.glob(pattern)):
+        _copy(path, folder / path.relative_to(build))
 
 
 if __name__ == "__main__":

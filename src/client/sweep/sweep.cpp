@@ -16,6 +16,8 @@ constexpr Index kSubmittedAtOnce = 12;
 // More than run at once. They start in about the order of their submission.
 constexpr Index kFollowedAtOnce = 24;
 constexpr int kMostIdsOfOneKey = 1000;
+// Another client may take the room between a look and the submission.
+constexpr int kLooksForRoom = 3;
 
 std::vector<double> read_parameters(const RowSource& source) {
   const Index count = source.rows() * source.cols();
@@ -72,11 +74,13 @@ class SweepRun {
         parameters_(read_parameters(*sweep.parameters)),
         keys_(keys_of(each_, parameters_)),
         jobs_(parameters_.size()) {
+    for (Index i = 0; i < std::ssize(keys_); ++i) by_first_id_[id_of(i, 0)] = i;
     if (!sweep.folder.empty()) folder_.emplace(sweep.folder, keys_);
   }
 
   Json run() {
     const std::vector<Index> wanted = take_stock();
+    warn_of_other_jobs();
     // The first goes alone, so that the model is sent once, and a sweep that is refused changes no file.
     if (!wanted.empty()) note(wanted[0], submit_within_quota(wanted[0], observer_.of_model));
     if (folder_) folder_->clear_of_other_results();
@@ -117,6 +121,17 @@ class SweepRun {
     return wanted;
   }
 
+  // As after a sweep was interrupted to correct its mesh.
+  void warn_of_other_jobs() const {
+    const Index others = std::ranges::count_if(
+        earlier_, [this](const auto& job) { return !has_ended(job.second) && !index_of(job.first); });
+    if (others == 0 || !observer_.of_model.on_warning) return;
+    observer_.of_model.on_warning(fmt::format(
+        "group {0} has unfinished jobs with other input ({1}), which come first. If you no longer "
+        "want them, interrupt this, run `farsolve cancel --group {0}`, and repeat it",
+        each_.group, others));
+  }
+
   Result<Json> submit_under_a_free_id(Index i, const UploadObserver& observer) {
     Submission submission = each_;
     submission.parameter = parameters_[i], submission.id_is_generated = true;
@@ -129,20 +144,42 @@ class SweepRun {
     }
   }
 
-  // A quota is worth waiting for as long as jobs of the group are under way.
+  std::optional<Index> index_of(const std::string& id) const {
+    const auto found = by_first_id_.find(id.substr(0, by_first_id_.begin()->first.size()));
+    return found == by_first_id_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  // Returns false if the user has no job whose end would make room.
+  bool wait_for_room(const Error& refusal) {
+    for (const JobFilter& filter : {JobFilter{.group = each_.group}, JobFilter{}}) {
+      const Json listing = list_jobs(cluster_, filter);
+      for (const Json& job : listing.at("jobs")) {
+        const std::string id = job.at("id");
+        if (has_ended(job) || id.find('/') != id.npos) continue;
+        const std::optional<Index> own = index_of(id);
+        if (own && job.at("state") == "uploading") {
+          // Its submission was interrupted, and nobody else will complete it.
+          const auto completed = submit_under_a_free_id(*own, {});
+          if (!completed && completed.error().code != Code::unavailable) continue;
+        } else if (!own) {
+          const std::lock_guard lock(mutex_);
+          observer_.of_model.on_waiting(refusal.message);
+        }
+        std::ignore = status(cluster_, id, Seconds(2));
+        return true;
+      }
+    }
+    return false;
+  }
+
   Json submit_within_quota(Index i, const UploadObserver& observer) {
     auto job = (std::shared_lock(submitting_), submit_under_a_free_id(i, observer));
     const auto is_over_quota = [&] { return !job && job.error().code == Code::over_quota; };
     if (!is_over_quota()) return job.value();
     const std::lock_guard alone(submitting_);
-    while (!abandoned_) {
-      const Json jobs = list_jobs(cluster_, {.group = each_.group}).at("jobs");
-      const auto under_way = std::find_if(jobs.begin(), jobs.end(), [](const Json& other) {
-        return !has_ended(other) && other.at("state") != "uploading";
-      });
+    for (int in_vain = 0; is_over_quota() && in_vain < kLooksForRoom && !abandoned_;) {
+      in_vain = wait_for_room(job.error()) ? 0 : in_vain + 1;
       job = submit_under_a_free_id(i, observer);
-      if (!is_over_quota() || under_way == jobs.end()) break;
-      std::ignore = status(cluster_, under_way->at("id"), Seconds(2));
     }
     return job.value();
   }
@@ -221,6 +258,7 @@ class SweepRun {
   const SweepObserver& observer_;
   const std::vector<double> parameters_;
   const std::vector<std::string> keys_;
+  std::map<std::string, Index> by_first_id_;
   std::optional<ResultFolder> folder_;
   std::map<std::string, Json> earlier_;  // the group's jobs at the start
 

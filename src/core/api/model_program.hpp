@@ -2,6 +2,7 @@
 
 #include <elf.h>
 
+#include <algorithm>
 #include <cstring>
 #include <string_view>
 
@@ -26,6 +27,8 @@ inline Status check_model_program(std::string_view file) {
     std::memcpy(&segment, &file[head.e_phoff + k * sizeof segment], sizeof segment);
     if (segment.p_type == PT_INTERP)
       return error(Code::invalid, "the model is not a static program: link it with -static");
+    if (segment.p_type == PT_LOAD && segment.p_filesz > file.size() - std::min(segment.p_offset, file.size()))
+      return error(Code::invalid, "the model's program is truncated: it has only {} bytes", file.size());
   }
   return {};
 }
