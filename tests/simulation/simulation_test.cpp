@@ -459,12 +459,13 @@ TEST(Simulation, AJobThatIsPausedOrLeavesAWorkerOutIsSolvedInTheEnd) {
   }
 }
 
-// See journal/0880, 0882, 0883 and 0951.
+// See journal/0880, 0882, 0883, 0951 and 1555.
 TEST(Simulation, KeepsEveryPromiseOnSeedsThatOnceFailed) {
   using Case = std::pair<decltype(&Scenario::draw), Seed>;
   for (const auto& [draw, seed] :
        {Case(Scenario::draw_transposed, 189), Case(Scenario::draw_rewound_voters, 2000034),
-        Case(Scenario::draw_shares, 2000033), Case(Scenario::draw_shares, 3005881)}) {
+        Case(Scenario::draw_shares, 2000033), Case(Scenario::draw_shares, 3005881),
+        Case(Scenario::draw_models, 7100045)}) {
     Campaign campaign{.first = seed, .last = seed};
     campaign.draw = draw;
     EXPECT_TRUE(campaign.run().failures.empty()) << seed;

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Patience kPatience{Seconds(0.5)};
 constexpr Index kCandidates = 4;
-constexpr Seconds kRetryInterval{0.2};
+constexpr Seconds kTimeToNoticeLoss{0.2};
 
 class Surveyors {
  public:
@@ -20,25 +20,32 @@ class Surveyors {
     able_ = peers_.nearest_first(able_);
   }
 
-  // Any worker gives the same answer. If none is left, the epoch ends.
+  // Any worker gives the same answer. Others are asked only in place of lost ones: if live ones fail, as when
+  // the model cannot be read, the epoch ends.
   Buffer ask(wire::SurveyModel request, wire::SurveyModel::Task task, const std::vector<WorkerId>& first = {},
              const Buffer& payload = {}) {
     request.set_epoch(epoch_), request.set_task(task);
     const auto call = [&](WorkerId worker) {
       return peers_.call<wire::Done>(worker, request, payload)->payload;
     };
-    for (;; sleep_for(kRetryInterval)) {
-      std::vector<WorkerId> workers = first;
-      for (const WorkerId worker : able_) {
-        if (std::ssize(workers) == kCandidates) break;
-        if (!peers_.is_lost(worker) && std::ranges::count(first, worker) == 0) workers.push_back(worker);
-      }
+    for (;;) {
+      const std::vector<WorkerId> workers = candidates(first);
       const Result<Buffer> reply = peers_.ask_any(workers, kPatience, call);
       if (reply || reply.error().code != Code::unavailable) return reply.value();
+      sleep_for(kTimeToNoticeLoss);
+      if (candidates(first) == workers) throw Failure(reply.error());
     }
   }
 
  private:
+  std::vector<WorkerId> candidates(std::vector<WorkerId> workers) const {
+    for (const WorkerId worker : able_) {
+      if (std::ssize(workers) == kCandidates) break;
+      if (!peers_.is_lost(worker) && std::ranges::count(workers, worker) == 0) workers.push_back(worker);
+    }
+    return workers;
+  }
+
   Peers& peers_;
   const Epoch epoch_;
   std::vector<WorkerId> able_;
