@@ -86,7 +86,7 @@ def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, s
 
 
 @pytest.mark.wan  # the voters' disks name their addresses
-@pytest.mark.parametrize("release", ["5eb8ff6", "0cc5034", "35cd599"])
+@pytest.mark.parametrize("release", ["5eb8ff6", "0cc5034", "35cd599", "24f04b1"])
 def test_nothing_is_lost_from_the_disks_of_an_earlier_release(scratch: Path, release: str) -> None:
     def is_protected() -> bool:
         return cluster.run("may-stop", *cluster.workers()[:3], timeout=20).code == 0
@@ -107,7 +107,7 @@ def test_nothing_is_lost_from_the_disks_of_an_earlier_release(scratch: Path, rel
         unfinished = system_of("unfinished", scratch)
         results["admin/unfinished"] = cluster.finish("unfinished", unfinished, timeout=300)["result_sha256"]
         has_kept_all()
-        if release == "35cd599":  # only its unfinished load case holds that matrix
+        if release in ("35cd599", "24f04b1"):  # only its unfinished load case holds that matrix
             cluster.finish("case", system_of("lender", scratch), timeout=300)
         assert cluster.status("unfinished")["matrix"]["stored"]
         cluster.ask("solve", unfinished.b, "-o", unfinished.x, matrix_of="unfinished", keep="1d")
