@@ -351,17 +351,19 @@ def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, examp
     wait_until(lambda: cluster.ask("cluster")["protection"]["unacknowledged_jobs"] == 0, "an empty window")
 
 
-def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(new_cluster: NewCluster,
-                                                                         example: Example) -> None:
-    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+@pytest.mark.parametrize("route, columns", [("submit", 1), ("commit", 420)])  # over 4 MiB go in parts
+def test_a_load_case_begins_again_if_rebuilt_voters_have_lost_its_upload(
+        new_cluster: NewCluster, example: Example, scratch: Path, route: str, columns: int) -> None:
+    cluster, system, loads = new_cluster(settings=DEFERRING), example("dam", N), scratch / "loads.npy"
+    np.save(loads, np.random.default_rng(1).standard_normal((N, columns)))
     solve_and_acknowledge(cluster, system, "owner")
     holders = holders_of_first_row(cluster, system)
     assert len(holders) == 2
     cluster.kill(*holders)  # so the commits have to wait
     with ThreadPoolExecutor() as thread, farsolve.Client(cluster.config) as client:
-        command = cluster.start("submit", system.b, matrix_of="owner", id="command", timeout=240)
-        call = thread.submit(client.attach("owner").submit, np.load(system.b), id="call", timeout=240)
-        wait_until(lambda: all(f"/jobs/{each}/submit: unavailable" in cluster.log_tails(1000)
+        command = cluster.start("submit", loads, matrix_of="owner", id="command", timeout=240)
+        call = thread.submit(client.attach("owner").submit, np.load(loads), id="call", timeout=240)
+        wait_until(lambda: all(f"/jobs/{each}/{route}: unavailable" in cluster.log_tails(1000)
                                for each in ("command", "call")), "both commits to be put off")
         cluster.wipe(*cluster.voters())
         cluster.restart(*cluster.voters(), *holders)

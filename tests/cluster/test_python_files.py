@@ -139,6 +139,22 @@ def test_a_file_that_changes_gets_no_job(
         farsolve.attach(str(raised.value.job_id))
 
 
+def test_a_file_that_changes_before_its_one_request_gets_no_job(scratch: Path) -> None:
+    class Meddler:
+        shape, dtype = SMALL_B.shape, SMALL_B.dtype
+
+        def __getitem__(self, rows: slice) -> Array:
+            change()
+            return SMALL_B[rows]
+
+    a, change = npy(scratch / "a", SMALL_A), functools.cache(lambda: npy(scratch / "a", 2 * SMALL_A))
+    os.utime(a, (0, 0))
+    with pytest.raises(farsolve.InvalidInput, match="changed while it was read") as raised:
+        farsolve.solve(a, Meddler())
+    with pytest.raises(farsolve.NoSuchJob):
+        farsolve.attach(str(raised.value.job_id))
+
+
 def test_rows_that_change_unseen_by_the_files_times_are_never_sent(cluster: Cluster, scratch: Path) -> None:
     mapped, job_id = np.load(npy(scratch / "a", SMALL_A), mmap_mode="r+"), new_id()
     mapped[-1] += 1  # only the first write to a page is noticed

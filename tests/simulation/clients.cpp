@@ -433,11 +433,11 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
   }
   for (const pb::Attempt& attempt : job.attempts()) {
     const std::string& outcome = attempt.outcome();
-    // The points say nothing of most matrices, so it may fail in any way. But it never has the last word.
+    // The points say nothing of most matrices, so it never has the last word.
     if (attempt.cross()) {
       expect(job.state() != pb::FAILED || &attempt != &*job.attempts().rbegin(),
              "{} failed on a part of its entries", job.id());
-      continue;
+      if (outcome == "incompressible" || outcome == "scattered") continue;
     }
     if (outcome == "out_of_memory") {
       expect(scenario_.has_tiny_worker, "{} had memory to spare, and yet {}", job.id(), attempt.detail());
@@ -460,7 +460,8 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
              job.id(), attempt.detail());
       continue;
     }
-    if (attempt.skeleton_levels() > 0 && attempt.passes() > 0 && rounds_are_too_rough(system, attempt))
+    if ((attempt.skeleton_levels() > 0 || attempt.cross()) && attempt.passes() > 0 &&
+        factors_are_too_rough(system, attempt))
       continue;
     // The first factors are in A's scales, and the condition of A says nothing of their use for Aᵀ.
     if (attempt.precision() == pb::FP32 && !attempt.scaled_for_transpose() &&

@@ -54,13 +54,18 @@ void LowRankReplay::check_link(Index number, const Buffer& link, std::string_vie
   origin_ = rounds().root_origin().value_or(origin_);
 }
 
-bool rounds_are_too_rough(const System& system, const pb::Attempt& attempt) {
+bool factors_are_too_rough(const System& system, const pb::Attempt& attempt) {
   constexpr Index kSteps = 8;
   constexpr double kLeastKept = 0.3;  // of the error, in a step
   return job::with_entry(attempt.dtype(), [&]<class E>(E) {
-    const auto a = LocalMatrix<E>::of({system.a.as<const E>().data(), system.n, system.n});
-    const ReferenceLu<E> lu(a, analyse(a, attempt.panel_width()), job::low_rank::accuracy_of(attempt),
-                            attempt.skeleton_levels());
+    const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
+    const auto a = LocalMatrix<E>::of(rows);
+    const Accuracy accuracy = job::low_rank::accuracy_of(attempt);
+    const Index width = attempt.panel_width(), levels = attempt.skeleton_levels();
+    const auto lu =
+        attempt.cross()
+            ? ReferenceLu<E>(a, model_of(rows), analyse<E>(model_of(rows), width).value(), accuracy, levels)
+            : ReferenceLu<E>(a, analyse(a, width), accuracy, levels);
     const numeric::Matrix<E> error(system.n, 1);
     const std::span<E> entries(error.data, system.n);
     for (Index i = 0; i < system.n; ++i) entries[i] = std::cos(double(i * i));

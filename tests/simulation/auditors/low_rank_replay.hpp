@@ -61,8 +61,8 @@ class LowRankReplay {
   bool has_strays_ = false;
 };
 
-// Whether the sequential reference's factors, with the attempt's skeleton rounds, leave some error nearly as
-// it is. Then refinement may fail without any fault.
-bool rounds_are_too_rough(const System& system, const pb::Attempt& attempt);
+// Whether the sequential reference's factors, with the attempt's rounds or cross approximation, leave some
+// error nearly as it is. Then refinement may fail without any fault.
+bool factors_are_too_rough(const System& system, const pb::Attempt& attempt);
 
 }  // namespace farsolve::simulation

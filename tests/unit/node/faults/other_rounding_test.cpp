@@ -142,5 +142,17 @@ TEST_F(OtherRounding, OfThreeKindsKeepsTheBudgetOfAShorterJobWhenAllOfTheCommone
   });
 }
 
+TEST_F(OtherRounding, OfThreeKindsNeverRestoresTheSnapshotsOfAnotherKind) {
+  cluster.settings.max_lost_work_s = 30;
+  odd.insert({{"a3", 2}, {"b2", 2}});
+  odd["c3"] = odd["d3"] = 2;
+  const Index saved = probe_counts()["solve.saved_snapshot"];
+  cluster.run([&] {
+    start();
+    EXPECT_EQ(crash_and_finish(7).restored_tiles(), 0);
+    EXPECT_GT(probe_counts()["solve.saved_snapshot"], saved);
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node

@@ -152,6 +152,12 @@ TEST_F(LostWork, StaysWithinTheBudgetOnDisksWithRoomForSnapshots) {
   cluster.run([&] { EXPECT_LE(after_a_minority_crashes_late(), kBudgetS); });
 }
 
+// These workers are far slower than any job is judged by, so it is taken though no snapshot fits.
+TEST_F(LostWork, NeverCostsTheAnswerOfAJobThatWasTakenForShort) {
+  resize_disks(4.6);
+  cluster.run([&] { EXPECT_GT(after_a_minority_crashes_late(), 0); });
+}
+
 // Real workers would need 9 ms for the job.
 TEST_F(LostWork, RefusesAJobWhoseSnapshotsWouldNotFit) {
   cluster.settings.max_lost_work_s = 0.002;
