@@ -42,8 +42,8 @@ constexpr double kFineHolders = 2, kMostPatches = 128;
 constexpr double kMultipliedBytesPerS = 5e9, kProductFlopsPerByte = 1.5, kVectorNumberBytes = 4,
                  kVectorHops = 2;
 constexpr double kIterationsAfterRounds = 12, kColumnsInBatch = 16, kMostHelpers = 64;
-// Of a worker's memory.
-constexpr double kFineMemoryShare = 0.15;
+// Of a worker's memory. Stored rows want most of it for the page cache.
+constexpr double kFineMemoryShare = 0.15, kFineMemoryShareOfModel = 0.4;
 // A worker sends as much as it receives, on the same core.
 constexpr double kWays = 2;
 // Rows are read from the page cache while they take less than this part of a worker's memory.
@@ -77,15 +77,18 @@ class Model {
 
   // The quickest for so many right-hand sides, of those that the workers have room for.
   const Compressing& best_way(Index count) const {
-    const double columns = double(count);
+    const double columns = double(count), share = problem_.model ? kFineMemoryShareOfModel : kFineMemoryShare;
     return *std::ranges::min_element(kWaysToCompress, {}, [&](const Compressing& how) {
-      const double held = (1 + kFineHolders) * fine_bytes(how) / double(team_.workers);
-      if (held > (sketched_ ? kFineMemoryShare * double(hardware_.memory) : 0)) return Seconds::max();
+      const double held = (1 + kFineHolders) * fine_share(how);
+      if (held > (sketched_ ? share * double(hardware_.memory) : 0)) return Seconds::max();
       // Half of the patches' filling is hidden behind the factorisation.
       return gathering(how) + transfer(held) / 2 + passes(how) * exact_product(columns) +
              iterations_ * fine_product(how, columns);
     });
   }
+
+  // Of one copy, on each worker.
+  double fine_share(const Compressing& how) const { return fine_bytes(how) / double(team_.workers); }
 
   Cost cost() const {
     const Compressing& how = best_way(1);
@@ -241,6 +244,13 @@ Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware)
 double fine_tolerance_for(const Problem& problem, Index right_hand_sides, const Team& team,
                           const Hardware& hardware) {
   return Model(problem, team, hardware).best_way(std::max<Index>(1, right_hand_sides)).fine_tolerance;
+}
+
+// The patches. The strips fit in the room for the factors, of which the rounds need little.
+Bytes fine_memory_of(const Problem& problem, const Team& team, const Hardware& hardware) {
+  if (!problem.model || problem.method != pb::LOW_RANK) return 0;
+  const Model model(problem, team, hardware);
+  return Bytes(kFineHolders * model.fine_share(model.best_way(1)));
 }
 
 // At worst every tile comes whole. Those rows are gone before the team begins, and the fine copy gives way.

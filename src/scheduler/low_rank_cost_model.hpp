@@ -16,4 +16,7 @@ double fine_tolerance_for(const Problem& problem, Index right_hand_sides, const 
                           const Hardware& hardware);
 Bytes memory_of(const Problem& problem, Index workers);
 
+// What a job reserves on each worker for its fine copy. Only a model's does, whose passes are dear.
+Bytes fine_memory_of(const Problem& problem, const Team& team, const Hardware& hardware);
+
 }  // namespace farsolve::scheduler::low_rank

@@ -123,7 +123,8 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
           .method = method,
           .team = team,
           .cost = cost,
-          .memory = memory_of(problem, std::max<Index>(1, threads / most_threads)),
+          .memory = memory_of(problem, std::max<Index>(1, threads / most_threads)) +
+                    low_rank::fine_memory_of(problem, team, hardware_),
           .busy = cost.busy,
           .idle = cost.total() - cost.busy,
           .ends = cost.total()};
@@ -433,7 +434,8 @@ pb::LowRankAllocation Reservations::low_rank_allocation_of(const Reservation& re
   assign(allocation.mutable_team(), names_of(reservation.ring_holders));
   const pb::Job& job = reservation.place->outline;
   allocation.set_fine_tolerance(low_rank::fine_tolerance_for(
-      {job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK}, job.rhs_count(), reservation.team, hardware_));
+      {job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK, model_cost_of(job)}, job.rhs_count(),
+      reservation.team, hardware_));
   allocation.mutable_expected()->set_slowdown(slowdown);
   allocation.mutable_expected()->set_load_s(slowdown * reservation.cost.loading.count());
   allocation.mutable_expected()->set_factor_s(slowdown * reservation.cost.factoring.count());

@@ -72,6 +72,43 @@ TEST_F(Schedule, ALoneJobGetsOneWorkerOneSiteOrAllByItsSize) {
   }
 }
 
+// Of models with points, on 256 workers.
+class ScheduleOfModels : public Schedule {
+ protected:
+  ScheduleOfModels() {
+    settings = {};
+    hardware = {.speed = {31e9, 62e9}, .worker_bytes_per_s = 120e6, .link_bytes_per_s = 250e6};
+    workers.clear();
+    for (const std::string site : {"a", "b", "c", "d"}) {
+      for (int i = 0; i < 64; ++i)
+        workers.push_back({.name = site + std::to_string(i), .site = site, .memory = 3 * kGiB});
+    }
+  }
+
+  void add_model(const std::string& id, Index n, Dtype dtype, double ns_per_entry) {
+    auto& matrix = *add(id, n).outline.mutable_matrix();
+    matrix.set_dtype(dtype);
+    matrix.mutable_computed()->set_has_points(true);
+    matrix.mutable_computed()->set_ns_per_entry(ns_per_entry);
+  }
+};
+
+TEST_F(ScheduleOfModels, AMillionUnknownsGetAFineCopy) {
+  add_model("dam", 1'000'000, pb::FLOAT64, 1);
+  ASSERT_EQ(start_next(), "dam");
+  EXPECT_GT(queue[0].outline.low_rank_allocation().fine_tolerance(), 0);
+}
+
+TEST_F(ScheduleOfModels, ASweepRunsSideBySideOnPartsOfTheCluster) {
+  for (int i = 0; i < 100; ++i) add_model(std::to_string(i), 105'000, pb::COMPLEX128, 5);
+  for (int i = 0; i < 8; ++i) {
+    ASSERT_EQ(start_next(), std::to_string(i));
+    const pb::LowRankAllocation& given = queue[i].outline.low_rank_allocation();
+    EXPECT_THAT(given.workers_size(), testing::AllOf(testing::Ge(16), testing::Le(64)));
+    EXPECT_GT(given.fine_tolerance(), 0);
+  }
+}
+
 TEST_F(Schedule, APanelWidthAsksForAllSites) {
   add("job", 100).outline.mutable_options()->set_panel_width(8);
   ASSERT_EQ(start_next(), "job");
