@@ -17,6 +17,8 @@ namespace {
 constexpr double kReadingSlack = 1.1;
 // For each part of a computed matrix, if its reader is late or lost.
 constexpr Index kSubstitutes = 2;
+// With so many others, the coordinator reads no part of it: their answers keep it busy.
+constexpr Index kReadersToSpareCoordinator = 48;
 
 // For each row group, the site with most of its tiles.
 std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Placement& placement) {
@@ -151,7 +153,9 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal_computed(
     std::vector<WorkerId> workers;  // each once for every thread
     std::size_t taken = 0;
   };
-  const std::vector<lu::WorkerSlot> slots = worker_group_.worker_slots();
+  std::vector<lu::WorkerSlot> slots = worker_group_.worker_slots();
+  if (std::ssize(slots) - std::ranges::count(slots, 0, &lu::WorkerSlot::threads) > kReadersToSpareCoordinator)
+    slots[worker_group_.self()].threads = 0;
   std::map<std::optional<lu::SiteId>, Turns> by_site;
   std::vector<WorkerId> able;
   for (Index thread = 0, most = std::ranges::max(slots, {}, &lu::WorkerSlot::threads).threads; thread < most;

@@ -13,7 +13,7 @@ static_assert(kModelPartBytes == store::kBlobBlockSize);
 constexpr Index kChildren = 4;
 constexpr Seconds kKeptFor{120}, kTidyInterval{10}, kLongestFetch{120};
 constexpr Index kMemoryPerIdleFiles = 32;
-// After which the next one up is asked as well: a round trip, and the file's way down the tree.
+// For each level that the file comes down, before the next one up is asked as well.
 constexpr Seconds kLeastPatience{0.3};
 constexpr double kBytesPerSecondOfPatience = 12e6;
 
@@ -69,7 +69,8 @@ void ModelFiles::forget_unwanted() {
 
 Buffer ModelFiles::fetch(const pb::Blob& file) {
   const std::vector<Address> ancestors = ancestors_of(directory_.self(), directory_.workers());
-  const Seconds patience = kLeastPatience + Seconds(double(file.size()) / kBytesPerSecondOfPatience);
+  const Seconds patience =
+      double(ancestors.size()) * (kLeastPatience + Seconds(double(file.size()) / kBytesPerSecondOfPatience));
   const Result<Buffer> bytes = first_in_turn(std::ssize(ancestors) + 1, patience, [&](Index i) {
     return i < std::ssize(ancestors) ? fetch_from(ancestors[i], file) : store_.get_blob(file).value();
   });

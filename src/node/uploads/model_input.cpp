@@ -147,6 +147,8 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
   const Seconds patience = kLeastPatience + Seconds(1.5 * trial_.s_per_rhs_row() * double(each));
   const Bytes row_size = trial_.rhs_count() * entry_bytes(trial_.dtype());
   const Buffer b = Buffer::allocate(rows * row_size);
+  // Neighbours get the file from the same worker, so they are late together.
+  const Index apart = std::max<Index>(1, std::ssize(workers) / kMostAsked);
   Index done = 0;
   Signal changed;
   const Status computed = for_each_index(shares, shares, [&](Index share) {
@@ -162,8 +164,8 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
     // If all are late, they are only busy, and asking more would make that worse.
     const auto ask = [&](Index i) {
       changed.wait([&] { return failures >= i || 2 * done >= shares - 1; });
-      const auto got =
-          capture([&] { return call(rpc_, workers[(share + i) % workers.size()], request, timeout_); });
+      const auto got = capture(
+          [&] { return call(rpc_, workers[(share + i * apart) % workers.size()], request, timeout_); });
       failures += !got, changed.notify();
       return got.value();
     };

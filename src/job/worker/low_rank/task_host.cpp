@@ -21,6 +21,10 @@ constexpr Index kWorkersPerRelay = 16;
 constexpr Index kSurveysAheadPerThread = 8;
 // Of a worker's memory, for the rows and columns that are on their way to it. That bounds the senders' too.
 constexpr Bytes kMemoryPerGathering = 16;
+// With more, answers queue until their holders seem late. Then all are pinged, and their twins are asked too.
+constexpr Index kStripsInFlight = 32;
+
+bool is_of_first_strips(const Need& need) { return need.task.kind == Kind::strip && need.task.level == 0; }
 
 WorkerId relay_of(const Peers& peers) {
   std::vector<WorkerId> near;
@@ -153,7 +157,7 @@ Buffer TaskHost::ask(WorkerId host, const wire::GetResults& request) {
 Results TaskHost::fetch(const Need& need) {
   const auto [kind, level, group] = need.task;
   if (held_.has(need)) return await(need);
-  if (kind == Kind::strip && level == 0) {
+  if (is_of_first_strips(need)) {
     changed_.wait([this] { return !hosts_.strips().empty(); });  // or else the next epoch has them
     return fetch_strip_tiles(peers_, start_.epoch(), hosts_.strips()[group], group, need.items);
   }
@@ -182,9 +186,16 @@ Results TaskHost::fetch(const Need& need) {
   }
 }
 
+// Tasks begin when they are asked for, so all are asked at once. The first level's strips are there already.
 std::vector<Results> TaskHost::fetch_all(const std::vector<Need>& needs) {
-  std::vector<Results> all(needs.size());
-  for_each_index(std::ssize(needs), std::ssize(needs), [&](Index i) { all[i] = fetch(needs[i]); }).value();
+  const Index count = std::ssize(needs);
+  const Index at_once = std::ranges::all_of(needs, is_of_first_strips) ? kStripsInFlight : count;
+  const Index first = at_once < count ? peers_.self() : 0;
+  std::vector<Results> all(count);
+  for_each_index(count, at_once, [&](Index turn) {
+    const Index i = (first + turn) % count;
+    all[i] = fetch(needs[i]);
+  }).value();
   return all;
 }
 
