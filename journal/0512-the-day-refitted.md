@@ -1,7 +1,7 @@
 # The day, refitted
 
 **Problem.** The played day knew only dense solves, uploads with their parity, and a site's links as one. It now has both methods, parity that yields, each of the twelve links, the claims' rule for
-the disks, and uploads in their order. Activities share cores and links max-min fairly ([sharing.cpp](../bench/model/sharing.cpp)).
+the disks, and uploads in their order. Activities share cores and links max-min fairly (sharing.cpp).
 
 At 1 Gbit/s the slowest job took 1.5 times what the links allow for one copy, against an aim of 1.3. We tried remedies in the model before building any. All are predicted, on the median day of 20.
 

@@ -3,6 +3,7 @@
 import itertools
 import statistics
 import time
+from collections.abc import Callable
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -118,9 +119,10 @@ def benchmark(case: Case, users: int, clients: int, seconds: float, alone: int, 
         crowd = Crowd(cluster, folder, users, case.seed)
         random = np.random.default_rng(case.seed)
         user, tiny = crowd.users[0], crowd.lenders[-1]
-        loads = {"a tiny job": lambda: [crowd.job(user, TINY, random) for _ in range(alone)],
-                 "a tiny load case": lambda: [crowd.load_case(user, tiny, random) for _ in range(alone)],
-                 "the crowd": lambda: crowd.rush(clients, seconds, kill)}
+        loads: dict[str, Callable[[], list[Outcome]]] = {
+            "a tiny job": lambda: [crowd.job(user, TINY, random) for _ in range(alone)],
+            "a tiny load case": lambda: [crowd.load_case(user, tiny, random) for _ in range(alone)],
+            "the crowd": lambda: crowd.rush(clients, seconds, kill)}
         for name, load in loads.items():
             before = _costs(cluster)
             if not (outcomes := load()):
