@@ -20,6 +20,7 @@ triangular solve and pass, though its allocation was one worker, because the coo
 Five commits are left in a row: create, commit, start, end, and the record's confirmation. Fetching x is a sixth.
 
 **Measured.** `bench/run crowd`, 16 workers, one run on a machine with a load of about 30 on 32 cores, before the roster's mark was added: a tiny job 1.30 s and a tiny load case 1.38 s (medians of six).
+With it, at a load of about 90: 0.98 s and 1.27 s (two of each), and 27 and 33 commits of any kind.
 In the simulated world, from the request to the ending: up to 1.12 s before that change, and under 1 s from each of eight workers after it.
 
 **Not chosen.**

@@ -23,3 +23,5 @@ then runs 13 jobs at once, on 32 to 96 workers each. That was not run. A first v
 
 **Measured.** `bench/run crowd --clients 16`, one run of 15 s on a machine with a load of about 30 on 32 cores, before the collectors' change: 287 jobs a minute, median 2.35 s, p99 8.65 s, all answers right.
 A job cost 32 commits, 0.43 CPU-seconds of the workers and 0.57 of the voters. The slowest were load cases on `dam` 6,000, with a median of 5.2 s.
+With `--users 8 --kill`, one run of 24 s at a load of about 90: 172 a minute, median 6.9 s, p99 33 s, all answers right. The slowest were load cases on matrices that lie on many workers.
+How much of that was the machine was not found out.

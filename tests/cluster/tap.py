@@ -33,6 +33,8 @@ class TappedRequest(BaseHTTPRequestHandler):
     server: Tap
 
     def do_GET(self) -> None:
+        if self.headers["Expect"]:
+            self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.headers["Content-Type"] == "application/octet-stream":
             self.server.before_numbers_pass()
