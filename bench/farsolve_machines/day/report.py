@@ -5,9 +5,10 @@ from collections import Counter
 from typing import Any
 
 from ..report import combined_verdict
-from .schedule import BUSY_USERS
+from .arrival import BUSY_USERS
 
 MOST_JOBS_AHEAD = 2
+TOGETHER_S = 0.5  # jobs that leave the queue together start side by side, in any order
 PHASES = ("queued", "solve", "load", "factor", "refine")
 
 Record = dict[str, Any]
@@ -29,11 +30,11 @@ def _moments(job: Record) -> tuple[float, float, float]:
 
 
 def jobs_ahead(job: Record, jobs: list[Record]) -> int:
-    """The most jobs of one other, busy user that started or ended while this one was in the queue."""
+    """The most jobs of one other, busy user that started while this one was in the queue."""
     acknowledged, started, _ = _moments(job)
     ahead = Counter(other["user"] for other in jobs
                     if other["status"] and other["user"] in BUSY_USERS and other["user"] != job["user"]
-                    and any(acknowledged < moment < started for moment in _moments(other)[1:]))
+                    and acknowledged < _moments(other)[1] < started - TOGETHER_S)
     return max(ahead.values(), default=0)
 
 
@@ -56,12 +57,13 @@ def job_rows(record: Record) -> list[dict[str, str]]:
     rows = []
     for job in record["jobs"]:
         row = {"job": job["id"], "user": job["user"], "matrix": job["matrix_of"] or job["example"],
-               "n": str(job["n"]), "arrived": f"{job['at_s']:.0f}", "took": f"{_took_s(job):.0f}"}
+               "n": str(job["n"]), "loads": str(job["loads"]),
+               "arrived": f"{job['at_s']:.0f}", "took": f"{_took_s(job):.0f}"}
         if status := job["status"]:
             seconds, verdict = status["seconds"], _verdict(job, record)
             row |= {"last byte": f"{job['last_byte_s'] - job['at_s']:.0f}",
                     "answered": f"{job['answered_s'] - job['at_s']:.0f}",
-                    "acknowledged": f"{job['acknowledged_s'] - job['at_s']:.0f}",
+                    "acknowledged": f"{seconds['acknowledged']:.0f}" if status["acknowledged"] else "NO",
                     **{phase: f"{seconds[phase]:.1f}" for phase in PHASES},
                     "promise off by": f"{_promise_error(job):+.0%}" if "promised_s" in job else "",
                     "workers": str(status["workers"]), "d": str(status["attempts"][-1]["panel_width"]),
@@ -101,8 +103,8 @@ def _most_ahead_of_light_user(record: Record) -> int:
 
 
 def passed(record: Record) -> bool:
-    all_verified = len(_verified(record)) == len(record["jobs"])
-    return all_verified and _most_ahead_of_light_user(record) <= MOST_JOBS_AHEAD
+    done = sum(job["status"]["acknowledged"] for job in _verified(record))
+    return done == len(record["jobs"]) and _most_ahead_of_light_user(record) <= MOST_JOBS_AHEAD
 
 
 def summary(record: Record) -> dict[str, str]:
@@ -114,6 +116,9 @@ def summary(record: Record) -> dict[str, str]:
         "median job, s": f"{statistics.median(map(_took_s, jobs)):.0f}",
         "factorisations an hour": f"{3600 * factored / max(job['ended_s'] for job in jobs):.0f}",
         "the same, while there was work": f"{3600 * factored / _busy_s(jobs):.0f}",
+        "not acknowledged": str(sum(not job["status"]["acknowledged"] for job in verified)),
+        "matrices sent again, being evicted or lost": str(sum(job["resends"] for job in jobs)),
+        "matrices no longer stored": str(sum(not job["status"]["matrix"]["stored"] for job in verified)),
         "machines lost": str(record["machines_lost"]),
         "crashes": str(sum(len(machine["crashes"]) for machine in record["machines"])),
         **{name: str(sum(machine["upsets"][name] for machine in record["machines"]))
