@@ -16,7 +16,7 @@ target_link_libraries(model_bench PRIVATE scheduler)
 
 # A peer, from Debian's libhmat-oss-dev, which nothing else needs.
 find_library(hmat hmat)
-if(hmat)
+if(hmat AND TARGET dam_model)
   add_executable(hmat_bench peers/hmat.cpp ../examples/models/dam.c)
   target_include_directories(hmat_bench PRIVATE ../clients/model ../clients/c)
   target_compile_options(hmat_bench PRIVATE "$<$<COMPILE_LANGUAGE:C>:$<TARGET_PROPERTY:dam_model,COMPILE_OPTIONS>>")

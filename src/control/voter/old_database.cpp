@@ -25,14 +25,21 @@ struct PrivateEtcd {
                        .token = this_runtime().random(),
                        .seed = files.old_database()}),
         transport(make_grpc_transport(loop, own)),
-        line{*transport, self.peer_address} {}
+        line{*transport, self.peer_address} {
+    // Its socket is there before it serves, which on a busy machine can outlast the time to connect.
+    const auto answers = [&] {
+      return capture([&] { run(peek_request({{KeyRange::only(kLowestKey)}}, 0)); }).ok();
+    };
+    for (const Instant end = now() + kTimeout; !answers() && process.running() && now() < end;)
+      sleep_for(Seconds(0.1));
+  }
 
   Outcome run(const pb::etcd::Txn& request) const {
     return outcome_of(line.call<pb::etcd::TxnReply>(kTxnMethod, request, kTimeout));
   }
 
   const std::filesystem::path folder;
-  const EtcdProcess process;
+  EtcdProcess process;
   const std::unique_ptr<EtcdTransport> transport;
   const OwnEtcd line;
 };
