@@ -54,6 +54,12 @@ constexpr double kFewWorkers = 16, kWaitPerDoubling = 0.3;
 constexpr Seconds kHandoff{0.003};
 // Of the usual size of the factors, what a team has room for: its columns, and then the slabs.
 constexpr double kRoomForFactors = 5;
+// Of that size, the compressed matrix of the shortest waves.
+constexpr double kShortWaves = 3;
+// For each byte of its share of the compressed matrix, a worker has two of strips. If pauses make all four
+// hosts of each task begin it, it also takes in eight of rows and columns, and sends as many. All of those
+// come before it asks for room.
+constexpr double kRoundsBytesPerCompressed = 18, kRoundsMemoryShare = 0.75;
 
 double factor_bytes(const Problem& problem) {
   const double n = double(problem.n);
@@ -251,6 +257,14 @@ Bytes fine_memory_of(const Problem& problem, const Team& team, const Hardware& h
   if (!problem.model || problem.method != pb::LOW_RANK) return 0;
   const Model model(problem, team, hardware);
   return Bytes(kFineHolders * model.fine_share(model.best_way(1)));
+}
+
+bool rounds_fit(double compressed_bytes, double memory) {
+  return kRoundsBytesPerCompressed * compressed_bytes <= kRoundsMemoryShare * memory;
+}
+
+bool rounds_fit_at_high_ranks(Index n, Dtype dtype, double memory) {
+  return rounds_fit(kShortWaves * factor_bytes({n, pb::FP32, dtype}), memory);
 }
 
 // At worst every tile comes whole. Those rows are gone before the team begins, and the fine copy gives way.

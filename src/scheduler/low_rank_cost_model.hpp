@@ -19,4 +19,8 @@ Bytes memory_of(const Problem& problem, Index workers);
 // What a job reserves on each worker for its fine copy. Only a model's does, whose passes are dear.
 Bytes fine_memory_of(const Problem& problem, const Team& team, const Hardware& hardware);
 
+// Whether there is room for skeleton rounds, in the memory of all of a job's workers.
+bool rounds_fit(double compressed_bytes, double memory);
+bool rounds_fit_at_high_ranks(Index n, Dtype dtype, double memory);
+
 }  // namespace farsolve::scheduler::low_rank

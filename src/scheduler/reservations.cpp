@@ -372,6 +372,13 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
   }
   if (method == pb::LOW_RANK)  // so that twins are at different sites
     prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites > 1; });
+  if (method == pb::LOW_RANK && job.matrix().has_computed()) {  // a sweep may reach short waves
+    prefer(reservations, [&](const Reservation& one) {
+      return low_rank::rounds_fit_at_high_ranks(job.n(), job.matrix().dtype(),
+                                                double(one.team.workers) * double(hardware_.memory)) ||
+             one.team.workers == hardware_.workers;
+    });
+  }
   if (alone_ && job.n() >= kSpreadWhenAlone) {
     prefer(reservations, [&](const Reservation& reservation) {
       return reservation.team.sites == hardware_.sites &&

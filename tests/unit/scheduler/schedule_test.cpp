@@ -101,11 +101,14 @@ TEST_F(ScheduleOfModels, AMillionUnknownsGetAFineCopy) {
 
 TEST_F(ScheduleOfModels, ASweepRunsSideBySideOnPartsOfTheCluster) {
   for (int i = 0; i < 100; ++i) add_model(std::to_string(i), 105'000, pb::COMPLEX128, 5);
-  for (int i = 0; i < 8; ++i) {
+  for (int i = 0; i < 12; ++i) {
     ASSERT_EQ(start_next(), std::to_string(i));
     const pb::LowRankAllocation& given = queue[i].outline.low_rank_allocation();
-    EXPECT_THAT(given.workers_size(), testing::AllOf(testing::Ge(16), testing::Le(64)));
+    EXPECT_THAT(given.workers_size(), testing::AllOf(testing::Ge(36), testing::Le(64)));
     EXPECT_GT(given.fine_tolerance(), 0);
+    // The first has room for either method until it has chosen.
+    queue[i].outline.set_reserved_for(pb::LOW_RANK);
+    *queue[i].outline.mutable_allocation() = given.workers();
   }
 }
 

@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/protocol/hold_points.hpp"
+#include "scheduler/low_rank_cost_model.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -16,10 +17,6 @@ constexpr Seconds kQuiet{0.15}, kRetryInterval{0.2};
 // In a larger group the coordinator takes no task, since every level waits for it.
 constexpr Index kMostWorkersWithCoordinator = 8;
 constexpr double kRootDensity = 0.5;
-// For each byte of its share of the compressed matrix, a worker has two of strips. If pauses make all four
-// hosts of each task begin it, it also takes in eight of rows and columns, and sends as many. All of those
-// come before it asks for room.
-constexpr double kBytesPerCompressed = 18, kMostMemory = 0.75;
 
 Holders by_number(const std::map<Index, std::vector<WorkerId>>& held, Index groups) {
   Holders holders(groups);
@@ -72,8 +69,8 @@ bool Rounds::fit() const {
     threads += own;
     if (own > 0) least_memory = std::min(least_memory, double(worker_group_.members()[worker].memory) / own);
   }
-  return kBytesPerCompressed * double(job_journal_.attempt().compressed_bytes()) <=
-         kMostMemory * least_memory * threads;
+  return scheduler::low_rank::rounds_fit(double(job_journal_.attempt().compressed_bytes()),
+                                         least_memory * threads);
 }
 
 wire::StartRounds Rounds::start(const Holders& strips) {
