@@ -123,7 +123,8 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
           .method = method,
           .team = team,
           .cost = cost,
-          .memory = memory_of(problem, std::max<Index>(1, threads / most_threads)),
+          .memory = memory_of(problem, std::max<Index>(1, threads / most_threads)) +
+                    low_rank::fine_memory_of(problem, team, hardware_),
           .busy = cost.busy,
           .idle = cost.total() - cost.busy,
           .ends = cost.total()};
@@ -371,6 +372,13 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
   }
   if (method == pb::LOW_RANK)  // so that twins are at different sites
     prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites > 1; });
+  if (method == pb::LOW_RANK && job.matrix().has_computed()) {  // a sweep may reach short waves
+    prefer(reservations, [&](const Reservation& one) {
+      return low_rank::rounds_fit_at_high_ranks(job.n(), job.matrix().dtype(),
+                                                double(one.team.workers) * double(hardware_.memory)) ||
+             one.team.workers == hardware_.workers;
+    });
+  }
   if (alone_ && job.n() >= kSpreadWhenAlone) {
     prefer(reservations, [&](const Reservation& reservation) {
       return reservation.team.sites == hardware_.sites &&
@@ -433,7 +441,8 @@ pb::LowRankAllocation Reservations::low_rank_allocation_of(const Reservation& re
   assign(allocation.mutable_team(), names_of(reservation.ring_holders));
   const pb::Job& job = reservation.place->outline;
   allocation.set_fine_tolerance(low_rank::fine_tolerance_for(
-      {job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK}, job.rhs_count(), reservation.team, hardware_));
+      {job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK, model_cost_of(job)}, job.rhs_count(),
+      reservation.team, hardware_));
   allocation.mutable_expected()->set_slowdown(slowdown);
   allocation.mutable_expected()->set_load_s(slowdown * reservation.cost.loading.count());
   allocation.mutable_expected()->set_factor_s(slowdown * reservation.cost.factoring.count());
