@@ -151,9 +151,10 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     plan.job = reopen_if_input_is_missing(table_, store_, members_, plan.job);
     if (!sender.admit_only) plan.upload = upload_for(plan.job, sender.run).value();
     plan.resumed = earlier && upload_for(earlier.value(), sender.run);
-    plan.endpoints = takers(members_);
     if (sender.model) plan.missing_model_parts = missing_model_parts(plan.job);
     const MatrixParts parts{shape.n, matrix_of.empty() ? shape.matrix_dtype : plan.job.matrix().dtype()};
+    // The homes are indices of the endpoints, so nothing may wait between the two.
+    plan.endpoints = takers(members_);
     plan.homes = deal_homes(members_.workers(), parts);
     if (has_one_copy(plan.job, plan.upload) && plan.upload.homes().empty())
       plan.room_of_sites = room_of_sites(plan.endpoints, parts);

@@ -167,6 +167,29 @@ TEST_F(Computed, DearRowsAreEvaluatedOnce) {
   });
 }
 
+TEST_F(Computed, APlansHomesAreAmongItsEndpointsWhileAWorkerReturns) {
+  const matrix::TabulatedModel tabulated(kOrder, pb::FLOAT64, a, b);
+  const auto open_until_endpoints_are = [&](Index count) {
+    for (UploadPlan plan; std::ssize(plan.endpoints) != count;) {
+      plan = cluster
+                 .at("a1",
+                     [&](Worker& w) {
+                       return w.uploads().create("job", {1}, {}, {}, {}, {.model = tabulated.model});
+                     })
+                 .value();
+      EXPECT_EQ(std::ranges::max(plan.homes) + 1, std::ssize(plan.endpoints));
+    }
+  };
+  cluster.run([&] {
+    for (const Index count : {7, 8, 7, 8}) {
+      count == 7 ? cluster.world.node("d2").crash() : cluster.world.node("d2").restart();
+      for_each_index(4, 4, [&](Index i) {
+        sleep_for(Seconds(0.03 * i)), open_until_endpoints_are(count);
+      }).value();
+    }
+  });
+}
+
 TEST_F(Computed, TheUsesOfAModelDoNotPileUp) {
   cluster.settings.cache_retention_s = 20;
   cluster.run([&] {

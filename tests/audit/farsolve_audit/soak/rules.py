@@ -199,6 +199,7 @@ def commands(run: Run) -> Alarms:
         timed_out = c["library"] == "c" and code == -signal.SIGALRM
         for promise, broken, what in (
                 ("L2", code < 0 and not c.get("killed") and not timed_out, "a client crashed"),
+                ("L2", "could not be completed" in c.get("error", ""), "a client met an unexpected error"),
                 ("E2", c.get("no_json") and code >= 0, "no JSON document"),
                 ("E3", not c.get("frozen") and c["t1"] - c["t0"] > c["timeout"] + 15,
                  "the timeout was overrun"),
