@@ -19,5 +19,7 @@ High frequencies will take longer than that: `valley-top` leaves a root of 35,00
 
 ## One machine
 
+By default, 64,000 now makes three passes, not nine. **Our one run took 97 CPU-seconds, so it shows no gain.** The machine was over four times overloaded, and we did not run the old code beside it.
+
 A profile of 48,000 with six digits took 42 CPU-seconds. The model had about a fifth, fresh pages a tenth, and no function of ours over 3%. So no small change brings us to half of hmat-oss.
 A patch could share the tiles of its holder's own strips, and not copy them. That would spare a tenth at most, and only on a few workers. Not built.
