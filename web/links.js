@@ -8,8 +8,8 @@ const rate = (thing) => `${bytes(thing.bytes_per_s)}/s`;
 
 function linkCell(link, verdict) {
   if (!link) return html("td");
-  const seen = verdict?.bytes_per_s > 0 ? `; it carries ${verdict.is_limit ? "at most" : "at least"} ${rate(verdict)}` : "";
-  const title = `from ${link.from} to ${link.to}${seen}`;
+  const seen = verdict?.bytes_per_s > 0 ? `it carries ${verdict.is_limit ? "at most" : "at least"} ${rate(verdict)}` : "";
+  const title = `from ${link.from} to ${link.to}`;
   if (verdict && verdict.state !== "good" && link.round_trip_s !== null) {
     const detail = {slow: rate(verdict), lossy: percent(verdict.loss)}[verdict.state];
     return html("td.number.bad", {title}, html("div", verdict.state), html("div.muted", detail ?? "–"));
@@ -17,7 +17,7 @@ function linkCell(link, verdict) {
   if (link.round_trip_s === null) return html("td.number.bad", {title}, "silent");
   const milliseconds = 1000 * link.round_trip_s;
   return html("td.number", {title}, html("div", `${milliseconds.toFixed(milliseconds < 9.95 ? 1 : 0)} ms`),
-    html("div.muted", link.bytes_per_s === null ? "–" : rate(link)));
+    html("div.muted", {title: seen || title}, link.bytes_per_s === null ? "–" : rate(link)));
 }
 
 export function linksCard(cluster, resources) {

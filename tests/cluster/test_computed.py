@@ -50,7 +50,9 @@ def own_rhs(n: int, count: int = 1) -> NDArray:
 
 def check(cluster: Cluster, job_id: str, a: NDArray, b: NDArray) -> Json:
     job = cluster.ask("wait", job_id)
-    x = np.frombuffer(cluster.request("GET", f"/v1/jobs/{job_id}/result").body, job["dtype"]).reshape(b.shape)
+    live = next(node.name for node in cluster.nodes("worker") if node.pid)
+    reply = cluster.request("GET", f"/v1/jobs/{job_id}/result", via=live)
+    x = np.frombuffer(reply.body, job["dtype"]).reshape(b.shape)
     assert np.abs(a @ x - b).max() < 1e-13 * np.abs(b).max()
     return job
 
