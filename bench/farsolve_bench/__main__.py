@@ -160,7 +160,10 @@ def add_many_jobs(commands: Commands) -> None:
 
     whole = command(commands, "predict", "the sweep day, from the record of its busiest quarter of an hour",
                     lambda parser: parser.add_argument("record", type=Path, metavar="RECORD.json"),
-                    lambda asked: predicted_day.benchmark(asked.record, asked.measured_gbit, asked.gbit))
+                    lambda asked: predicted_day.benchmark(asked.record, asked.measured_gbit, asked.gbit,
+                                                          asked.disk_gb))
+    whole.add_argument("--disk-gb", nargs="+", type=float, default=[24.4],
+                       help="free on each of 256 workers, at the full size; the first is the record's")
     whole.add_argument("--measured-gbit", type=float, default=1000, help="the record's cap between two sites")
     whole.add_argument("--gbit", nargs="+", type=float, default=[10, 2.2, 1], help="the caps to predict for")
 

@@ -19,8 +19,8 @@ from .table import Table
 
 SITES, BYTES_PER_GBIT = 4, 125e6
 CARRIED = 0.85  # of a cap between sites, by an upload on separate machines
-# In matrices of the largest size, 256 disks of 32 GiB, less what is reserved for one job to go dense.
-ROOM = 15
+# At the full size. The ledger reserves so much in case jobs go dense: for snapshots, spilling and one parity.
+WORKERS, RESERVED_BYTES = 256, 4.5e12
 CLAIMED, CLAIMED_IF_PINNED = 2.25, 4.1  # times a matrix
 SEEDS, FITTING_ROUNDS = range(1, 11), 60
 AIM_S = 900
@@ -53,9 +53,9 @@ def _phases(job: Arrival, site: int, costs: Costs, gbit: float) -> list[Work]:
             *([{job.id: float(job.keep_s)}] if job.keep_s else [])]
 
 
-def _play(arrivals: list[Arrival], costs: Costs, gbit: float, from_all_sites: bool) -> list[fluid_day.Job]:
+def _play(arrivals: list[Arrival], costs: Costs, gbit: float, room: float,
+          from_all_sites: bool = True) -> list[fluid_day.Job]:
     jobs: dict[str | None, fluid_day.Job] = {}
-    room = ROOM * max(map(matrix_bytes, arrivals))
     for number, job in enumerate(arrivals):
         site = (number if from_all_sites else int(job.user.removeprefix("user"))) % SITES
         claim = sent_bytes(job) * (CLAIMED_IF_PINNED if job.keep_s else CLAIMED)
@@ -65,7 +65,7 @@ def _play(arrivals: list[Arrival], costs: Costs, gbit: float, from_all_sites: bo
     return list(jobs.values())
 
 
-def _fit(arrivals: list[Arrival], measured: list[Record], gbit: float) -> Costs:
+def _fit(arrivals: list[Arrival], measured: list[Record], gbit: float, room: float) -> Costs:
     """So that the record's new matrices take as long in all as they did, to their last byte and after it."""
     new = [i for i, job in enumerate(measured) if job["status"] and not job["matrix_of"]]
 
@@ -83,7 +83,7 @@ def _fit(arrivals: list[Arrival], measured: list[Record], gbit: float) -> Costs:
                   *(total(lambda i: measured[i]["status"]["wan_bytes"][phase]) / size
                     for phase in ("upload", "solve")))
     for _ in range(FITTING_ROUNDS):  # in small steps, since a queue makes times grow faster than costs
-        jobs = _play(arrivals, costs, gbit, True)
+        jobs = _play(arrivals, costs, gbit, room)
         costs.upload_s *= (upload_s / total(lambda i: jobs[i].ends_s[SENT] - jobs[i].at_s))**0.25
         costs.solve_s *= (solve_s / total(lambda i: jobs[i].ends_s[ANSWERED] - jobs[i].ends_s[SENT]))**0.25
     return costs
@@ -99,13 +99,20 @@ def _figures(days: list[list[fluid_day.Job]]) -> dict[str, str]:
             "days within 15 minutes": str(sum(seconds <= AIM_S for seconds in slowest))}
 
 
-def benchmark(file: Path, measured_gbit: float, caps: Sequence[float]) -> list[Table]:
+def _room(day: Day, disk_gb: float) -> float:
+    """For the claims of all jobs. Without any, they go one at a time."""
+    return max(1, WORKERS * disk_gb * 1e9 - RESERVED_BYTES) * (day.n / sweep_day.LARGEST_N) ** 2
+
+
+def benchmark(file: Path, measured_gbit: float, caps: Sequence[float],
+              disks_gb: Sequence[float]) -> list[Table]:
     record = json.loads(file.read_text())
     day = Day(**record["day"])
     if day.sweep != "quarter":
         raise SystemExit(f"{file} is not the record of a day with --sweep quarter")
     arrivals = [Arrival(**{name: job[name] for name in Arrival.__annotations__}) for job in record["jobs"]]
-    costs = _fit(arrivals, record["jobs"], measured_gbit)
+    measured = measured_gbit, _room(day, disks_gb[0])
+    costs = _fit(arrivals, record["jobs"], *measured)
     days = [sweep_day.scaled(sweep_day.whole_day(seed, 1), day.n, day.length_s / sweep_day.QUARTER_S, True)
             for seed in SEEDS]
     return [Table(f"The record's jobs, in seconds. Fitted: {1e-6 / costs.upload_s:.0f} MB/s are taken in, "
@@ -113,8 +120,9 @@ def benchmark(file: Path, measured_gbit: float, caps: Sequence[float]) -> list[T
                   "times a matrix cross between sites.",
                   [{"job": job["id"], "measured": f"{job['ended_s'] - job['at_s']:.0f}",
                     "played": f"{played.ends_s[ANSWERED] - played.at_s:.0f}"}
-                   for job, played in zip(record["jobs"], _play(arrivals, costs, measured_gbit, True))]),
+                   for job, played in zip(record["jobs"], _play(arrivals, costs, *measured))]),
             Table(f"Predicted, not measured: {len(days)} sweep days, in seconds from a job's first byte.",
                   [{"Gbit/s a pair": f"{gbit:g}", "a user sends from": "all sites" if spread else "one site",
-                    **_figures([_play(each, costs, gbit, spread) for each in days])}
-                   for gbit in caps for spread in (False, True)])]
+                    "GB a disk": f"{disk_gb:g}",
+                    **_figures([_play(each, costs, gbit, _room(day, disk_gb), spread) for each in days])}
+                   for disk_gb in disks_gb for gbit in caps for spread in (False, True)])]
