@@ -360,15 +360,29 @@ def test_only_a_named_commit_passes_for_a_repetition(cluster: Cluster, scratch: 
     cluster.finish(job_id, system)
 
 
-def test_a_submission_leaves_the_upload_of_a_matrix_that_only_begins_alike(cluster: Cluster,
-                                                                           scratch: Path) -> None:
+def runs_beside_a_matrix_that_only_begins_alike(cluster: Cluster, scratch: Path,
+                                                **options: object) -> tuple[str, str]:
+    """Of that matrix, and of the job that is then solved and checked under its id."""
     job_id, system = new_id(), System.of(scratch, A, B)
-    run = cluster.solve(system, id=new_id())["uploads"][0]["run"]
+    run = cluster.solve(system, id=new_id(), **options)["uploads"][0]["run"]
     other = (2 * A[10:12]).tobytes()
     cluster.request("PUT", f"/v1/jobs/{job_id}", {"n": 80, "run": run})
     path = f"/v1/jobs/{job_id}/matrix/5?n=80&run={run}&sha256={hashlib.sha256(other).hexdigest()}"
     assert cluster.request("PUT", path, other).status == 200
-    assert cluster.solve(system, id=job_id)["uploads"][0]["run"] != run
+    return run, cluster.solve(system, id=job_id, **options)["uploads"][0]["run"]
+
+
+def test_a_submission_leaves_the_upload_of_a_matrix_that_only_begins_alike(cluster: Cluster,
+                                                                           scratch: Path) -> None:
+    np.save(scratch / "S.npy", np.ones(80))  # so that it comes in parts
+    first, second = runs_beside_a_matrix_that_only_begins_alike(cluster, scratch, scales=scratch / "S.npy")
+    assert first != second
+
+
+def test_one_request_takes_no_part_of_a_matrix_that_only_begins_alike(cluster: Cluster,
+                                                                      scratch: Path) -> None:
+    runs_beside_a_matrix_that_only_begins_alike(cluster, scratch)
+    assert np.allclose(A @ np.load(scratch / "x.npy"), B)
 
 
 def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:
