@@ -465,7 +465,8 @@ TEST(Simulation, KeepsEveryPromiseOnSeedsThatOnceFailed) {
   for (const auto& [draw, seed] :
        {Case(Scenario::draw_transposed, 189), Case(Scenario::draw_rewound_voters, 2000034),
         Case(Scenario::draw_shares, 2000033), Case(Scenario::draw_shares, 3005881),
-        Case(Scenario::draw_models, 7100045)}) {
+        Case(Scenario::draw_models, 7100045), Case(Scenario::draw_patches, 7301042),
+        Case(Scenario::draw_patches, 7301098)}) {
     Campaign campaign{.first = seed, .last = seed};
     campaign.draw = draw;
     EXPECT_TRUE(campaign.run().failures.empty()) << seed;

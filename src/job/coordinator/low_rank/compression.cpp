@@ -335,6 +335,8 @@ void Compression::place_fine_copy(const Tiling& tiling) {
     empty.push_back(patch);
     std::ranges::copy(fine_layout_->strips_of(patch), std::inserter(strips, strips.end()));
   }
+  // The job's rows are not those of a copy that it borrows.
+  if (!empty.empty() && job_journal_.attempt().has_borrowed()) return fine_layout_.reset();
   const Holders sources = made_.empty() ? deal_strips(tiling.blocks(), strips, 1) : holders_;
   for (const Index strip : made_.empty() ? strips : std::set<Index>()) {
     probe("low_rank.replaced_lost_patch");
