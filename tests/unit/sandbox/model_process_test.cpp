@@ -108,8 +108,10 @@ TEST(ModelProcess, RefusesWhatIsNoStaticProgram) {
   for (const std::string& file :
        {std::string(), std::string("#!/bin/sh\n"), built_file("wayward").substr(0, 100)})
     EXPECT_THAT(ModelFiles::hold(file, "").error().message, HasSubstr("not a program"));
-  const auto cut_short = ModelFiles::hold(built_file("wayward").substr(0, 5000), "5 real").value();
-  EXPECT_EQ(ModelProcess::start(*cut_short, 0).error().code, Code::failed);
+  std::string damaged = built_file("wayward").substr(0, 5000);
+  EXPECT_THAT(ModelFiles::hold(damaged, "").error().message, HasSubstr("truncated"));
+  damaged.resize(built_file("wayward").size());
+  EXPECT_EQ(ModelProcess::start(*ModelFiles::hold(damaged, "5 real").value(), 0).error().code, Code::failed);
 }
 
 TEST(ModelProcess, IsNotToBlameWhenItIsStopped) {
