@@ -12,7 +12,7 @@
 We found this by reading: the commits had failed well within the minute for which they wait. The matrix of a provisional job was whole once, so the commit now says `corrupt`, on which the client goes round again.
 When the minute does run out, the commit cannot tell a dead sender from one that is cut off. It exits 3 if a node was down meanwhile, and otherwise 2. Always giving 3 would keep a script with a dead sender looping on a healthy cluster.
 
-**The runs** are in docs/day.md. The machine was shared, at a load of 50 to 250 on 32 cores, so their times say nothing of the product's speed.
+**The runs** are in [1565](1565-the-sweep-day-waits-for-disk.md). The machine was shared, at a load of 50 to 250 on 32 cores, so their times say nothing of the product's speed.
 The arrivals are compressed 70 to 480 times, and the 5 to 20 s of each crash are not. In the shortest day most of the workers were down at times, and jobs were set aside for outliving seven coordinators. They ended all the same.
 
 **The fairness rule failed twice, and we replaced it.** It allowed two jobs of a busy user to start *or end* while a light user's was queued, and seeds 1 and 2 had 9 and 3.

@@ -3,7 +3,7 @@
 **Problem.** The old predictor played 30 jobs through the service's own schedule, in 560 lines, with rates fitted to runs from before sketches, skeleton rounds and solving on one copy.
 
 **Options.** It could have been taught patches, complex matrices and one copy. But a low-rank job now starts as soon as it has memory, so the schedule decides little: the senders, the links and the disks do.
-We replaced it by a fluid model whose rates come from one record. docs/day.md lists its assumptions.
+We replaced it by a fluid model whose rates come from one record. docs/predictions.md lists its assumptions.
 
 - With only the cluster's rates, a lone job went as fast as all senders together: on a made-up record of jobs of 286 s or more, the day's median was 115 s. So no job may now be quicker than the record's quickest.
 - Pins matter. Seed 7's quarter pins 1.27 TB, which takes 5.2 of the cluster's 8.8 TB for an hour.
