@@ -40,3 +40,10 @@ The client's host checked those answers. The pauses ended 30 s before the sweep 
 **The sweep ran three jobs at a time, and those whose logs we read had all the workers,** where we had expected 48 each. Three took about 62 s, so a hundred would take about 2,100. We do not know whether a longer queue would be packed better.
 
 **Not run:** 1,000 workers, the burst of six, five hundred load cases, patches with faults outside the day, a hundred frequencies, and a lone upload from one host or one site.
+
+## Of the earlier dense runs, moved here from the manual
+
+- **The end of the factorisation waits for its steps.** With little arithmetic left, a step took 1.6 s when healthy and 2.9 s with pauses, since some worker on its path is
+  nearly always stopped. The triangular solves suffer in the same way.
+- **The voters' machines are among the slowest.** In the first run of 250,000 the tunnel and etcd took up to 514 s on them, against the average of 270.
+- **Tiles moved in the healthy run**, in four epochs, because the machines are uneven. We did not run it with moves off.
