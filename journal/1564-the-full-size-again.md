@@ -31,13 +31,15 @@ Seconds, one run each. Each answer was verified without the service, unless its 
 | | the client had x | accepted | ordering | compressing | rounds | root | refining |
 |---|---|---|---|---|---|---|---|
 | `dam` 250,000 | 70 | 11.2 | 1.7 | 3.7 | 16.1 | 2.4 | 29.7 |
-| `dam` 1,000,000 | not measured | | | | | | |
+| `dam` 1,000,000, on fresh nodes | 255 | 23.0 | 6.8 | 14.7 | 71.2 | 10.5 | 121.1 |
 | `elastodynamics` 105,000, eight frequencies; the phases are 25 Hz's | 183 | 10.9 | 1.8 | 8.9 | 16.0 | 2.3 | 32.6 |
 
 The first and the last ran by `farsolve solve` and `sweep` on what the day had left: 255 workers, which were still pausing. The worker that we killed had just joined with an empty disk.
 The client's host checked those answers. The pauses ended 30 s before the sweep did, and the day's own check ran for about 40 s beside it.
 
 **The sweep ran three jobs at a time, and those whose logs we read had all the workers,** where we had expected 48 each. Three took about 62 s, so a hundred would take about 2,100. We do not know whether a longer queue would be packed better.
+
+**At n = 1,000,000 the fine copy left 3 passes of 13.** The first round still took 51 s, with the crash in it, so asking fewer strips at once shows no gain.
 
 **Not run:** 1,000 workers, the burst of six, five hundred load cases, patches with faults outside the day, a hundred frequencies, and a lone upload from one host or one site.
 
