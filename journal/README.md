@@ -341,9 +341,14 @@ The numbers are names, and only roughly an order.
 - 1540 [The sweep day on one machine](1540-the-sweep-day-on-one-machine.md)
 - 1541 [Predicting the sweep day from a quarter of an hour](1541-predicting-the-sweep-day.md)
 - 1550 [An independent check of models and patches](1550-an-independent-check-of-models-and-patches.md)
+- 1553 [The aims on one machine, again](1553-the-aims-on-one-machine-again.md)
+- 1554 [Details of the dense method's timings](1554-details-of-the-dense-timings.md)
+- 1555 [An independent check of the new paths under faults](1555-an-independent-check-under-faults.md)
 - 1558 [An independent check of many jobs, relays and recovery](1558-an-independent-check-of-many-jobs-and-relays.md)
 - 1561 [A model's fine copy, and a sweep's shares of the cluster](1561-a-models-fine-copy-and-a-sweeps-shares.md)
 - 1562 [Requests that made each other late](1562-requests-that-made-each-other-late.md)
+- 1564 [Short waves, patches and the sweep day on 256 machines](1564-the-full-size-again.md)
+- 1565 [The sweep day waits for disk](1565-the-sweep-day-waits-for-disk.md)
 
 ## The review of 0cc5034, bug by bug
 
