@@ -38,3 +38,7 @@ Connections are the sites' kernels' `ActiveOpens`, with etcd's. A second tiny jo
 
 `bench/run computed -n 250000 --pin --mbit 10000 --alone` did not end within the 140 s that we gave it, in three runs of three at a962434d.
 That time included the cluster's start and the check, and what we kept of the output does not say how far the job had come. There is no figure, and a hang is not ruled out.
+At 64,000 a model took 92.5 CPU-seconds, with 3 passes and an error of 6.4e-15. By n² that is 1,400 at 250,000, or 88 s of 16 cores before the check, so our limit may just have been too short.
+
+Our time limits also cut off hmat-oss at 64,000, and the flapping site, which was the last of six clusters in 105 s.
+Not run: hmat-oss at 250,000, a chain of fifty patches, and 4 workers of eight cores against 32 of one.
