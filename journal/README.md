@@ -338,6 +338,7 @@ The numbers are names, and only roughly an order.
 - 1530 [Keeping the ten minutes, or refusing the job](1530-keeping-the-ten-minutes-or-refusing.md)
 - 1531 [A half-closed connection got no reply](1531-a-half-closed-connection-got-no-reply.md)
 - 1532 [Short waves take fewer digits](1532-short-waves-take-fewer-digits.md)
+- 1533 [Overrun links were called dead](1533-overrun-links-were-called-dead.md)
 - 1540 [The sweep day on one machine](1540-the-sweep-day-on-one-machine.md)
 - 1541 [Predicting the sweep day from a quarter of an hour](1541-predicting-the-sweep-day.md)
 - 1550 [An independent check of models and patches](1550-an-independent-check-of-models-and-patches.md)

@@ -104,6 +104,7 @@ def test_ctrl_c_during_an_upload_names_the_id_with_which_it_goes_on(
     wait_until(lambda: cluster.run("list", json=True).json, "the upload to begin")
     uploading.process.send_signal(signal.SIGINT)
     advice = re.search(r"Repeat the command .*--id ([\w-]+)", uploading.wait().stderr)
-    assert advice and cluster.status(advice[1])["state"] == "uploading"
+    assert advice
     cluster.shape(mbit=2000)
+    assert cluster.watch(advice[1], lambda job: True)["state"] == "uploading"
     cluster.solve(system, id=advice[1])

@@ -11,6 +11,12 @@ namespace {
 constexpr Seconds kSteadyAfter{15};
 constexpr Seconds kLeastSilence{0.6};
 constexpr double kRoundTripsOfSilence = 4;
+// On a link that is overrun, TCP itself falls silent for seconds. Detours and a new leader would only add to
+// its load.
+constexpr double kCrawl = 1e6;
+constexpr Bytes kLeastToCrawl = 8 * kKiB;
+constexpr Index kLooksUntilCrawling = 2;
+constexpr Seconds kLeastSilenceOfCrawl{8};
 
 constexpr double kLossyShare = 0.06, kFewestLosses = 4;
 constexpr Seconds kLossHalfLife{2}, kLossyFor{4};
@@ -70,7 +76,13 @@ void LinkGauge::note(const Load& load, std::span<const Carriage> own, Instant no
 }
 
 void LinkGauge::note_silence(const Load& load, std::span<const Carriage> own, Instant now) {
-  const Seconds too_long = kLeastSilence + kRoundTripsOfSilence * (distance_ + queue_);
+  if (load.bytes_per_s > 0) {
+    const bool crawls = load.bytes_per_s < kCrawl && load.in_flight >= kLeastToCrawl;
+    crawling_looks_ = crawls ? crawling_looks_ + 1 : 0;
+    if (crawling_looks_ >= kLooksUntilCrawling) crawling_until_ = now + kSteadyAfter;
+  }
+  const Seconds too_long = (now < crawling_until_ ? kLeastSilenceOfCrawl : kLeastSilence) +
+                           kRoundTripsOfSilence * (distance_ + queue_);
   const auto delivers = [](const Carriage& carriage) { return carriage.delivered > 0; };
   const auto is_silent = [&](const Carriage& carriage) { return carriage.silence >= too_long; };
   if (load.bytes_per_s > 0 || std::ranges::any_of(own, delivers)) delivered_at_ = now, is_dead_ = false;

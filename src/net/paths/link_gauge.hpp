@@ -61,6 +61,8 @@ class LinkGauge {
   FlapDetector flaps_;
   Instant noted_at_, delivered_at_, full_at_;
   Instant lossy_until_ = Instant::min(), doubt_until_ = Instant::min();
+  Index crawling_looks_ = 0;  // in a row
+  Instant crawling_until_ = Instant::min();
 };
 
 }  // namespace farsolve::net
