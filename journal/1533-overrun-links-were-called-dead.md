@@ -4,7 +4,13 @@
 
 **Cause.** On a link that is overrun, TCP waits for seconds to send again. The lookouts took that for death 54 times, and etcd's leader moved 15 times.
 
-**Fix.** A link that has lately carried under 1 MB/s with bytes waiting gets 8 s of silence, and not 0.6. In 16 more trials, links were called dead 3 times, and the leader never moved; in 8 of them we had forbidden that. The price is that such a link's real death is found later. We did not time the bad links again.
+**A partial fix.** A link that has lately crawled gets 8 s of silence, and not 0.6. We did not time the bad links again.
 
-**What is left.** One of the 16 still exited 3. Single workers lose the voters on such links, as they did before, though now about twice as often by their logs. We have not found why.
-The test that showed it is about the advice after Ctrl-C, and uses slow links only to make its upload last. It now widens them before it asks for the status, and waits out an exit 3.
+| it crawls if it carries under 1 MB/s, and | exit 3 | called dead | moves of the leader | |
+|---|---|---|---|---|
+| has 8 KiB in flight | 1 of 16 | 3 | 0; forbidden in 8 trials | An independent check saw that a lightly used link qualifies too, which would hide a flapping site. |
+| **also has bytes waiting, by Little's law** | 3 of 15 | 21 | 2 | In a sixteenth trial the upload ended without its advice. |
+
+**The regression is smaller, and still open.** Single workers lost the voters on such links before too, but now about twice as often, by their logs. We have not found why.
+
+The test that showed it is about the advice after Ctrl-C, and used slow links only to make its upload last. It now slows the client's link. **No test covers 2 Mbit/s between sites any longer.**

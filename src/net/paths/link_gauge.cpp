@@ -30,6 +30,11 @@ constexpr Bytes kLeastToFill = 128 * kKiB;
 constexpr double kGainThatLiftsLimit = 2.5;
 constexpr Seconds kLimitLasts{30};
 
+// By Little's law.
+bool bytes_wait(const LinkGauge::Load& load, Seconds distance) {
+  return double(load.in_flight) > load.bytes_per_s * (kStretchWhenFull * distance + kQueueWhenFull).count();
+}
+
 }  // namespace
 
 void FlapDetector::note(bool is_down, Instant now) {
@@ -62,10 +67,7 @@ void LinkGauge::note(const Load& load, std::span<const Carriage> own, Instant no
   }
   if (round_trip < Seconds::max()) distance_ = distance, queue_ = round_trip - distance;
 
-  // By Little's law.
-  const bool is_backed_up =
-      load.in_flight >= kLeastToFill &&
-      double(load.in_flight) > load.bytes_per_s * (kStretchWhenFull * distance_ + kQueueWhenFull).count();
+  const bool is_backed_up = load.in_flight >= kLeastToFill && bytes_wait(load, distance_);
   const bool is_ample = load.bytes_per_s >= kAmple;
   if (is_backed_up && !is_ample && limit_ == 0) doubt_until_ = now + kDoubtLasts;
   note_silence(load, own, now);
@@ -76,8 +78,10 @@ void LinkGauge::note(const Load& load, std::span<const Carriage> own, Instant no
 }
 
 void LinkGauge::note_silence(const Load& load, std::span<const Carriage> own, Instant now) {
+  if (load.bytes_per_s >= kCrawl) crawling_until_ = Instant::min();
   if (load.bytes_per_s > 0) {
-    const bool crawls = load.bytes_per_s < kCrawl && load.in_flight >= kLeastToCrawl;
+    const bool crawls =
+        load.bytes_per_s < kCrawl && load.in_flight >= kLeastToCrawl && bytes_wait(load, distance_);
     crawling_looks_ = crawls ? crawling_looks_ + 1 : 0;
     if (crawling_looks_ >= kLooksUntilCrawling) crawling_until_ = now + kSteadyAfter;
   }
