@@ -81,7 +81,7 @@ def add_single_jobs(commands: Commands) -> None:
                      lambda asked: answer.benchmark(Case.of(asked), asked.repeats, asked.variants, asked.site,
                                                     asked.load_cases, asked.only_answer))
     waited.add_argument("--variants", nargs="+", default=["auto"], metavar="METHOD|KEY=VALUE,...",
-                        help="they take turns on each matrix")
+                        help="they take turns on each matrix; a key is a setting, or `workers`")
     waited.add_argument("--site", help="in which the client runs; by default it is outside them all")
     waited.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT")
     waited.add_argument("--only-answer", action="store_true", help="do not wait for the acknowledgement")

@@ -41,7 +41,10 @@ class Answers:
 def _varied(case: Case, variant: str) -> Case:
     if variant in METHODS:
         return dataclasses.replace(case, method=variant)
-    return dataclasses.replace(case, settings=[*case.settings, *variant.split(",")])
+    changes = dict(change.split("=", 1) for change in variant.split(","))
+    workers = int(changes.pop("workers", case.workers))
+    return dataclasses.replace(case, workers=workers,
+                               settings=[*case.settings, *map("=".join, changes.items())])
 
 
 def _solve(cluster: Cluster, site: str | None, *words: object) -> float:
