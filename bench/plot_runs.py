@@ -1,7 +1,7 @@
 """Tabulates and plots runs on separate machines.
 
-    python3 bench/plot_runs.py add docs/runs.csv RECORD.json --commit HASH --conditions healthy
-    python3 bench/plot_runs.py plot docs/runs.csv docs/full-size.png --machines 256
+    python3 bench/plot_runs.py add bench/runs.csv RECORD.json --commit HASH --conditions healthy
+    python3 bench/plot_runs.py plot bench/runs.csv full-size.png --machines 256
 
 A record is what `bench/machines run` leaves in the reporting machine's folder.
 """

@@ -1,5 +1,5 @@
 # -DSANITIZE=fuzz adds tests/fuzz and builds under ASan and UBSan, and -DSANITIZE=thread builds under TSan.
-# Both need clang. See docs/sanitizers.md.
+# Both need clang. See docs/contributing.md.
 set(SANITIZE "" CACHE STRING "fuzz, thread, or nothing")
 set(SANITIZE_LEVEL 0 CACHE STRING "of optimisation: 0 builds faster, 1 runs faster")
 if(NOT SANITIZE)

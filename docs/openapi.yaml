@@ -324,7 +324,7 @@ paths:
   /v1/jobs/{id}/pieces:
     parameters: [{$ref: "#/components/parameters/id"}]
     put:
-      summary: Takes pieces of A that are smaller than a part, as records that layouts.md describes.
+      summary: Takes pieces of A that are smaller than a part, as records that http.md describes.
       parameters:
         - {$ref: "#/components/parameters/run"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
@@ -756,7 +756,7 @@ components:
             type: object
             properties:
               severity: {type: string, enum: [problem, warning]}
-              check: {type: string, description: As in docs/doctor.md.}
+              check: {type: string, description: 'What was examined, such as quorum or disks.'}
               subjects: {type: array, items: {type: string}, description: All the nodes or links that have this trouble.}
               what: {type: string}
               advice: {type: string}

@@ -1,6 +1,6 @@
 # The whole-cluster simulation
 
-[docs/testing.md](../docs/testing.md) says what it does. This is why, and what it found.
+[docs/testing.md](../docs/contributing.md) says what it does. This is why, and what it found.
 
 ## Choices
 

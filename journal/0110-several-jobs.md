@@ -1,7 +1,7 @@
 # Several jobs at once
 
 **The problem.** With one job at a time, a burst paid every job's wide-area steps, loading and refinement end to
-end, while the cores idled. The rules that replaced it are in [docs/queue.md](../docs/queue.md).
+end, while the cores idled. The rules that replaced it are in [docs/queue.md](../docs/sizing.md).
 
 **Measured.** `bench/run burst -n 6400 --workers 8`: twelve jobs of n = 1,600 to 6,400 from four clients, 25-40 ms,
 2 Gbit/s a pair, uploads counted. One run each, unpinned, on 32 cores that were heavily loaded by other work, so

@@ -28,7 +28,7 @@ the news of a job. A job's coordinator takes 200 polls' answers a second instead
 | in a job, before | 7.6 / 17.5 | 9.3 | 37.9 |
 | in a job, after | 3.0 / 4.3 | 6.0 | 10.2 |
 
-[docs/scaling.md](../docs/scaling.md) has the other sizes. Whether the voters' hosts now compute as fast as the others has not been
+[docs/scaling.md](1728-past-runs-from-16-to-1000-workers.md) has the other sizes. Whether the voters' hosts now compute as fast as the others has not been
 measured apart from the other changes.
 
 **What failed.**

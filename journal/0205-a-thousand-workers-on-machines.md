@@ -10,7 +10,7 @@ expected the two jobs to need 15 more.
 | 1,000 machines | not tried: by that sum it would have ended during the first job |
 | 752 machines, a third of them with two workers | they could not be had |
 | 500 machines with two workers each | nor could they |
-| **256 machines with three or four each** | started in 9 minutes; [the figures](../docs/scaling.md#a-thousand-workers-on-256-machines) |
+| **256 machines with three or four each** | started in 9 minutes; [the figures](1728-past-runs-from-16-to-1000-workers.md#a-thousand-workers-on-256-machines) |
 
 So membership, etcd, uploads, the tournament and recovery have met 1,000 workers with real delays and TLS. A network of 1,000 machines, whose first packet to a new
 peer can take seconds, has been met only [in the simulation](0202-a-thousand-workers.md). Each machine's first worker was given a little more memory than its others, so that the

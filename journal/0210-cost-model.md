@@ -2,7 +2,7 @@
 
 **The problem.** d was 256 or 512 by n, the grid was square, and a job got one site or every worker. The queue's estimates assumed
 50 Gflop/s and 0.09 s a step, where small machines take 0.17 to 0.3 s. On 1,000 workers a job of n = 64,000 would take all.
-[docs/queue.md](../docs/queue.md) has what replaced this.
+[docs/queue.md](../docs/sizing.md) has what replaced this.
 
 **Where the figures come from.**
 

@@ -1,7 +1,7 @@
 # First come, first served, with two places a user
 
 **Problem.** The compressed day on 64 machines verified all 30 jobs in 2,458 s, but a light user's job waited behind up to four of a busy user's, where two are
-allowed, and the slowest job took 2,253 s. [docs/queue.md](../docs/queue.md#whose-turn-it-is) has the rules that replaced turns between users.
+allowed, and the slowest job took 2,253 s. [docs/queue.md](../docs/sizing.md#whose-turn-it-is) has the rules that replaced turns between users.
 
 **The rule needs almost no state.** A job's turn is the later of its acknowledgement and the end of the job whose place it takes. The transaction that ends a run
 leaves a note in etcd, and two notes a user are kept. A job that starts while another waits has then always had its place free since before that one came, which is the whole proof.

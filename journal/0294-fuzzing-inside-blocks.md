@@ -10,7 +10,7 @@ their true digests, and causes the fault that reads them. It makes about two run
 **Wrong guess.** The story of a recovery from snapshots restarted a worker at step 3. The new target asserts that it has something to forge, and there was no snapshot
 in the store at that moment. The story now waits for four. Probes then showed tiles restored in 66 runs of a trial, and jobs recovered from records in 185.
 
-**Findings** are in [the document](../docs/sanitizers.md). One needs no liar: nlohmann's parser takes a zero byte for the end of its input, and the log passed on the whole line. So
+**Findings** are in [the document](../docs/contributing.md#fuzzing-and-races). One needs no liar: nlohmann's parser takes a zero byte for the end of its input, and the log passed on the whole line. So
 zeros after an entry, which a crash can leave, spoiled the reply to every query that selected that entry.
 
 A record of an impossible shape is restored as a failed job. Treating it as unreadable was less code, but would have kept all other jobs from being recovered.

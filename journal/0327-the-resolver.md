@@ -1,6 +1,6 @@
 # gRPC's resolver: a worker that spins, and a voter that stays out
 
-**Problem.** [The audit](../docs/audit.md) on separate machines found two faults at `9cce97a` that no local storm had. Neither gave a wrong answer or lost a job.
+**Problem.** [The audit](../tests/audit/README.md) on separate machines found two faults at `9cce97a` that no local storm had. Neither gave a wrong answer or lost a job.
 
 1. Twice, while voters were out of reach, a thread of one worker began to spin in system calls, and that worker stayed useless until it was restarted.
 2. A wiped or rolled-back voter said that the others had no leader, for up to five minutes, while jobs were being solved. Another fault in that time cost the quorum.

@@ -2,7 +2,7 @@
 
 **Problem.** A worker dropped idle factors by a timer alone: `cache_retention_s` and a minute after their last use. That was wrong both ways.
 
-- Deleting a job freed nothing. After the third [working day](../docs/day.md), idle workers held up to 1.9 GB.
+- Deleting a job freed nothing. After the third [working day](../docs/results.md), idle workers held up to 1.9 GB.
 - A worker cannot tell a cache from the tiles of a job that waits for a quorum. With `cache_retention_s = 0`, an outage of a few minutes made the workers
   drop a running job's tiles, which is far more than the snapshots are planned for. This was found by reading, and then reproduced in the simulated world. The default of a day hid it.
 

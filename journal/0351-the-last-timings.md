@@ -29,4 +29,4 @@ The first column is this same machine, at 97eaab2 but for the burst.
 - **The estimate of a solve is about a fifth too low on this machine,** where it had been within 19% either way on the EPYCs that it was fitted to.
 
 **A thousand processes** had not been seen to finish a job here since [0204](0204-why-a-thousand-processes-collapsed.md). With TLS they did, at the first try:
-[ready in 64 s, and solved in 67 s](../docs/scaling.md) with a worker killed. Both are over twice the times without TLS, on a machine whose other load we did not hold equal.
+[ready in 64 s, and solved in 67 s](1728-past-runs-from-16-to-1000-workers.md) with a worker killed. Both are over twice the times without TLS, on a machine whose other load we did not hold equal.

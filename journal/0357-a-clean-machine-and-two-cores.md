@@ -1,7 +1,7 @@
 # A clean machine, an ordinary user, and two cores
 
 **Problem.** The two commands had only ever run as root, on 32 cores, on a machine where everything was installed.
-[docs/testing.md](../docs/testing.md#on-a-clean-machine-and-on-two-cores) has the runs. No package was missing. What failed were things that root and many cores had hidden.
+[docs/testing.md](../docs/contributing.md) has the runs. No package was missing. What failed were things that root and many cores had hidden.
 
 | found | why | now |
 |---|---|---|

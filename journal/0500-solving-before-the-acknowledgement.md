@@ -1,7 +1,7 @@
 # Solving before the acknowledgement
 
 **Problem.** On 64 one-core machines a `dam` of 64,000 uploaded in 35 to 56 s and was solved in 23. Of the three matrices that an upload sends, two are
-parity, for data that is needed for another half minute. [The store's page](../docs/store.md#starting-before-the-acknowledgement) has the rule that we now follow.
+parity, for data that is needed for another half minute. [The store's page](../docs/design.md#the-upload) has the rule that we now follow.
 These are the choices behind it. They were reasoned, not measured.
 
 | question | chosen | instead of |

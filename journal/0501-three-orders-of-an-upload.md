@@ -15,7 +15,7 @@ At 256 workers a fragment has 138 KB and a batch four of them, so batches should
 
 **The commit took 8.8 s, not 1.** Some of 64 workers is always pausing. Parity can make up for its silence and a second copy cannot, so every question to all workers took 2 s,
 and a commit asked four in a row. It no longer asks whether a small b is stored, and sends b while the matrix is looked at. The table is from before that, and from before the next change.
-On [a burst of three](../docs/results-machines.md#bursts-slow-links-and-a-lone-client-on-64-machines) with crashes, the slowest job took 96 s with the solve first and 118 s with the parity in batches first, which also took 3.9 GB of a disk against 2.2.
+On [a burst of three](1726-past-runs-on-64-machines.md#bursts-slow-links-and-a-lone-client-on-64-machines) with crashes, the slowest job took 96 s with the solve first and 118 s with the parity in batches first, which also took 3.9 GB of a disk against 2.2.
 
 **The first phase is bound by the processor,** 15 s a machine on average and 12 to 21 in all. From `perf` on one machine:
 

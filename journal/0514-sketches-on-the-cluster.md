@@ -18,7 +18,7 @@ The readers ask, so nobody needs a map from rows to readers. Each row is sketche
 | all pausing, sketches | 15.3, 13.7 | 39.1, 42.4 | 0.15 |
 | all pausing, whole rows | 11.4, 10.6 | 38.1, 42.6 | 0.30 |
 
-Both took 6 passes, with factors of the same size. At 125,000 a solve sent 0.10 matrices. At [the full size](../docs/full-size.md) it sent 0.06, and compressing took 9 s instead of 34, on machines that were about a sixth quicker.
+Both took 6 passes, with factors of the same size. At 125,000 a solve sent 0.10 matrices. At [the full size](1727-past-runs-at-the-full-size.md) it sent 0.06, and compressing took 9 s instead of 34, on machines that were about a sixth quicker.
 
 **The cost** is two more waits for all workers, which is 3.5 s when all pause. At 64,000 that outweighs the 1.8 s that they save when healthy, and the case rests on the halved bytes.
 At 32,000 they would move half as much instead of a fifth, so they begin at 60,000 (`sketch_from_n`).

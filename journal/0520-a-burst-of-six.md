@@ -27,7 +27,7 @@ Then the eight machines with voters. In the first 130 s they were busy for 93 to
 | 4,400 | Every worker touching every upload whose parts it takes or keeps waiting | Left out if a voter nearby shows that another has just done so |
 
 The first and the last grow with the number of workers, and the first also with the voters' delay, so it feeds itself. In the simulation, 64 senders that ask for 80 s now cause 840 entries and not 2,355.
-In the first 14 minutes of [the day](../docs/day.md), which is another load, etcd took 6% of a follower's core, against 10% in the burst. The burst itself was not run again on 64.
+In the first 14 minutes of [the day](../docs/results.md), which is another load, etcd took 6% of a follower's core, against 10% in the burst. The burst itself was not run again on 64.
 
 **Options not taken.** Fewer rows for the voters' machines would hide the load and not remove it, and a sender's share is the user's choice. etcd's own linearisable reads would bypass the log, but version 3.4 can answer them with stale data after a pause.
 

@@ -5,7 +5,7 @@ took the old matrix of an id that had come free (14), and took a stale part for 
 
 **Cause.** Such a commit meant whatever could be found under the id at that moment. Nothing recorded what the senders had meant, so the evidence went with the data.
 
-**Fix.** Senders [declare](../docs/layouts.md#which-numbers-a-commit-means) what they have sent when they finish, in blocks that outlive any minority, and a commit without digests means exactly that.
+**Fix.** Senders [declare](../docs/submitting.md#a-matrix-from-many-machines) what they have sent when they finish, in blocks that outlive any minority, and a commit without digests means exactly that.
 
 | | |
 |---|---|

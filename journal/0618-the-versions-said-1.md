@@ -16,7 +16,7 @@ Found by the review of 0cc5034.
 **Tests.** `SolvedJob.IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWorkerRuns`; `test_a_later_version_gets_in_unless_it_has_left_ours_behind`, which now also knocks as version 1; and
 `test_nothing_is_lost_from_the_disks_of_an_earlier_release`, on the real disks of clusters that 5eb8ff6 and 0cc5034 ran and were killed on, with results, a deleted id and a job in mid-factorisation.
 
-**Cost.** This upgrade [stops the whole cluster once](../docs/upgrading.md), and only a copy of the disks leads back.
+**Cost.** This upgrade [stops the whole cluster once](../docs/runbook.md#restart-or-upgrade-nodes), and only a copy of the disks leads back.
 
 ## A test that this exposed
 

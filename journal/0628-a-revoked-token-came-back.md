@@ -15,7 +15,7 @@ of a majority of the workers, in a majority of the sites. Until it can, it serve
 **Tests.** `test_no_file_of_a_node_revives_a_token_or_makes_it_the_first_admins`; `Users.ARevokedTokenCannotBeAddedAgainAndNoRevocationSucceedsInVain`; `Users.AStaleWorkerThatIsAloneWithRebuiltVotersTakesNoRevokedToken`.
 
 **Cost.** 8 bytes in the accounts for each revocation, for ever, so a cluster issues no more tokens after 65,536 revocations. Earlier releases kept no trace of most tokens that they revoked, so those cannot be retired now:
-[the upgrade](../docs/upgrading.md) says what to check.
+[the upgrade](../docs/runbook.md#restart-or-upgrade-nodes) says what to check.
 
 ## What an independent attack found
 

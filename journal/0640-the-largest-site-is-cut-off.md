@@ -8,7 +8,7 @@ and new jobs were refused.
 **Cause.** An x that is stored on a minority of the workers would not outlive that minority, so `check_enough_live` holds it back. Both promises cannot be
 kept in such a layout.
 
-**Fix.** The layout is [refused wherever it can be made](../docs/store.md#how-large-a-site-may-be), by one rule in `core/site_sizes`. A newcomer's entry is conditional on the list of workers that it judged,
+**Fix.** The layout is [refused wherever it can be made](../docs/design.md#the-store), by one rule in `core/site_sizes`. A newcomer's entry is conditional on the list of workers that it judged,
 so that two cannot take a site's last place. Founders come in any order, so their layout is judged when a job is opened. That also catches two removals that pass each other.
 
 **Tests.** `ALargeSite.*` cuts off the largest site that is allowed, and starts three newcomers for two places. `ASite.IsAllowedExactlyIf…` holds the rule to the store's own.

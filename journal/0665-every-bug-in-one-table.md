@@ -22,7 +22,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 15 | [Bug 15: a stale part hid a lost piece](0615-a-stale-part-hid-a-lost-piece.md) | fixed | `pieces_test.cpp` |  |
 | 16 | [The transpose was judged in the wrong scales](0616-the-transpose-was-judged-in-the-wrong-scales.md) | fixed | `TransposedSystem.IsJudgedLikeTheSameMatrixStoredAsItStandsInAnyUnits` | The two passes replace the two that measured norms, but run one after the other. |
 | 17 | [Input that changes while it is read is refused](0617-input-that-changes.md) | fixed | `InputFiles.*` | A is read twice, with `--only-missing` too, and the upload begins only after the first pass. |
-| 18 | [Bug 18: the protocol and the data format still said 1](0618-the-versions-said-1.md) | fixed | `SolvedJob.IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWorkerRuns` | This upgrade [stops the whole cluster once](../docs/upgrading.md), and only a copy of the disks leads back. |
+| 18 | [Bug 18: the protocol and the data format still said 1](0618-the-versions-said-1.md) | fixed | `SolvedJob.IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWorkerRuns` | This upgrade [stops the whole cluster once](../docs/runbook.md#restart-or-upgrade-nodes), and only a copy of the disks leads back. |
 | 19 | [Python's `transpose` is True or False](0619-transpose-is-true-or-false.md) | fixed | `test_a_transposition_that_is_not_true_or_false_is_refused` |  |
 | 20 | [What cannot be read stands in the way of a guess](0620-no-guess-past-an-unreadable-matrix.md) | fixed | `test_neither_client_passes_over_a_matrix_that_it_cannot_read` | Such files need the dataset's name. |
 | 21 | [A pickled Job means the same job to everybody](0621-a-pickle-names-one-job.md) | fixed | `test_a_pickled_job_is_never_taken_for_another_with_its_id` | One more request, if the first call is not for the status. |

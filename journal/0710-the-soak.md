@@ -3,7 +3,7 @@
 **Problem.** The storms broke no rule while a review found dozens of bugs. A second audit, written from the requirements and the documents, found only two of
 their causes, and only once it had their faults. It was not in the tree.
 
-**Decision.** It is now `scripts/audit soak`, with [its list of promises](../docs/promise-list.md). It keeps its own rules: two checkers that share nothing
+**Decision.** It is now `scripts/audit soak`, with [its list of promises](../tests/audit/promise-list.md). It keeps its own rules: two checkers that share nothing
 do not share a blind spot. Where a bug needs a story, the fault makes the requests itself, as `admin`, and they are recorded and judged like anybody's.
 Seven promises that the list lacked were added: S13, S14, C6, Q5, Q6, L7 and E7.
 

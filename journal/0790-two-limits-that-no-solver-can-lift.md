@@ -1,6 +1,6 @@
 # Two limits of "free to move" that no solver can lift
 
-The [list of promises](../docs/promise-list.md) marks X14 and X15 as taking back part of the requirements. Those ask for a backward error of 100·n·ε against the uploaded numbers,
+The [list of promises](../tests/audit/promise-list.md) marks X14 and X15 as taking back part of the requirements. Those ask for a backward error of 100·n·ε against the uploaded numbers,
 and every x that these two let through has that. Both stay in [the promises](../docs/promises.md#2-right). X14 and the first half of X15 cannot be removed. For the second half that is not shown.
 
 **X14: a missing support is not always refused.** The service sees only A and b. Errors in a floating body's entries make its matrix regular: it is then, number for number, the matrix of a body on springs.

@@ -1,6 +1,6 @@
 # The exceptions to the ten minutes (two open)
 
-We were asked that a job resumes from its last checkpoint, "losing at most 10 minutes of work". [The list](../docs/promise-list.md) stars seven exceptions that our documents made to that.
+We were asked that a job resumes from its last checkpoint, "losing at most 10 minutes of work". [The list](../tests/audit/promise-list.md) stars seven exceptions that our documents made to that.
 
 | | the exception | what became of it |
 |---|---|---|
@@ -23,7 +23,7 @@ and what the other workers finish meanwhile is kept. The delay is reported apart
 
 **X29.** That says what evidence there is, and frees the service from nothing: the same limit on unsaved work applies at every size. `LostWork` and the fault tests check it with small budgets.
 Measuring it takes 256 machines, and that was not done. The calculation had left out the refinement: 519 + 129 + 30 = 678 s. Since 0650 the unsaved refinement lowers the workers' limit, and
-[the sum](../docs/recovery.md#ten-minutes-at-n--250000-on-256-nodes) is 543 s if the store keeps up, and 598 s on 1 Gbit/s links. Only factoring waits for snapshots, so with a slower store it is up to 678 s. That belongs to X27.
+[the sum](1731-the-ten-minutes-by-calculation.md) is 543 s if the store keeps up, and 598 s on 1 Gbit/s links. Only factoring waits for snapshots, so with a slower store it is up to 678 s. That belongs to X27.
 
 **X30 is open.** Each of those crashes finds the checkpoint, and loses no more than the budget. A promise that lets a fault cost ten minutes allows no progress under faults that come more often than that.
 But that excuses only faults under ten minutes apart, and the replay of a site lost at the very end of the largest job takes 19, by calculation. Faults that are 10 to 19 minutes apart may hold such a job up too, which nothing excuses.

@@ -1,6 +1,6 @@
 # X6 and X7 take nothing back
 
-[The list of promises](../docs/promise-list.md) marked two exceptions as taking back part of the requirement: *a job is acknowledged only once its id, A and b are on disk at two sites or more, and an acknowledged job is never lost.*
+[The list of promises](../tests/audit/promise-list.md) marked two exceptions as taking back part of the requirement: *a job is acknowledged only once its id, A and b are on disk at two sites or more, and an acknowledged job is never lost.*
 Both come from [solving before the acknowledgement](0500-solving-before-the-acknowledgement.md). We checked each against the code, and changed nothing.
 
 **X6: a job that ends first is acknowledged while A has no parity.** `secure_and_acknowledge` first finds or makes two copies of every part of A at two sites, and gives b, the job's record and x full protection. So the first half holds to the letter.

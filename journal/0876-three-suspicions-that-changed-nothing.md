@@ -9,5 +9,5 @@ and an ended job never loses its id or its x. The job shows as not acknowledged 
 **Three lost links can make two sites step back.** They can, if the links that are left form a chain. But then no three sites all reach each other.
 Where three of four do, each of them finds a majority of the sites, and [only the fourth](0636-a-half-cut-site-stops-everybody.md) can step back.
 
-**A third site beside 3 and 1 workers stops new jobs.** That is [the rule for a site with most of the workers](../docs/store.md#how-large-a-site-may-be), which says so, and one more worker at either small site ends it.
+**A third site beside 3 and 1 workers stops new jobs.** That is [the rule for a site with most of the workers](../docs/design.md#the-store), which says so, and one more worker at either small site ends it.
 Keeping the newcomer out instead [would be worse](0864-uneven-sites-were-not-reported.md).

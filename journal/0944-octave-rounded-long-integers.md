@@ -2,7 +2,7 @@
 
 Found in a review of the clients.
 
-**How it showed.** `farsolve(A, b)` solved for 2⁵³ where an `int64` entry was 2⁵³ + 1, and said nothing. The command line refuses such integers. Python rounds them, as [its page](../docs/python.md) says; no page said so of Octave.
+**How it showed.** `farsolve(A, b)` solved for 2⁵³ where an `int64` entry was 2⁵³ + 1, and said nothing. The command line refuses such integers. Python rounds them, as [its page](../docs/libraries.md#python) says; no page said so of Octave.
 
 **Cause.** `farsolve.m` converted with `double`, and did not compare.
 

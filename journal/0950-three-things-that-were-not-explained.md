@@ -4,7 +4,7 @@ The review of 0cc5034 listed them. The logs of all three runs are gone, so this 
 
 ## 7 to 11 recoveries for a `random` job: explained, and no bug
 
-[The day](../docs/day.md) killed 26 workers. A dense job that holds most of the cluster for ten minutes records a recovery for nearly every crash, whichever job it was aimed at.
+[The day](../docs/results.md) killed 26 workers. A dense job that holds most of the cluster for ten minutes records a recovery for nearly every crash, whichever job it was aimed at.
 The schedule follows from the seed. We drew it again, and put each crash at its planned fraction of the solve that it was aimed at:
 
 | `random` job | 2 | 12 | 13 | 16 | 20 | 24 | 25 |

@@ -22,5 +22,5 @@ An independent tester changed one digit of the token, misspelt its key, or made 
 
 **Test.** Four more cases of the same test.
 
-**Cost.** An admin who puts another token into that file on purpose must also write its digest into a node's file ([users](../docs/users.md#if-the-admins-tokens-are-lost)).
+**Cost.** An admin who puts another token into that file on purpose must also write its digest into a node's file ([users](../docs/security.md#if-the-admins-tokens-are-lost)).
 If `init` fails part-way on a folder from before tokens, the next run is refused too, until `client.toml` is moved away.

@@ -4,7 +4,7 @@
 still there, `may-stop` could not tell an evicted part from one on a silent disk ([0948](0948-a-down-worker-may-go-with-a-cache.md)), and nothing could pin or free a matrix.
 Rights were checked on the job that `--matrix-of` named, so a reader's own load case gave them A for good.
 
-**The design.** [docs/matrices.md](../docs/matrices.md) describes it. These were the choices, all reasoned from the code; none was timed.
+**The design.** [docs/matrices.md](../docs/submitting.md#load-cases-and-patches) describes it. These were the choices, all reasoned from the code; none was timed.
 
 | question | chosen | the other way, and why not |
 |---|---|---|

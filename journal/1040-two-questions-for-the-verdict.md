@@ -3,7 +3,7 @@
 **The problem.** A job could exit 0 with an x that was 100% or 470% from the exact solution, and only warn. A floating body saved as float32 moved 330 km "with five digits".
 Unit loads on `dam` were said to have 4 digits and had 13. And the search for unit-free scales (0646, 0792, 0914) had to guess whether a tiny entry is noise or a unit: each fitted threshold traded one false verdict for another.
 
-**The decision.** The search, its attempt and its restated gate are deleted. The user states scales. [docs/verdict.md](../docs/verdict.md) has the two questions that remain.
+**The decision.** The search, its attempt and its restated gate are deleted. The user states scales. [docs/verdict.md](../docs/promises.md#the-verdict) has the two questions that remain.
 
 ## Which bound answers "is x determined"?
 

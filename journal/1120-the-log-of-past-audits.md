@@ -1,6 +1,6 @@
 # The log of past audits
 
-These are the runs of [the audit](../docs/audit.md) up to 35cd599, before generations, runs and the matrix's record.
+These are the runs of [the audit](../tests/audit/README.md) up to 35cd599, before generations, runs and the matrix's record.
 
 ## The finished system, on separate machines
 
@@ -132,7 +132,7 @@ was acknowledged.
 
 | | program | ids | acknowledged | wrong answers |
 |---|---|---|---|---|
-| the upload's claim has [lapsed](../docs/store.md#when-disks-are-short); during the commit the rival names the other matrix, and then the first again | before the fix | 80 | 62 | **23** |
+| the upload's claim has [lapsed](../docs/design.md#the-store); during the commit the rival names the other matrix, and then the first again | before the fix | 80 | 62 | **23** |
 | | e9ec199 | 201 | 128 | 0 |
 | no lapse: that race, a single rival creation, and two whole submissions over HTTP or by `submit` | before the fix | 133 | 126 | 0 |
 | | e9ec199 | 240 | 219 | 0 |
@@ -150,7 +150,7 @@ In a chosen phase, or at the acknowledgement, it wiped or rolled back 7 workers,
 |---|---|---|---|---|---|
 | c19ad21 | aimed | 7 | 14 | 130; 115 | **1**: a frozen client took another submission's acknowledgement for its own |
 | c19ad21 | that case, for eight clients | 2 | 2 | | **8**, three of them **another system's x with exit 0** |
-| c19ad21 | races with no frozen client | 2 | 1 | | **1**: an early `commit` took an abandoned upload's rows, and solved a mixed matrix. See [what it takes now](../docs/layouts.md#which-numbers-a-commit-means) |
+| c19ad21 | races with no frozen client | 2 | 1 | | **1**: an early `commit` took an abandoned upload's rows, and solved a mixed matrix. See [what it takes now](../docs/submitting.md#a-matrix-from-many-machines) |
 | c19ad21 | aimed, with no frozen client | 10 | 24 | 231; 195 | 0 |
 | 4292984 | storm, seed 9101 | 7 | 47 | 346; 240 | unfinished: stopped before the last reads, while the audit waited for an id that had come free. No other rule broke |
 | 0447449 | the eight clients, and two senders that stay | 2 | 2 | | **2**: the senders exited 0 when other rows were acknowledged |
@@ -160,7 +160,7 @@ In a chosen phase, or at the acknowledgement, it wiped or rolled back 7 workers,
 | 4829d38 | aimed | 6 | 11 | 103; 93 | 0 |
 
 The script raised other alarms, which were read and found to be within the promises. Seven were its own mistakes about refused and deleted ids. Four times `solve` returned a right x
-for a job that [stayed unacknowledged](../docs/store.md#starting-before-the-acknowledgement). Once `unsupported-noisy` (n = 648, random loads) passed the gate, with a warning that no digit may be right.
+for a job that [stayed unacknowledged](../docs/design.md#the-upload). Once `unsupported-noisy` (n = 648, random loads) passed the gate, with a warning that no digit may be right.
 
 ### Earlier runs on separate machines
 
@@ -239,7 +239,7 @@ The profiles ran one after another for 600 s, in the form that the soak had at 0
 | recoveries; the largest `lost_work_s` | 98; 5.2 | 60; 11.7 | 241; 8.8 |
 | violations | none | none | none |
 
-Under that load, `default` had under half as many jobs as at 0cc5034. In `small`, one job was solved and [stayed unacknowledged](../docs/store.md#starting-before-the-acknowledgement) during a wipe; its x was right.
+Under that load, `default` had under half as many jobs as at 0cc5034. In `small`, one job was solved and [stayed unacknowledged](../docs/design.md#the-upload) during a wipe; its x was right.
 The other faults ran beside these, with `--profile light --once` and all stories:
 
 | seed | `--only` | mean load | faults | requests | jobs acknowledged; answers checked | violations |
@@ -277,7 +277,7 @@ The profiles ran for 600 s, again in the form that the soak had at 0cc5034.
 | 940221 | `storm --seconds 420` | 48 | 1,518 | 157; 135 | none |
 
 - The Q4 of `tight_disks` did not return. The corrected upload was acknowledged after 80 s, of the 120 that the rule allows.
-- In `small` and in `grind`, one job was solved and [stayed unacknowledged](../docs/store.md#starting-before-the-acknowledgement) until it was deleted, since a wipe took both copies of parts of its matrix.
+- In `small` and in `grind`, one job was solved and [stayed unacknowledged](../docs/design.md#the-upload) until it was deleted, since a wipe took both copies of parts of its matrix.
   Each x was right, and was read again minutes later. A load case on each was refused. The rules allow that.
 - Four jobs that asked for `--method low-rank` failed every attempt, which the rules allow too: `twin-rows`, `wilkinson`, and `springs-1e-10` twice.
 - `lose_last_writes` lost 2.05 s, where it aims at under one, as it overshot at 50e9911. So a rollback of under a second is still untried here.

@@ -1,7 +1,7 @@
 # Auditing generations and matrices
 
 The control plane, the uploads and the matrix's record were new, and the soak had no fault, story or rule for what they promise.
-[The list](../docs/promise-list.md) got G1 to G7 and M1 to M6. The soak got four faults, six stories and five rules.
+[The list](../tests/audit/promise-list.md) got G1 to G7 and M1 to M6. The soak got four faults, six stories and five rules.
 It had also thrown away the answer to its own question whether the cluster came back by itself. That is now a rule.
 The storm's default faults stay as they are, since a new one would change what the tests' seeds mean.
 

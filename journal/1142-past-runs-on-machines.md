@@ -67,7 +67,7 @@ The runs are new, but the constants were fitted on machines and sizes like these
 
 ## Two working days on 64 machines
 
-[The workload](../docs/day.md) was the same.
+[The workload](../docs/results.md) was the same.
 **Each column is one run,** on machines of its own. The first had only the dense method, and parity with each part. The second is `722915d` with the changes of journal
 [0520](0520-a-burst-of-six.md) and [0521](0521-a-lone-client.md). Four earlier runs are in the journal, from [0213](0213-six-uploads-at-once.md) to [0216](0216-a-gauge-under-load.md).
 

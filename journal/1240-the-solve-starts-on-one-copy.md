@@ -1,7 +1,7 @@
 # The solve starts on one copy
 
 **The problem.** A part was answered once it was at two sites. So every byte crossed a link before the solve could start, and with the rows spread evenly, most crossed two.
-Yet nothing is promised before the acknowledgement, and a sender that stays can send a part again. [docs/store.md](../docs/store.md#starting-before-the-acknowledgement) has the design.
+Yet nothing is promised before the acknowledgement, and a sender that stays can send a part again. [docs/store.md](../docs/design.md#the-upload) has the design.
 
 **The invariants.** `control/jobs/provisional.hpp` and `store/repair/copy_sender.hpp` state them, and the simulation's auditor looks at the disks at every acknowledgement.
 

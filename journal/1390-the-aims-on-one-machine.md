@@ -2,7 +2,7 @@
 
 **Question.** Are the one-machine aims met? 35cd599 and 4c0fafcc took turns three times on 32 quiet EPYC cores without AVX-512: 16 pinned workers, links of 10 Gbit/s, data in memory, `dam` of 48,000 with seeds 9101 to 9103.
 A script called the functions of `bench/run answer`, so that a round's variants shared one matrix. numpy checked every answer, with componentwise errors up to 1.5e-15; `pdgesv`'s program checks its own.
-[The results](../docs/results.md#the-upload-and-the-low-rank-solve) have the aims, and the runs through each interface.
+[The results](1730-past-runs-on-one-machine.md#the-upload-and-the-low-rank-solve) have the aims, and the runs through each interface.
 
 | seconds | round | client | upload | solve | load | factor | refine | acknowledged | workers' CPU | skeleton rounds | passes | one more (its solve) | a hundred |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -53,7 +53,7 @@ Seconds to solve n = 32,000, at 2c6bc77 and before the method (5eb8ff6), in turn
 | `dam`, `--method dense` | as for `dam` | 30.5, 30.6, 26.9 | 4 | 4,096 | 0.93 | as before: 2% more by the means, 11% by the medians, within the scatter |
 | `random`, which goes dense | 31.3, 33.7, 31.8 | 29.6, 35.7, 32.1 | 9 to 11 | 4,096 | 0.93 to 0.94 | 5% more: met, 1% |
 
-- The aim is 7 times as fast as HPL, which **was not run again**. Against its [59.3 s on a Xeon](../docs/results.md#beside-hpl), `dam` is 7.1 times as fast and `bridge` 5.7. HPL does the full dense arithmetic, and this method does not.
+- The aim is 7 times as fast as HPL, which **was not run again**. Against its [59.3 s on a Xeon](1730-past-runs-on-one-machine.md#beside-hpl), `dam` is 7.1 times as fast and `bridge` 5.7. HPL does the full dense arithmetic, and this method does not.
 - From the first byte to the answer, `dam` took 18 to 19 s, and 37 to 44 before. `random` took 40 to 47 s, and 42 to 44 before. The machine's first run, not in the table, solved `bridge` in 11.6 s.
 - `dam`'s low-rank runs had a variant that recompresses tiles less often, which is not in the product. Without it, one run took 8.9 s.
 - Bytes between sites are within the limit of 0.5 matrices, and miss the aim of 0.1.

@@ -137,7 +137,7 @@ void check_token(const std::filesystem::path& file, const std::vector<NodeConfig
   const std::string digest = to_hex(sha256(login->token));
   if (nodes_with("") == std::ssize(nodes) || nodes_with(digest) > 0) return;
   reject_client_file(file, fmt::format("{} lacks the token that the nodes' files have the digest of (to "
-                                       "change it, see docs/users.md)",
+                                       "change it, see docs/security.md)",
                                        file.string()));
 }
 

@@ -36,7 +36,7 @@ add_test(NAME forbidden_include
                  -P ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake)
 set_tests_properties(forbidden_include PROPERTIES PASS_REGULAR_EXPRESSION "may not include core/")
 
-# Whole clusters of real workers in that world. See docs/testing.md.
+# Whole clusters of real workers in that world. See docs/contributing.md.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(simulation_test ${sources})
 target_link_libraries(simulation_test PRIVATE node examples world GTest::gtest_main)

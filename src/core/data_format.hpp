@@ -6,7 +6,7 @@
 #include "core/error.hpp"
 #include "core/units.hpp"
 
-// One number versions all that nodes keep, on their disks and in etcd. See docs/upgrading.md for when to
+// One number versions all that nodes keep, on their disks and in etcd. See docs/contributing.md for when to
 // raise it.
 namespace farsolve {
 

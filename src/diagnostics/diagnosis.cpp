@@ -277,7 +277,7 @@ class Diagnosis {
             });
     const std::string usual = commonest(found_, &wire::Facts::version);
     workers(warning, "versions", "Workers run another version than " + usual,
-            "Finish the upgrade, as docs/upgrading.md describes.",
+            "Finish the upgrade, as docs/runbook.md describes.",
             [&](const Worker& w) { return when(w.facts->version() != usual, "{}", w.facts->version()); });
   }
 

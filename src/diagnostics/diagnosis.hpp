@@ -5,7 +5,7 @@
 
 #include "diagnostics/examination.hpp"
 
-// What an examination means. docs/doctor.md lists the limits.
+// What an examination means.
 namespace farsolve::diagnostics {
 
 // A problem endangers jobs or slows them badly. With a warning they run, but not as well as they could.

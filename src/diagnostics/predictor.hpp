@@ -11,7 +11,7 @@
 namespace farsolve::diagnostics {
 
 // How long a job would take alone on a healthy cluster: the cost model, at the rates of a calibration, and
-// corrected by how wrong that is for the cluster's recent jobs. docs/sizing.md has the equations.
+// corrected by how wrong that is for the cluster's recent jobs.
 class Predictor {
  public:
   struct Run {

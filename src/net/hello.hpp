@@ -8,7 +8,7 @@ namespace farsolve::net {
 //
 // A release that adds a message or a field raises `current`, and copes with peers that ignore it. One that
 // can no longer cope raises `oldest` too. If that passes the version of the release before, the cluster
-// cannot be upgraded one node at a time: see docs/upgrading.md.
+// cannot be upgraded one node at a time: see docs/runbook.md.
 struct ProtocolVersion {
   std::uint32_t current = 3;
   std::uint32_t oldest = 3;

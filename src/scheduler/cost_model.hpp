@@ -8,7 +8,15 @@
 #include "farsolve/job.pb.h"
 
 // How long a healthy attempt takes. It chooses a job's workers, grid and d, and estimates starts; no answer
-// depends on it. docs/queue.md has the equations.
+// depends on it. On a P x Q grid of W workers in S sites, a factorisation lasts the cube root of the sum of
+// the cubes of:
+//
+//   the busiest worker's time    2/3 n^3 / W flops, its panels, and the processor time of its transfers
+//   its transfers                n^2 / 2 * (1/P + 1/Q) numbers, less its own
+//   one link's                   n^2 / 2S numbers
+//   the n/d steps' paths         a slice's update and factors, two merges, three hops, the multipliers
+//
+// If A is complex, a flop counts four times and a number twice. Loading and refinement are added.
 namespace farsolve::scheduler {
 
 // Of one thread's matrix products, in flops a second.

@@ -2,8 +2,9 @@
 
 #include "scheduler/cost_model.hpp"
 
-// The cost model's low-rank half, for a matrix that compresses as `dam` does. docs/queue.md has the
-// equations.
+// The cost model's low-rank half, for a matrix that compresses as `dam` does: the passes, from the page cache
+// if the rows fit it; fetching and compressing the strips; and the longer of the chain of tasks or steps, and
+// a worker's share of them.
 namespace farsolve::scheduler::low_rank {
 
 inline constexpr Index kUsualPasses = 6;

@@ -10,7 +10,7 @@
 #include "scheduler/background.hpp"
 #include "scheduler/cost_model.hpp"
 
-// Which job starts when, and on which workers; docs/queue.md has the rules. It is a function of the queue,
+// Which job starts when, and on which workers; docs/sizing.md has the rules. It is a function of the queue,
 // the workers and the hardware alone, so a new coordinator needs no hand-over and any worker can explain a
 // wait.
 namespace farsolve::scheduler {

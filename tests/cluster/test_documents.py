@@ -1,4 +1,4 @@
-"""The commands in the documents work. docs/testing.md says how a page marks its blocks."""
+"""The commands in the documents work. docs/contributing.md says how a page marks its blocks."""
 
 import os
 import re
@@ -19,6 +19,7 @@ from farsolve_lab import Cluster, program, reference
 from farsolve_lab.manual import manual_of
 
 PAGES = ["README.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("docs/**/*.md"))]
+OTHERS = ["CHANGELOG.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("tests/audit/*.md"))]
 JOURNAL = sorted(str(entry.relative_to(ROOT)) for entry in ROOT.glob("journal/*.md"))
 MARKS = re.compile(r"(sh|python)( needs=(machines|root|time))?|usage|(text|toml|json|yaml)( file=\S+)?")
 PROGRAMS = re.compile(r"(?:^|[\s(])(?:build/bin/)?(farsolve|(?:bench|scripts)/[\w-]+)(?=\s|$)([^;&)]*)")
@@ -67,7 +68,7 @@ def mistakes(name: str, words: list[str]) -> list[str]:
     return [f"{name} {' '.join(words)}: there is no {option}" for option in options if option not in known]
 
 
-@pytest.mark.parametrize("page", PAGES)
+@pytest.mark.parametrize("page", [*PAGES, *OTHERS])
 def test_every_block_is_marked_and_every_command_has_its_options(page: str) -> None:
     assert [block.where for block in blocks(page) if not MARKS.fullmatch(block.mark)] == []
     for block in blocks(page):
@@ -103,14 +104,17 @@ def broken_links(page: str) -> Iterator[str]:
 
 
 def test_every_link_leads_somewhere() -> None:
-    assert [link for page in [*PAGES, *JOURNAL] for link in broken_links(page)] == []
+    assert [link for page in [*PAGES, *OTHERS, *JOURNAL] for link in broken_links(page)] == []
 
 
-@pytest.mark.parametrize("folder", ["docs", "journal"])
-def test_the_index_names_every_page(folder: str) -> None:
-    index = (ROOT / folder / "README.md").read_text()
-    pages = [page.removeprefix(f"{folder}/") for page in [*PAGES, *JOURNAL] if page.startswith(folder)]
-    assert [page for page in pages if page != "README.md" and f"({page})" not in index] == []
+def test_the_readme_names_every_page() -> None:
+    index = (ROOT / "README.md").read_text()
+    assert [page for page in PAGES if f"({page})" not in index] == ["README.md"]
+
+
+def test_the_journals_indexes_name_every_entry() -> None:
+    index = "".join((ROOT / "journal" / name).read_text() for name in ("README.md", "decisions.md", "bugs.md"))
+    assert [entry for entry in JOURNAL if f"({Path(entry).name})" not in index] == ["journal/README.md"]
 
 
 def test_the_references_are_what_scripts_reference_would_write() -> None:

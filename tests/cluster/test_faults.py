@@ -1,6 +1,6 @@
 """Each fault that the service must survive, with jobs uploading, queued and running.
 
-Every request is recorded, and `verify` checks the record against all the promises (docs/audit.md).
+Every request is recorded, and `verify` checks the record against all the promises (tests/audit/README.md).
 """
 
 import itertools

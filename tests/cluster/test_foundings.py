@@ -315,7 +315,7 @@ def test_every_job_outlives_the_loss_of_half_or_all_of_the_voters(new_cluster: N
 
 def test_the_list_of_voters_is_changed_by_restarting_with_another(new_cluster: NewCluster,
                                                                   example: Example) -> None:
-    """The procedure of docs/voters.md."""
+    """The procedure of docs/deploy.md."""
     cluster = new_cluster(workers=4)
     decisions = Decisions(cluster, example)
     decisions.make()

@@ -1,4 +1,4 @@
-"""The procedure and the compatibility rule of docs/upgrading.md."""
+"""The procedure and the compatibility rule of docs/runbook.md."""
 
 import json
 import random

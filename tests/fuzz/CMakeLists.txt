@@ -1,4 +1,4 @@
-# tests/fuzz/<name>.cpp becomes bin/fuzz_<name>. See docs/sanitizers.md.
+# tests/fuzz/<name>.cpp becomes bin/fuzz_<name>. See docs/contributing.md.
 add_layer(tests/fuzz/support USES node examples world GTest::gtest ALSO tests/unit/node src/client/rows)
 
 file(GLOB targets CONFIGURE_DEPENDS *.cpp)

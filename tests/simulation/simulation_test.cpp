@@ -1,4 +1,4 @@
-// See docs/testing.md.
+// See docs/contributing.md.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 

@@ -19,7 +19,7 @@ DOCS = Path(__file__).parents[3] / "docs"
 
 def _commands() -> Iterator[str]:
     yield "# The command line"
-    yield ("The options of `farsolve` itself go with every command. [The client](../client.md) has the exit "
+    yield ("The options of `farsolve` itself go with every command. [The guide](../submitting.md) has the exit "
            "codes, and says what an id means.")
     for manual in manual_of(str(program())).walk():
         name = " ".join(["farsolve", *manual.command[1:]])
@@ -54,7 +54,7 @@ def _class(kind: type) -> Iterator[str]:
 
 def _python() -> Iterator[str]:
     yield "# The Python package"
-    yield "[The guide](../python.md) shows it in use. The package is typed, so your editor knows the rest."
+    yield "[The guide](../libraries.md) shows it in use. The package is typed, so your editor knows the rest."
     errors = ["| error | is also | |", "|---|---|---|"]
     for name in farsolve.__all__:
         thing = getattr(farsolve, name)

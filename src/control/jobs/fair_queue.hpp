@@ -5,7 +5,7 @@
 #include "control/etcd/key_value.hpp"
 #include "control/jobs/job_table.hpp"
 
-// Whose turn it is, as a function of what is in etcd; docs/queue.md has the rules. All throw Failure.
+// Whose turn it is, as a function of what is in etcd; docs/sizing.md has the rules. All throw Failure.
 namespace farsolve::control {
 
 // Orders the entries of kQueue as JobTable::queue() describes, given those of kUploads and kEnded.

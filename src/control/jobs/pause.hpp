@@ -6,7 +6,7 @@
 #include "core/directory.hpp"
 #include "farsolve/job.pb.h"
 
-// The rules for setting a job aside, as changes to its record. docs/recovery.md explains them.
+// The rules for setting a job aside, as changes to its record. docs/runbook.md lists the causes.
 namespace farsolve::control {
 
 inline bool is_paused(const pb::Job& job) { return job.state() == pb::QUEUED && job.has_pause(); }

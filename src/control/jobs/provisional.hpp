@@ -3,7 +3,7 @@
 #include "core/config.hpp"
 #include "farsolve/matrix.pb.h"
 
-// The rules for a job between its commit and its acknowledgement, as changes to its record. docs/store.md
+// The rules for a job between its commit and its acknowledgement, as changes to its record. docs/design.md
 // explains them. The invariants:
 //
 //  1. A commit that finds less than parity leaves the job provisional. Its matrix may have one copy.

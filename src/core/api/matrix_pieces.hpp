@@ -6,7 +6,7 @@
 #include "core/api/parts.hpp"
 #include "core/buffer.hpp"
 
-// What a sender uploads when it does not hold whole parts: pieces of them. See docs/layouts.md.
+// What a sender uploads when it does not hold whole parts: pieces of them. See docs/http.md.
 namespace farsolve {
 
 // `count` rows or columns from `first` on, in runs of `run` that begin `stride` apart. The last run may be

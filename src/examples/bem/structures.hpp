@@ -4,7 +4,7 @@
 #include "examples/noise.hpp"
 
 // Each structure is a cross-section in x and z (up), drawn out along y. The noise varies its dimensions,
-// material and load by up to a tenth. docs/examples.md has the figures.
+// material and load by up to a tenth.
 namespace farsolve::examples::bem {
 
 inline constexpr double kWaterPaPerM = 1000 * 9.81;

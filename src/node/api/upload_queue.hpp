@@ -11,7 +11,7 @@ namespace farsolve::node {
 
 // Decides whose part a worker reads next. Large uploads count as one user of the pool, and within that the
 // oldest goes first, so they end one after another and not all together. A part waits with its client, and
-// only while an older upload's is there to be read instead. docs/queue.md has the rules.
+// only while an older upload's is there to be read instead.
 class UploadQueue {
  public:
   UploadQueue(FairPool& pool, control::JobTable& table, const Directory& directory, Seconds touch_leeway = {})

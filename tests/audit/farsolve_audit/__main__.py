@@ -96,7 +96,7 @@ def _soak_options(command: argparse.ArgumentParser) -> None:
 
 
 def _parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(prog="scripts/audit", description="See docs/audit.md.")
+    parser = argparse.ArgumentParser(prog="scripts/audit", description="See tests/audit/README.md.")
     commands = parser.add_subparsers(required=True)
     built = os.environ.get("FARSOLVE_PROGRAM") or Path(__file__).parents[3] / "build/bin/farsolve"
     for run in (load, final, check, storm, soak, recheck):

@@ -58,7 +58,7 @@ class PredictorTest : public testing::Test {
   std::vector<pb::Job> history_;
 };
 
-// Calibrations, and the `dam` jobs that followed them on new clusters (docs/sizing.md).
+// Calibrations, and the `dam` jobs that followed them on new clusters.
 TEST_F(PredictorTest, RecordedRunsAreWithinAFifth) {
   struct Run {
     Index workers, n;

@@ -5,7 +5,7 @@
 #include "node/api/documents/documents.hpp"
 #include "node/worker/worker.hpp"
 
-// Prometheus's text format; docs/monitoring.md lists the series. No label names a job, a user or a worker, so
+// Prometheus's text format; the reference lists the series. No label names a job, a user or a worker, so
 // their number depends only on the number of sites.
 namespace farsolve::node {
 

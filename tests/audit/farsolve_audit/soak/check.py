@@ -1,4 +1,4 @@
-"""Checks a saved record against docs/promise-list.md."""
+"""Checks a saved record against tests/audit/promise-list.md."""
 
 import json
 import shutil

@@ -1,4 +1,4 @@
-"""The rules of docs/promise-list.md, but for those of answers.py and matrix_rules.py."""
+"""The rules of tests/audit/promise-list.md, but for those of answers.py and matrix_rules.py."""
 
 import signal
 

@@ -1,6 +1,6 @@
-# The full size, on 256 machines
+# Past runs at the full size
 
-256 [one-core machines](results-machines.md) with 4 GiB each, in four sites 25 to 40 ms apart, with the default settings and [TCP tuned](deploy.md).
+256 [one-core machines](1726-past-runs-on-64-machines.md) with 4 GiB each, in four sites 25 to 40 ms apart, with the default settings and [TCP tuned](../docs/deploy.md).
 Eight of them also ran the voters, and their workers got no rows. One more host, with eight cores, was the client. After each job, every machine generated its share of the rows again
 to measure the residual without the service, and **every answer passed**. **Each figure is one run**, in seconds. The machines' speed changes by up to a third from run to run. At `4c580100` and `b3c5750f` they were AMD EPYC of family 26.
 
@@ -53,7 +53,7 @@ The first patch was acknowledged only after 196 s, since the matrix needed its p
 
 ## Models
 
-[Example models](models.md) at `b3c5750f`, with faults, over 10 Gbit/s.
+[Example models](../docs/models.md) at `b3c5750f`, with faults, over 10 Gbit/s.
 
 | | the client has x | aim |
 |---|---|---|
@@ -74,7 +74,7 @@ With `bench/machines --folder DIR run ID dam N --method dense`, on other machine
 | 150,000, FP64 | one site cut off for good, half-way | stopped by us before the answer, at 18.5 | | | | not checked | `97eaab2` |
 | 150,000, FP64 | the same | 15.9 | | 17.4 | | 4.0e-16 | `706b0e8` |
 
-Only the runs at `706b0e8` had [security](security.md), and they shared their network with 64 busy machines.
+Only the runs at `706b0e8` had [security](../docs/security.md), and they shared their network with 64 busy machines.
 
 - The first run overloaded itself, and seven workers died; [journal 0191](../journal/0191-the-first-upload-to-256.md) has the causes and the changes.
 - In the runs of 250,000, each worker stopped for 2 s in every 30, at its own phase. In the first, the coordinator also gave up a worker that was alive, which cost
@@ -83,7 +83,7 @@ Only the runs at `706b0e8` had [security](security.md), and they shared their ne
 - In the runs of 150,000, a site was cut off with 48% of the arithmetic done, and 588 tiles were replayed on 192 workers. A polling client saw the job pass its old step
   after 6.5 minutes in the first, and after **2.8 minutes** in the second, where the multipliers [flow down chains](../journal/0301-the-slow-replay.md). The aim is 10.
 
-FP64 at n = 250,000 was not run. [The same load on 64 machines](results-machines.md#the-load-of-the-full-size-on-every-worker-64-machines-n--125000) fits, with
+FP64 at n = 250,000 was not run. [The same load on 64 machines](1726-past-runs-on-64-machines.md#the-load-of-the-full-size-on-every-worker-64-machines-n--125000) fits, with
 4.02 of 4.18 GB in use on the fullest machine.
 
 ## Where the dense method's time goes
@@ -110,7 +110,7 @@ FP64 at n = 250,000 was not run. [The same load on 64 machines](results-machines
 | between sites in upload and solve, × matrix | 2.59, 0.94 | 2.59, 0.92 | 2.59, 0.89 | 2.58, 2.08 |
 
 The limit is ⅔n³ operations at 138 Gflop/s a worker in FP32, and half that in FP64. That is the mean of what the first run's workers measured as they started, which ranged from 88 to 205.
-All had d = 1,024 and 16 row groups. The figures are in [runs.csv](runs.csv), and `bench/plot_runs.py` draws them.
+All had d = 1,024 and 16 row groups. The figures are in [runs.csv](../bench/runs.csv), and `bench/plot_runs.py` draws them.
 
 - **Moving the bytes costs as much as the arithmetic, or more.** The tunnel, the system calls and the host's share add up to 1.0 to 1.5 times our own code. A real network card
   would take less, but we have not measured one.

@@ -1,10 +1,10 @@
-# The gallery
+# The gallery of hard matrices at 1e1ba22
 
 ```sh needs=time
 bench/run gallery --clients 6     # commit 1e1ba22
 ```
 
-**766 jobs on 66 families: 610 solved, 156 refused with a reason, 0 fell short.** [examples.md](examples.md) describes the families; the last six are complex.
+**766 jobs on 66 families: 610 solved, 156 refused with a reason, 0 fell short.** [examples.md](../docs/submitting.md#the-examples) describes the families; the last six are complex.
 They ran with security on, on 16 workers in four sites with no delay between them, each with `--precision auto` and with `fp64`, at
 n = 2 (d = 1); n = 97 (d = 1, 7); n = 1,021 (d = 33, 256); n = 4,099 (d = 128).
 The families from LAPACK's generators stop at n = 4,096. LAPACK is dgesvx, or zgesvx for a complex system.
@@ -95,7 +95,7 @@ LAPACK counts as solving only if its residual is under 10⁻⁴ of b, and ours m
 | penalty-supports | 12 of 12 | 2e-16 / 5e-16 | 3e+02 | 12 of 12 | 2e-17 / 3e-15 | 2e+02 | fp32 128: solved |
 | complex-springs-1e-10 | 12 of 12 | 2e-16 / 5e-16 | 2e+11 | 12 of 12 | 2e-15 / 6e-15 | 2e+11 | fp32 128: ill_conditioned → fp64 128: solved |
 
-Seven families lie at the edge of [the verdict](verdict.md). They ran with the verdict of data format 3 on 8 workers: 82 jobs, 32 solved, 50 refused, and none fell short.
+Seven families lie at the edge of [the verdict](../docs/promises.md#the-verdict). They ran with the verdict of data format 3 on 8 workers: 82 jobs, 32 solved, 50 refused, and none fell short.
 The tables above count LAPACK's answers whatever its FERR, and the totals at the top are of that earlier run.
 
 | family | we solve | our errors | our condition | LAPACK solves | its errors | its condition | our attempts |

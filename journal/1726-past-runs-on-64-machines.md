@@ -1,12 +1,12 @@
-# Measured on separate machines
+# Past runs on 64 machines
 
 One-core virtual machines (AMD EPYC, 4 GiB) in four sites, 25 to 40 ms apart, with the voters on workers' machines. Their traffic goes
 through tunnels that use the same core: a gigabyte in and a gigabyte out cost 3 to 9 CPU-seconds, and a machine moves 70 to 230 MB/s each way.
 Their speeds differ by up to a factor of two, and change from minute to minute. Every machine generated and uploaded its own rows,
-and checked its rows of the residual by generating them again. Every answer passed. [runs.csv](runs.csv) has the figures of each run,
-and [full-size.md](full-size.md) the runs on 256 machines.
+and checked its rows of the residual by generating them again. Every answer passed. [runs.csv](../bench/runs.csv) has the figures of each run,
+and [full-size.md](1727-past-runs-at-the-full-size.md) the runs on 256 machines.
 
-On every machine, after [deploying the bundle](deploy.md):
+On every machine, after [deploying the bundle](../docs/deploy.md):
 
 ```usage
 bench/machines --folder PLAN plan inventory.toml     # once; then copy PLAN to every machine
@@ -85,7 +85,7 @@ average core instead of 29, and our code 16 instead of 27. Some of the latter ma
 ## Beside HPL: 64 machines, n = 64,000
 
 All on the same machines within 75 minutes, in this order. Ours is `seconds.solve`, with the defaults and a fresh matrix.
-HPL does the full dense arithmetic. So does `--method dense`; [the low-rank method](low-rank.md), which `dam` now gets by default, does not. The runs in this section were dense.
+HPL does the full dense arithmetic. So does `--method dense`; [the low-rank method](../docs/design.md#the-low-rank-method), which `dam` now gets by default, does not. The runs in this section were dense.
 
 | | HPL | `random`, FP64 | `dam`, default precision |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-# From 16 to 1,000 workers
+# Past runs from 16 to 1,000 workers, and past predictions
 
 ## What a cluster spends on itself
 
@@ -40,7 +40,7 @@ through, and numpy checked each answer.
 
 ## A thousand workers on 256 machines
 
-**1,000 separate machines have not been run:** we could get neither 752 nor 500. So each of 256 [one-core machines](results-machines.md) was listed three or four
+**1,000 separate machines have not been run:** we could get neither 752 nor 500. So each of 256 [one-core machines](1726-past-runs-on-64-machines.md) was listed three or four
 times in the inventory, with `memory_mb` at 800 to 850, and the voters shared eight of the same cores. TLS and tokens were on. One run, at `9cce97a`:
 
 ```usage
@@ -57,7 +57,7 @@ Every worker uploaded its own rows, and no command had to be repeated. Both answ
 | forced onto all, and one killed: upload, solve | 49 s, 156 s, on 999 workers | verified, on 900 or more |
 | the kill | 4.1 s of work lost; its old step passed after 8.3 s | |
 | left to the scheduler: upload, solve | 46 s, 81.3 s, on 128 workers of 128 machines, with d = 768 | |
-| the same job on 64 of these machines, [three times](results-machines.md#the-dense-methods-latest-runs-on-64-machines) | 57.4, 60.0, 64.6 s | |
+| the same job on 64 of these machines, [three times](1726-past-runs-on-64-machines.md#the-dense-methods-latest-runs-on-64-machines) | 57.4, 60.0, 64.6 s | |
 | their ratio, to the median | **1.35: a miss** | 1.1 |
 
 The scheduler leaves seven workers in eight unused, and still takes too many, with panels too wide. It was the cluster's first job, so the cost model had learnt nothing yet.
@@ -86,3 +86,35 @@ The aims are 64 connections and 2% of a core. In the last row three workers of 2
   (every 80 minutes at 256 workers). So does a worker that tells the others of a job. For the next 40 s they have more than 64
   connections, though no job is running.
 - A worker that uploads talks to all the others. When the figures above were taken, it talked to 255 at most.
+
+## The dense method's scaling
+
+The service's [cost model](../docs/sizing.md) is fitted to the healthy runs in [runs.csv](../bench/runs.csv), and comes within 14% of each dense one.
+
+```sh needs=time
+bench/run model bench/runs.csv --plot docs/scaling.png
+```
+
+![Strong and weak scaling](scaling.png)
+
+Only the marks are measured. The three lowest dots at 64 machines, and the triangles ([1,000 workers on 256](1728-past-runs-from-16-to-1000-workers.md#a-thousand-workers-on-256-machines)), are from a
+quicker set of machines, at `9cce97a`. They are left out of the fit, which would otherwise be more hopeful, and up to 61% off. The arithmetic limit takes the 138 Gflop/s that the workers measured in FP32, and half of it in FP64.
+
+## The sweep day
+
+`bench/run predict DIR/day16.json --measured-gbit 10 --disk-gb 24.4 64` plays ten days from [the quarter's record](../docs/results.md), whose `length_s` we set to 900 for the true pace.
+**None of them meets the aim of 15 minutes.** These are minutes, for users who each send from one site:
+
+| Gbit/s for each pair of sites | 24 GB a disk: median job | the median day's slowest | 64 GB: median job | slowest |
+|---|---|---|---|---|
+| 10 | 212 | 395 | 5 | 25 |
+| 2.2 | 310 | 560 | 93 | 222 |
+| 1 | 633 | 1,205 | 305 | 860 |
+
+They are rough: the fit rests on four matrices, and gives the six measured jobs 0.6 to 2.1 times their time. It assumes that:
+
+
+- Jobs share the cluster's intake, its cores and each link evenly. The first two rates are fitted to the record, for each byte of A, so they include its faults. No job is quicker than its quickest.
+- The first copy goes evenly from the sender's site to all four. The record's other bytes between sites go evenly over all links, which carry 85% of their cap.
+- A change or a load case takes as long to solve as its matrix did, and never finds it evicted.
+- Users take turns for 256 disks with `--disk-gb` free, less 4.5 TB that are reserved in case jobs go dense. A matrix takes 2.25 times its size until it is acknowledged, and a pinned one 4.1 times for an hour.

@@ -1,0 +1,286 @@
+# Bug reports and independent checks
+
+Each report has the symptom, the cause and the fix of its day. [The README](../README.md#known-issues) lists what is still open.
+
+## Checks, and what they found
+
+- 0081 [When the coordinator reaches everyone, and they do not reach each other](0081-partial-cuts.md)
+- 0111 [Two faults that the simulation found once jobs overlapped](0111-found-by-bursts.md)
+- 0150 [What a second reading of the late changes found](0150-review.md)
+- 0151 [Six of 100,032 seeds that did not finish in time](0151-six-stalls.md)
+- 0201 [A hang, a bystander, and an empty cluster that is not new](0201-three-gaps.md)
+- 0220 [A review of the speed work](0220-review-of-the-speed-work.md)
+- 0302 [A matrix that was not evicted, and turns for disk space](0302-caches-and-turns.md)
+- 0310 [An attack on the seams](0310-an-attack-on-the-seams.md)
+- 0320 [Are the changed tests as strict as before?](0320-are-the-tests-as-strict.md)
+- 0325 [A checkpoint that went back](0325-a-checkpoint-that-went-back.md)
+- 0326 [A storm that failed by chance](0326-a-storm-that-failed-by-chance.md)
+- 0327 [gRPC's resolver: a worker that spins, and a voter that stays out](0327-the-resolver.md)
+- 0328 [A false all-clear from the wardens](0328-a-false-all-clear.md)
+- 0337 [A failed sync stays failed](0337-a-failed-sync-stays-failed.md)
+- 0430 [A floating body is refused by its measured residual and error](0430-measuring-the-residual-and-the-digits.md)
+- 0442 [The C library's 256 MB did not hold for threads, so it has a heap of its own](0442-the-librarys-256-mb.md)
+- 0480 [Rounding to zero only where an equation needs it](0480-zeros-only-where-an-equation-needs-them.md)
+- 0481 [Three holes that the fixes of 0411, 0420 and 0421 had opened](0481-full-disks-clocks-and-spills.md)
+- 0482 [Two more places that counted only those who were there](0482-counting-voters-and-workers.md)
+- 0483 [A second reading of the fixes 0400 to 0431, and of the tests that they changed](0483-checking-the-fixes.md)
+- 0486 [What the whole suite found after thirty commits](0486-the-suite-after-thirty-commits.md)
+- 0570 [A job that was solved as its input was lost, and three seeds](0570-a-job-that-was-solved-as-its-input-was-lost.md)
+- 0571 [What fresh seeds and tighter checks found](0571-what-fresh-seeds-and-tighter-checks-found.md)
+- 0590 [When the disks shrink under a deferred burst](0590-giving-up-room.md)
+- 1070 [Bulk traffic cost the cluster its quorum](1070-bulk-traffic-cost-the-quorum.md)
+- 1071 [etcd waited for its core](1071-etcd-waited-for-its-core.md)
+- 1091 [Three gaps in the generations](1091-three-gaps-in-the-generations.md)
+- 1100 [An independent check of uploads and matrices](1100-a-check-of-uploads-and-matrices.md)
+- 1110 [Are the replaced tests as strict?](1110-are-the-replaced-tests-as-strict.md)
+- 1120 [The log of past audits](1120-the-log-of-past-audits.md)
+- 1121 [Auditing generations and matrices](1121-auditing-generations-and-matrices.md)
+- 1130 [An independent check of the verdict and the readers](1130-a-check-of-the-verdict-and-the-readers.md)
+- 1380 [An independent check of the upload](1380-an-independent-check-of-the-upload.md)
+- 1385 [An independent check of the low-rank solve](1385-an-independent-check-of-the-low-rank-solve.md)
+- 1395 [An independent check of the new solve: its tests, its phases and an audit](1395-an-independent-check-of-the-new-solve.md)
+- 1490 [A hundred load cases got slower: the wide kernel on AVX2](1490-the-wide-kernel-on-avx2.md)
+- 1531 [A half-closed connection got no reply](1531-a-half-closed-connection-got-no-reply.md)
+- 1533 [Overrun links were called dead](1533-overrun-links-were-called-dead.md)
+- 1550 [An independent check of models and patches](1550-an-independent-check-of-models-and-patches.md)
+- 1555 [An independent check of the new paths under faults](1555-an-independent-check-under-faults.md)
+- 1558 [An independent check of many jobs, relays and recovery](1558-an-independent-check-of-many-jobs-and-relays.md)
+- 1562 [Requests that made each other late](1562-requests-that-made-each-other-late.md)
+
+## The review of 0cc5034, bug by bug
+
+Up to 0663, an entry's last two digits are the bug's number. The later entries are about what was found on the way.
+
+- 0601 [Repair missed wiped disks](0601-repair-missed-wiped-disks.md)
+- 0602 [A dead disk vouched for its pieces](0602-a-dead-disk-vouched-for-its-pieces.md)
+- 0603 [Old voter disks outvoted the truth](0603-old-disks-outvote-the-truth.md)
+- 0604 [A flipped bit in one voter's database](0604-a-flipped-bit-at-a-voter.md)
+- 0605 [A job was acknowledged at one site](0605-acknowledged-at-one-site.md)
+- 0606 [Stray parts are erased only after the acknowledgement](0606-erasing-only-after-the-acknowledgement.md)
+- 0607 [A file is judged by what it holds, and again when x replaces it](0607-output-replaced-other-data.md)
+- 0608 [Empty workers founded a second cluster](0608-empty-workers-founded-a-second-cluster.md)
+- 0609 [Past 256 workers, a minority lost the job](0609-a-minority-of-a-thousand.md)
+- 0610 [A site or a minority, not both](0610-a-site-or-a-minority.md)
+- 0611 [The Fortran module indexes from the lower bound](0611-fortran-temporaries.md)
+- 0612 [A commit says which numbers it means](0612-a-commit-says-which-numbers-it-means.md)
+- 0613 [Bug 13: an abandoned upload's rows filled a commit's gaps](0613-an-abandoned-uploads-rows-filled-the-gaps.md)
+- 0614 [Bug 14: an id that came free forgot that its senders stayed](0614-a-freed-id-forgot-its-senders.md)
+- 0615 [Bug 15: a stale part hid a lost piece](0615-a-stale-part-hid-a-lost-piece.md)
+- 0616 [The transpose was judged in the wrong scales](0616-the-transpose-was-judged-in-the-wrong-scales.md)
+- 0617 [Input that changes while it is read is refused](0617-input-that-changes.md)
+- 0618 [Bug 18: the protocol and the data format still said 1](0618-the-versions-said-1.md)
+- 0619 [Python's `transpose` is True or False](0619-transpose-is-true-or-false.md)
+- 0620 [What cannot be read stands in the way of a guess](0620-no-guess-past-an-unreadable-matrix.md)
+- 0621 [A pickled Job means the same job to everybody](0621-a-pickle-names-one-job.md)
+- 0622 [A closed standard stream is never given to a file](0622-closed-standard-streams.md)
+- 0623 [Every job had the same probe](0623-every-job-had-the-same-probe.md)
+- 0624 [Our own checks accepted nonsense](0624-our-own-checks-accepted-nonsense.md)
+- 0625 [A residual of over 1%](0625-a-residual-of-over-one-percent.md)
+- 0626 [Masked slices, other spellings of a dataset, and `-o` on a link](0626-masks-slashes-and-links.md)
+- 0627 [Bug 27: a stranger's endless head killed any worker](0627-a-strangers-endless-head.md)
+- 0628 [Bug 28: a revoked token came back as the first admin's](0628-a-revoked-token-came-back.md)
+- 0629 [Wide panels exceeded a worker's memory](0629-wide-panels-exceed-memory.md)
+- 0630 [Parsed documents were in no pool](0630-parsed-documents-are-in-no-pool.md)
+- 0631 [One user stopped everybody's uploads](0631-one-user-stops-all-uploads.md)
+- 0632 [Three ways round a storage quota](0632-three-ways-round-a-quota.md)
+- 0633 [Standard streams that cannot be written](0633-streams-that-cannot-be-written.md)
+- 0634 [Nothing kept the room that a job was promised](0634-nothing-keeps-a-jobs-room.md)
+- 0635 [Uploads deadlocked on disk room](0635-uploads-deadlock-on-disk-room.md)
+- 0636 [A half-cut site stopped the whole cluster](0636-a-half-cut-site-stops-everybody.md)
+- 0637 [One dead disk stopped a job](0637-one-dead-disk-stopped-a-job.md)
+- 0638 [A harmless job was paused for good](0638-a-harmless-job-is-paused-for-good.md)
+- 0639 [A relay that never answered](0639-a-relay-that-never-answered.md)
+- 0640 [The largest site is cut off](0640-the-largest-site-is-cut-off.md)
+- 0641 [Every worker that was asked wrote a job's record](0641-every-worker-writes-the-record.md)
+- 0642 [A drain slowed `farsolve cluster`](0642-a-drain-slows-farsolve-cluster.md)
+- 0643 [Years of old jobs](0643-years-of-old-jobs.md)
+- 0644 [`delete` freed nothing on full disks](0644-delete-frees-nothing-on-full-disks.md)
+- 0645 [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md)
+- 0646 [A supported model was called free to move](0646-a-supported-model-is-called-free.md)
+- 0647 [Refinement with low-rank factors stalled on a penalty's row](0647-a-stall-on-a-penalty-row.md)
+- 0647 [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md)
+- 0648 [Growth was called singularity](0648-growth-was-called-singularity.md)
+- 0649 [A job failed for good over a passing shortage](0649-failure-over-a-passing-shortage.md)
+- 0650 [Solved right-hand sides started again](0650-solved-right-hand-sides-start-again.md)
+- 0651 [A job that was set aside dropped all its tiles](0651-a-job-set-aside-drops-all-tiles.md)
+- 0652 [Other rounding started a job again (partly open)](0652-other-rounding-starts-a-job-again.md)
+- 0653 [A zero pivot may interrupt a pass](0653-a-zero-pivot-may-interrupt-a-pass.md)
+- 0654 [A flipped bit in one audit log](0654-a-flipped-bit-in-the-audit-log.md)
+- 0655 [A refused load case stayed open](0655-a-refused-load-case-stays-open.md)
+- 0655 [Octave's cache with a space in its path, and Python after the main thread](0655-octaves-cache-and-late-threads.md)
+- 0655 [Two workers with one name](0655-two-workers-with-one-name.md)
+- 0656 [Bug 56: mpiexec crashed when many clusters were up](0656-mpiexec-and-many-addresses.md)
+- 0657 [The watchdog's socket held up the loop](0657-the-watchdogs-socket-held-up-the-loop.md)
+- 0658 [Draining lowered the protection](0658-draining-lowered-the-protection.md)
+- 0659 [Growth outran repair](0659-growth-outran-repair.md)
+- 0660 [One failed sync kept a voter out](0660-one-failed-sync-kept-a-voter-out.md)
+- 0661 [A certificate expired under a running node](0661-a-certificate-expired-under-a-running-node.md)
+- 0662 [Two replaced voters evicted each other beside a frozen one](0662-two-learners-beside-a-frozen-voter.md)
+- 0663 [A jump of the coordinator's clock evicted the cache](0663-a-clock-jump-evicts-the-cache.md)
+- 0664 [What the fixes cost](0664-what-the-fixes-cost.md)
+- 0665 [Every bug in one table](0665-every-bug-in-one-table.md)
+- 0670 [A passing read error deleted pieces](0670-a-passing-read-error-deleted-pieces.md)
+- 0685 [Parity was granted before the last worker had evicted](0685-parity-before-the-last-eviction.md)
+- 0700 [OpenBLAS reads past a complex vector](0700-openblas-reads-past-a-complex-vector.md)
+- 0710 [An audit that has the faults behind the known bugs](0710-the-soak.md)
+- 0711 [A sender that stays exits with 5 after the voters are rebuilt](0711-a-sender-after-rebuilt-voters.md)
+- 0725 [The tail of a fading solution was cut](0725-the-tail-of-a-fading-solution-was-cut.md)
+- 0735 [A borrowed matrix was erased before the borrower's ending was on record](0735-a-borrowed-matrix-was-erased-too-early.md)
+- 0736 [Old voters denied a job if the cluster outgrew its plan before its first](0736-an-empty-cluster-outgrows-its-plan.md)
+- 0737 [The simulation stopped repeating itself](0737-the-simulation-stopped-repeating-itself.md)
+- 0740 [One disk counted as two](0740-one-disk-counted-as-two.md)
+- 0750 [A job that was too large was read through before it was refused](0750-a-job-too-large-was-read-first.md)
+- 0751 [A fork while parts were being sent](0751-a-fork-while-parts-were-being-sent.md)
+- 0752 [A block needed repair that nobody could take](0752-repair-with-nobody-to-take-it.md)
+- 0753 [Three tests that missed their moment](0753-three-tests-that-missed-their-moment.md)
+- 0754 [Shares by home overlapped, and b was added twice](0754-shares-by-home-overlapped.md)
+- 0755 [A sender that stayed was not told of other numbers](0755-a-sender-was-not-told-of-other-numbers.md)
+- 0756 [Octave declared the rows of a call that broke off](0756-octave-declared-what-it-broke-off.md)
+- 0757 [A commit that comes before all its senders](0757-a-commit-before-its-senders.md)
+- 0758 [A handle that had put its blocks got a rival's x](0758-a-handle-got-a-rivals-x.md)
+- 0759 [A caller could not begin again after its upload had expired](0759-beginning-again-after-an-expiry.md)
+- 0760 [An emptied disk did not get its control files back](0760-control-files-were-not-written-again.md)
+- 0761 [With two workers, `may-stop` let the only copy go](0761-may-stop-with-two-workers.md)
+- 0762 [Python could not repeat a commit once the matrix had left the cache](0762-a-repeated-commit-from-python.md)
+- 0763 [Zero bytes in a Matrix Market file were read as spaces](0763-zero-bytes-in-matrix-market.md)
+- 0764 [A cached matrix was neither moved nor repaired](0764-a-cached-matrix-is-not-moved.md)
+- 0765 [A matrix was shared before its job was on record](0765-a-lender-that-was-not-on-record.md)
+- 0766 [`local up` returned before the cluster was founded](0766-up-returned-before-the-founding.md)
+- 0767 [Voters without a leader were asked too often](0767-calls-to-voters-without-a-leader.md)
+- 0768 [Pieces that nobody had compared were confirmed](0768-pieces-that-nobody-compared.md)
+- 0769 [The dashboard did not repeat a dropped request for the timeline](0769-a-dropped-request-for-the-timeline.md)
+- 0770 [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md)
+- 0771 [Tombstones were not counted](0771-tombstones-were-not-counted.md)
+- 0772 [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md)
+- 0773 [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md)
+- 0774 [The audit took a jump of the clock for a delay](0774-the-audit-took-a-clock-jump-for-a-delay.md)
+- 0775 [Small jobs waited behind a load case that waited for its matrix](0775-small-jobs-behind-a-waiting-load-case.md)
+- 0776 [An upload gave way in a job's place](0776-an-upload-gave-way-in-a-jobs-place.md)
+- 0777 [The suite overloaded a slow host](0777-the-suite-overloaded-a-slow-host.md)
+- 0778 [Tiles that were set aside were blamed on a running job](0778-tiles-set-aside-were-blamed-on-a-running-job.md)
+- 0779 [A cancellation on full disks stopped the list](0779-a-cancellation-on-full-disks-stopped-the-list.md)
+- 0780 [A whole matrix in pieces could not take an abandoned id](0780-a-whole-matrix-in-pieces-takes-an-id.md)
+- 0781 [A refused file spoiled the upload under its id](0781-a-refused-file-spoiled-an-upload.md)
+- 0782 [A pipe whose upload had expired was exit 5](0782-a-pipe-whose-upload-expired.md)
+- 0783 [A whole matrix from a pipe was refused, and `upload` exited 0](0783-a-refused-pipe-exited-0.md)
+- 0790 [Two limits of "free to move" that no solver can lift](0790-two-limits-that-no-solver-can-lift.md)
+- 0791 [Rounding noise was taken for units, and a floating beam got an x](0791-noise-taken-for-units.md)
+- 0792 [Noise beside a full matrix passed for a support (open if both sides have mixed units)](0792-noise-beside-a-full-matrix.md)
+- 0803 [The exceptions to the ten minutes (two open)](0803-the-exceptions-to-the-ten-minutes.md)
+- 0804 [A load case took the protection from tiles that were set aside](0804-a-load-case-unprotects-tiles-set-aside.md)
+- 0805 [Saved right-hand sides did not count as progress](0805-saved-batches-were-no-progress.md)
+- 0820 [A recovery forgot that an id was contested](0820-a-recovery-forgot-that-an-id-was-contested.md)
+- 0821 [A worker took pieces that it could not read](0821-a-worker-took-pieces-that-it-could-not-read.md)
+- 0822 [A load case exited with 5 across rebuilt voters](0822-a-load-case-across-rebuilt-voters.md)
+- 0823 [A deleted job's timeline was served](0823-a-deleted-jobs-timeline.md)
+- 0824 [A result was "not in the store" for six seconds](0824-a-result-that-was-not-in-the-store.md)
+- 0825 [X6 and X7 take nothing back](0825-acknowledging-by-the-outcome.md)
+- 0830 [Fortran misread pointers to components](0830-fortran-misread-pointers-to-components.md)
+- 0831 [Python read an overwritten HDF5 file from a cache](0831-python-read-an-overwritten-hdf5-file-from-a-cache.md)
+- 0832 [HDF5 entries that were not there were read as numbers](0832-hdf5-entries-that-were-not-there-were-read-as-numbers.md)
+- 0833 [A handle without a commit got another system's x](0833-a-handle-without-a-commit-got-another-systems-x.md)
+- 0834 [Python deleted an acknowledged job on an alarm](0834-python-deleted-an-acknowledged-job-on-an-alarm.md)
+- 0835 [A handle that was opened on a provisional job sent nothing](0835-a-handle-opened-on-a-provisional-job-sent-nothing.md)
+- 0840 [gRPC's timers slept by the wall clock](0840-grpc-slept-by-the-wall-clock.md)
+- 0841 [A frozen leader led old disks, and late voters stopped etcd](0841-a-frozen-leader-led-old-disks.md)
+- 0842 [A queued job was shown as not acknowledged](0842-a-queued-job-was-not-acknowledged.md)
+- 0850 [Low-rank factors exceeded a worker's memory](0850-low-rank-factors-exceeded-a-workers-memory.md)
+- 0851 [A token in the audit log, and entries lost at a clean stop](0851-a-token-in-the-audit-log.md)
+- 0852 [More than 256 open uploads](0852-more-than-256-open-uploads.md)
+- 0853 [A coordinator that started with its clock ahead evicted the cache](0853-a-coordinator-that-started-with-a-wrong-clock.md)
+- 0854 [A dense attempt ran beside its parity](0854-a-dense-attempt-ran-beside-its-parity.md)
+- 0855 [Freed buffers counted as used, and panels under way did not](0855-freed-buffers-counted-as-used.md)
+- 0856 [Cached factors were blamed on a running job](0856-cached-factors-were-blamed-on-a-running-job.md)
+- 0860 [A handle that had committed kept its first x](0860-a-committed-handle-kept-its-first-x.md)
+- 0861 [Python refused a flushed HDF5 file of the 1.10 format](0861-a-flushed-hdf5-file-was-refused.md)
+- 0862 [A second recovery gave back rights that had been taken away](0862-a-second-recovery-gave-rights-back.md)
+- 0863 [`init` refused the survivors of a cluster](0863-init-refused-the-survivors.md)
+- 0864 [`doctor` and `cluster` hid the refusals of uneven sites](0864-uneven-sites-were-not-reported.md)
+- 0866 [Repair and eviction undid each other on one half-full disk](0866-repair-and-eviction-undid-each-other.md)
+- 0867 [Empty disks of an earlier build counted as full](0867-empty-disks-of-an-earlier-build-counted-as-full.md)
+- 0868 [Python swallowed an alarm's `TimeoutError`](0868-python-swallowed-an-alarm.md)
+- 0870 [An election could empty a worker's list of workers](0870-an-election-emptied-the-list-of-workers.md)
+- 0871 [A slow second `recover` ended shares that were given after the first](0871-a-slow-recovery-ended-new-shares.md)
+- 0872 [A late voter's wait could be skipped](0872-a-late-voters-wait-was-skipped.md)
+- 0873 [A second recovery dropped the token of an admin whom it demoted](0873-a-demoted-admin-lost-a-token.md)
+- 0874 [Racing creates at the limit of 256 were told that there is no such job](0874-racing-creates-were-told-of-no-such-job.md)
+- 0875 [A half-cut worker that had lost its name stayed out for good](0875-a-half-cut-worker-stayed-out.md)
+- 0876 [Three suspicions that changed nothing](0876-three-suspicions-that-changed-nothing.md)
+- 0880 [The simulation denied a transposed job its second attempt](0880-a-transpose-may-need-a-second-attempt.md)
+- 0881 [A job that was paused for repeated failure dropped its tiles](0881-a-job-that-kept-failing-dropped-its-tiles.md)
+- 0882 [Rewound voters were given an attempt without its log](0882-an-attempt-without-its-log.md)
+- 0883 [The simulation took a restored record for an acknowledgement](0883-a-restored-record-is-no-acknowledgement.md)
+- 0890 [Tiles were set aside only by a hint](0890-tiles-were-set-aside-only-by-a-hint.md)
+- 0891 [A token in another spelling reached the audit log](0891-a-token-in-another-spelling.md)
+- 0892 [Python took an alarm for an unreadable file](0892-an-alarm-was-taken-for-an-unreadable-file.md)
+- 0900 [A frozen worker carried out an abandoned request](0900-a-frozen-worker-carried-out-an-abandoned-request.md)
+- 0910 [Retired workers took the audit log along](0910-retired-workers-take-the-audit-log-along.md)
+- 0911 [`init` gave the survivors new names](0911-init-gave-the-survivors-new-names.md)
+- 0912 [A cancellation made a handle forget its blocks](0912-a-cancellation-made-a-handle-forget-its-blocks.md)
+- 0913 [A renewal overwrote the authority's key](0913-a-renewal-overwrote-the-authoritys-key.md)
+- 0914 [A nearly diagonal matrix in two units was called free to move (open if both sides have mixed units)](0914-a-nearly-diagonal-matrix-in-two-units.md)
+- 0920 [A change of a share, a user or a worker names its version](0920-a-change-names-its-version.md)
+- 0921 [A list withholds only the job that is not on record](0921-a-list-withholds-what-is-not-on-record.md)
+- 0922 [A request that had been refused was carried out later](0922-a-refused-request-was-carried-out-later.md)
+- 0925 [Voters compare their logs](0925-voters-compare-their-logs.md)
+- 0935 [`init` still lost the names of survivors](0935-init-forgot-names.md)
+- 0936 [A token in place of a name reached the voters' disks](0936-a-token-as-a-name-reached-the-voters.md)
+- 0937 [`tempfile` swallowed an alarm](0937-tempfile-swallowed-an-alarm.md)
+- 0938 [Uploads beside a dense job exceeded a worker's memory](0938-uploads-beside-a-dense-job-exceed-the-memory.md)
+- 0939 [One slow part blocked its user's uploads](0939-one-slow-part-blocked-its-user.md)
+- 0945 [Refinement stopped too early once it had found its zeros](0945-refinement-stopped-after-its-zeros.md)
+- 0946 [A late record replaced an acknowledged job](0946-a-late-record-replaced-a-job.md)
+- 0940 [A masked entry in nested lists was taken for 0](0940-a-masked-entry-in-nested-lists.md)
+- 0941 [Octave's text was taken for numbers](0941-octaves-text-was-taken-for-numbers.md)
+- 0942 [A forgotten order chose another dataset](0942-a-forgotten-order-chose-another-dataset.md)
+- 0944 [Octave rounded long integers](0944-octave-rounded-long-integers.md)
+- 0943 [A commit took a rival's shape](0943-a-commit-took-a-rivals-shape.md)
+- 0948 [`may-stop` lets a worker that is down go with the last copy of a cached matrix](0948-a-down-worker-may-go-with-a-cache.md)
+- 0949 [`may-stop` left too few workers for the largest parts](0949-may-stop-left-too-few-for-large-parts.md)
+- 0947 [A handle that had put two contents in the same rows got an x](0947-a-handle-with-two-contents-got-an-x.md)
+- 0950 [Three things that were not explained](0950-three-things-that-were-not-explained.md)
+- 0951 [The simulation replayed a negated matrix without its sign](0951-a-negated-rival-was-replayed-unnegated.md)
+- 0952 [A test took its baseline after the panels were written](0952-a-test-took-its-baseline-late.md)
+- 0953 [Three jobs ahead of a light user, once](0953-three-jobs-ahead-of-a-light-user.md)
+- 0957 [An HDF5 draft outlived a timeout or Ctrl-C](0957-an-hdf5-draft-came-back.md)
+- 0954 [A dead sender's pieces blocked their own id](0954-a-dead-senders-pieces-blocked-their-id.md)
+- 0960 [Two histories were spliced at a cold start](0960-two-histories-were-spliced.md)
+- 0961 [A damaged audit ring held up a drain](0961-a-damaged-audit-ring-held-up-a-drain.md)
+- 0962 [Voters vouched that should not have](0962-voters-vouched-that-should-not-have.md)
+- 0963 [Two histories are kept apart](0963-two-histories-are-kept-apart.md)
+- 0964 [A lagging voter carried a lost history](0964-a-lagging-voter-carried-a-lost-history.md)
+- 0965 [A client ran out of files](0965-a-client-ran-out-of-files.md)
+- 0966 [A commit failed unnoted](0966-a-commit-failed-unnoted.md)
+- 0967 [The caller's rounding mode](0967-the-callers-rounding-mode.md)
+- 0968 [An upload read its replies in the caller's rounding mode](0968-an-upload-read-its-replies-in-the-callers-rounding-mode.md)
+- 0969 [A client ran out of address space](0969-a-client-ran-out-of-address-space.md)
+- 0970 [Three gaps in a client that is short of memory](0970-three-gaps-in-a-client-without-memory.md)
+- 0971 [`may-stop` let the last holder of a result go if it was down](0971-may-stop-let-a-last-holder-go.md)
+- 0972 [Disks that were replaced in turn lost a matrix that was in use](0972-a-matrix-in-use-was-guarded-less.md)
+- 0973 [`may-stop` counted on workers that were still joining](0973-may-stop-counted-on-newcomers.md)
+- 0974 [Opening an upload with a larger size could cost its whole parts](0974-a-larger-shape-cost-whole-parts.md)
+- 0975 [Replacing two disks at once could lose a cached matrix](0975-two-disks-at-once-lose-a-cache.md)
+- 0976 [A new user inherited an admin's rights](0976-a-new-user-inherited-an-admins-rights.md)
+- 0977 [An epoch that is given out again](0977-an-epoch-that-is-given-out-again.md)
+- 0978 [`init` still replaced the admin's token](0978-init-replaced-the-admins-token.md)
+- 0979 [A token without its prefix reached the audit log](0979-a-token-without-its-prefix-was-audited.md)
+- 0980 [A lineage's id came back, and jobs were lost](0980-a-lineages-id-came-back.md)
+- 0981 [Two halves of the workers saw two recoveries, and a job was lost](0981-two-halves-saw-two-recoveries.md)
+- 0982 [Removed workers were not heard, and a job was lost](0982-removed-workers-were-not-heard.md)
+- 0983 [A removed worker that was kept out was never heard, and a job was lost](0983-a-worker-that-was-kept-out-was-never-heard.md)
+- 0984 [`pdgesv` blamed an argument for a job that is too large](0984-pdgesv-blamed-b-for-its-size.md)
+- 0985 [Another dataset was taken for A or b](0985-another-dataset-was-guessed.md)
+- 0986 [A Matrix Market file was cut inside its last number](0986-a-last-number-was-cut.md)
+- 0987 [A pause in a pipe was taken for its end](0987-a-pause-was-taken-for-the-end.md)
+- 0988 [Threads spoiled the program's warning filters](0988-threads-spoiled-the-warning-filters.md)
+- 0989 [A full temporary disk killed a Python program](0989-a-full-temporary-disk-killed-python.md)
+- 0990 [Opening an upload with a larger size could cost its pieces](0990-a-larger-shape-cost-the-pieces.md)
+- 0991 [An old lineage solved another system's job](0991-an-old-lineage-solved-another-job.md)
+- 0992 [`may-stop` let a majority of the workers go](0992-may-stop-let-a-majority-go.md)
+- 0993 [A share was taken from another dataset](0993-a-share-was-taken-from-another-dataset.md)
+- 0994 [The transpose of a polymorphic array's component was misread](0994-a-polymorphic-transpose-was-misread.md)
+- 0995 [A timeout struck after x was written](0995-a-timeout-struck-after-x-was-written.md)
+- 0996 [Waiting pieces stood in the way of uploads](0996-waiting-pieces-stood-in-the-way.md)
+- 0997 [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md)
+- 0998 [A large matrix by columns could not be repeated](0998-a-repeat-by-columns-was-a-conflict.md)
+- 0999 [A decimal point of two bytes ended the calling program](0999-a-decimal-point-of-two-bytes.md)
