@@ -114,7 +114,7 @@ def test_the_readme_names_every_page() -> None:
 
 def test_the_journals_indexes_name_every_entry() -> None:
     index = "".join((ROOT / "journal" / name).read_text() for name in ("README.md", "decisions.md", "bugs.md"))
-    assert [entry for entry in JOURNAL if f"({Path(entry).name})" not in index] == ["journal/README.md"]
+    assert [entry for entry in JOURNAL if f"({Path(entry).name})" not in index] == []
 
 
 def test_the_references_are_what_scripts_reference_would_write() -> None:
