@@ -1,7 +1,8 @@
 """Predicts whole sweep days from the record of a quarter of an hour.
 
-Jobs share the cluster's intake, its cores and each link evenly, at rates that are fitted to the record. Links carry
-85% of their cap. A change or a load case takes as long to solve as its matrix did, and never finds it evicted.
+Jobs share the cluster's intake, its cores and each link evenly, at rates that are fitted to the record.
+Links carry 85% of their cap. A change or a load case takes as long to solve as its matrix did, and never
+finds it evicted.
 """
 
 import json

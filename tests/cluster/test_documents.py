@@ -113,7 +113,7 @@ def test_the_readme_names_every_page() -> None:
 
 
 def test_the_journals_indexes_name_every_entry() -> None:
-    index = "".join((ROOT / "journal" / name).read_text() for name in ("README.md", "decisions.md", "bugs.md"))
+    index = "".join((ROOT / f"journal/{name}.md").read_text() for name in ("README", "decisions", "bugs"))
     assert [entry for entry in JOURNAL if f"({Path(entry).name})" not in index] == []
 
 

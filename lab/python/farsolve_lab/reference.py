@@ -19,8 +19,8 @@ DOCS = Path(__file__).parents[3] / "docs"
 
 def _commands() -> Iterator[str]:
     yield "# The command line"
-    yield ("The options of `farsolve` itself go with every command. [The guide](../submitting.md) has the exit "
-           "codes, and says what an id means.")
+    yield ("The options of `farsolve` itself go with every command. [The guide](../submitting.md) has the "
+           "exit codes, and says what an id means.")
     for manual in manual_of(str(program())).walk():
         name = " ".join(["farsolve", *manual.command[1:]])
         text = re.sub(r"^  -h,--help .*\n", "", manual.text, flags=re.MULTILINE)
