@@ -26,7 +26,7 @@ inline constexpr Folder kUploads{"upload/"};           // JobSummary; modified w
 inline constexpr Folder kQueue{"queue/"};              // JobSummary; created at the commit
 inline constexpr Folder kProvisional{"provisional/"};  // empty; while a job awaits its acknowledgement
 inline constexpr Folder kUnrecorded{"unrecorded/"};    // empty; while a job needs_record()
-inline constexpr Folder kServed{"served/"};            // empty; modified when one of the user's jobs starts
+inline constexpr Folder kServed{"served/"};            // empty; modified when the user's matrix gets room
 inline constexpr Folder kEnded{"ended/"};           // JobSummary, at its last epoch; each user's latest runs
 inline constexpr Folder kWorkers{"worker/"};        // WorkerRecord
 inline constexpr Folder kBeats{"beat/"};            // pb::Heartbeat

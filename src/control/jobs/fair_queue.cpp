@@ -117,19 +117,21 @@ std::vector<KeyRange> outdated(std::vector<Entry> ended) {
   return keys;
 }
 
-std::vector<Upload> fair_uploads(std::vector<Entry> uploads, const std::vector<Entry>& queued,
-                                 const std::vector<Entry>& served) {
-  std::map<std::string, Index> jobs;
+std::vector<Upload> fair_uploads(std::vector<Entry> uploads, const std::vector<Entry>& served) {
+  std::map<std::string, Index> waiting;
   std::map<std::string, Revision> last_served;
-  for (const Entry& entry : queued) ++jobs[decode<pb::JobSummary>(entry).user()];
   for (const Entry& entry : served) last_served[kServed.name(entry)] = entry.modified;
 
   std::multimap<std::pair<Index, Revision>, Upload> by_turn;
   std::ranges::sort(uploads, {}, &Entry::created);
   for (const Entry& entry : uploads) {
     const auto summary = decode<pb::JobSummary>(entry);
-    by_turn.emplace(std::pair(jobs[summary.user()]++, last_served[summary.user()]),
-                    Upload{kUploads.name(entry), entry.modified, summary.claim()});
+    const std::string& user = summary.user();
+    const auto turn = holds_room(summary.claim())
+                          ? std::pair(Index(-1), entry.created)
+                          : std::pair(waiting[user], std::max(entry.created, last_served[user]));
+    waiting[user] += summary.claim().state() == pb::Claim::WAITING;
+    by_turn.emplace(turn, Upload{kUploads.name(entry), entry.modified, summary.claim()});
   }
   std::vector<Upload> ordered;
   for (auto& [turn, upload] : by_turn) ordered.push_back(std::move(upload));

@@ -15,9 +15,10 @@ std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<
 // The keys of kEnded that no longer bear on the order.
 std::vector<KeyRange> outdated(std::vector<Entry> ended);
 
-// Orders the entries of kUploads: by how many unfinished jobs their user has ahead of them, then by how long
-// ago that user was served, then by arrival.
-std::vector<Upload> fair_uploads(std::vector<Entry> uploads, const std::vector<Entry>& queued,
-                                 const std::vector<Entry>& served);
+// Orders the entries of kUploads: those that hold room, then each user's first that waits, and so on. A
+// user's turn dates from the upload's arrival, or from their last grant if that came later. Nothing moves it
+// back, so a user's first upload waits for at most one matrix of each other user, and for none that came
+// after it.
+std::vector<Upload> fair_uploads(std::vector<Entry> uploads, const std::vector<Entry>& served);
 
 }  // namespace farsolve::control

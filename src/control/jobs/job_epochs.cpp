@@ -61,7 +61,6 @@ void raise_epoch(Draft& draft, const Allocation& allocation) {
 void set_running(KeyValue& etcd, Draft& draft, const std::string& coordinator, const Allocation& allocation) {
   pb::Job& job = *draft.job;
   if (job.state() == pb::QUEUED) {
-    draft.also.puts.push_back({kServed.key(job.user()), ""});
     draft.also.erasures = outdated(etcd.recall({{kEnded.all()}}).value().reads[0]);
     take_allocation(job, allocation);
   }

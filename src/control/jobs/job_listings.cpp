@@ -1,6 +1,5 @@
 // The job table's lists of unfinished jobs, whose cost does not grow with the finished ones.
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 
 #include "control/etcd/keys.hpp"
@@ -94,15 +93,13 @@ Result<std::vector<Upload>> JobTable::uploads(Freshness freshness) {
 Result<DiskDemand> JobTable::disk_demand(Freshness freshness) {
   return capture([&] {
     Outcome seen = read({{kUploads.all()}, {kQueue.all()}, {kServed.all()}}, freshness);
-    DiskDemand disk_demand{.uploads = fair_uploads(std::move(seen.reads[0]), seen.reads[1], seen.reads[2])};
+    DiskDemand disk_demand{.uploads = fair_uploads(std::move(seen.reads[0]), seen.reads[2])};
     for (const Entry& entry : seen.reads[1]) {
       const auto summary = decode<pb::JobSummary>(entry);
       // A provisional job that the disks cannot hold asks nothing of them.
       if (summary.claim().state() == pb::Claim::LAPSED) continue;
       disk_demand.acknowledged.push_back(summary.claim());
-      const pb::Job& outline = summary.outline();
-      const double size = std::pow(double(outline.n()), 2) * double(entry_bytes(outline.matrix().dtype()));
-      disk_demand.matrix_sizes.push_back(Bytes(std::min(size, double(kLargestNumber))));
+      disk_demand.matrix_sizes.push_back(matrix_size_of(summary.outline()));
     }
     return disk_demand;
   });

@@ -103,9 +103,7 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   summary.set_user(job->user());
   summary.set_state(job->state());
   summary.set_paused(is_paused(*job));
-  *summary.mutable_claim() = job->claim();
-  summary.mutable_claim()->set_parity_deferred(job->state() == pb::UPLOADING ? job->rereadable()
-                                                                             : job->has_provisional());
+  *summary.mutable_claim() = listed_claim(*job);
   if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
   const Folder& folder = job->state() == pb::UPLOADING ? kUploads : kQueue;
   return Transaction::Put{folder.key(job->id()), summary.SerializeAsString()};
@@ -139,6 +137,9 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   if (lacked_record < needs_record(after)) transaction.puts.push_back({kUnrecorded.key(after.id()), ""});
   if (lacked_record > needs_record(after))
     transaction.erasures.push_back(KeyRange::only(kUnrecorded.key(after.id())));
+  if (before && before->state() == pb::UPLOADING && holds_room(before->claim()) < holds_room(after.claim()) &&
+      after.claim().matrix_size() > 0)
+    transaction.puts.push_back({kServed.key(after.user()), ""});
   const auto was = listing_of(before);
   const auto is = listing_of(after);
   if (was && (!is || is->key != was->key)) transaction.erasures.push_back(KeyRange::only(was->key));

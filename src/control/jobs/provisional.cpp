@@ -55,6 +55,7 @@ void give_up_room(pb::Job& job) {
   stop_taking_parts(job);
   job.mutable_claim()->set_state(pb::Claim::WAITING);
   job.mutable_claim()->clear_parity_granted();
+  job.mutable_claim()->clear_run_granted();
 }
 
 bool has_given_up_room(const pb::Job& job) { return awaits_acknowledgement(job) && !holds_room(job.claim()); }
@@ -104,6 +105,7 @@ void unbind(pb::Job& job) {
   *upload.mutable_claim() = job.claim();
   upload.mutable_claim()->set_state(pb::Claim::LAPSED);
   upload.mutable_claim()->clear_parity_granted();
+  upload.mutable_claim()->clear_run_granted();
   upload.mutable_claim()->clear_patch_size();
   upload.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
   job = upload;

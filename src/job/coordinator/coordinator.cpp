@@ -22,6 +22,7 @@
 #include "scheduler/exposure.hpp"
 #include "scheduler/ladder.hpp"
 #include "scheduler/memory_model.hpp"
+#include "store/space/ledger.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -168,7 +169,8 @@ class Coordinator {
     if (const auto objection = fresh ? objection_to(*fresh, job, worker_group) : std::nullopt)
       return end(job_journal, pb::FAILED, *objection);
     if (job.has_provisional() && fresh && fresh->method() == pb::DENSE &&
-        (job.attempts().empty() || !fits_beside_parity(job, worker_group)))
+        (job.attempts().empty() || !fits_beside_parity(job, worker_group) ||
+         store::lacks_room_to_run(listed_claim(job), services_.directory.workers(), services_.settings)))
       return put_parity_first(job);
     if (!reserve_for((fresh ? *fresh : job_journal.attempt()).method(), job_journal)) return;
     worker_group.confine_to({job.allocation().begin(), job.allocation().end()});

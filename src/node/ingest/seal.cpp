@@ -292,8 +292,8 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   const bool too_large_for_dense = !fits_densely(shape, members_.workers());
   pb::Claim committed = open_job.claim();
   committed.set_rhs_size(submission.shape.rhs_size());
-  committed.set_parity_deferred(open_job.rereadable() && submission.rereadable &&
-                                submission.options.keep_s() == 0);
+  committed.set_parity_deferred(open_job.rereadable() && submission.rereadable);
+  committed.set_parity_granted(submission.options.keep_s() > 0);
   claims_.check_growth(open_job, committed);
   const auto secured = capture([&] {
     if (!shares && !submission.matrix_parts && !submission.model)
@@ -307,8 +307,11 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     StoredInput stored = secure_input(store_, members_, submission, shared, redundancy).value();
     // Strays cannot be erased before the acknowledgement, and might leave a deferred parity no room.
     if (!stored.has_parity &&
-        std::ranges::count(stored.strays, stored.matrix.bucket(), &store::BlockId::bucket) > 0)
+        std::ranges::count(stored.strays, stored.matrix.bucket(), &store::BlockId::bucket) > 0) {
+      if (store::lacks_room_to_run(committed, members_.workers(), settings_))
+        committed.clear_parity_deferred(), claims_.check_growth(open_job, committed);
       stored = secure_input(store_, members_, submission, shared, store::Redundancy::full).value();
+    }
     if (stored.has_parity) check_room_to_end(shape, members_, store_).value();
     return stored;
   });
@@ -384,6 +387,7 @@ pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
     put_listing(job.matrix(), submission);
   if (takes_parts(job)) job = rescue(table_, store_, members_, job, submission);
   if (Bytes sent = 0; is_due && control::awaits_acknowledgement(job)) {
+    if (!control::has_ended(job.state())) claims_.check_room_to_run(job);
     const auto secured =
         capture([&] { return secure_and_acknowledge(table_, store_, members_, records_, job, sent); });
     if (!secured && takes_parts(reopen_if_input_is_missing(table_, store_, members_, job)))

@@ -18,10 +18,11 @@ namespace farsolve::node {
 Bytes spill_after_minority(std::vector<Bytes> matrix_sizes, std::vector<Member> workers,
                            double unevenness = 1);
 
-store::Disks disks_of(const Directory& directory);
+store::Disks disks_of(std::vector<Member> workers);
 
 // For Store::keep_room(): what all the jobs that hold room need of each disk. It may be a few seconds old.
-std::function<Bytes()> promised_room(control::JobTable& table, const Directory& directory);
+std::function<Bytes()> promised_room(control::JobTable& table, const Directory& directory,
+                                     const Settings& settings);
 
 // For a job whose input is stored, before it is acknowledged: that may have taken more than was claimed.
 // Fails with no_space, and has caches evicted. Waits in a fiber.

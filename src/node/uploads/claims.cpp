@@ -16,13 +16,6 @@ std::string stall_reason() {
   return fmt::format("{}; the upload goes on when jobs end or are deleted", kShortOfSpace);
 }
 
-// As the line lists it.
-pb::Claim claim_of(const pb::Job& upload) {
-  pb::Claim claim = upload.claim();
-  claim.set_parity_deferred(upload.rereadable());
-  return claim;
-}
-
 }  // namespace
 
 Seconds touch_interval(const Settings& settings) {
@@ -48,7 +41,7 @@ pb::Job Claims::obtain(const pb::Job& job) {
                   [](const OpenClaim& upload) { return upload.claim.matrix_size() > 0; });
     ledger.line.stalled_ahead = false;
   }
-  if (const Status room = finder_.find(job, claim_of(job), ledger); !room) {
+  if (const Status room = finder_.find(job, listed_claim(job), ledger); !room) {
     probe("node.upload_waits_its_turn");
     finder_.lapse_idle(whole_line);
     if (job.reason() != room.error().message)
@@ -66,7 +59,7 @@ pb::Job Claims::obtain(const pb::Job& job) {
 
 void Claims::grant_if_slight(pb::Job& job) {
   constexpr Index kMany = 256;
-  pb::Claim many = claim_of(job);
+  pb::Claim many = listed_claim(job);
   if (many.matrix_size() + many.rhs_size() > 2 * kMaxPartBytes) return;
   many.set_matrix_size(kMany * many.matrix_size());
   many.set_rhs_size(kMany * many.rhs_size());
@@ -75,9 +68,9 @@ void Claims::grant_if_slight(pb::Job& job) {
 }
 
 void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
-  const pb::Claim held = claim_of(job);
-  const bool takes_parity =
-      store::lacks_room_for_parity(held, finder_.settings()) && !wanted.parity_deferred();
+  const pb::Claim held = listed_claim(job);
+  const bool takes_parity = store::lacks_room_for_parity(held, finder_.settings()) &&
+                            (!wanted.parity_deferred() || wanted.parity_granted());
   const bool grows = takes_parity || wanted.rhs_size() > held.rhs_size() ||
                      wanted.patch_size() > held.patch_size() ||
                      wanted.shared_bucket() != held.shared_bucket();
@@ -85,10 +78,15 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   if (!grows || !holds_room(held) || wanted.matrix_size() > held.matrix_size()) return;
   store::Ledger ledger = finder_.ledger_for(job.id());
   ledger.line.pass_those_that_wait();
-  ledger.line.keeps_room_for_parity = !takes_parity;
+  ledger.line.keeps_reserve = !takes_parity;
   const Status room = finder_.find(job, wanted, ledger);
   if (!room) finder_.lapse_idle(ledger.line);
   room.value();
+}
+
+void Claims::check_room_to_run(const pb::Job& job) {
+  const store::Ledger ledger = finder_.ledger_for(job.id());
+  if (ledger.lacks_room_to_run(listed_claim(job))) finder_.find_in_reserve(job, ledger).value();
 }
 
 Error Claims::stall(const pb::Job& job) {

@@ -36,6 +36,8 @@ class Claims {
   // Fails with no_space if a granted upload cannot have another b, another shared matrix, or parity that is
   // no longer deferred. It keeps its grant, and so the parts of A that it has stored.
   void check_growth(const pb::Job& job, const pb::Claim& wanted);
+  // Likewise if a provisional job, which is to be acknowledged out of its turn, cannot have room to run.
+  void check_room_to_run(const pb::Job& job);
   // The disks are full in spite of the grant. Stops the later uploads, and returns what to tell the client.
   Error stall(const pb::Job& job);
   void resume(const pb::Job& job);

@@ -20,7 +20,9 @@ bool stands_aside(const pb::Job& job) {
 }  // namespace
 
 pb::Job ProvisionalClaims::obtain_parity(const pb::Job& job) {
-  if (job.claim().parity_granted() || job.claim().matrix_size() == 0) return job;
+  const bool has_all = job.claim().parity_granted() &&
+                       !store::lacks_room_to_run(listed_claim(job), directory_.workers(), finder_.settings());
+  if (has_all || job.claim().matrix_size() == 0) return job;
   const Semaphore::Permit so_that_each_grant_sees_the_last = granting_.acquire();
   const bool fits = may_store_parity(job);
   const bool comes_back = control::has_given_up_room(job);
@@ -31,7 +33,7 @@ pb::Job ProvisionalClaims::obtain_parity(const pb::Job& job) {
     if (!latest.has_provisional() || control::has_ended(latest.state())) return {};
     if (control::has_given_up_room(latest) != comes_back) return {};
     if (fits && comes_back) grant(*latest.mutable_claim());
-    if (fits) latest.mutable_claim()->set_parity_granted(true);
+    if (fits) latest.mutable_claim()->set_parity_granted(true), latest.mutable_claim()->set_run_granted(true);
     if (control::waits_for_parity(latest)) latest.set_reason(fits ? control::kStoringParity : wait);
     return {};
   };
@@ -43,11 +45,11 @@ pb::Job ProvisionalClaims::obtain_parity(const pb::Job& job) {
 
 // No upload was granted unless any one job's parity still fitted. So when the jobs that have theirs have
 // ended and given way, the next goes ahead whatever the disks say. If they have shrunk, see make_way().
+// But snapshots that find no room are only left out, so a long job waits as long as anybody can make room.
 bool ProvisionalClaims::may_store_parity(const pb::Job& job) {
   store::Ledger ledger = finder_.ledger_for(job.id());
   store::Line& line = ledger.line;
   line.pass_those_that_wait();
-  line.keeps_room_for_parity = false;
   if (stands_aside(job)) {
     if (finder_.could_fit_alone(job, ledger)) rejoin_line(job);
     return false;
@@ -58,14 +60,19 @@ bool ProvisionalClaims::may_store_parity(const pb::Job& job) {
   };
   if (control::has_given_up_room(job) && std::ranges::any_of(line.committed, goes_first)) return false;
   const bool alone = line.granted.empty() && line.committed.size() == 1;
-  const bool has_room = finder_.find(job, job.claim(), ledger).ok() && !awaits_eviction(job, ledger);
+  const bool has_room = finder_.find_in_reserve(job, ledger).ok() && !awaits_eviction(job, ledger);
   const bool fits = has_room || alone;
   if (!fits) finder_.lapse_idle(line);
   if (!has_room && !finder_.could_fit_alone(job, ledger)) return stand_aside_in_time(job), false;
   unfit_since_.erase(job.id());
   const auto has_parity = [&](const pb::Claim& other) { return ledger.holds_room_for_parity(other); };
+  const auto may_get_room_to_run = [&] {
+    return ledger.lacks_room_to_run(listed_claim(job)) &&
+           (!ledger.is_stuck(listed_claim(job)) || job_to_give_way(true));
+  };
   const bool some_ahead = std::ranges::any_of(line.committed, has_parity) ||
-                          std::ranges::any_of(line.granted, has_parity, &OpenClaim::claim);
+                          std::ranges::any_of(line.granted, has_parity, &OpenClaim::claim) ||
+                          (!fits && may_get_room_to_run());
   if (fits || some_ahead) return none_ahead_since_.reset(), fits;
   none_ahead_since_ = none_ahead_since_.value_or(now());
   if (now() - *none_ahead_since_ < kTimeToEvict) return false;
@@ -98,7 +105,8 @@ pb::Job ProvisionalClaims::obtain_copies(const pb::Job& job) {
 
 bool ProvisionalClaims::disks_are_full(const pb::Job& job) {
   const store::Ledger ledger = finder_.ledger_for(job.id());
-  return ledger.line.has_stalled_upload() || ledger.is_full(job.claim(), store_.room({}));
+  return ledger.line.has_stalled_upload() || ledger.is_stuck(listed_claim(job)) ||
+         ledger.is_full(job.claim(), store_.room({}));
 }
 
 // Uploads give way before committed jobs do.

@@ -6,14 +6,17 @@ namespace farsolve::node {
 
 // Room for the jobs that await their acknowledgement. Calls wait in a fiber, and throw Failure.
 //
-// Each has room for two copies, and asks before it takes any for parity. If all need that, they get it one
-// after another. If the disks have shrunk so that none can, the latest give up their room: nothing is
+// Each has room for two copies, and asks before it takes any for parity or to run. If all need that, they get
+// it one after another. If the disks have shrunk so that none can, the latest give up their room: nothing is
 // promised to them yet. So does the first, for others, if it could not fit even alone.
 class ProvisionalClaims {
  public:
   ProvisionalClaims(Rpc& rpc, control::JobTable& table, const Directory& directory, store::Store& store,
                     const Settings& settings)
-      : table_(table), store_(store), claims_(rpc, table, directory, store, settings) {}
+      : table_(table),
+        directory_(directory),
+        store_(store),
+        claims_(rpc, table, directory, store, settings) {}
 
   // Returns the job as it then is. Fails with no_space until another job has ended.
   pb::Job obtain_parity(const pb::Job& job);
@@ -32,6 +35,7 @@ class ProvisionalClaims {
   std::optional<pb::Job> job_to_give_way(bool spare_first);
 
   control::JobTable& table_;
+  const Directory& directory_;
   store::Store& store_;
   Claims claims_;
   RoomFinder& finder_ = claims_.finder();

@@ -50,7 +50,7 @@ RoomFinder::RoomFinder(Rpc& rpc, control::JobTable& table, const Directory& dire
 
 store::Ledger RoomFinder::ledger_for(const std::string& id, control::Freshness freshness) {
   control::DiskDemand demand = table_.disk_demand(freshness).value();
-  store::Disks disks = disks_of(directory_);
+  store::Disks disks = disks_of(directory_.workers());
   if (disks.count() == 0) throw Failure(error(Code::unavailable, "no worker is taking jobs"));
   return {std::move(disks), settings_, store::Line::of(id, demand.uploads, std::move(demand.acknowledged))};
 }
@@ -86,6 +86,12 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   if (!shortage) return {};
   if (counted.line.waiting_ahead.empty()) store_.make_room(*shortage);
   return wait(counted.line);
+}
+
+Status RoomFinder::find_in_reserve(const pb::Job& job, store::Ledger ledger) {
+  ledger.line.pass_those_that_wait();
+  ledger.line.keeps_reserve = false;
+  return find(job, job.claim(), ledger);
 }
 
 bool RoomFinder::could_fit_alone(const pb::Job& job, const store::Ledger& ledger) {

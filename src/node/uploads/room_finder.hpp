@@ -30,6 +30,8 @@ class RoomFinder {
                            control::Freshness freshness = control::Freshness::confirmed);
   // Fails with no_space, and says why.
   Status find(const pb::Job& job, const pb::Claim& claim, const store::Ledger& ledger);
+  // The same for a provisional job's parity, and its room to run.
+  Status find_in_reserve(const pb::Job& job, store::Ledger ledger);
   bool could_fit_alone(const pb::Job& job, const store::Ledger& ledger);
   // Whether there is no shortage. If there is, caches are evicted for it.
   bool is_met(std::optional<Bytes> shortage);

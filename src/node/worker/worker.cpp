@@ -98,7 +98,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
         seams.runtime, seams.rpc, *seams.router, members_, disk_.gauge(), supervisors_near(config_),
         [this](const Troubles& troubles) { members_.set_troubles(troubles); });
   }
-  store_.keep_room(promised_room(table_, members_));
+  store_.keep_room(promised_room(table_, members_, config_.settings));
   store_.open().value();
   // First of all for a scanner that heard of this start while the store could not answer it yet.
   scope_.spawn([this] {

@@ -17,8 +17,21 @@ constexpr double kFlopsPerThread = 5e9;
 
 Bytes with_margin(Bytes size) { return size + size / 8; }
 
-double entries_of(const pb::Claim& claim) {
-  return double(claim.matrix_size() / entry_bytes(claim.matrix_dtype()));
+Bytes size_of_tiles(const pb::Claim& claim) { return std::max(claim.matrix_size(), claim.factored_size()); }
+
+// An upload's listing says only that its senders can read their rows again. A small one gets parity anyway.
+bool is_deferred(const pb::Claim& claim, const Settings& settings) {
+  return claim.parity_deferred() && double(claim.matrix_size() / entry_bytes(claim.matrix_dtype())) >=
+                                        std::pow(double(settings.defer_parity_from_n), 2);
+}
+
+bool needs_snapshots(const pb::Claim& claim, const std::vector<Member>& workers, const Settings& settings) {
+  double flops_per_s = 0;
+  for (const Member& worker : workers)
+    flops_per_s += worker.live && !worker.draining ? kFlopsPerThread * double(worker.threads) : 0;
+  const double entries = double(size_of_tiles(claim) / entry_bytes(claim.matrix_dtype()));
+  const double flops = 2.0 / 3 * std::pow(entries, 1.5) * products_per_entry(claim.matrix_dtype());
+  return flops > flops_per_s * settings.max_lost_work_s;
 }
 
 }  // namespace
@@ -52,26 +65,29 @@ void Line::pass_those_that_wait() {
   stalled_ahead = false;
 }
 
-// A job that is alone needs no room to spare, or the largest would never start.
 Bytes Ledger::needed(const pb::Claim& own) const {
   require(std::ranges::all_of(line.granted, holds_room, &OpenClaim::claim) &&
               std::ranges::none_of(line.waiting_ahead, holds_room, &OpenClaim::claim),
           "an upload is counted once, as granted or as waiting");
-  std::vector<pb::Claim> others = line.committed;
-  Bytes copies = own.matrix_size(), whole = blobs_to_come(own) + own.patch_size();
-  for (const OpenClaim& upload : line.uploads()) {
-    copies += upload.claim.matrix_size();
-    whole += upload.claim.patch_size();
-    others.push_back(upload.claim);
-  }
-  Bytes uncopied = 0;
+  Bytes copies = own.matrix_size(), whole = blobs_to_come(own) + own.patch_size(), uncopied = 0;
+  for (const OpenClaim& upload : line.uploads())
+    copies += upload.claim.matrix_size(), whole += upload.claim.patch_size();
   for (const pb::Claim& claim : line.committed)
     uncopied += claim.parity_deferred() ? claim.uncopied_size() : 0;
   for (const auto& [bucket, size] : shared_matrices(own)) whole += size;
-  for (const pb::Claim& claim : others)
+  std::vector<pb::Claim> all = others(), without_room;
+  for (const pb::Claim& claim : all)
     (lacks_room_for_parity(claim, settings) ? copies : whole) += claim.matrix_size() / kInputPerRepairRoom;
-  return disks.on_all(copies, Redundancy::two_copies) + uncopied + disks.on_all(whole) + parity_to_come(own) +
-         room_to_run(own, others);
+  const Bytes stored = disks.on_all(copies, Redundancy::two_copies) + uncopied + disks.on_all(whole);
+
+  all.push_back(own);
+  for (pb::Claim& claim : all) {
+    if (lacks_room_to_run(claim)) without_room.push_back(claim), claim.clear_matrix_size();
+  }
+  const Bytes for_now = parity_to_come(own, line.keeps_reserve) + room_to_run(all, all.size() > 1);
+  if (!line.keeps_reserve) return stored + for_now;
+  // The jobs that have room to run end first, so the same room then serves the others.
+  return stored + std::max(for_now, parity_to_come(own, false) + reserve_for(std::move(without_room)));
 }
 
 Bytes Ledger::needed_alone(const pb::Claim& own) const { return with({}).needed(own); }
@@ -153,6 +169,23 @@ bool Ledger::holds_room_for_parity(const pb::Claim& claim) const {
   return claim.matrix_size() > 0 && holds_room(claim) && !lacks_room_for_parity(claim, settings);
 }
 
+bool Ledger::lacks_room_to_run(const pb::Claim& claim) const {
+  return store::lacks_room_to_run(claim, disks.takers(), settings);
+}
+
+bool Ledger::is_stuck(const pb::Claim& own) const {
+  const auto waits = [this](const pb::Claim& claim) { return claim.paused() && lacks_room_to_run(claim); };
+  return waits(own) && std::ranges::all_of(others(), [&](const pb::Claim& other) {
+           return !holds_room(other) || (waits(other) && other.matrix_size() >= own.matrix_size());
+         });
+}
+
+std::vector<pb::Claim> Ledger::others() const {
+  std::vector<pb::Claim> claims = line.committed;
+  for (const OpenClaim& upload : line.uploads()) claims.push_back(upload.claim);
+  return claims;
+}
+
 // Their sizes by bucket, so that each counts once however many uploads share it.
 std::map<std::string, Bytes> Ledger::shared_matrices(const pb::Claim& own) const {
   std::map<std::string, Bytes> sizes{{own.shared_bucket(), own.shared_size()}};
@@ -178,7 +211,7 @@ Bytes Ledger::blobs_to_come(const pb::Claim& own) const {
 }
 
 // A matrix whose parity is deferred seldom comes to need it, so all such share room for the largest one's.
-Bytes Ledger::parity_to_come(const pb::Claim& own) const {
+Bytes Ledger::parity_to_come(const pb::Claim& own, bool with_reserve) const {
   Bytes granted = 0, largest_deferred = 0;
   const auto count = [&](const pb::Claim& claim) {
     const Bytes size = claim.matrix_size();
@@ -190,17 +223,17 @@ Bytes Ledger::parity_to_come(const pb::Claim& own) const {
   for (const pb::Claim& claim : line.committed) {
     if (claim.parity_deferred()) count(claim), granted += claim.shared_size();
   }
-  return disks.count() * disks.parity_on_each(granted + (line.keeps_room_for_parity ? largest_deferred : 0));
+  return disks.count() * disks.parity_on_each(granted + (with_reserve ? largest_deferred : 0));
 }
 
-// For snapshots, and for what leaves the memory. Any job may turn out to be dense.
-Bytes Ledger::room_to_run(const pb::Claim& own, const std::vector<pb::Claim>& others) const {
-  Bytes largest_rhs = own.rhs_size();
-  std::vector<Bytes> all{own.matrix_size()}, saving;
-  for (const pb::Claim& claim : others) {
-    all.push_back(claim.matrix_size());
+// For snapshots, and for what leaves the memory.
+Bytes Ledger::room_to_run(const std::vector<pb::Claim>& claims, bool with_snapshots) const {
+  Bytes largest_rhs = 0;
+  std::vector<Bytes> all, saving;
+  for (const pb::Claim& claim : claims) {
+    all.push_back(size_of_tiles(claim));
     largest_rhs = std::max(largest_rhs, claim.rhs_size());
-    if (needs_snapshots(claim)) saving.push_back(claim.matrix_size());
+    if (with_snapshots && needs_snapshots(claim, disks.takers(), settings)) saving.push_back(all.back());
   }
   // Half of the largest job, or else whatever of the running jobs' tiles half of the workers cannot hold.
   const Bytes spill = std::max(std::ranges::max(all) / 2, disks.most_running(all) - disks.memory() / 2);
@@ -211,17 +244,41 @@ Bytes Ledger::room_to_run(const pb::Claim& own, const std::vector<pb::Claim>& ot
          disks.count() * disks.rhs_spill(largest_rhs);
 }
 
-// An upload's listing says only that its senders can read their rows again. A small one gets parity anyway.
-bool lacks_room_for_parity(const pb::Claim& claim, const Settings& settings) {
-  return claim.parity_deferred() && !claim.parity_granted() &&
-         entries_of(claim) >= std::pow(double(settings.defer_parity_from_n), 2);
+Bytes Ledger::room_to_go_dense(const pb::Claim& claim) const {
+  const Bytes parity = claim.parity_granted() ? 0 : disks.count() * disks.parity_on_each(claim.matrix_size());
+  return parity + room_to_run({claim});
 }
 
-bool Ledger::needs_snapshots(const pb::Claim& claim) const {
-  double flops_per_s = 0;
-  for (const Member& worker : disks.takers()) flops_per_s += kFlopsPerThread * double(worker.threads);
-  const double flops = 2.0 / 3 * std::pow(entries_of(claim), 1.5) * products_per_entry(claim.matrix_dtype());
-  return flops > flops_per_s * settings.max_lost_work_s;
+// What must be free now, for each to go dense once the smaller ones have ended. One that has room for its
+// parity and none to run pins its matrix, and so gives nothing back.
+std::vector<Bytes> Ledger::room_at_each_turn(std::vector<pb::Claim> claims) const {
+  std::ranges::sort(claims, {},
+                    [](const pb::Claim& one) { return std::pair(one.matrix_size(), one.rhs_size()); });
+  std::vector<Bytes> rooms;
+  for (Bytes given_back = 0; const pb::Claim& claim : claims) {
+    rooms.push_back(room_to_go_dense(claim) - given_back);
+    if (!claim.parity_granted()) given_back += disks.on_all(claim.matrix_size(), Redundancy::two_copies);
+  }
+  return rooms;
+}
+
+// Invariants 6 and 7, for the claims that lack room to run. The last of all is alone when its turn comes.
+Bytes Ledger::reserve_for(std::vector<pb::Claim> claims) const {
+  if (claims.empty()) return 0;
+  std::vector<Bytes> rooms = room_at_each_turn(claims);
+  rooms.back() = 0;
+  std::erase_if(claims, std::not_fn(&pb::Claim::paused));
+  std::ranges::copy(room_at_each_turn(std::move(claims)), std::back_inserter(rooms));
+  return std::ranges::max(rooms);
+}
+
+bool lacks_room_for_parity(const pb::Claim& claim, const Settings& settings) {
+  return is_deferred(claim, settings) && !claim.parity_granted();
+}
+
+bool lacks_room_to_run(const pb::Claim& claim, const std::vector<Member>& workers, const Settings& settings) {
+  return is_deferred(claim, settings) && claim.matrix_size() > 0 && !claim.run_granted() &&
+         needs_snapshots(claim, workers, settings);
 }
 
 }  // namespace farsolve::store

@@ -12,10 +12,22 @@
 //  2. It fits beside all that hold room and all that wait ahead of it, so two grants need not see each other.
 //  3. After every grant, each x still fits, and the parity of any one matrix for which it is deferred.
 //  4. Another claim in the line never lessens what is needed.
+//  5. The jobs that have room to run can be factored densely, side by side as far as memory allows, with
+//  their
+//     snapshots and with what leaves the memory after the loss of a minority. Only such a job may begin a
+//     dense attempt on its own matrix, or be acknowledged before its end.
+//  6. The others are promised nothing, and nearly all end in low rank. Should all go dense, they still get
+//  that
+//     room one after another, the smallest first, each from what those before it have given back. This is the
+//     banker's algorithm. So no matrix is sent twice, unless disks have shrunk or been taken by pins.
+//  7. No upload is granted room that a job which waits to go dense would then lack.
+// A job that is alone goes ahead with the room that there is.
 namespace farsolve::store {
 
 // Whether the claim is for only two copies of its matrix.
 bool lacks_room_for_parity(const pb::Claim& claim, const Settings& settings);
+// Whether it is one of invariant 6: its parity is deferred, and a dense attempt would take snapshots.
+bool lacks_room_to_run(const pb::Claim& claim, const std::vector<Member>& workers, const Settings& settings);
 
 // The others, as one claimant sees them.
 struct Line {
@@ -33,7 +45,7 @@ struct Line {
   std::vector<OpenClaim> granted = {};
   std::vector<OpenClaim> waiting_ahead = {};
   bool stalled_ahead = false;
-  bool keeps_room_for_parity = true;  // false for the claimant that comes for that room
+  bool keeps_reserve = true;  // of invariants 3, 6 and 7; false for the claimant that comes for that room
 };
 
 struct Ledger {
@@ -62,6 +74,9 @@ struct Ledger {
   // So full that `own`, or the jobs that it waits for, may never get on.
   bool is_full(const pb::Claim& own, const Room& room) const;
   bool holds_room_for_parity(const pb::Claim& claim) const;
+  bool lacks_room_to_run(const pb::Claim& claim) const;
+  // Of a job that waits for room to run: whether all that hold room wait for that too, and none for less.
+  bool is_stuck(const pb::Claim& own) const;
 
   Disks disks;
   const Settings& settings;
@@ -72,9 +87,12 @@ struct Ledger {
   std::map<std::string, Bytes> shared_matrices(const pb::Claim& own) const;
   Bytes held_by_committed() const;
   Bytes blobs_to_come(const pb::Claim& own) const;
-  Bytes parity_to_come(const pb::Claim& own) const;
-  Bytes room_to_run(const pb::Claim& own, const std::vector<pb::Claim>& others) const;
-  bool needs_snapshots(const pb::Claim& claim) const;
+  std::vector<pb::Claim> others() const;
+  Bytes parity_to_come(const pb::Claim& own, bool with_reserve) const;
+  Bytes room_to_run(const std::vector<pb::Claim>& claims, bool with_snapshots = true) const;
+  Bytes room_to_go_dense(const pb::Claim& claim) const;
+  std::vector<Bytes> room_at_each_turn(std::vector<pb::Claim> claims) const;
+  Bytes reserve_for(std::vector<pb::Claim> claims) const;
 };
 
 }  // namespace farsolve::store

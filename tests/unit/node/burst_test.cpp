@@ -390,6 +390,68 @@ TEST_P(ShrunkenBurst, ACheckFromBeforeAJobGaveUpItsRoomDoesNotAcknowledgeIt) {
   });
 }
 
+// With so little work that may be lost, each dense attempt takes snapshots, as at the full size.
+class LongBurst : public ShrunkenBurst {
+ protected:
+  LongBurst() { cluster.settings.max_lost_work_s = 0.005; }
+
+  // Whoever is factored densely was granted room to run, and no two of these have it at once.
+  void watch_grants() {
+    for (;; sleep_for(Seconds(0.2))) {
+      const auto demand = cluster.at("a1", [](Worker& worker) { return worker.table().disk_demand(); });
+      ASSERT_LE(std::ranges::count_if(demand->acknowledged, &pb::Claim::run_granted), 1);
+      for (const pb::Claim& claim : demand->acknowledged)
+        ASSERT_TRUE(claim.run_granted() || (claim.parity_deferred() && claim.factored_size() == 0));
+    }
+  }
+};
+
+TEST_P(LongBurst, JobsThatCompressGetInWithoutRoomForEachOnesSnapshots) {
+  make_systems("dam");
+  cluster.run([&] {
+    EXPECT_EQ(send_all(), 3);
+    EXPECT_TRUE(world::eventually([&] { return all_are_done(); }));
+  });
+}
+
+TEST_P(LongBurst, JobsThatAllGoDenseGetRoomToRunInTurnAndNoneIsSentTwice) {
+  make_systems("random");
+  const Index snapshots = probe_counts()["solve.saved_snapshot"];
+  cluster.run([&] {
+    const auto solve = [&] {
+      send_all();
+      ASSERT_TRUE(world::eventually([&] { return all_are_done(); }, Seconds(600)));
+    };
+    cluster.world.conditions().work_time = Seconds(0.02);
+    race({[&] { watch_grants(); }, solve}).value();
+  });
+  EXPECT_EQ(gave_way(), 0);
+  EXPECT_GT(probe_counts()["solve.saved_snapshot"], snapshots);
+}
+
+TEST_P(LongBurst, IfTheDisksHaveShrunkOneGivesWaySoThatAnotherHasRoomForSnapshots) {
+  make_systems("random");
+  systems.erase(systems.begin() + 4, systems.end());
+  cluster.run([&] {
+    send_all_and_lose({});
+    resize_disks(cluster, 2, kDiskSize * 3 / 4);
+    race({[&] { watch_grants(); }, [&] { see_all_through(); }}).value();
+    EXPECT_TRUE(all_are_done());
+  });
+  EXPECT_GT(gave_way(), 0);
+}
+
+TEST_P(LongBurst, AllEndWhenTheLargestMinorityIsLost) {
+  make_systems("random");
+  systems.erase(systems.begin() + 4, systems.end());
+  cluster.run([&] {
+    send_all_and_lose({"d1", "d2", "c2"});
+    see_all_through();
+    EXPECT_TRUE(all_are_done());
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LongBurst, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, DeferredBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Burst, testing::Range(1, 3));

@@ -84,6 +84,18 @@ TEST_P(ShortDisks, ALightUsersUploadPassesThoseThatABusyUserHasWaiting) {
   });
 }
 
+TEST_P(ShortDisks, ABusyUsersNextUploadIsPassedByNobodyWhoCameLater) {
+  std::vector<System> all;
+  cluster.run([&] {
+    for (const std::string id : {"busy1", "busy2", "busy3", "lisa", "mona"}) {
+      all.emplace_back(id, kOrder, all.size()).submission.user = id.substr(0, 4);
+      EXPECT_EQ(create("a1", all.back()).ok(), all.size() == 1);
+    }
+    for_each_index(5, 5, [&](Index i) { submit(kWorkers[i], all[i]); }).value();
+    EXPECT_EQ(acknowledged, (std::vector<std::string>{"busy1", "busy2", "lisa", "mona", "busy3"}));
+  });
+}
+
 TEST_P(ShortDisks, AnAbandonedUploadGivesUpItsRoomAndCanStillBeFinished) {
   cluster.run([&] {
     create("a1", systems[0]).value();

@@ -70,7 +70,7 @@ TEST(Ledger, KeepsRoomForOneDeferredParityAmongAll) {
   const pb::Claim deferred = claim_of(kMatrix, true);
   Ledger ledger = ledger_with({.granted = {{"one", 0, deferred}, {"two", 0, deferred}}});
   const Bytes with_parity = ledger.needed(deferred);
-  ledger.line.keeps_room_for_parity = false;
+  ledger.line.keeps_reserve = false;
   EXPECT_EQ(with_parity - ledger.needed(deferred), kWorkers * ledger.disks.parity_on_each(kMatrix));
 }
 
