@@ -75,6 +75,7 @@ bool same_data(const System& one, const System& other) {
 }
 
 bool advises_sending_matrix(const Error& refusal) { return refusal.message.ends_with("with A.npy"); }
+bool advises_sending_root(const Error& refusal) { return refusal.message.ends_with("under a new id"); }
 
 }  // namespace
 
@@ -90,6 +91,7 @@ auto Clients::insist(const std::string& id, Request request) {
       return reply;
     if (scenario_.defers_parity && advises_sending_matrix(reply.error())) return reply;
     known_[id].last_heard = reply.error().message;
+    if (scenario_.defers_parity && advises_sending_root(reply.error())) return reply;
     spdlog::debug("client of {}: {}", id, reply.error().message);
   }
 }
@@ -135,6 +137,16 @@ void Clients::run_client_task(const ClientTask& client_task) {
       later_client_tasks_.emplace_back(client_task).matrix_of.clear();
       later_client_tasks_.back().patch = {};
       return run_client_task(later_client_tasks_.back());
+    }
+    // A chain of patches begins with its root. Once that is deleted, only a new id is left.
+    if (!job && scenario_.defers_parity && scenario_.fault_level == FaultLevel::storm &&
+        advises_sending_root(job.error())) {
+      probe("client.sent_root_again");
+      const ClientTask& root = scenario_.client_tasks.front();
+      const auto again = submit(root);
+      if (!again && again.error().code == Code::conflict) return check_refusal(root, again.error());
+      sleep_for(kRetryPause);
+      continue;
     }
     if (job) {
       note_acknowledgement(client_task, job.value());

@@ -47,13 +47,13 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
     if (awaits_acknowledgement(before)) {
       if (!after.has_provisional()) allowed.clear_provisional(), allowed.set_acknowledgement_unrecorded(true);
       *allowed.mutable_stored_at_sites() = after.stored_at_sites();
-      *allowed.mutable_wanted_parts() = after.wanted_parts();
       allowed.mutable_timing()->set_acknowledged_at_s(after.timing().acknowledged_at_s());
       if (after.has_claim()) *allowed.mutable_claim() = after.claim();
       allowed.set_parity_wan_bytes(after.parity_wan_bytes());
-      allowed.set_takes_parts_again(after.takes_parts_again());
-      allowed.set_parts_requested_at_s(after.parts_requested_at_s());
     }
+    allowed.set_takes_parts_again(after.takes_parts_again());
+    allowed.set_parts_requested_at_s(after.parts_requested_at_s());
+    *allowed.mutable_wanted_parts() = after.wanted_parts();
     if (same(allowed, after)) return {};
     return error(Code::conflict, "Job {} has ended and can only be deleted.", before.id());
   }

@@ -20,7 +20,7 @@ constexpr Index kJobsPerPage = 500, kWritesAtOnce = 16;
 pb::MatrixUse::Phase phase_of(const pb::Job& job) {
   if (has_given_up_room(job)) return pb::MatrixUse::WITHOUT_ROOM;
   if (!has_ended(job.state())) return pb::MatrixUse::ACTIVE;
-  if (awaits_acknowledgement(job)) return pb::MatrixUse::UNACKNOWLEDGED;
+  if (awaits_acknowledgement(job) || restores_matrix(job)) return pb::MatrixUse::UNACKNOWLEDGED;
   return is_on_record(job) ? pb::MatrixUse::DONE : pb::MatrixUse::UNRECORDED;
 }
 
@@ -118,6 +118,12 @@ std::vector<std::string> lenders_of(const pb::Job& job) {
 bool has_brought_matrix(const pb::Job& job) {
   if (job.has_patch()) return job.state() != pb::UPLOADING;
   return job.matrix().has_computed() ? job.matrix_of().empty() : matrix_id_of(job) == job.id();
+}
+
+bool restores_matrix(const pb::Job& job) {
+  const pb::Timing& timing = job.timing();
+  return is_done(job) && job.takes_parts_again() &&
+         job.parts_requested_at_s() > std::max(timing.ended_at_s(), timing.acknowledged_at_s());
 }
 
 bool pins_matrix(const pb::Job& job) {

@@ -10,6 +10,8 @@ namespace farsolve::control {
 std::string matrix_id_of(const pb::Job& job);
 // As a load case has not.
 bool has_brought_matrix(const pb::Job& job);
+// It is done, and takes the parts of the matrix that it brought again, for a pin or for other jobs.
+bool restores_matrix(const pb::Job& job);
 // The numbers of those that its matrix is made of.
 std::vector<std::uint64_t> patches_of(const pb::Job& job);
 // See pb::PatchedMatrix. Any other matrix has only the job that brought it.

@@ -17,6 +17,8 @@ bool awaits_acknowledgement(const pb::Job& job) {
   return job.has_provisional() && job.state() != pb::CANCELLED;
 }
 
+bool is_done(const pb::Job& job) { return has_ended(job.state()) && is_acknowledged(job); }
+
 pb::JobState state_to_record(const pb::Job& job) {
   return job.state() == pb::RUNNING ? pb::QUEUED : job.state();
 }

@@ -18,6 +18,8 @@ bool defers_parity(const pb::Job& job, const Settings& settings);
 // No client may be told so before the job is on record.
 bool is_acknowledged(const pb::Job& job);
 bool awaits_acknowledgement(const pb::Job& job);
+// It has ended and is acknowledged, so it needs none of its input.
+bool is_done(const pb::Job& job);
 pb::JobState state_to_record(const pb::Job& job);
 // The job table does not know of a record in the store that has all that a client would be told.
 bool needs_record(const pb::Job& job);

@@ -40,7 +40,7 @@ std::string name_of_entries(const pb::StoredMatrix& matrix) {
 
 Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) {
   const bool whole = matrix.record && matrix.record->state() == pb::Matrix::WHOLE;
-  Tenure tenure;
+  Tenure tenure{.unreadable = whole && matrix.record->unreadable()};
   for (const auto& [job, use] : matrix.uses) {
     const double until_s = use.since_s() + (use.caches() ? settings.cache_retention_s : use.pinned_for_s());
     const bool in_time = until_s > std::max(time_s, use.since_s());

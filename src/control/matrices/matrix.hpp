@@ -42,11 +42,13 @@ struct Matrix {
 // What a matrix's record and uses come to at one time.
 struct Tenure {
   bool is_held() const { return retention < Retention::cache; }
+  bool is_usable() const { return stored && !unreadable; }
 
   Retention retention = Retention::drop;  // of its parts
-  bool stored = false;                    // so a new job can use it
+  bool stored = false;                    // so a new job may ask for it
   bool pinned = false;
   std::optional<double> kept_until_s = {};  // none if only a job's need keeps it
+  bool unreadable = false;                  // see pb::Matrix
 };
 
 Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s);

@@ -105,11 +105,13 @@ bool MatrixTable::record_erasure_of_patch(const BucketName& patch, Portion porti
   }
 }
 
-void MatrixTable::record_loss(const std::string& id, const SeenMatrix& seen, const Settings& settings) {
-  if (!seen.record || tenure_of(seen, settings, time_for_expiry_s()).is_held()) return;
-  pb::Matrix lost = *seen.record;
-  lost.set_state(pb::Matrix::LOST);
-  if (lessen(id, seen, lost)) probe("control.matrix_lost");
+bool MatrixTable::record_look(const std::string& id, const SeenMatrix& seen, Gaps gaps,
+                              const Settings& settings) {
+  pb::Matrix found = seen.record.value();
+  found.set_unreadable(gaps != Gaps::none);
+  if (gaps == Gaps::on_all_workers && !tenure_of(seen, settings, time_for_expiry_s()).is_held())
+    found.set_state(pb::Matrix::LOST), probe("control.matrix_lost");
+  return encode(found) == encode(*seen.record) || lessen(id, seen, found);
 }
 
 void MatrixTable::forget_spent_uses(const std::string& id, const Settings& settings) {

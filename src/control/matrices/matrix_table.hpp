@@ -47,8 +47,10 @@ class MatrixTable {
   // patch's. Returns whether it may.
   bool record_erasure(const std::string& bucket, Portion portion, const std::string& worker, Index minority,
                       const Settings& settings);
-  // Does nothing if the matrix has changed since get() gave it, or if some use holds it.
-  void record_loss(const std::string& id, const SeenMatrix& seen, const Settings& settings);
+  // What a look at its parts has found. A matrix that some use holds is never given up as lost, since its
+  // parts can be sent again. Returns false if it has changed since get() gave it.
+  enum class Gaps { none, on_live_workers, on_all_workers };
+  bool record_look(const std::string& id, const SeenMatrix& seen, Gaps gaps, const Settings& settings);
   // Every job of every sweep leaves one on its model.
   void forget_spent_uses(const std::string& id, const Settings& settings);
   void forget_if_unused(const std::string& id);

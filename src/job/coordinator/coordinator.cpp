@@ -113,7 +113,7 @@ class Coordinator {
     const bool was_paused = job.first_epoch() == job.epoch();
     if (was_paused && job.attempts().rbegin()->outcome() != "running") return;  // between two attempts
     carried_.fault = {was_paused ? "the job was paused" : "the job lost its coordinator or its quorum",
-                      now() - gap, unnoticed, false};
+                      now() - gap, unnoticed, false, false};
   }
 
   void run_epoch(JobJournal& job_journal) {

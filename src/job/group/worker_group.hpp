@@ -19,6 +19,7 @@ struct Fault {
   Instant at;         // as near as can be told
   Seconds unnoticed;  // how long the job went on without knowing
   bool links_may_be_broken = true;
+  bool was_outlived = true;  // by the coordinator, which went on timing the job until it noticed
 };
 
 // Workers that the next epochs do not count on, and until when.

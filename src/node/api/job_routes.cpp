@@ -86,8 +86,13 @@ std::string Api::matrix_to_reuse(const HttpRequest& request, const std::string& 
   if (id || id.error().code == Code::unavailable) return id.value();
   const auto own = worker_.jobs().confirmed(managed_job(request));
   if (!own && own.error().code != Code::not_found) own.value();
-  if (!own || own->state() == pb::UPLOADING) return id.value();
-  if (name_for(request.caller, own->matrix_of()) == name) return own->matrix_of();
+  const bool names_it = own && name_for(request.caller, own->matrix_of()) == name;
+  if (!own || own->state() == pb::UPLOADING) {
+    if (names_it || (own && own->matrix_of() == name))
+      worker_.uploads().close_if_refused(own->id(), own->matrix_of(), id.error());
+    return id.value();
+  }
+  if (names_it) return own->matrix_of();
   return id.error().code == Code::denied ? id.value() : job_to_read(request.caller, name, worker_.jobs());
 }
 

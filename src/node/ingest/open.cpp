@@ -148,7 +148,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
       if (matrix_of.empty() && plan.job.matrix().dtype() != shape.matrix_dtype)
         throw Failure(sender.admit_only ? taken(id) : refuse_other_numbers(plan.job, sender.run));
     }
-    plan.job = reopen_if_input_is_missing(table_, store_, members_, plan.job);
+    plan.job = reopen_if_input_is_missing(table_, store_, members_, settings_, plan.job);
     if (!sender.admit_only) plan.upload = upload_for(plan.job, sender.run).value();
     plan.resumed = earlier && upload_for(earlier.value(), sender.run);
     if (sender.model) plan.missing_model_parts = missing_model_parts(plan.job);

@@ -256,8 +256,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
     if (named.computes_rhs && takes_parts(job)) restore_own_rhs(job, named);
     return commit_again(job, named);
   });
-  if (!outcome && is_refusal_of_matrix(outcome.error()) && !submission.matrix_of.empty())
-    std::ignore = capture([&] { close_load_case(submission); });
+  if (!outcome) close_if_refused(submission.job_id, submission.matrix_of, outcome.error());
   return outcome;
 }
 
@@ -288,7 +287,9 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   const bool may_be_low_rank = scheduler::may_be_low_rank(outline, settings_);
   check_capacity(shape, members_.workers(), store_, may_be_low_rank).value();
   const pb::Precision first = scheduler::first_attempt(outline, pb::DENSE).precision();
-  if (!may_be_low_rank) check_exposure(shape, first, members_.workers(), store_, settings_).value();
+  // A load case factors nothing as a rule. If it has to, its coordinator makes this check.
+  if (!may_be_low_rank && !shares)
+    check_exposure(shape, first, members_.workers(), store_, settings_).value();
   const bool too_large_for_dense = !fits_densely(shape, members_.workers());
   pb::Claim committed = open_job.claim();
   committed.set_rhs_size(submission.shape.rhs_size());
@@ -390,7 +391,7 @@ pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
     if (!control::has_ended(job.state())) claims_.check_room_to_run(job);
     const auto secured =
         capture([&] { return secure_and_acknowledge(table_, store_, members_, records_, job, sent); });
-    if (!secured && takes_parts(reopen_if_input_is_missing(table_, store_, members_, job)))
+    if (!secured && takes_parts(reopen_if_input_is_missing(table_, store_, members_, settings_, job)))
       throw Failure({Code::corrupt, secured.error().message});
     job = secured.value();
   }
@@ -400,17 +401,20 @@ pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
   return job;
 }
 
-// It was refused, and would hold the matrix and a place in the quota. It expires at once, since a cancelled
-// id could not be submitted again. An upload that has, or had, a matrix of its own stays.
-void Uploads::close_load_case(const Submission& submission) {
-  for (int tries = 0; tries < kTriesToClose; ++tries) {
-    // The listing comes first: if the job changes after it, so does the listing, and then nothing expires.
-    const std::vector<control::Upload> uploads = table_.disk_demand()->uploads;
-    const auto listing = std::ranges::find(uploads, submission.job_id, &control::Upload::id);
-    if (listing == uploads.end() || listing->claim.earlier_size() > 0) return;
-    if (table_.get(submission.job_id)->matrix_of() != submission.matrix_of) return;
-    table_.expire(*listing).value();
-  }
+// It expires at once, since a cancelled id could not be submitted again. An upload that has, or had, a matrix
+// of its own stays.
+void Uploads::close_if_refused(const std::string& id, const std::string& matrix_of, const Error& problem) {
+  if (matrix_of.empty() || !is_refusal_of_matrix(problem)) return;
+  std::ignore = capture([&] {
+    for (int tries = 0; tries < kTriesToClose; ++tries) {
+      // The listing comes first: if the job changes after it, so does the listing, and then nothing expires.
+      const std::vector<control::Upload> uploads = table_.disk_demand()->uploads;
+      const auto listing = std::ranges::find(uploads, id, &control::Upload::id);
+      if (listing == uploads.end() || listing->claim.earlier_size() > 0) return;
+      if (table_.get(id)->matrix_of() != matrix_of) return;
+      table_.expire(*listing).value();
+    }
+  });
 }
 
 Result<pb::Job> Uploads::compare(const RunOfJob& of, const pb::Share& share) {

@@ -96,6 +96,9 @@ class Uploads {
                             const std::string& user = {}, const std::string& label = {}, Sender sender = {});
   // Does nothing unless the upload with this number is still open.
   Status abort(const std::string& id, std::uint64_t number);
+  // An open patch or load case that cannot have its matrix would go on holding that, and a place in the
+  // quota. Best effort.
+  void close_if_refused(const std::string& id, const std::string& matrix_of, const Error& problem);
 
   // put.cpp
 
@@ -193,7 +196,6 @@ class Uploads {
   pb::Job seal(const pb::Job& open_job, Submission submission);
   pb::StoredMatrix apply_patch(const pb::Job& open_job, const Submission& submission);
   void put_listing(const pb::StoredMatrix& patched, const Submission& submission);
-  void close_load_case(const Submission& submission);
   pb::Job commit_again(pb::Job job, const Submission& submission);
   bool has_share(const pb::Job& job, const MatrixParts& parts, const pb::Share& share);
   Error refuse_other_numbers(const pb::Job& job, const std::string& run);

@@ -26,17 +26,61 @@ bool has_gaps(const pb::Matrix& record, store::Store& store, const std::vector<s
   return std::ssize(readable) < parts;
 }
 
-void sweep(control::MatrixTable& matrices, store::Store& store, const Directory& directory,
+struct Look {
+  control::SeenMatrix matrix;
+  bool has_gaps = false;
+};
+
+// By id, those of the `wanted` stored matrices that have gaps, or whose records say so.
+std::map<std::string, Look> look_at(control::MatrixTable& matrices, store::Store& store,
+                                    const std::vector<Member>& workers, const Settings& settings,
+                                    const std::function<bool(const pb::Matrix&)>& wanted) {
+  std::vector<std::string> live;
+  for (const Member& worker : workers) {
+    if (worker.live) live.push_back(worker.name);
+  }
+  const auto look = [&](const control::SeenMatrix& matrix) -> std::optional<Look> {
+    if (!tenure_of(matrix, settings, control::time_for_expiry_s()).stored || !wanted(*matrix.record))
+      return {};
+    const bool gapped = has_gaps(*matrix.record, store, live);
+    return gapped || matrix.record->unreadable() ? std::optional(Look{matrix, gapped}) : std::nullopt;
+  };
+  const auto listed = matrices.list();
+  const std::vector all(listed.begin(), listed.end());
+  std::map<std::string, Look> looks;
+  for_each_index(std::ssize(all), kInventoriesAtOnce, [&](Index i) {
+    if (!look(all[i].second)) return;
+    // It may have been evicted since the listing.
+    if (const auto latest = look(matrices.get(all[i].first))) looks[all[i].first] = *latest;
+  }).value();
+  return looks;
+}
+
+// Returns whether all that it has found is on record.
+bool sweep(control::MatrixTable& matrices, store::Store& store, const Directory& directory,
            const Settings& settings) {
+  using Gaps = control::MatrixTable::Gaps;
   const std::vector<Member> workers = directory.workers();
-  const auto gapped = matrices_with_gaps(matrices, store, workers, settings);
+  const bool all_are_live = std::ranges::all_of(workers, &Member::live);
+  // A cluster that lacks workers has enough to do, and parity makes up for them.
+  const auto is_in_doubt = [&](const pb::Matrix& record) {
+    return all_are_live || record.durability() < pb::PARITY || record.unreadable();
+  };
+  const auto looks = look_at(matrices, store, workers, settings, is_in_doubt);
   // A newcomer may have been given the part in between.
-  if (directory.workers().size() != workers.size()) return;
-  for (const auto& [id, matrix] : gapped) matrices.record_loss(id, matrix, settings);
+  if (directory.workers().size() != workers.size()) return false;
+  bool recorded = true;
+  for (const auto& [id, look] : looks) {
+    const Gaps gaps = !look.has_gaps ? Gaps::none
+                      : all_are_live ? Gaps::on_all_workers
+                                     : Gaps::on_live_workers;
+    recorded &= matrices.record_look(id, look.matrix, gaps, settings);
+  }
   for (const auto& [id, matrix] : matrices.list()) {
     if (control::is_model_id(id)) matrices.forget_spent_uses(id, settings);
     if (matrix.uses.empty()) matrices.forget_if_unused(id);
   }
+  return recorded;
 }
 
 // No write marks the end of a matrix's time, and the workers' routine questions come at random.
@@ -65,22 +109,11 @@ std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTab
                                                               store::Store& store,
                                                               const std::vector<Member>& workers,
                                                               const Settings& settings) {
-  std::vector<std::string> live;
-  for (const Member& worker : workers) {
-    if (worker.live) live.push_back(worker.name);
-  }
-  const auto is_wanting = [&](const control::Matrix& matrix) {
-    return tenure_of(matrix, settings, control::time_for_expiry_s()).stored &&
-           has_gaps(*matrix.record, store, live);
-  };
-  const auto listed = matrices.list();
-  const std::vector all(listed.begin(), listed.end());
   std::map<std::string, control::SeenMatrix> gapped;
-  for_each_index(std::ssize(all), kInventoriesAtOnce, [&](Index i) {
-    if (!is_wanting(all[i].second)) return;
-    // It may have been evicted since the listing.
-    if (const auto latest = matrices.get(all[i].first); is_wanting(latest)) gapped[all[i].first] = latest;
-  }).value();
+  for (const auto& [id, look] :
+       look_at(matrices, store, workers, settings, [](const auto&) { return true; })) {
+    if (look.has_gaps) gapped[id] = look.matrix;
+  }
   return gapped;
 }
 
@@ -96,8 +129,9 @@ void keep_matrices(const control::Membership& members, control::JobTable& table,
     }
     if (!restored || restored.value() || now() - swept_at > kRoutineSweep) swept = 0;
     const std::uint64_t latest = store::ClusterMap(members.workers()).membership_hash();
-    if (!restored || swept == latest || !std::ranges::all_of(members.workers(), &Member::live)) continue;
-    if (capture([&] { sweep(table.matrices(), store, members, settings); })) swept = latest, swept_at = now();
+    if (!restored || swept == latest) continue;
+    const auto recorded = capture([&] { return sweep(table.matrices(), store, members, settings); });
+    if (recorded && recorded.value()) swept = latest, swept_at = now();
     sleep_for(kRestAfterSweep);
   }
 }

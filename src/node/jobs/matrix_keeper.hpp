@@ -14,9 +14,9 @@ std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTab
                                                               const std::vector<Member>& workers,
                                                               const Settings& settings);
 
-// As the coordinator, makes the records agree with the jobs after an upgrade or a recovery, records the loss
-// of caches after each change to the workers or their disks, and tells the workers when a matrix's time is
-// over.
+// As the coordinator, makes the records agree with the jobs after an upgrade or a recovery, records which
+// matrices are lost or unreadable after each change to the workers or their disks, and tells the workers when
+// a matrix's time is over.
 [[noreturn]] void keep_matrices(const control::Membership& members, control::JobTable& table,
                                 store::Store& store, const Settings& settings);
 

@@ -22,7 +22,8 @@ bool has_digest(const auto& digests, const store::BlockId& block) {
 
 bool needs_input(const pb::Job& job) {
   if (control::has_given_up_room(job)) return false;
-  return !control::has_ended(job.state()) || control::awaits_acknowledgement(job);
+  return !control::has_ended(job.state()) || control::awaits_acknowledgement(job) ||
+         control::restores_matrix(job);
 }
 
 // To a worker that is cut off, or whose peers are mostly down, every input seems to be missing.
@@ -34,6 +35,33 @@ bool hears_most_workers(store::Store& store, const Directory& directory, const p
   return 2 * live.size() > directory.workers().size() && store.quorum_inventory(job.rhs().bucket(), live);
 }
 
+bool is_held_without(const pb::Job& job, control::Matrix matrix, const Settings& settings) {
+  pb::Job idle = job;
+  control::stop_taking_parts(idle);
+  idle.set_recorded_state(idle.state()), idle.clear_acknowledgement_unrecorded();
+  return tenure_of(as_used_by(idle, std::move(matrix)), settings, control::time_for_expiry_s()).is_held();
+}
+
+// The client of a patch does not have the matrix under it. So the job that brought that takes it again.
+pb::Job reopen_for_others(control::JobTable& table, store::Store& store, const Directory& directory,
+                          const Settings& settings, const pb::Job& job) {
+  if (control::matrix_id_of(job) != job.id() || job.state() == pb::DELETED) return job;
+  const auto lacks_parts = [&] {
+    const job::MissingInput missing = job::find_missing_input(store, job);
+    return (missing.manifest || !missing.matrix_parts.empty()) && hears_most_workers(store, directory, job);
+  };
+  const bool wanted = is_held_without(job, table.matrices().peek(job.id()), settings) &&
+                      (control::restores_matrix(job) || lacks_parts());
+  if (!wanted && !control::restores_matrix(job)) return job;
+  if (wanted) probe("node.matrix_taken_again");
+  const auto change = [&](pb::Job& latest) -> Status {
+    if (latest.state() != pb::DELETED)
+      wanted ? control::request_parts(latest) : control::stop_taking_parts(latest);
+    return {};
+  };
+  return table.update(job.id(), change).value();
+}
+
 }  // namespace
 
 bool takes_parts(const pb::Job& job) {
@@ -41,7 +69,8 @@ bool takes_parts(const pb::Job& job) {
 }
 
 pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
-                                   const pb::Job& job) {
+                                   const Settings& settings, const pb::Job& job) {
+  if (control::is_done(job)) return reopen_for_others(table, store, directory, settings, job);
   if (takes_parts(job) || !needs_input(job)) return job;
   if (!job::find_missing_input(store, job).any() || !hears_most_workers(store, directory, job)) return job;
   const auto reopen = [](pb::Job& latest) -> Status {

@@ -14,8 +14,9 @@ namespace farsolve::node {
 bool takes_parts(const pb::Job& job);
 
 // Returns the job, which takes parts if they are missing, although its coordinator may not know that yet.
+// One that is done takes those of its own matrix, while a pin or another job needs them.
 pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
-                                   const pb::Job& job);
+                                   const Settings& settings, const pb::Job& job);
 
 // Remembers the last manifest that it has read, since a running job waits for the parts that are sent again.
 class KnownInput {

@@ -84,7 +84,7 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   if (counted.needed(claim) > room.free + room.stored) room.stored += room_of_pieces(job, claim);
   const auto shortage = counted.shortage(claim, room);
   if (!shortage) return {};
-  if (counted.line.waiting_ahead.empty()) store_.make_room(*shortage);
+  store_.make_room(*shortage);  // even behind others, so that all who fit get in together
   return wait(counted.line);
 }
 

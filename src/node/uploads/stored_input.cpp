@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/jobs/matrix_use.hpp"
 #include "core/api/buckets.hpp"
 #include "core/api/model.hpp"
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "job/coordinator/record/missing_input.hpp"
 #include "matrix/patches/chain.hpp"
 
 namespace farsolve::node {
@@ -68,6 +70,9 @@ class InputCheck {
     input_.has_parity = !only_starts();
   }
 
+  // What to do about lost parts that the client does not have.
+  void advise(std::string remedy) { remedy_ = std::move(remedy); }
+
   void secure_own_model() {
     input_.matrix = matrix_of_model(submission_.job_id, *submission_.model);
     input_.matrix.set_dtype(parts_.dtype);
@@ -126,8 +131,8 @@ class InputCheck {
     if (secured || submission_.matrix_parts || secured.error().code == Code::unavailable)
       return secured.value();
     // Its client has sent no matrix, so it cannot send the parts again either.
-    throw Failure(error(Code::invalid, "job {} needs its matrix again: {}; submit it with A.npy",
-                        submission_.job_id, secured.error().message));
+    throw Failure(error(Code::invalid, "job {} needs its matrix again: {}; {}", submission_.job_id,
+                        secured.error().message, remedy_.value_or("submit it with A.npy")));
   }
 
   // One look finds them all safe, as a rule. Only the job's own can be sent again.
@@ -158,6 +163,7 @@ class InputCheck {
   std::string site_of(const std::string& worker) const {
     return site_of_.contains(worker) ? site_of_.at(worker) : "";
   }
+  std::string remedy() const { return remedy_.value_or("submit it again with A.npy"); }
   bool only_starts() const { return of_matrix_ == store::Redundancy::one_copy; }
 
   MatrixParts root_parts(const pb::StoredMatrix& matrix) const {
@@ -246,7 +252,7 @@ class InputCheck {
   Error with_advice(const Array& array, Error failure) const {
     if (failure.code == Code::unavailable && array.shared && submission_.matrix_of != submission_.job_id &&
         array.redundancy == store::Redundancy::two_copies)
-      failure.message += "; try again, or submit it again with A.npy";
+      failure.message += "; try again, or " + remedy();
     return failure;
   }
 
@@ -288,15 +294,14 @@ class InputCheck {
       return error(
           Code::unavailable,
           "parts of the matrix of job {} are on none of the live workers, and {} are down, {} among them; "
-          "try again when they are back, or submit it again with A.npy",
-          submission_.matrix_of, down_.size(), down_.front());
+          "try again when they are back, or {}",
+          submission_.matrix_of, down_.size(), down_.front(), remedy());
     }
     if (submission_.matrix_of == submission_.job_id)
       return error(Code::not_found, "all copies of some parts of A are lost; submit the same A and b again");
     probe("node.shared_matrix_evicted");
-    return error(Code::not_found,
-                 "the matrix of job {} has been evicted from the store; submit it again with A.npy",
-                 submission_.matrix_of);
+    return error(Code::not_found, "the matrix of job {} has been evicted from the store; {}",
+                 submission_.matrix_of, remedy());
   }
 
   store::Store& store_;
@@ -308,6 +313,7 @@ class InputCheck {
   std::map<std::string, Index> homes_at_;  // of A's parts, by site
   std::vector<std::string> down_;
   std::string shared_bucket_;
+  std::optional<std::string> remedy_;
   StoredInput input_;
 };
 
@@ -364,11 +370,15 @@ Result<StoredInput> secure_again(store::Store& store, const Directory& directory
   StoredInput input;
   const Status secured = store.for_whole_cluster([&] {
     InputCheck check(store, directory, submission, redundancy, wan_bytes);
+    if (job.matrix().has_patched()) check.advise(job::remedy_for_lost_base(job));
     const auto secure_matrix = [&] {
       job.has_provisional() && !matrix_parts ? check.secure_shared_matrix(job.matrix())
                                              : check.secure_matrix_again(job.matrix());
     };
-    side_by_side([&] { check.secure_rhs(), check.secure_patches(job.matrix()); }, secure_matrix);
+    const auto secure_the_rest = [&] {
+      if (!control::restores_matrix(job)) check.secure_rhs(), check.secure_patches(job.matrix());
+    };
+    side_by_side(secure_the_rest, secure_matrix);
     input = check.input();
   });
   if (!secured) return secured.error();

@@ -39,7 +39,8 @@ class Matrices : public testing::Test {
   }
 
   // It doubles some rows of the dam, and `bucket` becomes the patch's.
-  void patch(const std::string& id, const std::string& base, const std::vector<Index>& rows) {
+  void patch(const std::string& id, const std::string& base, const std::vector<Index>& rows,
+             const std::function<void(const System&)>& after_commit = {}) {
     System system{id, 160, 1, "dam"};
     Submission& submission = system.submission;
     submission.matrix_parts.reset(), submission.matrix_of = base, submission.rereadable = true;
@@ -60,6 +61,7 @@ class Matrices : public testing::Test {
     cluster.at("a1", send).value();
     const pb::StoredMatrix patched = cluster.commit("a1", system)->matrix();
     bucket = patch_bucket(patched, patched.patched().patches().rbegin()->number());
+    if (after_commit) after_commit(system);
     cluster.result("a1", id).value();
     EXPECT_TRUE(eventually([&] { return status(id).is_acknowledged(); }));
   }
@@ -71,6 +73,12 @@ class Matrices : public testing::Test {
   std::vector<store::Holding> parts() {
     const auto look = [&](Worker& w) { return w.store().quorum_inventory(bucket, {}, store::Pin::no); };
     return cluster.at("a1", look).value();
+  }
+  // Not a1, which is asked.
+  std::vector<std::string> holders_of_a_part() {
+    std::vector<store::Holding> all = parts();
+    std::erase_if(all, [](const store::Holding& part) { return std::ranges::count(part.holders, "a1") > 0; });
+    return all.at(0).holders;
   }
   bool parts_go() {
     return eventually([&] { return sleep_for(Seconds(1)), parts().empty(); }, Seconds(200));
@@ -182,6 +190,34 @@ TEST_F(Matrices, TheLossOfACacheIsRecordedOnlyOnceEveryWorkerHasAnswered) {
     EXPECT_TRUE(matrix().stored);
     wipe({"d2"});
     EXPECT_TRUE(eventually([&] { return !matrix().stored; }, Seconds(100)));
+  });
+}
+
+TEST_F(Matrices, ACacheIsNotShownAsUsableWhileBothCopiesOfAPartAreAway) {
+  cluster.run([&] {
+    solve("job");
+    const std::vector<std::string> holders = holders_of_a_part();
+    for (const std::string& name : holders) cluster.world.node(name).crash();
+    const auto is_usable = [&] { return matrix().is_usable(); };
+    EXPECT_TRUE(eventually(std::not_fn(is_usable), Seconds(60)));
+    for (const std::string& name : holders) cluster.world.node(name).restart();
+    EXPECT_TRUE(eventually(is_usable, Seconds(60)));
+  });
+}
+
+TEST_F(Matrices, APatchWhoseRootIsLostIsAcknowledgedOnceTheRootsJobIsSubmittedAgain) {
+  cluster.run([&] {
+    const pb::Job root = solve("job");
+    const std::vector<std::string> holders = holders_of_a_part();
+    patch("patched", "job", {3}, [&](const System& patched) {
+      wipe(holders);
+      ASSERT_TRUE(
+          eventually([&] { return !matrix().is_usable() && status("patched").job.takes_parts_again(); }));
+      EXPECT_THAT(cluster.commit("a1", patched).error().message, testing::HasSubstr("submit job job again"));
+      EXPECT_EQ(solve("job").result_sha256(), root.result_sha256());
+    });
+    EXPECT_TRUE(matrix().is_usable());
+    EXPECT_FALSE(status("job").job.takes_parts_again());
   });
 }
 

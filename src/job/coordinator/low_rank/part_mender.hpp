@@ -22,6 +22,7 @@ class PartMender {
   // After a loss of workers. Returns false if they took so much that the parts had better be dealt anew.
   // Never waits.
   bool take_on_loss();
+  bool awaits_parts() const { return !missing_.empty(); }
   // Throws once the epoch has to end: the parts do not come, or many have turned up on a worker that it
   // lacks.
   [[noreturn]] void run();

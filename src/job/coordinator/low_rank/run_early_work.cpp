@@ -79,9 +79,10 @@ std::vector<std::function<wire::EarlyWork()>> Run::unsaved_early_work() {
   return saves;
 }
 
+// Waiting for a sender is no work.
 void Run::count_early_work() {
   const double elapsed_s = (now() - std::exchange(counted_until_, now())).count();
-  if (team_ || job_journal_.attempt().reused_factors()) return;
+  if (team_ || job_journal_.attempt().reused_factors() || part_mender_.awaits_parts()) return;
   pb::EarlyTimes& times = *job_journal_.job().mutable_progress()->mutable_early();
   if (encoded_analysis_.empty()) {
     times.set_ordering_s(times.ordering_s() + elapsed_s);
@@ -98,9 +99,9 @@ void Run::count_early_work() {
 Seconds Run::write_off_early_work(const Fault& fault) {
   pb::EarlyTimes& times = *job_journal_.job().mutable_progress()->mutable_early();
   double ordering_s = times.ordering_s(), compressing_s = times.compressing_s(), rounds_s = times.rounds_s();
-  // A coordinator that outlived the fault counted on until it noticed, and the recovery has that time
-  // already.
-  if (carried_.analysis) (rounds_s > 0 ? rounds_s : compressing_s) -= fault.unnoticed.count();
+  // The recovery has that time already.
+  if (fault.was_outlived)
+    (rounds_s > 0 ? rounds_s : compressing_s > 0 ? compressing_s : ordering_s) -= fault.unnoticed.count();
   const wire::EarlyWork& saved = checkpoint_.early();
   const double lost_s =
       write_off(ordering_s, 1, carried_.analysis || recovered_.origin != 0) +

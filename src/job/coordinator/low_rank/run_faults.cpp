@@ -49,8 +49,9 @@ void Run::record_recovery(const Fault& fault, const pb::Progress& before) {
   const Loss loss = loss_of(recovered_, old_step, columns);
   // Once the team has its columns, it needs nothing earlier unless it loses some.
   const Seconds before_team = old_step == 0 || loss.columns > 0 ? write_off_early_work(fault) : Seconds();
+  const double waited_s = fault.was_outlived && before.phase() == "factoring" ? fault.unnoticed.count() : 0;
   recovery.set_lost_work_s(recovery.lost_work_s() + before_team.count() +
-                           loss.share * job.timing().factor_s());
+                           loss.share * std::max(0.0, job.timing().factor_s() - waited_s));
   if (old_step > 0) recovery.set_replayed_tiles(loss.columns * columns);
   if (old_step > 0 && loss.columns > 0) probe("low_rank.replayed_column");
 }
@@ -159,6 +160,10 @@ bool Run::carry_on(const Fault& fault) {
                   : compression_.survives() && (!rounds_ || rounds_->survive());
   if (may_need_tiles() && !can_have_tiles) return false;
   if (!part_mender_.take_on_loss()) return false;
+  // The pass that orders the unknowns has stood still since, for want of a part.
+  if (pb::EarlyTimes& times = *job_journal_.job().mutable_progress()->mutable_early();
+      is_ordering && part_mender_.awaits_parts())
+    times.set_ordering_s(std::max(0.0, times.ordering_s() - fault.unnoticed.count()));
   probe("low_rank.carried_on");
   JobLog{job_journal_.job().id(), job_journal_.epoch()}.warn("Going on, although {}", fault.cause);
   carried_.recoveries.add(job_journal_.job(), fault, history_.steps(), history_.steps());

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "control/jobs/matrix_use.hpp"
+#include "core/api/job_id.hpp"
 #include "core/api/parts.hpp"
 #include "core/runtime/fiber.hpp"
 #include "matrix/patches/chain.hpp"
@@ -69,6 +71,15 @@ MissingInput find_missing_input(store::Store& store, const pb::Job& job) {
   return missing;
 }
 
+// Users do not learn each other's ids.
+std::string remedy_for_lost_base(const pb::Job& job) {
+  const std::string root = control::matrix_id_of(job);
+  return fmt::format("{}, or send the whole matrix under a new id",
+                     owner_of(root) == owner_of(job.id())
+                         ? fmt::format("submit job {} again as it was", own_id(root))
+                         : "have the owner of the unpatched matrix submit its job again as it was");
+}
+
 std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory) {
   std::vector<std::string> needs;
   if (missing.manifest) needs.push_back(job.matrix().has_computed() ? "the model" : "all parts of A");
@@ -80,10 +91,12 @@ std::string reason_for(const MissingInput& missing, const pb::Job& job, const Di
     needs.push_back(fmt::format("patches {} of A (counting from 1)", as_ranges(missing.patches)));
   if (!missing.rhs_parts.empty()) needs.push_back(fmt::format("parts {} of b", as_ranges(missing.rhs_parts)));
   const std::string down = names_of_the_down(directory);
-  return fmt::format(
-      "It needs {}, which the live workers cannot read. {} the same A and b again under its id.",
-      fmt::join(needs, " and "),
-      down.empty() ? "Submit" : fmt::format("Bring back the workers that are down ({}), or submit", down));
+  const bool lacks_base = job.matrix().has_patched() && (missing.manifest || !missing.matrix_parts.empty());
+  std::string remedy = lacks_base ? remedy_for_lost_base(job) : "submit the same A and b again under its id";
+  if (!down.empty()) remedy = fmt::format("bring back the workers that are down ({}), or {}", down, remedy);
+  remedy[0] = char(std::toupper(remedy[0]));
+  return fmt::format("It needs {}, which the live workers cannot read. {}.", fmt::join(needs, " and "),
+                     remedy);
 }
 
 }  // namespace farsolve::job

@@ -88,7 +88,7 @@ Json matrix_of(const JobView& view) {
   if (!view.matrix && control::has_ended(view.job.state())) return {};
   const control::Tenure tenure = view.matrix.value_or(control::Tenure{
       .stored = view.job.matrix().rows_per_part() > 0, .pinned = control::pins_matrix(view.job)});
-  return {{"stored", tenure.stored},
+  return {{"stored", tenure.is_usable()},
           {"kept_until_s", tenure.kept_until_s ? Json(*tenure.kept_until_s) : Json()},
           {"pinned", tenure.pinned}};
 }
