@@ -87,7 +87,9 @@ Bytes Ledger::needed(const pb::Claim& own) const {
   const Bytes for_now = parity_to_come(own, line.keeps_reserve) + room_to_run(all, all.size() > 1);
   if (!line.keeps_reserve) return stored + for_now;
   // The jobs that have room to run end first, so the same room then serves the others.
-  return stored + std::max(for_now, parity_to_come(own, false) + reserve_for(std::move(without_room)));
+  const Bytes reserve = reserve_for(std::move(without_room));
+  const Bytes own_repair = disks.on_all(own.matrix_size() / kInputPerRepairRoom, Redundancy::two_copies);
+  return stored + std::max(for_now, reserve > 0 ? parity_to_come(own, false) + own_repair + reserve : 0);
 }
 
 Bytes Ledger::needed_alone(const pb::Claim& own) const { return with({}).needed(own); }
@@ -244,9 +246,10 @@ Bytes Ledger::room_to_run(const std::vector<pb::Claim>& claims, bool with_snapsh
          disks.count() * disks.rhs_spill(largest_rhs);
 }
 
+// All that it adds to needed(), when it comes as the claimant.
 Bytes Ledger::room_to_go_dense(const pb::Claim& claim) const {
   const Bytes parity = claim.parity_granted() ? 0 : disks.count() * disks.parity_on_each(claim.matrix_size());
-  return parity + room_to_run({claim});
+  return parity + room_to_run({claim}) + disks.on_all(2 * claim.rhs_size());
 }
 
 // What must be free now, for each to go dense once the smaller ones have ended. One that has room for its
