@@ -32,6 +32,9 @@ constexpr Index kMostSlightJobsOnWorker = 8, kMostJobsOnMatrix = 64;
 constexpr double kMuchLonger = 4;
 // From this part of all memory up, the workers that a job spares are often too few for the next one.
 constexpr double kLargeShare = 1.0 / 8;
+// Of its workers' memory, what a job's skeleton rounds may count on while the jobs beside it are in other
+// phases.
+constexpr double kMemoryShareInSweep = 2.0 / 3;
 // Of the queue, for the backlog.
 constexpr Index kMostCounted = 32;
 
@@ -79,11 +82,20 @@ Reservations::Reservations(std::span<const QueuePlace> queue, std::vector<Member
   hardware_.sites = std::ssize(sites_);
   hardware_.memory = workers_.front().memory;
   for (Index i = 0; i < std::ssize(queue) && (queue[i].running || i < kMostCounted); ++i) {
-    if (!queue[i].has_turn()) break;
-    if (queue[i].running && jobs_on_[queue[i].outline.matrix().bucket()]++ > 0) continue;
-    const Reservation reservation = queue[i].running ? reserve_running(queue[i]) : on_all_workers(queue[i]);
-    backlog_ += reservation.busy * reservation.workers.size() / workers_.size();
-    if (queue[i].running) running_.push_back(reservation);
+    const QueuePlace& place = queue[i];
+    if (!place.has_turn() && method_of(place) == pb::DENSE) continue;
+    if (place.running && jobs_on_[place.outline.matrix().bucket()]++ > 0) continue;
+    const Reservation reservation = place.running ? reserve_running(place) : on_all_workers(place);
+    const bool is_extra =
+        reservation.method == pb::LOW_RANK &&
+        std::ranges::count(queue.first(i), place.user, &QueuePlace::user) >= control::kPlacesPerUser;
+    // On many workers a low-rank job mostly waits, and yet it takes one of the few places on each.
+    const Seconds taken = reservation.method == pb::LOW_RANK
+                              ? std::max(reservation.busy, reservation.ends / kMostJobsOnWorker)
+                              : reservation.busy;
+    (is_extra ? extra_backlogs_[place.user] : backlog_) +=
+        taken * reservation.workers.size() / workers_.size();
+    if (place.running) running_.push_back(reservation);
   }
   count_loads();
 }
@@ -315,8 +327,10 @@ Reservation Reservations::choose(std::vector<Reservation> candidates) const {
   const bool large = is_large(candidates.front(), workers_);
   // Every worker reads its rows of such a matrix in every pass, so none is set free by sparing it.
   const double least_timeout = large && candidates.front().method == pb::LOW_RANK ? 1 : kLeastTimeout;
+  const auto extra = extra_backlogs_.find(candidates.front().place->user);
+  const Seconds backlog = backlog_ + (extra == extra_backlogs_.end() ? Seconds(0) : extra->second);
   const Seconds deadline =
-      std::clamp(alone_ || large ? Seconds(0) : backlog_, least_timeout * soonest, kMostTimeout * soonest);
+      std::clamp(alone_ || large ? Seconds(0) : backlog, least_timeout * soonest, kMostTimeout * soonest);
   prefer(candidates, [&](const Reservation& reservation) { return end_of(reservation) <= deadline; });
   prefer(candidates, [](const Reservation& reservation) { return reservation.reason.empty(); });
   return *std::ranges::min_element(candidates, {}, [](const Reservation& reservation) {
@@ -374,8 +388,9 @@ Reservation Reservations::offer(const QueuePlace& place, pb::Method method) cons
     prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites > 1; });
   if (method == pb::LOW_RANK && job.matrix().has_computed()) {  // a sweep may reach short waves
     prefer(reservations, [&](const Reservation& one) {
-      return low_rank::rounds_fit_at_high_ranks(job.n(), job.matrix().dtype(),
-                                                double(one.team.workers) * double(hardware_.memory)) ||
+      return low_rank::rounds_fit_at_high_ranks(
+                 job.n(), job.matrix().dtype(),
+                 kMemoryShareInSweep * double(one.team.workers) * double(hardware_.memory)) ||
              one.team.workers == hardware_.workers;
     });
   }
@@ -462,7 +477,9 @@ void Reservations::add(Reservation reservation) {
 }
 
 void Reservations::let_pass(Seconds time) {
+  const Seconds beyond = std::max(Seconds(0), time - backlog_);
   backlog_ = std::max(Seconds(0), backlog_ - time);
+  for (auto& [user, extra] : extra_backlogs_) extra = std::max(Seconds(0), extra - beyond);
   for (Reservation& reservation : running_) {
     reservation.ends -= time;
     reservation.busy = std::clamp(reservation.ends - reservation.idle, Seconds(0), reservation.busy);

@@ -99,6 +99,8 @@ class Reservations {
   std::map<std::string, Index> jobs_on_;  // how many run, by matrix. Only the first is among those.
   std::vector<Load> loads_;
   Seconds backlog_{};  // the work of the jobs that have their turn, if all workers shared it
+  // By user, that of their further low-rank jobs. So a sweep spares workers, and costs nobody else any.
+  std::map<std::string, Seconds> extra_backlogs_;
 };
 
 }  // namespace farsolve::scheduler

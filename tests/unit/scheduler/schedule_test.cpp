@@ -112,6 +112,40 @@ TEST_F(ScheduleOfModels, ASweepRunsSideBySideOnPartsOfTheCluster) {
   }
 }
 
+TEST_F(ScheduleOfModels, AShortSweepRunsAllAtOnceEvenWhileAnotherUserUploads) {
+  for (const bool in_company : {false, true}) {
+    queue.clear();
+    for (int i = 0; i < 8; ++i) {
+      add_model(std::to_string(i), 105'000, pb::COMPLEX128, 2.5);
+      queue[i].outline.set_reserved_for(pb::LOW_RANK);
+      if (in_company && i >= control::kPlacesPerUser) queue[i].free_since = QueuePlace::kNotYet;
+    }
+    for (int i = 0; i < 8; ++i) ASSERT_EQ(start_next(), std::to_string(i)) << in_company;
+  }
+}
+
+TEST_F(ScheduleOfModels, ALightUsersJobSparesNoWorkersForAnothersSweep) {
+  const auto add_light = [&] {
+    add_model("light", 150'000, pb::FLOAT64, 1);
+    queue.back().user = "light";
+  };
+  add_light();
+  const Seconds alone = job_forecast("light").finish;
+  queue.clear();
+  for (int i = 0; i < 100; ++i) {
+    add_model(std::to_string(i), 105'000, pb::COMPLEX128, 2.5);
+    queue[i].outline.set_reserved_for(pb::LOW_RANK);
+  }
+  while (start_next() != "none") continue;
+  for (QueuePlace& place : queue) place.free_since = place.running ? 0 : QueuePlace::kNotYet;
+  add_light();
+  std::ranges::stable_partition(queue, &QueuePlace::has_turn);
+  const auto admitted = admit(queue, workers, settings, hardware).value();
+  ASSERT_EQ(admitted.job_id, "light");
+  const pb::ExpectedTime& time = admitted.allocation.low_rank.expected();
+  EXPECT_LT((time.load_s() + time.factor_s() + time.refine_s()) / time.slowdown(), 1.2 * alone.count());
+}
+
 TEST_F(Schedule, APanelWidthAsksForAllSites) {
   add("job", 100).outline.mutable_options()->set_panel_width(8);
   ASSERT_EQ(start_next(), "job");
