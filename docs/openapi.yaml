@@ -62,6 +62,10 @@ paths:
         - {name: dtype, in: query, schema: {type: string, enum: [float64, complex128], default: float64}}
         - {name: precision, in: query, description: That of memory and seconds., schema: {type: string, enum: [auto, fp64], default: auto}}
         - {name: method, in: query, description: That of seconds., schema: {type: string, enum: [auto, low-rank, dense], default: auto}}
+        - {name: ns_per_entry, in: query, description: "Makes the matrix a model's. `farsolve model check` gives this and the next two.", schema: {type: number}}
+        - {name: has_points, in: query, schema: {type: boolean, default: true}}
+        - {name: memory_bytes, in: query, schema: {type: integer}}
+        - {name: model_bytes, in: query, description: Of its program and data., schema: {type: integer}}
       responses:
         "200":
           description: The estimate, even of a job that does not fit.

@@ -1,3 +1,4 @@
+#include "cli/model_command.hpp"
 #include "cli/report.hpp"
 #include "cli/session.hpp"
 #include "client/uplink.hpp"
@@ -12,7 +13,23 @@ struct Options {
   std::string precision = "auto";
   std::string method = "auto";
   Index uploaders = 1;
+  std::string model, data;
+  double parameter = 0;
 };
+
+// A model is tried on this machine, whose cores are taken to be like the workers'.
+std::string query_for_matrix(const Options& options) {
+  if (options.model.empty())
+    return fmt::format("n={}&rhs_count={}&dtype={}", options.n, options.rhs_count, options.dtype);
+  const client::ModelFile file(options.model, options.data);
+  const sandbox::Checkup found = check_model_here(file, options.parameter);
+  const sandbox::Description& said = found.description;
+  return fmt::format(
+      "n={}&rhs_count={}&dtype={}&ns_per_entry={:f}&has_points={}&memory_bytes={}&model_bytes={}", said.n,
+      std::max<Index>(options.rhs_count, said.rhs_count), name_of(said.dtype),
+      found.ns_per_entry + found.ns_of_sandbox, said.has_points, found.memory,
+      file.program().size() + file.data().size());
+}
 
 // The service knows how fast it stores, and only the client how fast it sends.
 void allow_for_client(Json& estimate, client::Failover& cluster, Index uploaders) {
@@ -84,10 +101,10 @@ std::string estimate_report(const Json& estimate) {
 }
 
 void estimate(Invocation& invocation, const Options& options) {
+  if (options.n == 0 && options.model.empty()) throw Failure({Code::invalid, "give the order n, or --model"});
   const auto cluster = connect(invocation);
-  const std::string target =
-      fmt::format("/v1/estimate?n={}&rhs_count={}&dtype={}&precision={}&method={}", options.n,
-                  options.rhs_count, options.dtype, options.precision, options.method);
+  const std::string target = fmt::format("/v1/estimate?{}&precision={}&method={}", query_for_matrix(options),
+                                         options.precision, options.method);
   Json estimate = cluster->call({"GET", target}).value();
   allow_for_client(estimate, *cluster, options.uploaders);
   print_outcome(invocation, estimate, estimate_report(estimate));
@@ -101,10 +118,17 @@ void add_estimate_command(CLI::App& app, Invocation& invocation) {
       *app.add_subcommand("estimate", "Say what a job would need here, and how long it would take");
   command.callback([options, &invocation] { estimate(invocation, *options); });
   const auto from_one = CLI::Range(Index(1), Index(1) << 40).description("POSITIVE");
-  command.add_option("n", options->n, "The order of the matrix")->required()->check(from_one);
+  CLI::Option* const order = command.add_option("n", options->n, "The order of the matrix")->check(from_one);
   command.add_option("--rhs-count", options->rhs_count, "The number of right-hand sides")->check(from_one);
-  command.add_option("--dtype", options->dtype, "Of the matrix")
-      ->check(CLI::IsMember({"float64", "complex128"}));
+  CLI::Option* const dtype = command.add_option("--dtype", options->dtype, "Of the matrix")
+                                 ->check(CLI::IsMember({"float64", "complex128"}));
+  CLI::Option* const model =
+      command.add_option("--model", options->model, "A program that computes the matrix")
+          ->excludes(order, dtype);
+  command.add_option("--data", options->data, "The file that it opens")->needs(model);
+  command.add_option("--parameter", options->parameter, "The number that it gets")
+      ->check(CLI::Number)
+      ->needs(model);
   command.add_option("--precision", options->precision, "That of the memory and the total time")
       ->check(CLI::IsMember({"auto", "fp64"}));
   command

@@ -1,9 +1,9 @@
 // model check: tries a model in the workers' sandbox, on the user's own machine.
 
+#include "cli/model_command.hpp"
+
 #include "cli/console.hpp"
 #include "cli/report.hpp"
-#include "client/upload/model_file.hpp"
-#include "sandbox/checkup.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -43,11 +43,7 @@ std::string report_of(const sandbox::Checkup& found, double pass_s) {
 
 void check(Invocation& invocation, const Options& options) {
   const client::ModelFile file(options.program, options.data);
-  const auto held = sandbox::ModelFiles::hold(file.program(), file.data()).value();
-  const auto checked = sandbox::check_model(*held, options.parameter);
-  if (!checked && checked.error().code == sandbox::kWrongProcessor)
-    throw Failure({Code::failed, checked.error().message});
-  const sandbox::Checkup& found = checked.value();
+  const sandbox::Checkup found = check_model_here(file, options.parameter);
   const sandbox::Description& said = found.description;
   const double pass_s = 1e-9 * (found.ns_per_entry + found.ns_of_sandbox) * double(said.n * said.n);
   print_outcome(invocation,
@@ -66,6 +62,14 @@ void check(Invocation& invocation, const Options& options) {
 }
 
 }  // namespace
+
+sandbox::Checkup check_model_here(const client::ModelFile& file, double parameter) {
+  const auto held = sandbox::ModelFiles::hold(file.program(), file.data()).value();
+  const auto checked = sandbox::check_model(*held, parameter);
+  if (!checked && checked.error().code == sandbox::kWrongProcessor)
+    throw Failure({Code::failed, checked.error().message});
+  return checked.value();
+}
 
 void add_model_command(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();

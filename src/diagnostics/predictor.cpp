@@ -28,7 +28,6 @@ constexpr double kSimilarOrder = 0.35;  // as the logarithm of a ratio
 constexpr double kWeightOfOtherKind = 0.3, kWeightOfOlder = 0.7, kWeightOfModel = 0.1;
 constexpr double kMostCorrection = 4;
 
-Bytes matrix_bytes(const pb::Job& job) { return job.n() * job.n() * entry_bytes(job.matrix().dtype()); }
 Bytes rhs_bytes(const pb::Job& job) { return job.n() * job.rhs_count() * entry_bytes(job.dtype()); }
 
 // From 0 to 1.
@@ -105,10 +104,11 @@ Predictor::Run Predictor::modelled(const pb::Job& job, const pb::Attempt& attemp
   scheduler::Hardware hardware = hardware_;
   if (attempt.split_products()) hardware.speed.fp32 *= split_speedup_;
   const scheduler::Cost cost = scheduler::cost_of(
-      {job.n(), attempt.precision(), job.matrix().dtype(), attempt.method()}, team, hardware);
+      {job.n(), attempt.precision(), job.matrix().dtype(), attempt.method(), scheduler::model_cost_of(job)},
+      team, hardware);
 
   const double workers = double(hardware.workers), x_bytes = double(rhs_bytes(job));
-  const double flops = kFlopsPerEntry * double(matrix_bytes(job)) / sizeof(double) * x_bytes /
+  const double flops = kFlopsPerEntry * double(matrix_size_of(job)) / sizeof(double) * x_bytes /
                        double(job.n() * Bytes(sizeof(double)));
   const bool dense = attempt.method() == pb::DENSE;
   // Dense triangular solves take x to every worker. Slabs are few, which leaves the branches of a pass.
@@ -133,8 +133,9 @@ double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt) con
     const scheduler::Team team{scheduler::holders_of(past, hardware_.workers), threads_, sites,
                                past.row_groups(), made.panel_width()};
     const double ratio = Seconds(past.timing().solve_s()) / modelled(past, made, team).solve;
-    const bool same_kind =
-        made.precision() == attempt.precision() && past.matrix().dtype() == job.matrix().dtype();
+    const bool same_kind = made.precision() == attempt.precision() &&
+                           past.matrix().dtype() == job.matrix().dtype() &&
+                           past.matrix().has_computed() == job.matrix().has_computed();
     const double likeness = similarity(job, past) * (same_kind ? 1 : kWeightOfOtherKind);
     sum += youth * likeness * std::log(std::clamp(ratio, 1 / kMostCorrection, kMostCorrection));
     weights += youth * likeness;
@@ -144,18 +145,21 @@ double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt) con
 }
 
 Seconds Predictor::modelled_upload(const pb::Job& job, bool defers_parity) const {
-  const double bytes = double(matrix_bytes(job) + rhs_bytes(job)) * (defers_parity ? kCopiesShare : 1);
+  const Bytes of_matrix =
+      job.matrix().has_computed() ? job.matrix().computed().file().size() : matrix_size_of(job);
+  const double bytes = double(of_matrix + rhs_bytes(job)) * (defers_parity ? kCopiesShare : 1);
   return kRoundTripsToUpload * hardware_.round_trip +
          Seconds(bytes / stored_bytes_per_s_ / double(hardware_.workers));
 }
 
 // A slow upload may have been its client's fault, so only the fastest says what the cluster can do.
 Seconds Predictor::upload(const pb::Job& job) const {
+  if (job.matrix().has_computed()) return modelled_upload(job, false);
   std::vector<double> ratios;
   for (const pb::Job& past : precedents_) {
     const double ended_at_s = control::upload_ended_at_s(past.timing());
     const Seconds took(ended_at_s - past.timing().created_at_s());
-    if (past.matrix_of().empty() && similarity(job, past) > 0.1)
+    if (past.matrix_of().empty() && !past.matrix().has_computed() && similarity(job, past) > 0.1)
       ratios.push_back(took / modelled_upload(past, ended_at_s != past.timing().acknowledged_at_s()));
   }
   const double ratio = ratios.empty() ? 1 : std::ranges::min(ratios);

@@ -126,10 +126,12 @@ class Client:
         return job
 
     def estimate(self, n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64", method: Method = "auto",
-                 precision: Precision = "auto") -> Json:
+                 precision: Precision = "auto", ns_per_entry: float | None = None) -> Json:
         """As farsolve.estimate."""
         query = {"n": n, "rhs_count": rhs_count, "dtype": travels_as(np.dtype(dtype), "A").name,
                  "method": method, "precision": precision}
+        if ns_per_entry is not None:
+            query["ns_per_entry"] = f"{ns_per_entry:f}"
         return self._get(f"/v1/estimate?{urlencode(query)}")
 
     # `stay` gave x after 83.8 s instead of 97.0 at n = 64,000 on 64 machines (journal/0501). It is off since
@@ -306,10 +308,14 @@ def attach(id: str, *, progress: bool | None = None) -> Job:
 
 
 def estimate(n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64", method: Method = "auto",
-             precision: Precision = "auto") -> Json:
-    """The memory, disk and time that such a system would take on this cluster."""
+             precision: Precision = "auto", ns_per_entry: float | None = None) -> Json:
+    """The memory, disk and time that such a system would take on this cluster.
+
+    With `ns_per_entry`, which `farsolve model check` measures, the matrix is a model that gives its points.
+    """
     with Client() as client:
-        return client.estimate(n, rhs_count=rhs_count, dtype=dtype, method=method, precision=precision)
+        return client.estimate(n, rhs_count=rhs_count, dtype=dtype, method=method, precision=precision,
+                               ns_per_entry=ns_per_entry)
 
 
 def share_of_rows(n: int, index: int, count: int, dtype: DTypeLike = "float64") -> range:

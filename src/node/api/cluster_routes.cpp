@@ -85,7 +85,8 @@ HttpReply Api::may_stop(const HttpRequest& request) {
 HttpReply Api::estimate(const HttpRequest& request) {
   const Shape shape = shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64)));
   const auto permit = estimates_.acquire(request.caller.name);
-  return reply_with(estimate_document(worker_, shape, parameter(request, "precision", "auto"),
+  return reply_with(estimate_document(worker_, shape, model_in_query(request),
+                                      parameter(request, "precision", "auto"),
                                       parameter(request, "method", "auto"), request.caller.name));
 }
 

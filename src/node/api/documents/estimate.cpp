@@ -7,20 +7,22 @@
 #include "node/jobs/admission.hpp"
 #include "node/uploads/homes.hpp"
 #include "scheduler/ladder.hpp"
-#include "scheduler/memory_model.hpp"
 #include "scheduler/schedule.hpp"
 
 namespace farsolve::node {
 namespace {
 
 using control::QueuePlace;
+using Model = std::optional<pb::ComputedMatrix>;
 
-pb::Job outline_of(const Shape& shape, bool fp64_only, std::optional<pb::Method> method = {}) {
+pb::Job outline_of(const Shape& shape, const Model& model, bool fp64_only,
+                   std::optional<pb::Method> method = {}) {
   pb::Job job;
   job.set_n(shape.n);
   job.set_rhs_count(shape.rhs_count);
   job.set_dtype(shape.dtype);
   job.mutable_matrix()->set_dtype(shape.matrix_dtype);
+  if (model) *job.mutable_matrix()->mutable_computed() = *model;
   job.mutable_options()->set_fp64_only(fp64_only);
   if (method) job.mutable_options()->set_method(*method);
   return job;
@@ -62,18 +64,21 @@ Bytes peak_memory(const Shape& shape, const std::string& precision, Index worker
                                   is_fp64_only(precision));
 }
 
-Json needs_of(const Shape& shape, const std::string& precision, const std::vector<Member>& workers,
-              const store::Store& store) {
+// A model that is compressed never has its matrix anywhere.
+Json needs_of(const Shape& shape, const std::optional<scheduler::ModelCost>& compressed,
+              const std::string& precision, const std::vector<Member>& workers, const store::Store& store) {
   const Index count = std::ssize(workers);
   Bytes memory = 0, disk_free = 0, disk_total = 0;
   for (const Member& worker : workers)
     memory += worker.memory, disk_free += worker.disk_free, disk_total += worker.disk_total;
-  const Bytes peak = peak_memory(shape, precision, count);
+  const Bytes reserved = scheduler::memory_of(
+      {shape.n, pb::FP32, shape.matrix_dtype, compressed ? pb::LOW_RANK : pb::DENSE, compressed}, count);
+  const Bytes peak = compressed ? reserved : peak_memory(shape, precision, count);
   const Bytes disk = disk_per_worker(shape, workers, store);
   return {{"memory",
            {{"bytes", peak * count},
             {"bytes_per_worker", peak},
-            {"reserved_bytes", scheduler::memory_needed(shape.matrix_size(), count)},
+            {"reserved_bytes", reserved * count},
             {"total_bytes", memory}}},
           {"disk",
            {{"bytes", disk * count},
@@ -97,11 +102,12 @@ Json basis_of(const diagnostics::wire::Calibration& calibration, Index precedent
 
 }  // namespace
 
-Json estimate_document(Worker& worker, const Shape& shape, const std::string& precision,
+Json estimate_document(Worker& worker, Shape shape, const Model& model, const std::string& precision,
                        const std::string& method, const std::string& user) {
+  if (model) shape.model_size = model->file().size();
   check_shape(shape).value();
   const bool fp64_only = is_fp64_only(precision);
-  const pb::Job job = outline_of(shape, fp64_only, parse_method(method, fp64_only).value());
+  const pb::Job job = outline_of(shape, model, fp64_only, parse_method(method, fp64_only).value());
   worker.members().quorum().check().value();
   const job::Services services = worker.services();
   const auto calibration = diagnostics::latest_calibration(services, worker.etcd());
@@ -116,13 +122,14 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
                    {"rhs_count", shape.rhs_count},
                    {"dtype", name_of(shape.dtype)},
                    {"precision", precision},
-                   {"input_bytes", shape.matrix_size() + shape.rhs_size()},
+                   {"input_bytes", shape.stored_size() + shape.rhs_size()},
                    {"workers", workers.size()},
                    {"fits", fits.ok()},
                    {"fits_densely", fits && fits_densely(shape, worker.members().workers())},
                    {"reason", fits ? "" : fits.error().message},
                    {"queue", queue_counts(queue)}};
-  document.update(needs_of(shape, precision, workers, worker.store()));
+  document.update(needs_of(shape, may_be_low_rank ? scheduler::model_cost_of(job) : std::nullopt, precision,
+                           workers, worker.store()));
   Index precedents = 0;
   offload(Lane::io, [&] {
     const diagnostics::Predictor predictor(calibration, workers, services.settings, jobs);
@@ -130,7 +137,7 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
     document["seconds"] = seconds_of({.id = {}, .user = user, .reason = {}, .outline = job}, queue,
                                      background, predictor, workers, services.settings);
     for (const std::string each : {"auto", "fp64"}) {
-      const auto run = predictor.run(outline_of(shape, is_fp64_only(each)));
+      const auto run = predictor.run(outline_of(shape, model, is_fp64_only(each)));
       document["precisions"][each] = {
           {"workers", run.workers},
           {"memory_bytes_per_worker", peak_memory(shape, each, std::ssize(workers))},
@@ -138,7 +145,7 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
           {"load_cases_s", run.load_cases.count()}};
     }
     for (const pb::Method each : {pb::LOW_RANK, pb::DENSE}) {
-      const auto run = predictor.run(outline_of(shape, false, each));
+      const auto run = predictor.run(outline_of(shape, model, false, each));
       document["methods"][name_of(each)] = {
           {"workers", run.workers}, {"solve_s", run.solve.count()}, {"load_cases_s", run.load_cases.count()}};
     }

@@ -76,6 +76,19 @@ Shape shape_in_query(const HttpRequest& request, const std::string& dtype) {
           .patch_cols = parse_number<Index>("patch_cols", parameter(request, "patch_cols", "0"))};
 }
 
+std::optional<pb::ComputedMatrix> model_in_query(const HttpRequest& request) {
+  if (!request.query.contains("ns_per_entry")) return {};
+  const auto size = [&](const char* name) {
+    return std::clamp<Bytes>(parse_number<Bytes>(name, parameter(request, name, "1")), 1, 1024 * kGiB);
+  };
+  pb::ComputedMatrix model;
+  model.set_ns_per_entry(parse_number<double>("ns_per_entry", parameter(request, "ns_per_entry")));
+  model.set_has_points(parameter(request, "has_points") != "false");
+  model.set_process_bytes(size("memory_bytes"));
+  model.mutable_file()->set_size(size("model_bytes"));
+  return model;
+}
+
 void limit_body(const HttpRequest& request, Bytes most) {
   if (request.content_length <= most) return;
   throw Failure(error(Code::invalid, "the body has {} bytes, and may have {}", request.content_length, most));

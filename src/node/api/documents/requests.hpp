@@ -15,6 +15,8 @@ HttpReply reply_with(const Json& document = Json::object());
 
 std::string parameter(const HttpRequest& request, const std::string& name, const std::string& otherwise = {});
 Shape shape_in_query(const HttpRequest& request, const std::string& dtype);
+// What an estimate needs of a model, as `farsolve model check` finds it.
+std::optional<pb::ComputedMatrix> model_in_query(const HttpRequest& request);
 void limit_body(const HttpRequest& request, Bytes most);
 
 // A JSON object, at a cost in proportion to its length whatever it holds. It may run on any thread.
