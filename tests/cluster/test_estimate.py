@@ -4,7 +4,7 @@ from pathlib import Path
 
 from common import Example, NewCluster
 
-from farsolve_lab import Cluster, wait_until
+from farsolve_lab import Cluster, program, wait_until
 
 
 def stored_bytes(cluster: Cluster) -> int:
@@ -59,3 +59,14 @@ def test_a_job_that_fits_only_compressed_is_solved_if_it_compresses_and_else_fai
     failure = cluster.run("wait", "rows", json=True)
     assert failure.code == 1 and "does not compress" in failure.json["reason"]
     assert cluster.solve(dam)["attempts"][-1]["method"] == "low-rank"
+
+
+def test_a_model_is_priced_without_its_matrix(cluster: Cluster, scratch: Path) -> None:
+    (data := scratch / "data").write_text("30000 complex")
+    model = cluster.ask("estimate", model=program().parent / "wayward", data=data)
+    stored = cluster.ask("estimate", 30000, dtype="complex128")
+    assert (model["n"], model["dtype"]) == (30000, "complex128")
+    assert 100 * model["input_bytes"] < stored["input_bytes"]
+    cheap, dear = (cluster.request("GET", f"/v1/estimate?n=30000&ns_per_entry={ns}").json for ns in (1, 1000))
+    assert 3 * cheap["methods"]["low-rank"]["solve_s"] < dear["methods"]["low-rank"]["solve_s"]
+    assert cluster.run("estimate").code == 2

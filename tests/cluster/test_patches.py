@@ -253,3 +253,32 @@ def test_an_acknowledged_patch_outlives_a_minority_and_the_deletion_of_its_base(
     model.id = "patched"
     a[5] *= 3
     model.become(a, np.array([5]), np.array([], int))
+
+
+def test_a_load_case_that_is_refused_for_its_matrix_is_closed(cluster: Cluster, scratch: Path) -> None:
+    model, path = Model(cluster, scratch, dominant(50)), f"/v1/jobs/{new_id()}"
+    body = {"n": 50, "matrix_of": model.id}
+    assert cluster.request("PUT", path, body).status == 200
+    cluster.ask("delete", model.id)
+    assert cluster.request("POST", f"{path}/commit", body | {"rhs_parts": ["0" * 64]}).status == 404
+    assert cluster.request("GET", path).status == 404
+
+
+def test_a_lost_matrix_that_is_needed_is_restored_by_its_own_job(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(workers=8, settings={"defer_parity_from_n": 0}), example("dam", 900)
+    x_digest = cluster.solve(system, id="root", method="low-rank")["result_sha256"]
+    cluster.watch("root", lambda job: job["acknowledged"])
+    assert cluster.request("PUT", "/v1/jobs/case", {"n": 900, "matrix_of": "root"}).status == 200
+    workers = cluster.nodes("worker")
+    cluster.kill(*cluster.workers())
+    for worker in workers:
+        for file in Path(worker.data_dir).rglob("*.segment"):
+            if b"matrix".hex() in str(file):
+                file.unlink()
+    cluster.restart(*cluster.workers())
+    cluster.watch("root", lambda job: not job["matrix"]["stored"])
+    job = cluster.solve(system, id="root", method="low-rank")
+    assert job["result_sha256"] == x_digest and job["matrix"]["stored"]
+    cluster.ask("solve", system.b, "-o", system.x, matrix_of="root", id="case")
+    system.check()
