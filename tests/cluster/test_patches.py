@@ -95,6 +95,19 @@ def test_the_old_factors_serve_small_patches(cluster: Cluster, example: Example,
     assert not model.become(a, np.r_[:200], np.r_[0:0])["attempts"][0]["reused_factors"]
 
 
+def test_other_workers_solve_for_the_lines_of_a_patch(new_cluster: NewCluster, example: Example,
+                                                      scratch: Path) -> None:
+    cluster = new_cluster(workers=12, settings={"batch_bytes": 8192})
+    for name in ("dam", "helmholtz"):
+        a = np.load(example(name, 600).a)
+        model = Model(cluster, scratch / name, a.copy(), method="low-rank")
+        first = model.job["attempts"][0]
+        a[30:55] *= 1 + random(25, 600) / 10
+        a[:, 90:101] *= 1 + random(600, 11) / 10
+        (attempt,) = model.become(a, np.r_[30:55], np.r_[90:101])["attempts"]
+        assert attempt["reused_factors"] and attempt["passes"] <= first["passes"] + 3
+
+
 def test_a_patch_leaves_its_base_as_it_was(cluster: Cluster, scratch: Path) -> None:
     model = Model(cluster, scratch, a := dominant(60))
     base = model.id

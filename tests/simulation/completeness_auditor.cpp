@@ -59,6 +59,7 @@ void CompletenessAuditor::on_event(const Event& event) {
     const auto pass = latest_.find({shared.epoch(), shared.stream(), event.to});
     if (pass == latest_.end() || pass->second.number != shared.pass()) return;
     for (const wire::StoredBlock& part : asked->message.parts()) pass->second.unanswered.erase(part.index());
+    for (const Index part : asked->message.planned_parts()) pass->second.unanswered.erase(part);
   }
 }
 

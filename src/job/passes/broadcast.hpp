@@ -4,9 +4,11 @@
 
 #include "job/protocol/peers.hpp"
 
-// How what a pass shares, such as the x of a product, reaches the workers: in chunks, which go down two
-// binary trees in turn. The relays of one are the leaves of the other, so nobody sends more than it receives.
-// Each worker pulls the chunks from its parent, and passes by a parent that is late.
+// How what a pass shares, such as the x of a product, reaches the workers. A site's *relays* form *cells* of
+// about sixteen, and each member of a cell hands a few of the chunks to the others. It gets them from the
+// chunk's relay for its site, that from the one for the root's site, and that from the root. So nobody sends
+// much more than it receives, a worker talks to few others however many share something at once, and paused
+// relays are passed by side by side, not one after another.
 namespace farsolve::job {
 
 // The passes of one root, which follow one another. The coordinator's are stream 0, and each lane of a
@@ -14,7 +16,7 @@ namespace farsolve::job {
 struct Stream {
   Epoch epoch;
   Index number;
-  Bytes chunk_size;
+  Bytes chunk_size;  // at the most
 };
 inline constexpr Index kCoordinatorsStream = 0;
 // A helper with several threads refines up to so many batches at once.
@@ -27,53 +29,40 @@ inline bool is_stream(const Peers& peers, Index number) {
 // The root's side.
 class BroadcastTree {
  public:
-  // With an `expanded_size`, the bytes are compact numbers.
-  BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes, std::vector<WorkerId> workers,
-                Bytes expanded_size = 0);
+  // The `workers` relay. Others fetch the bytes if they are given work. With an `expanded_size`, the bytes
+  // are compact numbers.
+  BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes,
+                const std::vector<WorkerId>& workers, Bytes expanded_size = 0);
 
   Index pass() const { return common_.pass(); }
   Index stream() const { return common_.stream(); }
-  // Tells `worker` where the bytes come from, and returns its request's payload.
+  // Tells `worker` where the bytes come from, and returns its request's payload. The root needs one too.
   Buffer address(WorkerId worker, wire::Shared& shared) const;
 
  private:
   wire::Shared common_;
   Buffer bytes_;
-  // In each tree. The others get the bytes with the request.
-  std::array<std::map<WorkerId, std::vector<WorkerId>>, 2> sources_;
 };
 
 // A worker's side. It keeps the bytes of each stream's latest pass. Calls wait in a fiber, and throw Failure.
 class Broadcast {
  public:
-  explicit Broadcast(Peers& peers) : peers_(peers) {}
+  explicit Broadcast(Peers& peers);
 
   Buffer receive(const wire::Shared& request, const Buffer& payload);
+  // Fetches it if need be.
   Buffer chunk(const wire::GetChunk& request);
   // Throws once a later pass has begun.
   [[noreturn]] void await_end_of(const wire::Shared& request);
 
  private:
-  struct Vector {
-    Index pass = 0;
-    Buffer bytes;
-    std::vector<bool> has_chunk;
-    Bytes chunk_size = 0;
-    Index fetches = 0;  // under way
+  class Vector;
 
-    Buffer chunk(Index number) const {
-      return bytes.slice(number * chunk_size, std::min(chunk_size, bytes.size() - number * chunk_size));
-    }
-  };
-
-  std::shared_ptr<Vector>& latest_of(Index stream);
-  void fetch(const wire::Shared& request, Vector& x);
-  Buffer fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sources);
-  void await_turn(std::span<const WorkerId> ahead, Patience patience);
+  std::shared_ptr<Vector> vector_of(const wire::Shared& shared);
 
   Peers& peers_;
   std::map<Index, std::shared_ptr<Vector>> latest_;  // by stream
-  Signal changed_;
+  Semaphore under_way_;
 };
 
 }  // namespace farsolve::job

@@ -23,7 +23,7 @@ void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
   parts_.assign(shape_.parts(), {});
   for (WorkerId reader = 0; reader < peers_.size(); ++reader) {
     for (const wire::StoredBlock& block : parts[reader]) {
-      PlacedPart& part = parts_.at(block.index()) = {block, {reader}};
+      PlacedPart& part = parts_.at(block.index()) = {block, {reader}, reader};
       for (const std::string& name : block.holders()) {
         if (const auto holder = worker_group.find(name); holder && holder != reader)
           part.readers.push_back(*holder);
@@ -38,6 +38,7 @@ wire::PlacedParts DistributedMatrix::readers() const {
     wire::PlacedParts::Part& placed = *all.add_parts();
     *placed.mutable_block() = part.block;
     assign(placed.mutable_readers(), part.readers);
+    if (part.planned_for) placed.set_planned_for(*part.planned_for);
   }
   return all;
 }
@@ -48,6 +49,7 @@ void DistributedMatrix::set_readers(const wire::PlacedParts& parts) {
     validate(part.block().index() == std::ssize(parts_) && all_below(part.readers(), peers_.size()),
              "parts are listed in order, and read by peers");
     parts_.push_back({part.block(), {part.readers().begin(), part.readers().end()}});
+    if (part.has_planned_for()) parts_.back().planned_for = part.planned_for();
   }
   validate(std::ssize(parts_) == shape_.parts(), "every part is listed");
 }
@@ -64,8 +66,9 @@ With<wire::InputRead> DistributedMatrix::pass(const wire::InputPass& request, Bu
   return peers_.call<wire::InputRead>(peers_.self(), request, std::move(payload)).value();
 }
 
-BroadcastTree DistributedMatrix::share(Buffer bytes, std::vector<WorkerId> workers, Bytes expanded_size) {
-  return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers), expanded_size};
+BroadcastTree DistributedMatrix::share(Buffer bytes, const std::vector<WorkerId>& workers,
+                                       Bytes expanded_size) {
+  return {peers_, stream_, ++passes_, std::move(bytes), workers, expanded_size};
 }
 
 // A worker with few parts has been slow, so it does not relay either.
@@ -260,6 +263,8 @@ template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summation) {
   const bool doubled = summation == Summation::doubled;
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}, {x.rows, doubled ? x.cols : 0}};
+  if (summation == Summation::only_signed)
+    std::ranges::fill(products.absolute_sum.buffer().template as<double>(), 0);
   const auto take = [&](Index part, const Buffer& result) {
     place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.first_row(part));
   };

@@ -33,7 +33,7 @@ class DistributedMatrix {
   void read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
                   const std::function<void(Index part, const Buffer& result)>& take);
   // Ends the sharing of whatever was shared before.
-  BroadcastTree share(Buffer bytes, std::vector<WorkerId> workers, Bytes expanded_size = 0);
+  BroadcastTree share(Buffer bytes, const std::vector<WorkerId>& workers, Bytes expanded_size = 0);
 
   // See numeric::RemoteSystem, and numeric::transposed_system(). Both have seen every row.
   template <numeric::Entry E>

@@ -1,6 +1,7 @@
 #include "job/passes/hedged_pass.hpp"
 
 #include "core/probe.hpp"
+#include "core/runtime/log.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -18,6 +19,8 @@ constexpr Rules kAlone{{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}}};
 constexpr Rules kInCompany{{{2, 4, Seconds(0.5)}, {20, 1.15, Seconds(0.2)}}};
 // Few, since the late reader may answer at any moment.
 constexpr Index kPartsPerSubstitute = 2, kPartsPerLastOne = 64;
+// Beyond twice the time of half of the parts.
+constexpr Seconds kWorthExplaining{0.5};
 
 class HedgedPass {
  public:
@@ -33,11 +36,13 @@ class HedgedPass {
     first.try_emplace(peers_.self());  // it is the root of the tree
     ask(first, true);
 
+    std::optional<Seconds> for_half;
     for (std::optional<Instant> late_at;; news_ = false) {
       const bool early = late_at && now() < *late_at;
       changed_.wait_for(early ? *late_at - now() : kUntilDone, [this] { return news_; });
       status_.value();
-      if (open_.empty()) return;
+      if (!for_half && 2 * open_.size() <= parts_.size()) for_half = now() - began;
+      if (open_.empty()) return explain(*for_half, now() - began);
       for (const Lateness& rule : common_.has_company() ? kInCompany : kAlone) {
         const Instant due = began + rule.factor * (now() - began) + rule.margin;
         if (std::ssize(open_) * rule.parts_per_open <= std::ssize(parts_))
@@ -57,6 +62,12 @@ class HedgedPass {
     Index calls = 0;  // under way
     bool has_stand_in = false;
   };
+
+  void explain(Seconds for_half, Seconds for_all) const {
+    if (for_all < 2 * for_half + kWorthExplaining) return;
+    spdlog::info("A pass over A took {:.2f} s, and half of it {:.2f}. The last rows came from {}",
+                 for_all.count(), for_half.count(), peers_[last_reader_].name());
+  }
 
   bool is_out(WorkerId worker) const { return peers_.is_lost(worker) || failed_[worker]; }
 
@@ -104,15 +115,21 @@ class HedgedPass {
     }
   }
 
-  void read(WorkerId worker, const std::vector<Index>& parts, bool is_first) {
+  void read(WorkerId worker, std::vector<Index> parts, bool is_first) {
     wire::ReadParts request = common_;
     if (!is_first && request.has_company()) request.mutable_company()->clear_size();
-    for (const Index part : parts) *request.add_parts() = parts_[part].block;
+    const auto planned =
+        std::ranges::stable_partition(parts, [&](Index part) { return parts_[part].planned_for != worker; });
+    for (const Index part : std::span(parts.begin(), planned.begin()))
+      *request.add_parts() = parts_[part].block;
+    assign(request.mutable_planned_parts(), planned);
     const Buffer payload = tree_.address(worker, *request.mutable_shared());
     const auto reply = peers_.call_unless_lost<wire::Done>(worker, request, payload);
     if (reply) {
       take_(worker, parts, reply->payload);
-      for (const Index part : parts) open_.erase(part);
+      for (const Index part : parts) {
+        if (open_.erase(part) > 0) last_reader_ = worker;
+      }
       return;
     }
     if (reply.error().code != Code::unavailable && reply.error().code != Code::fenced) reply.value();
@@ -131,6 +148,7 @@ class HedgedPass {
   std::map<Index, OpenPart> open_;
   std::vector<Index> calls_to_ = std::vector<Index>(peers_.size());  // under way
   std::vector<bool> failed_ = std::vector<bool>(peers_.size());
+  WorkerId last_reader_ = 0;
   std::string last_failure_;
   Status status_;
   bool news_ = false;

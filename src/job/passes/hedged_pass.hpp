@@ -7,7 +7,8 @@ namespace farsolve::job {
 // A part of the stored matrix, and the workers that can read it from their own disks.
 struct PlacedPart {
   wire::StoredBlock block;
-  std::vector<WorkerId> readers;  // the usual one first
+  std::vector<WorkerId> readers;             // the usual one first
+  std::optional<WorkerId> planned_for = {};  // who knows the block, and need only be told its index
 };
 
 // Is given some parts, who read them, and their results one after another.

@@ -17,7 +17,7 @@ namespace {
 constexpr double kReadingSlack = 1.1;
 // For each part of a computed matrix, if its reader is late or lost.
 constexpr Index kSubstitutes = 2;
-// With so many others, the coordinator reads no part of it: their answers keep it busy.
+// With so many others, the coordinator reads only what none of them can: their answers keep it busy.
 constexpr Index kReadersToSpareCoordinator = 48;
 
 // For each row group, the site with most of its tiles.
@@ -130,6 +130,7 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal(
   const std::vector<Member>& members = worker_group_.members();
   double mean_threads = 0;
   for (const Member& member : members) mean_threads += double(member.threads) / double(members.size());
+  const bool spares_coordinator = workers > kReadersToSpareCoordinator;
   for (const wire::StoredBlock& part : parts_) {
     std::vector<WorkerId> candidates = holders_of(part);
     const bool only_parity = candidates.empty();
@@ -139,7 +140,8 @@ std::vector<std::vector<wire::StoredBlock>> Input::deal(
     const double due = 1 + kReadingSlack * (part.index() + 1) / workers;
     const WorkerId reader = std::ranges::min(candidates, {}, [&](WorkerId worker) {
       const double load = double(readers[worker].size()) * mean_threads / double(members[worker].threads);
-      return std::pair(load > due || !is_near(part, worker), load);
+      return std::tuple(spares_coordinator && worker == worker_group_.self(),
+                        load > due || !is_near(part, worker), load);
     });
     readers[reader].push_back(part);
   }

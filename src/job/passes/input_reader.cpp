@@ -55,7 +55,9 @@ InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, ma
       epoch_(epoch),
       rows_(std::move(rows)),
       scaling_(&scaling),
-      load_(std::move(load)) {}
+      load_(std::move(load)) {
+  for (const matrix::Part& part : rows_.parts()) planned_[part.index] = &part;
+}
 
 void InputReader::read_ahead() {
   reading_ahead_.spawn([this] { rows_.read_ahead(); });
@@ -134,7 +136,13 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
 
 Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
   validate(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
-  const matrix::Rows rows = rows_.others(decode(request.parts()));
+  std::vector<matrix::Part> parts = decode(request.parts());
+  validate(request.planned_parts_size() <= std::ssize(planned_), "a part is asked for once");
+  for (const Index part : request.planned_parts()) {
+    validate(planned_.contains(part), "a part without its digest is in the plan");
+    parts.push_back(*planned_.at(part));
+  }
+  const matrix::Rows rows = rows_.others(std::move(parts));
   reading_ahead_.cancel();
   const bool is_adjoint = request.task() == wire::ReadParts::MULTIPLY_ADJOINT ||
                           request.task() == wire::ReadParts::MULTIPLY_ADJOINT_DOUBLED;
@@ -153,7 +161,13 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
   if (is_adjoint) return {};
   rows_.source().vouch();
   std::vector<Buffer> in_order;
-  for (const wire::StoredBlock& part : request.parts()) in_order.push_back(results.at(part.index()));
+  const Bytes entry = entry_bytes(rows.shape().dtype);
+  for (const matrix::Part& part : rows.parts()) {
+    const Buffer& sums = results.at(part.index);
+    in_order.push_back(request.task() == wire::ReadParts::MULTIPLY_SIGNED
+                           ? sums.slice(0, sums.size() / (entry + kNumberBytes) * entry)
+                           : sums);
+  }
   return concatenate(in_order);
 }
 

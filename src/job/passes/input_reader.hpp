@@ -65,6 +65,7 @@ class InputReader {
   Peers& peers_;
   const Epoch epoch_;
   const matrix::Rows rows_;
+  std::map<Index, const matrix::Part*> planned_;  // those, by index
   std::optional<numeric::Scaling> own_scaling_;
   const std::optional<numeric::Scaling>* scaling_;
   const Load load_;

@@ -22,8 +22,10 @@ matrix::Models::Referee referee_of(const Services& services, const wire::MatrixP
 
 matrix::FindHolders holder_finder(const Services& services, const wire::MatrixPlan& plan) {
   if (!plan.parts_may_move()) return {};
-  return [&rpc = services.rpc, coordinator = plan.coordinator(),
-          epoch = plan.epoch()](const matrix::Part& part) {
+  return [&rpc = services.rpc, coordinator = plan.coordinator(), epoch = plan.epoch(),
+          self = services.directory.self().name](const matrix::Part& part) {
+    // It stands in for nobody: it was given the part while the others were there.
+    if (std::ranges::count(part.holders, self) > 0) return part.holders;
     wire::FindPart request;
     request.set_epoch(epoch);
     request.set_part(part.index);

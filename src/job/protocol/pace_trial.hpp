@@ -18,6 +18,7 @@ Ranking rank_by_pace(Peers& peers, Epoch epoch, std::vector<WorkerId> workers);
 
 // A slow reader's parts go to their other holders, so that it needs no x. If those are slow too, one of the
 // quick fetches the part.
-void relieve_slow_readers(const Ranking& ranking, wire::PlacedParts& parts);
+void relieve_slow_readers(const Ranking& ranking, std::span<const wire::GroupMember> workers,
+                          wire::PlacedParts& parts);
 
 }  // namespace farsolve::job

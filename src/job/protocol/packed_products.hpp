@@ -3,12 +3,14 @@
 #include "numeric/kernels/kernels.hpp"
 #include "numeric/refinement/products.hpp"
 
-// Products as they are sent: the signed sums, the absolute sums, and the remainders if there are any.
+// Products as they are sent: the signed sums, and then the absolute sums and the remainders, if there are
+// any.
 namespace farsolve::job {
 
 template <numeric::Entry E>
 Bytes bytes_per_sum(numeric::Summation summation) {
-  return sizeof(E) * (summation == numeric::Summation::doubled ? 2 : 1) + sizeof(double);
+  return sizeof(E) * (summation == numeric::Summation::doubled ? 2 : 1) +
+         (summation == numeric::Summation::only_signed ? 0 : sizeof(double));
 }
 
 template <numeric::Entry E>
@@ -21,9 +23,10 @@ Buffer pack(const numeric::Products<E>& products) {
 template <numeric::Entry E>
 numeric::Products<E> unpack(const Buffer& bytes, Index rows, Index cols, numeric::Summation summation) {
   validate(bytes.size() == rows * cols * bytes_per_sum<E>(summation), "the sums have the shape of x");
-  const Bytes first = rows * cols * Bytes(sizeof(E)), second = rows * cols * Bytes(sizeof(double));
+  const Index absolute_cols = summation == numeric::Summation::only_signed ? 0 : cols;
+  const Bytes first = rows * cols * Bytes(sizeof(E)), second = rows * absolute_cols * Bytes(sizeof(double));
   return {{bytes.slice(0, first), rows, cols},
-          {bytes.slice(first, second), rows, cols},
+          {bytes.slice(first, second), rows, absolute_cols},
           {bytes.slice(first + second, bytes.size() - first - second), rows,
            summation == numeric::Summation::doubled ? cols : 0}};
 }
@@ -33,7 +36,8 @@ template <numeric::Entry E>
 void place_rows(const numeric::Products<E>& some, const numeric::Products<E>& all, Index first) {
   const Index end = first + some.signed_sum.rows;
   numeric::copy<E>(some.signed_sum, all.signed_sum.row_range(first, end));
-  numeric::copy<double>(some.absolute_sum, all.absolute_sum.row_range(first, end));
+  if (some.absolute_sum.cols > 0)
+    numeric::copy<double>(some.absolute_sum, all.absolute_sum.row_range(first, end));
   if (all.remainder.cols > 0) numeric::copy<E>(some.remainder, all.remainder.row_range(first, end));
 }
 

@@ -62,9 +62,9 @@ Index RefinementMemory::most_rhs(const pb::Job& job, const pb::Attempt& attempt)
 }
 
 RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::Attempt& attempt,
-                                                  Index wanted) {
+                                                  Index wanted, bool is_certified) {
   const Bytes each = memory_per_rhs(job, attempt);
-  const Index extra = extra_rhs(attempt, wanted >= job.rhs_count());
+  const Index extra = extra_rhs(attempt, !is_certified && wanted >= job.rhs_count());
   const Bytes room = std::max(free(), (1 + extra) * each);
   const Index widest = std::clamp<Index>(kMostBatchBytes / vector_size(job), 1, kMostInBatch);
   const Index most = std::min(widest, room / each - extra);

@@ -28,8 +28,8 @@ class RefinementMemory {
 
   // That a batch after the first may have.
   Index most_rhs(const pb::Job& job, const pb::Attempt& attempt) const;
-  // Waits for room for one right-hand side or more, up to `wanted`.
-  Grant acquire(const pb::Job& job, const pb::Attempt& attempt, Index wanted);
+  // Waits for room for one right-hand side or more, up to `wanted`. With a certificate, none needs a probe.
+  Grant acquire(const pb::Job& job, const pb::Attempt& attempt, Index wanted, bool is_certified = false);
   // Waits for room to correct borrowed factors. That is apart from the batches', and comes first.
   Semaphore::Permit acquire_for_correction(Bytes size) { return corrections_.acquire(size); }
 

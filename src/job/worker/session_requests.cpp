@@ -286,6 +286,10 @@ class SessionRequests::Handlers {
         [](Session& session, const auto& request, const Buffer& rows) {
           return Done{{}, Buffer::copy_of(session.batches().store(request, rows))};
         });
+    serve_in_session<wire::SolveColumns, wire::Numbers, Session>(
+        [](Session& session, const auto& request, const Buffer& loads) {
+          return session.solve(request, loads);
+        });
     serve_in_session<wire::TryPace, wire::TriedPace, Session>([this](Session&, const auto&, const Buffer&) {
       return With{try_pace(std::min(services_.settings.batch_bytes, Settings().batch_bytes))};
     });

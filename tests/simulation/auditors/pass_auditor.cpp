@@ -77,6 +77,7 @@ void PassAuditor::on_event(const Event& event) {
   product.has_company = asked->message.has_company();
   product.columns = asked->message.columns();
   for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
+  for (const Index part : asked->message.planned_parts()) product.parts.push_back(part);
   keep(shared.epoch(), event.to, shared.stream() != job::kCoordinatorsStream, std::move(product));
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
+#include "job/protocol/packed_columns.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 
 namespace farsolve::job {
@@ -24,6 +25,18 @@ constexpr Index kBatchesWorthSpreading = 2;
 constexpr Index kBlocksPerStorer = 2;  // at once
 // A block takes a second, or a few pauses. After this, the coordinator stores x itself.
 constexpr Seconds kTimeToStoreBlock{10};
+// A solve moves about eight times its columns' bytes through its caller. With a worker that takes some of
+// them, which may have to wait for the shelves to be filled:
+constexpr Index kColumnsPerSolver = 2, kWidestOwnSolve = 8;
+constexpr Patience kPatienceWithSolver{Seconds(0.2), Seconds(5)};
+
+Index full_width(const Settings& settings, const pb::Job& job) {
+  return std::max<Index>(1, settings.batch_bytes / (job.n() * entry_bytes(job.dtype())));
+}
+
+Index least_width(const Settings& settings, const pb::Job& job) {
+  return ceil_div(full_width(settings, job), 3);
+}
 
 Seconds patience_for(const pb::Job& job, const WorkerGroup& worker_group) {
   if (job.options().transpose()) return {};
@@ -62,6 +75,46 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
       backups_[decode(rhs_range)].push_back(worker);
   }
 }
+
+bool Helpers::are_expected(const Settings& settings, const pb::Job& job) {
+  return job.rhs_count() > least_width(settings, job);
+}
+
+template <numeric::Entry E>
+void Helpers::share_wide_solves(numeric::RemoteSystem<E>& system) {
+  system.solve = [this, own = system.solve](numeric::Op op, numeric::View<const E> b) {
+    Peers& peers = worker_group_.peers();
+    if (b.cols <= std::max(kWidestOwnSolve, full_width(services_.settings, job_))) return own(op, b);
+    std::vector<WorkerId> solvers = candidates();
+    std::erase_if(solvers, [&](WorkerId one) { return !peers.is_near(one) || slab_holders_.contains(one); });
+    if (solvers.empty()) return own(op, b);
+    const Index shares = std::min(std::ssize(solvers), ceil_div(b.cols, kColumnsPerSolver));
+    const numeric::Matrix<E> x(b.rows, b.cols);
+    for_each_index(shares, shares, [&](Index share) {
+      const Index first = b.cols * share / shares, end = b.cols * (share + 1) / shares;
+      const With<wire::Numbers> loads = pack_columns<E>(b.col_range(first, end));
+      wire::SolveColumns request;
+      request.set_epoch(common_.epoch());
+      *request.mutable_history() = common_.history();
+      request.set_adjoint(op == numeric::Op::adjoint);
+      request.set_columns(end - first);
+      *request.mutable_numbers() = loads.message;
+      const auto ask = [&](WorkerId solver) {
+        const auto solved = peers.call<wire::Numbers>(solver, request, loads.payload);
+        return unpack_columns<E>(solved.value(), b.rows, end - first).buffer();
+      };
+      const std::array order{solvers[shared_solves_++ % solvers.size()], peers.self()};
+      const numeric::Matrix<E> solved(peers.ask_any(order, kPatienceWithSolver, ask).value(), b.rows,
+                                      end - first);
+      offload(Lane::io, [&] { numeric::copy<E>(solved, x.col_range(first, end)); });
+    }).value();
+    probe("solve.shared_a_wide_solve");
+    return x;
+  };
+}
+
+template void Helpers::share_wide_solves(numeric::RemoteSystem<double>&);
+template void Helpers::share_wide_solves(numeric::RemoteSystem<numeric::Complex>&);
 
 void Helpers::transpose(const numeric::TransposedScaling& scaling) {
   common_.mutable_job()->mutable_options()->set_transpose(true);
@@ -138,8 +191,8 @@ std::vector<Helpers::Pair> Helpers::places() const {
 // In waves of one size, if the readers have no room for all.
 Index Helpers::best_width() {
   const Bytes column = job_.n() * entry_bytes(job_.dtype());
-  const Index full = std::max<Index>(1, services_.settings.batch_bytes / column), least = ceil_div(full, 3);
-  if (job_.rhs_count() <= least) return least;
+  const Index full = full_width(services_.settings, job_), least = least_width(services_.settings, job_);
+  if (!are_expected(services_.settings, job_)) return least;
   ranking_ = rank_by_pace(worker_group_.peers(), common_.epoch(), candidates());
   const Index waves = ceil_div(job_.rhs_count() * column, room_for_x());
   const Index most = job_.options().transpose() ? kTransposedBatchesThatPay : kBatchesThatPay;
@@ -183,7 +236,7 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
   if (!names.empty())
     JobLog{job_.id(), common_.epoch()}.info("They avoid what is slow: {}", fmt::join(names, ", "));
   wire::PlacedParts parts = matrix_.readers();
-  relieve_slow_readers(ranking_, parts);
+  relieve_slow_readers(ranking_, worker_group_.peers().all(), parts);
   parts_ = Buffer::copy_of(parts.SerializeAsString());
   if (spread_bytes()) {
     *common_.mutable_job()->mutable_rhs() = job_.rhs();
@@ -198,7 +251,7 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
       const RhsRange rhs_range = batches.front();
       batches.pop_front();
       if (const auto refined = ask(pair, member, rhs_range, get)) {
-        goes_on &= take(rhs_range, *refined);
+        goes_on &= take(rhs_range, *refined, batches.empty());
         stopped.notify();
       } else {
         batches.push_front(rhs_range);

@@ -14,11 +14,17 @@ class Helpers {
   using GetRhs = std::function<Buffer(RhsRange)>;
   using GetRows = std::function<Buffer(RhsRange, RowSpan)>;  // of x, column after column
   // Returns whether to go on.
-  using TakeBatch = std::function<bool(RhsRange, const RefinedBatch&)>;
+  using TakeBatch = std::function<bool(RhsRange, const RefinedBatch&, bool are_all_dealt)>;
 
   // `common` needs only its epoch and its history. The others must outlive it.
   Helpers(const Services& services, WorkerGroup& worker_group, const pb::Job& job, DistributedMatrix& matrix,
           wire::RefineBatch common, std::set<WorkerId> slab_holders);
+
+  // Whether the job has more right-hand sides than the coordinator refines by itself.
+  static bool are_expected(const Settings& settings, const pb::Job& job);
+  // Has workers of this site take a few columns each of a wide solve. This must outlive the system.
+  template <numeric::Entry E>
+  void share_wide_solves(numeric::RemoteSystem<E>& system);
 
   // For a transposed job, before they refine.
   void transpose(const numeric::TransposedScaling& scaling);
@@ -72,7 +78,7 @@ class Helpers {
   std::optional<Bytes> room_;
   Ranking ranking_;
   Lockstep lockstep_;
-  Index tickets_ = 0;
+  Index tickets_ = 0, shared_solves_ = 0;
   std::optional<numeric::Certificate> certificate_;
   Signal certified_;
   std::map<RhsRange, WorkerId> keepers_;               // of solved batches

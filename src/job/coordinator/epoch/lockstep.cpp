@@ -12,6 +12,7 @@ Lockstep::Member::~Member() {
 }
 
 wire::Company Lockstep::Member::await_departure() {
+  if (state_ == State::left_behind && all_.count(State::waiting) == 0) return all_.next_company(1);
   state_ = State::waiting;
   all_.changed_.wait_for(all_.patience_,
                          [this] { return state_ != State::waiting || all_.count(State::on_its_way) == 0; });
@@ -29,16 +30,21 @@ Index Lockstep::count(Member::State state) const {
 }
 
 // Those that set out come soon, so the readers need less patience.
-void Lockstep::depart() {
-  if (count(Member::State::on_its_way) > 0) probe("solve.pass_left_a_batch_behind");
+wire::Company Lockstep::next_company(Index size) {
   wire::Company company;
   company.set_departure(++departures_);
-  company.set_size(count(Member::State::waiting));
+  company.set_size(size);
   company.set_patience_s(patience_.count() / 2);
+  return company;
+}
+
+void Lockstep::depart() {
+  using State = Member::State;
+  if (count(State::on_its_way) > 0) probe("solve.pass_left_a_batch_behind");
+  const wire::Company company = next_company(count(State::waiting));
   for (Member* member : members_) {
-    const bool departs = member->state_ == Member::State::waiting;
-    if (departs) member->company_ = company;
-    member->state_ = departs ? Member::State::on_its_way : Member::State::resting;
+    if (member->state_ == State::on_its_way) member->state_ = State::left_behind;
+    if (member->state_ == State::waiting) member->state_ = State::on_its_way, member->company_ = company;
   }
   changed_.notify();
 }

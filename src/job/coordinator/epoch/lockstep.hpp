@@ -9,7 +9,8 @@ namespace farsolve::job {
 
 // Has the batches that are refined side by side set out on their passes together, so that one read of A
 // serves them all. A pass departs when no member is on its way to one, or when one has waited for the whole
-// `patience`. Whoever misses it is not waited for again until it has shown up.
+// `patience`. Whoever misses it is not waited for again until it has shown up. The job ends no sooner than
+// that one, so it then waits for nobody, unless others are waiting too.
 class Lockstep {
  public:
   explicit Lockstep(Seconds patience) : patience_(patience) {}
@@ -28,7 +29,7 @@ class Lockstep {
 
    private:
     friend Lockstep;
-    enum class State { on_its_way, waiting, resting };
+    enum class State { on_its_way, waiting, resting, left_behind };
 
     Lockstep& all_;
     State state_ = State::on_its_way;
@@ -37,6 +38,7 @@ class Lockstep {
 
  private:
   Index count(Member::State state) const;
+  wire::Company next_company(Index size);
   void depart();
 
   const Seconds patience_;

@@ -127,7 +127,8 @@ void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job&
                                  Helpers* helpers, const std::function<void()>& has_room) {
   const Instant began = now();
   RhsRange rhs_range = unsolved(count_).front();
-  const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), rhs_range.count);
+  const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), rhs_range.count,
+                                                         system.certificate.has_value());
   if (has_room) has_room();
   rhs_range.count = std::min(most, grant.rhs_count);
   system.direction_bytes = grant.direction_bytes;
@@ -147,6 +148,8 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
   if (!helpers.are_worth_asking(batches)) return;
   // Helpers hold their memory while they wait, and another job's may be on this worker.
   bool may_begin = system.certificate.has_value(), is_taken = false;
+  // The last batches come within moments of each other, and then all of x is stored.
+  std::optional<Instant> put_off_until;
   Signal changed;
   const auto refine_first = [&] {
     if (!system.certificate) {
@@ -164,17 +167,22 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
         [&](RhsRange rhs_range) {
           return columns_of<E>(rhs_range, {0, job.n()}, job);
         },
-        [&](RhsRange rhs_range, const RefinedBatch& batch) {
+        [&](RhsRange rhs_range, const RefinedBatch& batch, bool are_all_dealt) {
+          if (are_all_dealt && !put_off_until) put_off_until = now() + saved_.interval();
           const bool goes_on = take<E>(rhs_range, batch, job);
           is_taken = true, changed.notify();
-          if (goes_on && solved_ < count_ && saved_.is_far_behind()) saved_.save_if_due(rows_, true);
+          if (goes_on && solved_ < count_ && saved_.is_far_behind() && now() >= put_off_until)
+            saved_.save_if_due(rows_, true);
           return goes_on;
         });
   };
   const auto save_behind = [&] {
-    for (;;)
-      changed.wait([&] { return is_taken && solved_ < count_; }), is_taken = false,
-                                                                  saved_.save_if_due(rows_, true);
+    for (;;) {
+      changed.wait([&] { return is_taken && solved_ < count_; });
+      if (now() < put_off_until) sleep_for(*put_off_until - now());
+      is_taken = false;
+      saved_.save_if_due(rows_, true);
+    }
   };
   race({[&] { side_by_side(refine_first, refine_others); }, save_behind,
         [&] { changed.wait([this] { return findings_.verdict != Verdict::solved; }); }})

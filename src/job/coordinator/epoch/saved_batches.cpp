@@ -120,14 +120,13 @@ Seconds SavedBatches::unsaved_work() const {
   return work;
 }
 
-bool SavedBatches::is_far_behind() const {
-  return unsaved_work() >= Seconds(2 * kMostUnsaved * services_.settings.max_lost_work_s);
-}
+Seconds SavedBatches::interval() const { return Seconds(kMostUnsaved * services_.settings.max_lost_work_s); }
+
+bool SavedBatches::is_far_behind() const { return unsaved_work() >= 2 * interval(); }
 
 void SavedBatches::save_if_due(const Buffer& rows, bool work_goes_on) {
-  const Seconds most(kMostUnsaved * services_.settings.max_lost_work_s);
   const auto turn = saving_.acquire();
-  if (unsaved_work() < most || now() < next_try_) return;
+  if (unsaved_work() < interval() || now() < next_try_) return;
   while (!unsaved_.empty()) {
     Solved joined = unsaved_.begin()->second;
     while (size_of(joined.rhs_range) < kMostJoined && unsaved_.contains(joined.rhs_range.end())) {
@@ -140,7 +139,7 @@ void SavedBatches::save_if_due(const Buffer& rows, bool work_goes_on) {
     if (const Status saved = save(joined, rows); !saved) {
       probe("solve.batch_was_not_saved");
       JobLog{job_id_}.warn("Solved right-hand sides were not saved: {}", saved.error().message);
-      next_try_ = now() + most;
+      next_try_ = now() + interval();
       break;
     }
     unsaved_.erase(unsaved_.lower_bound(joined.rhs_range.first),

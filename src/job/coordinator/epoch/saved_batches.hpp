@@ -34,6 +34,8 @@ class SavedBatches {
   void add(RhsRange rhs_range, const RefinedBatch& batch);
   // A job can end without them, so if the store refuses, they wait for a later call.
   void save_if_due(const Buffer& rows, bool work_goes_on = false);
+  // Less work than this is not worth saving.
+  Seconds interval() const;
   // So much is unsaved that refinement should wait for the store.
   bool is_far_behind() const;
   void add_to(pb::Progress& progress) const;

@@ -211,6 +211,8 @@ void DistributedFactors::sweep_slab(wire::SweepSlab request, Index number, View<
   numeric::copy<T>(Matrix<T>(swept, rows.rows, rows.cols), rows);
 }
 
+template Matrix<double> DistributedFactors::solve(Op, View<const double>);
+template Matrix<numeric::Complex> DistributedFactors::solve(Op, View<const numeric::Complex>);
 template numeric::RemoteSystem<double> DistributedFactors::as_remote();
 template numeric::RemoteSystem<numeric::Complex> DistributedFactors::as_remote();
 

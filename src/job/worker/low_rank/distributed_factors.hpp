@@ -20,6 +20,8 @@ class DistributedFactors {
   // It cannot multiply yet. This must outlive it.
   template <numeric::Entry E>
   numeric::RemoteSystem<E> as_remote();
+  template <numeric::Entry E>
+  numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b);
   Index solves() const { return solves_; }  // begun so far
 
  private:
@@ -29,8 +31,6 @@ class DistributedFactors {
     Index changes = 0;  // of its first holder
   };
 
-  template <numeric::Entry E>
-  numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b);
   template <numeric::Scalar T>
   void solve_level(Index level, numeric::Op op, numeric::View<T> y);
   template <numeric::Scalar T>

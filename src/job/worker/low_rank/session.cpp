@@ -2,9 +2,9 @@
 
 #include "core/idle_buffers.hpp"
 #include "core/probe.hpp"
+#include "job/protocol/packed_columns.hpp"
 #include "job/protocol/refinement_memory.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
-#include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
 
 namespace farsolve::job::low_rank {
@@ -98,7 +98,7 @@ void Session::start(const wire::StartTeam& plan) {
   compressor_.drop_unwanted();
   member_.emplace(services_, peers_, *factors_, timeline_, plan, job_id_, std::move(fetch_tiles));
   if (!plan.shelves().empty())
-    shelves_.emplace(services_, peers_, *factors_, *host_, member_->team().shelves);
+    shelves_.emplace(services_, peers_, *factors_, *host_, member_->team().shelves, plan.expects_helpers());
   started_.notify();
 }
 
@@ -162,6 +162,27 @@ wire::Convened Session::convene(const wire::Convene& request, const Buffer& part
   return lane(request.lane()).convene(request, parts);
 }
 
+DistributedFactors Session::finished_factors(const History& history) {
+  return {peers_, epoch(), member().team(), shelves_ ? &host_->plan() : nullptr, *factors_->analysis,
+          history};
+}
+
+With<wire::Numbers> Session::solve(const wire::SolveColumns& request, const Buffer& loads) {
+  validate(request.history_size() == member().team().slabs.back().end &&
+               is_below(request.columns() - 1, kMostFineColumns),
+           "a few columns go through the attempt's factors");
+  if (!solver_) {
+    history_.emplace(factors_->ring_origin, std::span(request.history().data(), request.history_size()));
+    solver_.reset(new DistributedFactors(finished_factors(*history_)));
+    solver_->share_holders(peers_.self());
+  }
+  return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
+    const auto b = unpack_columns<E>({request.numbers(), loads}, factors_->tiling().n(), request.columns());
+    return pack_columns<E>(
+        solver_->solve<E>(request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain, b));
+  });
+}
+
 RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   const pb::Job& job = request.job();
   const RhsRange rhs_range = decode(request.rhs_range());
@@ -181,8 +202,7 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   if (!request.readers().empty()) b = batches_.fetch_rhs(request);
   const History history(factors_->ring_origin,
                         {request.history().data(), std::size_t(request.history_size())});
-  DistributedFactors factors(peers_, epoch(), member().team(), shelves_ ? &host_->plan() : nullptr,
-                             *factors_->analysis, history);
+  DistributedFactors factors = finished_factors(history);
   std::optional<DistributedCopy> fine;
   if (request.has_fine_layout()) {
     fine.emplace(peers_, epoch(),

@@ -3,6 +3,7 @@
 #include "job/passes/scale_sums.hpp"
 #include "job/protocol/batch_exchange.hpp"
 #include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/distributed_factors.hpp"
 #include "job/worker/low_rank/helper_lane.hpp"
 #include "job/worker/low_rank/part_board.hpp"
 #include "job/worker/low_rank/patch_holder.hpp"
@@ -42,6 +43,7 @@ class Session final : public EpochSession {
   pb::Blob save(const wire::SaveStrip& request);
   // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, Buffer b);
+  With<wire::Numbers> solve(const wire::SolveColumns& request, const Buffer& loads);
   HelperLane& lane(Index number);
   wire::Convened convene(const wire::Convene& request, const Buffer& parts);
   BatchExchange& batches() { return batches_; }
@@ -55,6 +57,7 @@ class Session final : public EpochSession {
   With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
   wire::PollReply report(const wire::Poll& request, Seconds interval) override;
   void check_analysis() const;
+  DistributedFactors finished_factors(const History& history);
   TeamMember::FetchTiles begin_ring(const wire::StartTeam& plan);
 
   const std::string job_id_;
@@ -70,6 +73,8 @@ class Session final : public EpochSession {
   std::optional<ShelfHolder> shelves_;
   std::optional<TeamMember> member_;
   std::map<Index, HelperLane> lanes_;
+  std::optional<History> history_;  // of the first columns that it was asked to solve
+  std::unique_ptr<DistributedFactors> solver_;
   BatchExchange batches_{services_, peers_, job_id_};
   Signal started_;
   bool solved_ = false;

@@ -12,12 +12,13 @@ constexpr Index kGroupsInFlight = 4;
 }  // namespace
 
 ShelfHolder::ShelfHolder(const Services& services, Peers& peers, Factors& factors, TaskHost& host,
-                         Holders holders)
+                         Holders holders, bool expects_helpers)
     : services_(services), peers_(peers), factors_(factors), host_(host), holders_(std::move(holders)) {
   validate(holders_.size() == shelves_.size(), "a team has every shelf");
   for (Index shelf = 0; shelf < std::ssize(shelves_); ++shelf) {
     const auto place = std::ranges::find(holders_[shelf], peers.self());
-    if (place != holders_[shelf].end() && place - holders_[shelf].begin() < kEagerHolders)
+    if (place != holders_[shelf].end() &&
+        (expects_helpers || place - holders_[shelf].begin() < kEagerHolders))
       begin_filling(shelf);
   }
 }

@@ -10,7 +10,8 @@ namespace farsolve::job::low_rank {
 class ShelfHolder {
  public:
   // `holders` is by shelf. The host's plan must have its root.
-  ShelfHolder(const Services& services, Peers& peers, Factors& factors, TaskHost& host, Holders holders);
+  ShelfHolder(const Services& services, Peers& peers, Factors& factors, TaskHost& host, Holders holders,
+              bool expects_helpers);
 
   // Of the groups, joined.
   Buffer footprints(const wire::SweepGroups& request);

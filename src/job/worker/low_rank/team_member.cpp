@@ -40,9 +40,9 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
   if (!has_tiles_) spawn([this, fresh] { fetch_tiles(fresh); });
   spawn([this] { fetch_multipliers(); });
   for (Index thread = 0; thread < services.directory.self().threads; ++thread) spawn([this] { compute(); });
-  const bool at_home = peers[peers.self()].site() == plan.home_site();
+  const bool will_be_asked = plan.expects_helpers() || peers[peers.self()].site() == plan.home_site();
   for (Index i = 0; i < std::ssize(team_.slabs); ++i) {
-    if (holds(team_.slabs[i]) || (at_home && team_.slabs[i].is_with(peers.self()))) begin_filling(i);
+    if (holds(team_.slabs[i]) || (will_be_asked && team_.slabs[i].is_with(peers.self()))) begin_filling(i);
   }
 }
 

@@ -42,8 +42,12 @@ TEST(Lockstep, AMemberThatLeavesIsNotWaitedFor) {
   EXPECT_EQ(departures({{1}, {1, 1}}), Told({" 1:2", " 1:2 4:1"}));
 }
 
-TEST(Lockstep, AStragglerCostsTheOthersTheirPatienceOnlyOnceAndThenJoinsThemAgain) {
-  EXPECT_EQ(departures({{1, 1, 20}, {30}}), Told({" 11:1 12:1 32:2", " 32:2"}));
+TEST(Lockstep, AStragglerCostsTheOthersTheirPatienceOnlyOnceAndThenWaitsForNobody) {
+  EXPECT_EQ(departures({{1, 1, 20}, {30}}), Told({" 11:1 12:1 32:1", " 30:1"}));
+}
+
+TEST(Lockstep, AStragglerJoinsThoseThatAreWaiting) {
+  EXPECT_EQ(departures({{1, 5}, {1, 9}, {18}}), Told({" 11:2 20:3", " 11:2 20:3", " 20:3"}));
 }
 
 }  // namespace
