@@ -559,6 +559,16 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/users/{user}/tokens/{token}:
     parameters: [{$ref: "#/components/parameters/user"}, {$ref: "#/components/parameters/token"}]
+    put:
+      summary: Lengthens the token's life, even after it has expired. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Renewal"}}}
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Revokes the token. For that user, and for admins.
       responses:
@@ -881,7 +891,12 @@ components:
           type: array
           items:
             type: object
-            properties: {id: {type: string}, label: {type: string}, created_at_s: {type: number, nullable: true}}
+            properties:
+              id: {type: string}
+              label: {type: string}
+              created_at_s: {type: number, nullable: true}
+              expires_at_s: {type: number, nullable: true}
+              expired: {type: boolean}
     Users:
       type: object
       properties:
@@ -893,6 +908,12 @@ components:
       properties:
         sha256: {$ref: "#/components/schemas/Digest"}
         label: {type: string, maxLength: 100}
+        expires: {type: string, default: never, description: "A time from now, such as 12h or 90d."}
+    Renewal:
+      type: object
+      required: [expires]
+      properties:
+        expires: {type: string, description: "A time from now, such as 12h or 90d, or never."}
     TokenId:
       type: object
       properties:

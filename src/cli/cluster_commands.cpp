@@ -48,13 +48,30 @@ void may_stop(Invocation& invocation, const Options& options) {
   }
 }
 
+void wait_until_drained(client::Failover& cluster, const std::string& name) {
+  for (;; std::this_thread::sleep_for(Seconds(1))) {
+    const auto seen = cluster.call({"GET", "/v1/cluster"});
+    if (!seen && seen.error().code == Code::unavailable) continue;
+    std::string state = "removed";
+    for (const Json& node : seen->at("nodes")) {
+      if (node.at("name") == name) state = node.at("state");
+    }
+    if (state == "drained") return;
+    if (state == "down" || state == "removed")
+      throw Failure(error(Code::unavailable, "{} is {}, and may not have drained", name, state));
+  }
+}
+
 void drain(Invocation& invocation, const Options& options) {
-  client::change(*connect(invocation), "worker", options.worker,
+  const auto cluster = connect(invocation);
+  client::change(*cluster, "worker", options.worker,
                  {options.undo ? "DELETE" : "POST", worker_path(options) + "/drain"})
       .value();
+  if (options.wait) wait_until_drained(*cluster, options.worker);
   print_outcome(invocation, {{"name", options.worker}, {"draining", !options.undo}},
-                options.undo
-                    ? fmt::format("{} is back at work\n", options.worker)
+                options.undo ? fmt::format("{} is back at work\n", options.worker)
+                : options.wait
+                    ? fmt::format("{} is drained; stop it now\n", options.worker)
                     : fmt::format("{} is draining; stop it once `farsolve cluster` shows it drained\n",
                                   options.worker));
 }
@@ -96,7 +113,8 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   stopping->add_flag("--wait", options->wait, "Wait until they can");
   CLI::App* draining = add("drain", "Move work and data off a worker", drain);
   draining->add_option("worker", options->worker)->required();
-  draining->add_flag("--undo", options->undo, "Put it back to work");
+  CLI::Option* undoing = draining->add_flag("--undo", options->undo, "Put it back to work");
+  draining->add_flag("--wait", options->wait, "Return once it is drained")->excludes(undoing);
   add("remove", "Forget a worker that is down for good", remove)
       ->add_option("worker", options->worker)
       ->required();

@@ -25,6 +25,7 @@ struct Options {
   std::optional<Index> max_jobs;
   std::string output;
   std::string label;
+  std::string expires = "never";
   std::string id;
   std::vector<std::string> readers;
   std::optional<double> hours, until_hours;
@@ -53,8 +54,13 @@ std::string user_report(const Json& user) {
                   amounts(user.at("quota"), "none"), amounts(user.at("usage"), "unknown without a quorum"));
   for (const Json& token : user.at("tokens")) {
     const Json& created = token.at("created_at_s");
-    report += fmt::format("  token   {}  {}{}\n", token.at("id").get<std::string>(),
-                          created.is_null() ? "" : utc(created) + "  ", token.at("label").get<std::string>());
+    const Json expires = token.value("expires_at_s", Json());
+    const std::string life =
+        expires.is_null() ? ""
+                          : fmt::format("{} {}  ", token.at("expired") ? "EXPIRED" : "expires", utc(expires));
+    report +=
+        fmt::format("  token   {}  {}{}{}\n", token.at("id").get<std::string>(),
+                    created.is_null() ? "" : utc(created) + "  ", life, token.at("label").get<std::string>());
   }
   return report;
 }
@@ -81,6 +87,7 @@ std::string with_token(const std::string& file, const std::string& token) {
 // The token is made here, and the cluster only ever learns its digest.
 void issue_token(Invocation& invocation, const Options& options,
                  const std::function<void(Failover&)>& first) {
+  parse_lifetime(options.expires).value();
   ::umask(077);
   std::optional<client::OutputFile> file;
   const auto refuse_any = [&](const client::InputFile&) {
@@ -92,7 +99,8 @@ void issue_token(Invocation& invocation, const Options& options,
   const auto cluster = connect(invocation);
   first(*cluster);
   const std::string token = new_token();
-  const Json request = {{"sha256", to_hex(sha256(token))}, {"label", options.label}};
+  const Json request = {
+      {"sha256", to_hex(sha256(token))}, {"label", options.label}, {"expires", options.expires}};
   const std::string id =
       cluster->call({"POST", user_path(options.name) + "/tokens", client::encode(request)})->at("id");
   const Status written = capture([&] {
@@ -170,6 +178,13 @@ void remove_user(Invocation& invocation, const Options& options) {
   earlier.value();
   print_outcome(invocation, {{"name", options.name}, {"removed", true}},
                 fmt::format("{} is removed; their jobs stay until an admin deletes them\n", options.name));
+}
+
+void renew_token(Invocation& invocation, const Options& options) {
+  const std::string path = user_path(options.name) + "/tokens/" + client::escape(options.id);
+  const Json request = {{"expires", options.expires}};
+  const Json user = connect(invocation)->call({"PUT", path, client::encode(request)}).value();
+  print_outcome(invocation, user, user_report(user));
 }
 
 void revoke_token(Invocation& invocation, const Options& options) {
@@ -253,6 +268,7 @@ void add_rights_options(CLI::App& command, Options& options) {
 void add_token_options(CLI::App& command, Options& options) {
   command.add_option("-o,--output", options.output, "Write the user's client.toml here");
   command.add_option("--label", options.label, "What the token is for");
+  command.add_option("--expires", options.expires, "After this time, such as 12h or 90d; by default never");
 }
 
 void add_audit_options(CLI::App& command, Options& options) {
@@ -288,6 +304,10 @@ void add_user_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& token = *app.add_subcommand("token", "Manage tokens")->require_subcommand(1);
   add_token_options(named(add(token, "add", "Give a user another token; for admins", add_token)), *options);
   add(token, "list", "Show a user's tokens", show_user).add_option("user", options->name, "By default, you");
+  CLI::App& renewing = named(
+      add(token, "renew", "Lengthen a token's life, even after it has expired; for admins", renew_token));
+  renewing.add_option("id", options->id, "The token's id, as `token list` shows it")->required();
+  renewing.add_option("--expires", options->expires, "From now, such as 12h or 90d, or never")->required();
   named(add(token, "revoke", "Revoke a token; anyone may revoke their own", revoke_token))
       .add_option("id", options->id, "The token's id, as `token list` shows it")
       ->required();

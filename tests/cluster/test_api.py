@@ -155,6 +155,7 @@ def test_users_are_described_as_the_specification_says(api: Api) -> None:
     token = api.ok("POST", path + "/tokens", {"sha256": digest(user.encode())}, user=user)["id"]
     assert api.ok("GET", path, user=user)["tokens"][0]["id"] == token
     assert api.ok("GET", "/v1/me")["name"] in [each["name"] for each in api.ok("GET", "/v1/users")["users"]]
+    api.ok("PUT", path + "/tokens/{token}", {"expires": "never"}, user=user, token=token)
     api.ok("DELETE", path + "/tokens/{token}", user=user, token=token)
     api.ok("DELETE", path, user=user)
     assert len(api.ok("GET", "/v1/audit", limit=2)["entries"]) == 2

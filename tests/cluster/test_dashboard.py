@@ -68,6 +68,14 @@ def test_a_token_signs_in_until_it_is_revoked_and_never_stays_in_the_address(clu
     assert not browser.texts(".tile")
 
 
+def test_a_token_that_has_expired_opens_no_session(cluster: Cluster, browser: Browser) -> None:
+    user = new_user(cluster)
+    brief = cluster.ask("token", "add", user.ask("whoami")["name"], expires="0.1s")["token"]
+    browser.open(f"{user.ask('dashboard')['address']}#token={brief}")
+    browser.wait_for("#refusal", "the token expired")
+    assert not browser.texts(".tile")
+
+
 def test_a_user_sees_and_cancels_their_own_jobs_and_only_the_places_of_others(
         new_cluster: NewCluster, browser: Browser, example: Example) -> None:
     cluster = new_cluster(workers=4, settings={"max_running_jobs": 1})

@@ -29,6 +29,24 @@ def test_only_health_is_served_without_a_good_token(cluster: Cluster) -> None:
             assert (reply.status, reply.headers["WWW-Authenticate"]) == (401, "Bearer")
 
 
+def test_a_token_that_has_expired_says_so_and_only_an_admin_can_renew_it(cluster: Cluster) -> None:
+    name, user = new_user(cluster, expires="0.1s")
+    wait_until(lambda: user.run("whoami").code == NOT_ALLOWED, "the token to expire")
+    [token] = cluster.ask("token", "list", name)["tokens"]
+    assert token["expired"] and "EXPIRED" in cluster.run("token", "list", name).stdout
+    refusal = user.run("list").stderr
+    assert "the token expired on" in refusal and f"token renew {name} {token['id']}" in refusal
+
+    renewal = "token", "renew", name, token["id"]
+    [renewed] = cluster.ask(*renewal, expires="1d")["tokens"]
+    assert renewed["expires_at_s"] >= token["created_at_s"] + 86_400
+    assert user.ask("whoami")["tokens"] == [renewed]
+    assert user.run(*renewal, expires="2d").code == NOT_ALLOWED
+    assert [cluster.run(*renewal, expires=time).code for time in ("1h", "none", "7", "never")] == [2, 2, 2, 0]
+    cluster.ask("token", "revoke", name, token["id"])
+    assert cluster.run(*renewal, expires="never").code == NOT_ALLOWED
+
+
 def test_a_token_is_stored_nowhere_but_in_a_private_client_file(cluster: Cluster) -> None:
     name, user = new_user(cluster)
     assert user.ask("whoami")["name"] == name

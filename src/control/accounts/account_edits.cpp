@@ -1,11 +1,13 @@
 #include "control/accounts/account_edits.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
 #include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
+#include "core/runtime/fiber.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -16,6 +18,8 @@ constexpr std::size_t kMaxLabelLength = 100;
 constexpr std::size_t kMaxAccountsSize = 256 * 1024;
 // Beside that, 8 bytes each.
 constexpr int kMaxRetiredTokens = 65'536;
+// A renewal may be repeated through a worker whose clock is behind.
+constexpr double kClockToleranceS = 60;
 
 pb::User& existing(pb::Accounts& accounts, const std::string& name) {
   const auto found = std::ranges::find(*accounts.mutable_users(), name, &pb::User::name);
@@ -40,7 +44,10 @@ void drop_tokens(pb::Accounts& accounts, const std::string& start) {
 }
 
 void keep_a_way_in(const pb::Accounts& accounts) {
-  const auto can_manage = [](const pb::User& user) { return user.admin() && user.tokens_size() > 0; };
+  const auto works = [](const pb::Token& token) { return !has_expired(token.expires_at_s()); };
+  const auto can_manage = [&](const pb::User& user) {
+    return user.admin() && std::ranges::any_of(user.tokens(), works);
+  };
   if (std::ranges::any_of(accounts.users(), can_manage)) return;
   throw Failure(error(Code::invalid, "that would leave no admin with a token; add another token first"));
 }
@@ -112,6 +119,10 @@ bool is_retired(const pb::Accounts& accounts, const Digest& token) {
                              [&](const std::string& start) { return token.starts_with(start); });
 }
 
+bool has_expired(double expires_at_s) {
+  return expires_at_s != 0 && expires_at_s <= this_runtime().cluster_time_s();
+}
+
 bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
   const bool demoted = demote_too(accounts, other);
   if (std::ranges::equal(accounts.retired(), other.retired())) return demoted;
@@ -180,6 +191,21 @@ void add_token(pb::Accounts& accounts, const std::string& name, const pb::Token&
     throw Failure(error(Code::invalid, "a cluster can issue only {} tokens in its life", kMaxRetiredTokens));
   check_room(accounts);
   *existing(accounts, name).add_tokens() = token;
+}
+
+void renew_token(pb::Accounts& accounts, const std::string& name, const std::string& id,
+                 double expires_at_s) {
+  auto& tokens = *existing(accounts, name).mutable_tokens();
+  const auto token =
+      std::ranges::find(tokens, id, [](const pb::Token& each) { return token_id(each.sha256()); });
+  if (token == tokens.end())
+    throw Failure(error(Code::not_found, "{} has no such token; see `token list`", name));
+  const auto end_of = [](double at_s) { return at_s == 0 ? HUGE_VAL : at_s; };
+  const double before_s = end_of(token->expires_at_s()), after_s = end_of(expires_at_s);
+  if (after_s + kClockToleranceS < before_s)
+    throw Failure(error(Code::invalid,
+                        "that token holds for longer already; to shorten that, add another and revoke it"));
+  if (after_s > before_s) token->set_expires_at_s(expires_at_s);
 }
 
 void revoke_token(pb::Accounts& accounts, const std::string& name, const std::string& id) {

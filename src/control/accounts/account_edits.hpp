@@ -16,6 +16,8 @@ Status check_user_name(const std::string& name);
 Error name_is_spent(const std::string& name);
 // Whether the token with this digest was ever revoked, alone or with its user.
 bool is_retired(const pb::Accounts& accounts, const Digest& token);
+// Given a token's expires_at_s.
+bool has_expired(double expires_at_s);
 // Revokes the tokens and rights that the other copy has revoked. Returns whether any of that was news.
 bool retire_too(pb::Accounts& accounts, const pb::Accounts& other);
 
@@ -25,6 +27,8 @@ void set_admin(pb::Accounts& accounts, const std::string& name, bool admin);
 void allow_models(pb::Accounts& accounts, const std::string& name, bool allowed);
 void remove_user(pb::Accounts& accounts, const std::string& name);
 void add_token(pb::Accounts& accounts, const std::string& name, const pb::Token& token);
+// It never shortens a token's life.
+void renew_token(pb::Accounts& accounts, const std::string& name, const std::string& id, double expires_at_s);
 void revoke_token(pb::Accounts& accounts, const std::string& name, const std::string& id);
 
 }  // namespace farsolve::control

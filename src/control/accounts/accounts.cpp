@@ -1,5 +1,7 @@
 #include "control/accounts/accounts.hpp"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 
 #include "control/accounts/account_edits.hpp"
@@ -42,9 +44,18 @@ std::map<Digest, Caller> callers_in(const pb::Accounts& accounts) {
   std::map<Digest, Caller> callers;
   for (const pb::User& user : accounts.users()) {
     for (const pb::Token& token : user.tokens())
-      callers[token.sha256()] = {user.name(), user.admin(), user.sends_models()};
+      callers[token.sha256()] = {user.name(), user.admin(), user.sends_models(), token.expires_at_s()};
   }
   return callers;
+}
+
+bool is_good(const std::optional<Caller>& caller) { return caller && !has_expired(caller->expires_at_s); }
+
+Error expiry_of(const Caller& caller, const std::string& id) {
+  return error(Code::unauthenticated,
+               "the token expired on {:%F at %T} UTC; an admin can renew it with "
+               "`farsolve token renew {} {} --expires 90d`",
+               fmt::gmtime(std::time_t(caller.expires_at_s)), caller.name, id);
 }
 
 // The later copy counts, with the revocations of both.
@@ -101,19 +112,21 @@ Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
     const bool in_touch = members_.wait_until_informed();
     if (const Quorum quorum = members_.quorum(); quorum.recovering) {
       const auto caller = purpose == Purpose::recovery ? recognise_without_generation(token) : std::nullopt;
-      return caller ? *caller : throw Failure(quorum.check().error());
+      return is_good(caller) ? *caller : throw Failure(quorum.check().error());
     }
     const Ballot generation = members_.generation();
     if (in_touch && generation != 0 &&
         (generation != read_in_ || members_.accounts_version() > accounts_.version()))
       catch_up().value();
-    if (const auto caller = recognise(token)) return *caller;
+    if (const auto caller = recognise(token); is_good(caller)) return *caller;
 
-    // It may be new, or this worker's disk may be.
+    // It may be new or renewed, or this worker's disk may be new.
     probe("control.token_doubted");
     if (members_.quorum().etcd_answers && generation != 0) catch_up().value();
-    if (const auto caller = recognise(token)) return *caller;
+    const auto caller = recognise(token);
+    if (is_good(caller)) return *caller;
     members_.quorum().check().value();
+    if (caller) throw Failure(expiry_of(*caller, token_id(sha256(token))));
     throw Failure(error(Code::unauthenticated, "the token is unknown, or has been revoked; ask an admin"));
   });
 }

@@ -16,6 +16,7 @@ struct Caller {
   std::string name;  // empty for a stranger
   bool admin = false;
   bool sends_models = false;  // even if not an admin
+  double expires_at_s = 0;    // as in pb::Token
 };
 
 // One worker's copy of the users and their tokens' digests. etcd orders the changes, and the workers' looks
@@ -25,7 +26,7 @@ class Accounts {
  public:
   Accounts(Runtime& runtime, Rpc& rpc, Disk& disk, Membership& members, const NodeConfig& config);
 
-  // These never wait, and may be out of date.
+  // These never wait, and may be out of date. A token that has expired is recognised too.
   std::optional<Caller> recognise(std::string_view token) const;
   const pb::Accounts& all() const { return accounts_; }
   // One without a name if there is none.
@@ -33,8 +34,8 @@ class Accounts {
 
   // The rest wait in a fiber.
 
-  // Fails with unauthenticated only if a quorum confirms that the token is unknown. Goes by the copy alone
-  // only if this worker is out of touch with the voters, or was in touch within a few seconds.
+  // Fails with unauthenticated only if a quorum confirms that the token is unknown or has expired. Goes by
+  // the copy alone only if this worker is out of touch with the voters, or was in touch within a few seconds.
   // Until a generation is founded, this copy may be old. A token then serves only for recovery, which an
   // admin must be able to force, and goes by the latest copy among the workers that answer.
   enum class Purpose { any, recovery };

@@ -4,6 +4,8 @@
 
 #include <cctype>
 
+#include "core/api/keep.hpp"
+
 namespace farsolve {
 namespace {
 
@@ -44,5 +46,11 @@ std::vector<std::string> possible_tokens(std::string_view text) {
 }
 
 std::string token_id(const Digest& digest) { return to_hex(digest.substr(0, kIdSize)); }
+
+Result<double> parse_lifetime(std::string_view text) {
+  if (text == "never") return 0.0;
+  if (const auto time_s = parse_keep(text); time_s && time_s.value() > 0) return time_s;
+  return error(Code::invalid, "expires is never, or a time such as 30m, 12h or 90d");
+}
 
 }  // namespace farsolve

@@ -15,5 +15,7 @@ bool is_token(std::string_view text);
 std::vector<std::string> possible_tokens(std::string_view text);
 // Names a token in lists and logs, given its digest.
 std::string token_id(const Digest& digest);
+// The option `expires`, in seconds from now. "never" is zero.
+Result<double> parse_lifetime(std::string_view text);
 
 }  // namespace farsolve

@@ -1,5 +1,6 @@
 #include "node/api/api.hpp"
 
+#include "control/accounts/account_edits.hpp"
 #include "core/api/http_status.hpp"
 #include "core/api/token.hpp"
 
@@ -72,7 +73,7 @@ std::string without_tokens(std::string text, Worker& worker, std::string_view pr
 // For the audit log.
 std::string summary_of(const Json& document) {
   Json summary = Json::object();
-  for (const char* key : {"n", "rhs_count", "matrix_of", "user", "admin", "models", "quota"}) {
+  for (const char* key : {"n", "rhs_count", "matrix_of", "user", "admin", "models", "quota", "expires"}) {
     if (document.contains(key) && document[key].size() <= 2 && document[key] != "")
       summary[key] = document[key];
   }
@@ -124,6 +125,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"PUT", "/v1/users/{user}", &Api::put_user, Access::admin},
     {"DELETE", "/v1/users/{user}", &Api::remove_user, Access::admin},
     {"POST", "/v1/users/{user}/tokens", &Api::add_token, Access::admin},
+    {"PUT", "/v1/users/{user}/tokens/{token}", &Api::renew_token, Access::admin},
     {"DELETE", "/v1/users/{user}/tokens/{token}", &Api::revoke_token},
     {"GET", "/v1/version", &Api::version},
     {"GET", "/v1/audit", &Api::audit, Access::admin},
@@ -188,7 +190,9 @@ HttpReply Api::handle(HttpRequest request) {
 }
 
 void Api::admit(HttpRequest& request, Access access) {
-  if (const auto known = worker_.accounts().recognise(request.token)) request.identify(known->name);
+  if (const auto known = worker_.accounts().recognise(request.token);
+      known && !control::has_expired(known->expires_at_s))
+    request.identify(known->name);
   if (access == Access::anyone) return;
   const bool needs_admin = access == Access::admin || request.caller.admin;
   using enum control::Accounts::Purpose;

@@ -94,6 +94,7 @@ class Api {
   HttpReply put_user(const HttpRequest&);
   HttpReply remove_user(const HttpRequest&);
   HttpReply add_token(const HttpRequest&);
+  HttpReply renew_token(const HttpRequest&);
   HttpReply revoke_token(const HttpRequest&);
   HttpReply share(const HttpRequest&);
   HttpReply version(const HttpRequest&);

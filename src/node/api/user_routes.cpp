@@ -16,14 +16,23 @@ Json amounts(Json stored_bytes, Json unfinished_jobs) {
   return {{"stored_bytes", stored_bytes}, {"unfinished_jobs", unfinished_jobs}};
 }
 
+Json token_document(const pb::Token& token) {
+  return {{"id", token_id(token.sha256())},
+          {"label", token.label()},
+          {"created_at_s", token.founding() ? Json() : Json(token.created_at_s())},
+          {"expires_at_s", token.expires_at_s() == 0 ? Json() : Json(token.expires_at_s())},
+          {"expired", control::has_expired(token.expires_at_s())}};
+}
+
+double expiry_after(const std::string& lifetime) {
+  const double lifetime_s = parse_lifetime(lifetime).value();
+  return lifetime_s == 0 ? 0 : this_runtime().cluster_time_s() + lifetime_s;
+}
+
 Json user_document(const pb::User& user) {
   const auto limit = [](Index most) { return most > 0 ? Json(most) : Json(); };
   Json tokens = Json::array();
-  for (const pb::Token& token : user.tokens()) {
-    tokens.push_back({{"id", token_id(token.sha256())},
-                      {"label", token.label()},
-                      {"created_at_s", token.founding() ? Json() : Json(token.created_at_s())}});
-  }
+  for (const pb::Token& token : user.tokens()) tokens.push_back(token_document(token));
   return {{"name", user.name()},
           {"admin", user.admin()},
           {"models", user.admin() || user.sends_models()},
@@ -75,7 +84,7 @@ Status change_user(Worker& worker, const HttpRequest& request, const std::string
   });
 }
 
-// Tokens need no version: one that was revoked can never be added again.
+// Tokens need no version: one that was revoked can never be added again, and a renewal only lengthens.
 Status change_accounts(Worker& worker, const HttpRequest& request,
                        const std::function<void(pb::Accounts&)>& edit) {
   return worker.accounts().change([&](pb::Accounts& all) { request.check_client_waits(), edit(all); });
@@ -135,11 +144,21 @@ HttpReply Api::add_token(const HttpRequest& request) {
   token.set_sha256(parse_digest(document.at("sha256")));
   token.set_label(document.value("label", ""));
   token.set_created_at_s(this_runtime().cluster_time_s());
-  request.remark("token " + token_id(token.sha256()));
+  const std::string lifetime = document.value("expires", "never");
+  token.set_expires_at_s(expiry_after(lifetime));
+  request.remark("token " + token_id(token.sha256()) + (token.expires_at_s() == 0 ? "" : " for " + lifetime));
   change_accounts(worker_, request, [&](pb::Accounts& all) {
     control::add_token(all, request.path[2], token);
   }).value();
   return reply_with({{"id", token_id(token.sha256())}});
+}
+
+HttpReply Api::renew_token(const HttpRequest& request) {
+  const double expires_at_s = expiry_after(read_document(request).json.at("expires"));
+  change_accounts(worker_, request, [&](pb::Accounts& all) {
+    control::renew_token(all, request.path[2], request.path[4], expires_at_s);
+  }).value();
+  return describe_user(request.path[2]);
 }
 
 HttpReply Api::revoke_token(const HttpRequest& request) {

@@ -21,8 +21,9 @@ class Users : public testing::TestWithParam<int> {
     return cluster.at("a1", [&](Worker& worker) { return worker.accounts().change(edit); });
   }
 
-  void add(const std::string& name, Index max_jobs = 0) {
+  void add(const std::string& name, Index max_jobs = 0, double expires_at_s = 0) {
     pb::Token token;
+    token.set_expires_at_s(expires_at_s);
     token.set_sha256(sha256(token_of(name)));
     change([&](pb::Accounts& accounts) {
       control::enrol(accounts, name).set_max_unfinished_jobs(max_jobs);
@@ -60,6 +61,31 @@ TEST_P(Users, AWorkerThatMissedAChangeLearnsItBeforeItAnswers) {
     cluster.world.node("d2").resume();
     EXPECT_EQ(refusal("d2", "bob"), Code::unauthenticated);
     EXPECT_EQ(refusal("d2", "cat"), std::nullopt);
+  });
+}
+
+TEST_P(Users, ATokenExpiresEvenAtAWorkerThatIsCutOffAndWorksAgainOnceRenewed) {
+  cluster.run([&] {
+    const auto in = [](double time_s) { return this_runtime().cluster_time_s() + time_s; };
+    const auto renew = [&](double time_s) {
+      return change([&](pb::Accounts& accounts) {
+        control::renew_token(accounts, "ann", token_id(sha256(token_of("ann"))), in(time_s));
+      });
+    };
+    add("ann", 0, cluster.at("a1", [&](Worker&) { return Result<double>(in(10)); }).value());
+    add("bob");
+    EXPECT_EQ(refusal("d1", "ann"), std::nullopt);
+    cluster.world.partition({"d"});
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(refusal("b1", "ann"), Code::unauthenticated);
+    EXPECT_EQ(refusal("d1", "ann"), Code::unavailable);
+    EXPECT_EQ(refusal("b1", "bob"), std::nullopt);
+
+    renew(3600).value();
+    EXPECT_EQ(renew(60).error().code, Code::invalid);
+    cluster.world.heal();
+    sleep_for(kUntilAllIsQuiet);
+    for (const auto via : {"b1", "d1"}) EXPECT_EQ(refusal(via, "ann"), std::nullopt);
   });
 }
 
