@@ -59,7 +59,7 @@ add_layer(src/node FOLDERS jobs uploads ingest worker http api/documents api/log
           USES diagnostics net nlohmann_json::nlohmann_json PkgConfig::prometheus)
 set_source_files_properties(src/node/process.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
 include(cmake/embed.cmake)
-add_layer(src/client FOLDERS rows formats http . upload sweep USES examples tls pacing nlohmann_json::nlohmann_json
+add_layer(src/client FOLDERS rows formats http . upload sweep held USES examples tls pacing nlohmann_json::nlohmann_json
           ALSO src/hdf5)  # for the protocol that it speaks with that program
 add_layer(lab USES client)
 

@@ -136,9 +136,37 @@ int patch(farsolve_job job, OpenJob::Lines lines, const int64_t* indices, int64_
   });
 }
 
-Json solved(OpenJob& job, std::optional<Seconds> timeout) {
-  const Json ended = job.wait(timeout);
-  if (ended.at("state") == "solved") return ended;
+Numbers numbers_of(farsolve_array array) {
+  if (array.type != FARSOLVE_REAL_SINGLE && array.type != FARSOLVE_COMPLEX_SINGLE) return {view_of(array)};
+  array.type = array.type == FARSOLVE_REAL_SINGLE ? int(FARSOLVE_REAL) : int(FARSOLVE_COMPLEX);
+  return {view_of(array), client::ViewedRows::Numbers::float32};
+}
+
+template <class Number>
+void copy_entries(const ArrayView& from, const ArrayView& to) {
+  constexpr Index kRun = 16;  // of columns, so that each cache line is used whole in either order
+  const Index width = numbers_per_entry(to.dtype);
+  for (Index first = 0; first < to.cols; first += kRun) {
+    for (Index i = 0; i < to.rows; ++i) {
+      for (Index j = first; j < std::min(first + kRun, to.cols); ++j) {
+        Number* const entry =
+            reinterpret_cast<Number*>(to.data) + (i * to.row_stride + j * to.col_stride) * width;
+        for (Index part = 0; part < width; ++part) entry[part] = Number(from.at(i, j)[part]);
+      }
+    }
+  }
+}
+
+void deliver(const client::HeldAnswer& answer, const Numbers& x) {
+  check(answer.dtype == x.view.dtype, "x must be complex just if A or b is");
+  if (x.kind == client::ViewedRows::Numbers::float64) return copy_entries<double>(answer.view(), x.view);
+  const auto overflows = [](double number) { return std::abs(number) > std::numeric_limits<float>::max(); };
+  if (std::ranges::any_of(answer.x.as<const double>(), overflows))
+    throw Failure({Code::failed, "x is too large for single precision"});
+  copy_entries<float>(answer.view(), x.view);
+}
+
+[[noreturn]] void throw_ending(const OpenJob& job, const Json& ended) {
   const std::string why =
       fmt::format("job {} {}: {}", job.id(), ended.at("state") == "failed" ? "failed" : "was cancelled",
                   ended.at("reason").get<std::string>());
@@ -147,6 +175,21 @@ Json solved(OpenJob& job, std::optional<Seconds> timeout) {
   if (ended.at("state") == "failed" && (outcome == "singular" || outcome == "undetermined"))
     throw Singular{why};
   throw Failure({Code::failed, why});
+}
+
+Json solved(OpenJob& job, std::optional<Seconds> timeout) {
+  const Json ended = job.wait(timeout);
+  if (ended.at("state") != "solved") throw_ending(job, ended);
+  return ended;
+}
+
+int factor(farsolve_job job, const farsolve_array* a) {
+  return as_code([&] {
+    const std::shared_ptr<OpenJob> open = handles()[job];
+    open->factor(a ? std::function([a] { return numbers_of(*a); }) : nullptr);
+    solved(*open, {});
+    open->get_ready();
+  });
 }
 
 // Returns the job's warning.
@@ -308,13 +351,31 @@ int farsolve_solve(farsolve_job job, farsolve_array a, farsolve_array b, farsolv
       check(answer.rows == rhs.rows && answer.cols == rhs.cols &&
                 answer.dtype == common_dtype(matrix.dtype, rhs.dtype),
             "x must have b's shape, and be complex just if A or b is");
-      return std::array{matrix, rhs};
+      return std::pair(Numbers{matrix}, rhs);
     });
     // b may be overwritten by now, so no outage is a reason to give up.
     for (;; std::this_thread::sleep_for(Seconds(0.3))) {
       const auto warning = capture([&] { return fetch_result(*open, view_of(x)); });
       if (warning || warning.error().code != Code::unavailable) return warning.value();
     }
+  });
+}
+
+int farsolve_lu_factor(farsolve_job job, farsolve_array a) { return factor(job, &a); }
+
+int farsolve_factor(farsolve_job job) { return factor(job, nullptr); }
+
+int farsolve_lu_solve(farsolve_job job, int trans, farsolve_array b, farsolve_array x) {
+  return as_code([&] {
+    const std::shared_ptr<OpenJob> open = handles()[job];
+    const Numbers rhs = numbers_of(b), out = numbers_of(x);
+    check(out.view.rows == rhs.view.rows && out.view.cols == rhs.view.cols, "x must have b's shape");
+    const int letter = trans >= 'a' ? trans - 'a' + 'A' : trans;
+    check(letter == 'N' || letter == 'T' || letter == 'C', "trans is 'N', 'T' or 'C'");
+    const client::HeldAnswer answer = open->solve(client::ViewedRows(rhs.view, rhs.kind), Trans(letter));
+    if (!answer.failed_job.is_null()) throw_ending(*open, answer.failed_job);
+    deliver(answer, out);
+    return answer.warning;
   });
 }
 

@@ -35,6 +35,8 @@ const char* farsolve_message(void);
 
 /* An entry is a double, or two: as in double complex and std::complex<double>. */
 enum { FARSOLVE_REAL = 1, FARSOLVE_COMPLEX = 2 };
+/* The same with floats. Only the arrays of farsolve_lu_factor() and farsolve_lu_solve() may have these. */
+enum { FARSOLVE_REAL_SINGLE = 3, FARSOLVE_COMPLEX_SINGLE = 4 };
 /* As in CBLAS. */
 enum { FARSOLVE_ROW_MAJOR = 101, FARSOLVE_COL_MAJOR = 102 };
 
@@ -46,7 +48,7 @@ typedef struct {
   int type;
 } farsolve_array;
 
-/* These describe memory with the leading dimension `ld`. Only farsolve_result() writes to an array. */
+/* These describe memory with the leading dimension `ld`. Only an array for x is written to. */
 farsolve_array farsolve_row_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld);
 farsolve_array farsolve_col_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld);
 farsolve_array farsolve_vector(int type, const void* data, int64_t rows);
@@ -136,6 +138,18 @@ int farsolve_wait(farsolve_job job, double seconds);
  * After a commit that has failed, in an outage too, the handle gets x, or learns how the job
  * has ended, only once a commit has succeeded. */
 int farsolve_result(farsolve_job job, farsolve_array x);
+
+/* Factor now, solve later. These two take the place of a commit: the first for all of A in memory, and the
+ * second after blocks or patches. They return once A is saved and factored, or is found FARSOLVE_SINGULAR.
+ *
+ * If the id was made up, A is deleted when the handle is closed or the program exits. After a crash it stays
+ * for the option `keep`, by default 12h. With an id of yours it stays for `keep`, by default 7d. */
+int farsolve_lu_factor(farsolve_job job, farsolve_array a);
+int farsolve_factor(farsolve_job job);
+/* Solves A x = b, A^T x = b or A^H x = b, for a `trans` of 'N', 'T' or 'C'. The job may be any whose matrix
+ * is stored, an attached one too. x is as for farsolve_result(), passes the same gate, and is written only on
+ * success. A repeat may differ in its last bits. The call holds a copy of b. */
+int farsolve_lu_solve(farsolve_job job, int trans, farsolve_array b, farsolve_array x);
 
 /* Copies a field of the job's status, such as id, state or backward_error, as text. Without a field (NULL or
  * ""), it is the whole status in JSON. */

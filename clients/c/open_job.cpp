@@ -10,6 +10,7 @@
 #include "client/rows/steady_rows.hpp"
 #include "client/rows/viewed_rows.hpp"
 #include "client/upload/scales.hpp"
+#include "clients/c/leases.hpp"
 #include "core/api/accuracy.hpp"
 #include "core/api/group.hpp"
 #include "core/api/keep.hpp"
@@ -74,8 +75,8 @@ void note_failure_in(std::atomic<bool>& failed, Step step) {
 
 OpenJob::OpenJob(const std::string& id)
     : id_(id.empty() ? client::generate_job_id() : id),
-      cluster_(client::read_endpoints(client::config_file()).value(),
-               client::read_login(client::config_file()).value(), client::Failover::Reach::any_worker),
+      id_is_made_up_(id.empty()),
+      cluster_(endpoints_.all, endpoints_.login, client::Failover::Reach::any_worker),
       submission_{.id = id_, .least_memory = kRhsMemory} {}
 
 std::shared_ptr<OpenJob> OpenJob::for_upload(const std::string& id, MatrixParts matrix) {
@@ -185,6 +186,7 @@ void OpenJob::flush() {
 }
 
 void OpenJob::close() {
+  if (id_is_made_up_ && end_lease(id_)) return;
   flush();
   if (!takes_blocks_ || !blocks_->has_blocks() || broken_off_ || commit_failed_) return;
   if (!(std::lock_guard(mutex_), submission_.run.empty()) || status().at("state") != "uploading") return;
@@ -220,7 +222,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
       refuse("entry_error is a number from 0 to under 1, such as 1e-6, and not '{}'", value);
     submission_.entry_error = entry_error;
   } else if (option == "transpose") {
-    if (value != "N" && value != "T" && value != "C") refuse("transpose is N, T or C, and not '{}'", value);
+    parse_trans(value).value();
     submission_.transpose = value != "N";
     submission_.conjugate = value == "C";
     has_set_transpose_ = true;
@@ -274,16 +276,18 @@ void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
   });
 }
 
-void OpenJob::commit_whole(const std::function<std::array<ArrayView, 2>()>& checked_a_and_b) {
+void OpenJob::commit_whole(const std::function<std::pair<Numbers, ArrayView>()>& checked_a_and_b) {
   note_failure_in(commit_failed_, [&] {
-    const auto [a, b] = checked_a_and_b();
+    const auto [numbers, b] = checked_a_and_b();
+    const ArrayView& a = numbers.view;
     if (!blocks_) refuse("job {} takes no matrix, since it was not opened by farsolve_open", id_);
     if (blocks_->has_blocks()) refuse("this handle has handed over blocks; commit those, or open another");
     if (const MatrixParts& cut = blocks_->cut(); a.rows != cut.n || a.cols != cut.n || a.dtype != cut.dtype) {
       refuse("A is {0} and {1} x {1}, and the array is {2} and {3} x {4}", kind_of(cut.dtype), cut.n,
              kind_of(a.dtype), a.rows, a.cols);
     }
-    const client::SteadyRows rows("A", std::make_unique<Square>(a), client::SteadyRows::Origin::memory);
+    const client::SteadyRows rows("A", std::make_unique<Square>(a, numbers.kind),
+                                  client::SteadyRows::Origin::memory);
     try_to_commit(b, &rows);
     committed_ = true;
   });
@@ -403,6 +407,7 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
 
 void OpenJob::end(Result<Json> (*how)(client::Failover&, const std::string& id)) {
   const Json job = how(cluster_, id_).value();
+  if (how == client::erase) end_lease(id_);
   // A job that had ended stays as it is, so the handle's blocks must still be compared with it.
   const std::string state = job.is_object() ? job.value("state", "") : "";
   if (state != "solved" && state != "failed") takes_blocks_ = false;

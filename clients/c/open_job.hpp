@@ -2,6 +2,8 @@
 
 #include <semaphore>
 
+#include "client/held/held_solve.hpp"
+#include "client/rows/viewed_rows.hpp"
 #include "client/upload/block_upload.hpp"
 #include "client/upload/model_file.hpp"
 
@@ -21,6 +23,12 @@ struct Fill {
 struct PatchLines {
   std::vector<Index> indices;
   ArrayView entries;
+};
+
+// An array of the caller's that may have floats.
+struct Numbers {
+  ArrayView view;
+  client::ViewedRows::Numbers kind = client::ViewedRows::Numbers::float64;
 };
 
 // What a handle of the C library stands for. Any number of threads may call it. Calls throw Failure.
@@ -50,8 +58,13 @@ class OpenJob {
   void patch(Lines lines, const std::function<PatchLines()>& checked);
   void commit(const std::function<ArrayView()>& checked_b);
   // In place of the blocks and the commit. It returns once the job is acknowledged or has ended.
-  void commit_whole(const std::function<std::array<ArrayView, 2>()>& checked_a_and_b);
+  void commit_whole(const std::function<std::pair<Numbers, ArrayView>()>& checked_a_and_b);
   void commit_model();  // with its own b
+
+  // These three are in open_factors.cpp. The first is in place of a commit, and `checked_a` may be empty.
+  void factor(const std::function<Numbers()>& checked_a);
+  void get_ready();
+  client::HeldAnswer solve(const client::RowSource& b, Trans trans);
 
   Json status();
   // Returns the job once it has ended. Fails with conflict if it may have other numbers than this handle
@@ -67,7 +80,14 @@ class OpenJob {
     std::shared_ptr<const client::RowSource> entries;
   };
 
+  struct Endpoints {
+    std::vector<client::Endpoint> all = client::read_endpoints(client::config_file()).value();
+    client::Login login = client::read_login(client::config_file()).value();
+  };
+
   client::BlockUpload& blocks();
+  Index order();
+  client::HeldMatrix held_matrix();
   void check_place(const StridedRange& rows, const StridedRange& columns);
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
   void fill_again();
@@ -75,6 +95,8 @@ class OpenJob {
   void check_meant(const Json& ended);
 
   const std::string id_;
+  const bool id_is_made_up_;
+  const Endpoints endpoints_;
   std::string lender_;  // of the matrix, as the service spells its id
   client::Failover cluster_;
   std::optional<client::ModelFile> model_;
@@ -94,6 +116,7 @@ class OpenJob {
   std::array<std::optional<CopiedLines>, 2> patch_{CopiedLines(), CopiedLines()};
   bool has_set_transpose_ = false;
   std::vector<Fill> fills_;
+  std::optional<client::HeldMatrix> held_;
 };
 
 }  // namespace farsolve::c_library

@@ -11,6 +11,7 @@ from farsolve_lab.system import Array
 
 FAILED, INVALID, UNAVAILABLE, CONFLICT, NOT_FOUND, INCOMPLETE, SINGULAR = range(1, 8)
 REAL, COMPLEX = 1, 2
+TYPES = {"complex128": COMPLEX, "float32": 3, "complex64": 4}
 ROW_MAJOR, COL_MAJOR = 101, 102
 
 
@@ -31,7 +32,7 @@ def _as_argument(given: Any) -> Any:
     if isinstance(given, np.ndarray):
         array = given[:, None] if given.ndim == 1 else given
         strides = (stride // array.itemsize for stride in array.strides)
-        return View(array.ctypes.data, *array.shape, *strides, COMPLEX if array.dtype == complex else REAL)
+        return View(array.ctypes.data, *array.shape, *strides, TYPES.get(array.dtype.name, REAL))
     if isinstance(given, int | float):
         return ctypes.c_int64(given) if isinstance(given, int) else ctypes.c_double(given)
     return given.encode() if isinstance(given, str) else given

@@ -28,8 +28,12 @@ std::shared_ptr<Failover> Client::borrow() {
   with_idle([&](Idle& idle) {
     if (!idle.empty()) cluster = idle.back(), idle.pop_back();
   });
+  return cluster ? cluster : connect();
+}
+
+std::shared_ptr<Failover> Client::connect() const {
   const auto reach = pinned_ ? Failover::Reach::only_these : Failover::Reach::any_worker;
-  return cluster ? cluster : std::make_shared<Failover>(endpoints_, login_, reach);
+  return std::make_shared<Failover>(endpoints_, login_, reach);
 }
 
 void Client::give_back(std::shared_ptr<Failover> cluster) {

@@ -2,11 +2,14 @@
 
 #include <cstring>
 
+#include "client/held/factor.hpp"
+#include "client/held/held_solve.hpp"
 #include "client/jobs.hpp"
 #include "client/sweep/sweep.hpp"
 #include "client/upload/model_file.hpp"
 #include "client/upload/upload.hpp"
 #include "clients/c/calls/inputs.hpp"
+#include "clients/c/leases.hpp"
 #include "core/api/keep.hpp"
 
 namespace farsolve::c_library {
@@ -54,7 +57,6 @@ struct Order {
       submission.model = &model.emplace(path_in(request, "program"), path_in(request, "data"));
       submission.parameter = request.at("parameter");
     }
-    if (!b && !model) throw Failure(error(Code::invalid, "give b, which only a model can compute"));
     submission.method = text(request, "method");
     submission.fp64_only = text(request, "precision") == "fp64";
     submission.panel_width = request.at("panel_width");
@@ -77,6 +79,7 @@ struct Order {
 Json submit(Call& call, const Json& given) {
   Json request = given;
   Order order(call, request);
+  if (!order.b && !order.model) throw Failure(error(Code::invalid, "give b, which only a model can compute"));
   if (request.contains("A")) request["A"].emplace("shape", Json{order.b->rows(), order.b->rows()});
   const auto a = request.contains("A") ? open_input(call, request, "A", Wanted::matrix) : nullptr;
   const auto indices = [&](const char* name) {
@@ -202,6 +205,47 @@ Json result(Call& call, const Json& request) {
   }
 }
 
+// Returns the job once it has ended, with the hosts of its factors.
+Json factor(Call& call, const Json& request) {
+  Order order(call, request);
+  const auto a = order.model ? nullptr : open_input(call, request, "A", Wanted::matrix);
+  const client::RowsInMemory zeros = client::no_load(a ? a->rows() : 0);
+  client::Submission& submission = order.submission;
+  submission.id = text(request, "id");
+  submission.id_is_generated = request.at("id_is_generated");
+  if (a) submission.matrix = a.get(), submission.rhs = &zeros;
+  submission.keep = client::keep_for_factors(
+      submission.keep, submission.id_is_generated ? client::kKeepOwn : client::kKeepNamed);
+  if (submission.id_is_generated) {
+    const auto held = call.hold_memory();  // or its caller could leave, and never end it
+    take_lease(submission.id, submission.keep,
+               std::bind_front(&Client::connect, call.client().shared_from_this()));
+  }
+  Json named = request;
+  named["input"] = client::submit(call.cluster(), submission, reporter(call, request))->at("input_sha256");
+  Json job = wait(call, named);
+  if (job.at("state") != "solved") return job;
+  client::HeldMatrix matrix = client::HeldMatrix::of(job);
+  client::get_ready(call.cluster(), matrix);
+  job.update(matrix.document());
+  return job;
+}
+
+// Writes x, row after row, to the `size` bytes of `x`.
+Json lu_solve(Call& call, const Json& request) {
+  client::HeldMatrix matrix = client::HeldMatrix::of(request.at("matrix"));
+  const client::HeldAnswer answer =
+      client::solve_held(call.cluster(), matrix, *open_input(call, request, "b", Wanted::rhs),
+                         parse_trans(text(request, "transpose")).value());
+  require(answer.x.size() == request.at("size").get<Bytes>(), "x has b's shape");
+  const auto held = call.hold_memory();
+  std::ranges::copy(answer.x.view(),
+                    reinterpret_cast<char*>(request.at("x").at("address").get<std::uintptr_t>()));
+  return {{"matrix", matrix.document()}, {"warning", answer.warning}, {"failed_job", answer.failed_job}};
+}
+
+Json free_own(Call&, const Json& request) { return end_lease(text(request, "id")); }
+
 Json cancel(Call& call, const Json& request) {
   return client::cancel(call.cluster(), text(request, "id")).value();
 }
@@ -221,7 +265,7 @@ constexpr std::pair<std::string_view, Json (*)(Call&, const Json&)> kOperations[
     {"new_id", new_id}, {"caller", caller}, {"close", close},       {"get", get},
     {"status", status}, {"wait", wait},     {"result", result},     {"cancel", cancel},
     {"delete", erase},  {"share", share},   {"sweep", sweep},       {"list", list},
-    {"group", group}};
+    {"group", group},   {"factor", factor}, {"lu_solve", lu_solve}, {"end_lease", free_own}};
 
 }  // namespace
 

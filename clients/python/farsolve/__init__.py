@@ -11,8 +11,10 @@ from scipy.linalg import LinAlgWarning
 from .client import Client, attach, estimate, share_of_rows, solve, submit, sweep
 from .errors import (Error, IdTaken, Inaccurate, InvalidInput, JobCancelled, JobFailed, NoSuchJob, NotAllowed,
                      OverQuota, SingularMatrix, Timeout, Unavailable)
+from .factors import Factors
 from .group import Group
 from .job import Job
+from .lu import lu_attach, lu_factor, lu_solve
 from .model import Model
 from .outcome import Outcome
 from .status import Attempt, MatrixStatus, Recovery, Status
@@ -20,8 +22,8 @@ from .status import Attempt, MatrixStatus, Recovery, Status
 __version__ = "0.1.0"
 
 __all__ = [
-    "solve", "submit", "sweep", "attach", "estimate", "share_of_rows",
-    "Client", "Job", "Model", "Outcome", "Group", "Status", "Attempt", "Recovery", "MatrixStatus",
+    "solve", "submit", "sweep", "attach", "estimate", "share_of_rows", "lu_factor", "lu_solve", "lu_attach",
+    "Client", "Job", "Factors", "Model", "Outcome", "Group", "Status", "Attempt", "Recovery", "MatrixStatus",
     "Error", "InvalidInput", "JobFailed", "SingularMatrix", "Inaccurate", "JobCancelled", "Unavailable",
     "Timeout", "IdTaken", "NoSuchJob", "NotAllowed", "OverQuota", "LinAlgError", "LinAlgWarning",
 ]

@@ -17,6 +17,7 @@ from . import library
 from .arrays import Array, travels_as
 from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, concerning
+from .factors import Factors, factor, factors_of
 from .group import Group
 from .inputs import Matrix, Numbers, open_columns, open_loads, open_matrix
 from .job import (Job, Method, Precision, acknowledge, check_none_is_empty, job_of, job_options,
@@ -114,6 +115,25 @@ class Client:
                 warn_the_caller(f"parameter {job['parameter']}: {job['warning']}")
         return [Outcome(job["parameter"], job["state"], job["reason"],
                         job["id"] and job_of(self._session, job), job["file"]) for job in jobs]
+
+    def lu_factor(self, a: Numbers | Model, *, id: str | None = None, method: Method = "auto",
+                  precision: Precision = "auto", panel_width: int | None = None,
+                  scales: Numbers | None = None, entry_error: float | None = None, keep: str | None = None,
+                  label: str = "", group: str = "", timeout: float | None = None) -> Factors:
+        """As farsolve.lu_factor. The options are those of solve."""
+        deadline = Deadline(timeout)
+        options = job_options(method, precision, panel_width, False, False, entry_error, keep, label, group)
+        if callable(a) or isinstance(a, Iterator):
+            raise InvalidInput("to factor rows that are computed, submit them with a b, and use lu_attach")
+        with ExitStack() as open_files:
+            system = _open_system(a, None, scales, options, open_files)
+            check_none_is_empty(system)
+            factors = factor(self._session, id, system, options, deadline)
+        return factors
+
+    def lu_attach(self, id: str, *, timeout: float | None = None) -> Factors:
+        """As farsolve.lu_attach."""
+        return factors_of(self._session, Job(self._session, id).wait(timeout).document)
 
     def group(self, name: str) -> Group:
         """Your jobs that were submitted with this group. Another user's is OWNER/NAME."""

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "client/http/failover.hpp"
+#include "client/rows/array_view.hpp"
+#include "core/api/held.hpp"
+
+// Solves on the matrix of an earlier job. Calls throw Failure, and are safe to repeat.
+namespace farsolve::client {
+
+// What a client remembers of that job between two solves.
+struct HeldMatrix {
+  // From a job's status, or from document().
+  static HeldMatrix of(const Json& document);
+  Json document() const;
+
+  std::string id;
+  std::string input;  // its digest, which the service checks
+  Index n;
+  Dtype dtype;
+  std::vector<Endpoint> hosts;  // that answer soonest. Only a hint
+};
+
+struct HeldAnswer {
+  ArrayView view() const { return {x.as<double>().data(), dtype, rows, cols, cols, 1}; }
+
+  Index rows, cols;
+  Dtype dtype;
+  Buffer x;  // row after row
+  std::string warning = {};
+  Json failed_job = {};  // if there is no x: the status that says why
+};
+
+// Returns once the cluster is as ready for a solve as it can be without a job. No Failure leaves it.
+void get_ready(Failover& cluster, HeldMatrix& matrix);
+
+// If the held factors cannot answer, a load case does, which is deleted afterwards.
+HeldAnswer solve_held(Failover& cluster, HeldMatrix& matrix, const RowSource& b, Trans trans);
+
+}  // namespace farsolve::client

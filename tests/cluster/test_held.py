@@ -1,0 +1,153 @@
+"""Factor now and solve later, on a healthy cluster, through each interface."""
+
+import os
+import pickle
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import c_library
+import numpy as np
+import pytest
+import scipy.linalg
+from common import BAD_INPUT, NO_SUCH_JOB, Example, new_id
+
+import farsolve
+from farsolve_lab import Cluster, wait_until
+from farsolve_lab.system import Array
+
+N = 150
+
+pytestmark = pytest.mark.usefixtures("configured")
+
+
+def numbers(*shape: int, dtype: type = float, seed: int = 1) -> Array:
+    parts = np.random.default_rng(seed).standard_normal((2, *shape))
+    entries: Array = (parts[0] + 1j * parts[1] if np.dtype(dtype).kind == "c" else parts[0]).astype(dtype)
+    return entries
+
+
+def assert_as_scipy(x: Array, a: Array, b: Array, trans: int = 0, error: float = 1e-10) -> None:
+    expected = scipy.linalg.lu_solve(scipy.linalg.lu_factor(a + np.zeros(1)), b, trans)
+    assert x.shape == expected.shape and x.dtype.kind == expected.dtype.kind
+    assert np.abs(x - expected).max() <= error * np.abs(expected).max()
+
+
+def test_the_command_pins_a_matrix_whose_factors_load_cases_reuse(cluster: Cluster, example: Example) -> None:
+    system, name = example("dam", 300), new_id()
+    job = cluster.ask("factor", system.a, id=name)
+    assert (job["state"], job["acknowledged"], job["matrix"]["pinned"]) == ("solved", True, True)
+    assert job["condition_estimate"] > 1
+    assert cluster.ask("factor", system.a, id=name)["created_at_s"] == job["created_at_s"]
+    load_case = cluster.ask("solve", "--matrix-of", name, system.b, "-o", system.x)
+    system.check()
+    assert [attempt["reused_factors"] for attempt in load_case["attempts"]] == [True]
+    assert cluster.run("factor", system.a, keep="none").code == BAD_INPUT
+    np.save(system.a, np.ones((N, N)))
+    refused = cluster.run("factor", system.a, keep="1m")
+    assert refused.code == 1 and "singular" in refused.stderr
+
+
+@pytest.mark.parametrize("dtype", [float, complex])
+def test_python_solves_as_scipy_does(dtype: type) -> None:
+    a = numbers(N, N, dtype=dtype)
+    lu, piv = farsolve.lu_factor(a, overwrite_a=True, check_finite=False)
+    for trans in range(3):
+        for b in (numbers(N), numbers(3, N, dtype=complex).T):
+            assert_as_scipy(farsolve.lu_solve((lu, piv), b, trans), a, b, trans)
+    assert farsolve.lu_solve(lu, np.empty((N, 0))).shape == (N, 0)
+    assert not farsolve.lu_solve(lu, [0] * N).any()
+    with ThreadPoolExecutor(4) as threads:
+        loads = [numbers(N, seed=seed) for seed in range(8)]
+        for b, x in zip(loads, threads.map(lu.solve, loads)):
+            assert_as_scipy(x, a, b)
+    for b, trans in ((numbers(N + 1), 0), (np.full(N, np.nan), 0), (numbers(N), 3)):
+        with pytest.raises(ValueError):
+            farsolve.lu_solve(lu, b, trans)
+    with pytest.raises(ValueError, match="stay in the cluster"):
+        np.diag(lu)
+
+
+def test_a_singular_matrix_is_refused_and_not_kept(cluster: Cluster) -> None:
+    with pytest.raises(farsolve.SingularMatrix) as refusal:
+        farsolve.lu_factor(np.ones((N, N)))
+    assert cluster.run("status", refusal.value.job_id).code == NO_SUCH_JOB
+
+
+def test_a_matrix_goes_with_its_handle_unless_it_has_a_name(cluster: Cluster) -> None:
+    a, b, name = numbers(N, N), numbers(N), new_id()
+    unnamed = farsolve.lu_factor(a).id
+    assert cluster.run("status", unnamed).code == NO_SUCH_JOB
+    farsolve.lu_factor(a, id=name)
+    with farsolve.lu_attach(name) as lu:
+        assert_as_scipy(pickle.loads(pickle.dumps(lu)).solve(b), a, b)
+    with pytest.raises(farsolve.NoSuchJob):
+        lu.solve(b)
+
+
+PROGRAM = """
+import os, sys, farsolve, numpy
+lu = farsolve.lu_factor(numpy.eye(50), keep=sys.argv[1])
+if os.fork() == 0:
+    sys.exit()
+os.wait()
+print(lu.id, flush=True)
+for line in sys.stdin:
+    print(lu.solve(numpy.ones(50)).sum(), flush=True)
+"""
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_matrix_is_kept_just_while_its_program_lives(cluster: Cluster, crashes: bool) -> None:
+    with subprocess.Popen([sys.executable, "-c", PROGRAM, "20s" if crashes else "1h"], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+        assert program.stdin and program.stdout
+        name = program.stdout.readline().strip()
+        if crashes:
+            first = cluster.status(name)["matrix"]["kept_until_s"]
+            cluster.watch(name, lambda job: job["matrix"]["kept_until_s"] > first, every_s=0.5)
+        os.write(program.stdin.fileno(), b"\n")
+        assert float(program.stdout.readline()) == 50
+        if crashes:
+            program.kill()
+    if crashes:
+        wait_until(lambda: not cluster.status(name)["matrix"]["stored"], "the matrix to expire", every_s=1)
+    with pytest.raises(farsolve.NoSuchJob):
+        farsolve.lu_attach(name).solve(np.ones(50))
+
+
+@pytest.mark.parametrize("dtype", [float, np.complex64])
+def test_c_solves_in_place_with_leading_dimensions(cluster: Cluster, dtype: type) -> None:
+    a = np.asfortranarray(numbers(N + 3, N, dtype=dtype) + 30 * np.eye(N + 3, N, dtype=dtype))[:N]
+    job = c_library.Job(None, N, c_library.REAL if dtype is float else c_library.COMPLEX)
+    job.lu_factor(a)
+    for trans, letter in enumerate("NtC"):
+        x = np.asfortranarray(numbers(N + 1, 2, dtype=dtype))[:N]
+        b = x.copy()
+        job.lu_solve(ord(letter), x, x)
+        assert_as_scipy(x, a, b, trans, 1e-10 if dtype is float else 1e-6)
+    with pytest.raises(c_library.Refusal, match="b's shape"):
+        job.lu_solve(ord("N"), b, x[:, 0])
+    name = job.get("id")
+    job.close()
+    assert cluster.run("status", name).code == NO_SUCH_JOB
+
+
+def test_c_factors_the_shares_of_several_senders_and_then_a_patch() -> None:
+    a, b, x, name = numbers(N, N), numbers(N), np.empty(N), new_id()
+    first, second = (c_library.Job(name, N, c_library.REAL, run="r") for _ in range(2))
+    first.put(0, 0, a[:, :70])
+    second.put(0, 70, a[:, 70:])
+    second.close()
+    first.factor()
+    first.close()
+    c_library.Job(name, how="attach").lu_solve(ord("N"), b, x)
+    assert_as_scipy(x, a, b)
+
+    a[5] = numbers(N, seed=5)
+    patched, rows = c_library.Job(None, name, how="open_on"), np.array([5])
+    patched.patch_rows(rows.ctypes, 1, a[5:6])
+    patched.factor()
+    patched.lu_solve(ord("T"), b, x)
+    assert_as_scipy(x, a, b, 1)
+    patched.close()
