@@ -19,7 +19,9 @@ constexpr Index kChunksUnderWay = 32;
 // With a relay, beyond what the chunks may take at these rates: while it is silent, and while it answers
 // pings.
 constexpr Patience kPatience{Seconds(0.04), Seconds(0.5)};
-constexpr double kUsualBytesPerS = 60e6, kLeastBytesPerS = 5e6;
+constexpr double kUsualBytesPerS = 60e6, kLeastBytesPerS = 10e6;
+// A relay that was passed by is asked second for so long, or its queue would only grow.
+constexpr Seconds kTimeToCatchUp{2};
 // A root that does not have the bytes by then has lost its own request, which is not sent again.
 constexpr Seconds kLostRequest{10};
 
@@ -87,8 +89,9 @@ Buffer BroadcastTree::address(WorkerId worker, wire::Shared& shared) const {
 // What one pass shares, as far as this worker has it.
 class Broadcast::Vector {
  public:
-  Vector(Peers& peers, const wire::Shared& shared)
+  Vector(Peers& peers, std::map<WorkerId, Instant>& passed_by, const wire::Shared& shared)
       : peers_(peers),
+        passed_by_(passed_by),
         shared_(shared),
         here_(peers, shared.relays(), peers[peers.self()].site()),
         at_root_(peers, shared.relays(), peers[shared.root()].site()),
@@ -130,6 +133,9 @@ class Broadcast::Vector {
     std::vector<WorkerId> workers = level == kOfCell   ? here_.for_cell_of(peers_.self(), turn)
                                     : level == kOfSite ? here_.for_site(turn)
                                                        : at_root_.for_site(turn);
+    if (!workers.empty() && passed_by_.contains(workers[0]) &&
+        now() - passed_by_.at(workers[0]) < kTimeToCatchUp)
+      std::ranges::reverse(workers);
     workers.erase(std::ranges::find(workers, peers_.self()), workers.end());
     workers.push_back(peers_.self());
     return workers;
@@ -158,9 +164,10 @@ class Broadcast::Vector {
     wanted.set_level(std::min<Index>(level + 1, kRoot));
     const std::vector<WorkerId> order = sources(number, level);
     const auto ask = [&](WorkerId source) {
-      if (source != order[0]) probe("solve.passed_by_a_late_parent");
-      return source == peers_.self() ? obtain(number, level + 1)
-                                     : peers_.call<wire::Done>(source, wanted)->payload;
+      const Buffer bytes = source == peers_.self() ? obtain(number, level + 1)
+                                                   : peers_.call<wire::Done>(source, wanted)->payload;
+      if (source != order[0]) probe("solve.passed_by_a_late_parent"), passed_by_[order[0]] = now();
+      return bytes;
     };
     const Buffer got =
         order[0] == peers_.self() ? ask(order[0]) : peers_.ask_any(order, patience(), ask).value();
@@ -173,6 +180,7 @@ class Broadcast::Vector {
   }
 
   Peers& peers_;
+  std::map<WorkerId, Instant>& passed_by_;
   const wire::Shared shared_;
   const Cells here_, at_root_;
   Buffer bytes_;
@@ -193,7 +201,7 @@ std::shared_ptr<Broadcast::Vector> Broadcast::vector_of(const wire::Shared& shar
   std::shared_ptr<Vector>& latest = latest_[shared.stream()];
   if (!latest || shared.pass() > latest->shared().pass()) {
     if (latest) latest->end();
-    latest = std::make_shared<Vector>(peers_, shared);
+    latest = std::make_shared<Vector>(peers_, passed_by_, shared);
   }
   if (shared.pass() < latest->shared().pass()) throw superseded(shared.pass());
   validate(latest->shared().size() == shared.size(), "a pass shares one thing");
@@ -222,6 +230,8 @@ Buffer Broadcast::chunk(const wire::GetChunk& request) {
            "a chunk is in what is shared");
   return x->obtain(request.number(), request.level());
 }
+
+void Broadcast::end(const wire::Shared& pass) { vector_of(pass)->end(); }
 
 void Broadcast::await_end_of(const wire::Shared& request) {
   vector_of(request)->await_end();

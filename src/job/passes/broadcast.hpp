@@ -52,7 +52,8 @@ class Broadcast {
   Buffer receive(const wire::Shared& request, const Buffer& payload);
   // Fetches it if need be.
   Buffer chunk(const wire::GetChunk& request);
-  // Throws once a later pass has begun.
+  void end(const wire::Shared& pass);
+  // Throws once that was called, or a later pass has begun.
   [[noreturn]] void await_end_of(const wire::Shared& request);
 
  private:
@@ -62,6 +63,7 @@ class Broadcast {
 
   Peers& peers_;
   std::map<Index, std::shared_ptr<Vector>> latest_;  // by stream
+  std::map<WorkerId, Instant> passed_by_;            // when another relay was last quicker
   Semaphore under_way_;
 };
 

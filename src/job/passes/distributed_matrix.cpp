@@ -4,8 +4,10 @@
 #include <set>
 
 #include "core/api/compact.hpp"
+#include "core/median.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "farsolve/helpers.pb.h"
 #include "job/passes/input_reader.hpp"
 #include "job/passes/scale_sums.hpp"
 
@@ -17,6 +19,9 @@ using numeric::View;
 
 // When a pass fails, the coordinator gets this long to give up the worker that is to blame.
 constexpr Seconds kTimeToGiveUp{1};
+// Of the median pace. With fewer readers, the others would have too much to read from their disks.
+constexpr double kSlowPace = 0.7;
+constexpr Index kFewestToRelieveSome = 48;
 
 void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
                                     const std::vector<std::vector<wire::StoredBlock>>& parts) {
@@ -52,6 +57,35 @@ void DistributedMatrix::set_readers(const wire::PlacedParts& parts) {
     if (part.has_planned_for()) parts_.back().planned_for = part.planned_for();
   }
   validate(std::ssize(parts_) == shape_.parts(), "every part is listed");
+}
+
+void DistributedMatrix::relieve_slow_readers(const std::vector<double>& paces) {
+  std::vector<double> known = paces;
+  std::erase_if(known, [](double pace) { return !(pace > 0); });
+  if (std::ssize(known) < kFewestToRelieveSome) return;
+  const double usual = median(std::move(known));
+  const auto is_slow = [&](WorkerId worker) {
+    return paces[worker] > 0 && paces[worker] < kSlowPace * usual;
+  };
+  std::vector<double> excess(peers_.size());
+  for (PlacedPart& part : parts_) {
+    std::vector<WorkerId>& readers = part.readers;
+    if (!is_slow(readers[0]) || (excess[readers[0]] += 1 - paces[readers[0]] / usual) < 1) continue;
+    if (const auto other = std::ranges::find_if_not(readers, is_slow); other != readers.end())
+      --excess[readers[0]], std::iter_swap(readers.begin(), other);
+  }
+  announce(readers());
+}
+
+void DistributedMatrix::announce(const wire::PlacedParts& parts) {
+  std::map<WorkerId, wire::ExpectParts> messages;
+  for (const auto& part : parts.parts()) {
+    if (part.readers(0) != part.planned_for()) *messages[part.readers(0)].add_parts() = part.block();
+  }
+  for (auto& [reader, message] : messages) {
+    message.set_epoch(stream_.epoch);
+    if (!peers_.is_lost(reader)) peers_.tell(reader, message, {}, Priority::urgent);
+  }
 }
 
 wire::InputPass DistributedMatrix::request_for(wire::InputPass::Task task) const {

@@ -22,6 +22,10 @@ class DistributedMatrix {
   // The same for a helper.
   wire::PlacedParts readers() const;
   void set_readers(const wire::PlacedParts& parts);
+  // Readers that were far slower than most, by these paces, leave some of their parts to the other holders.
+  void relieve_slow_readers(const std::vector<double>& paces);
+  // Tells the first readers of the parts that they do not have in their plans.
+  void announce(const wire::PlacedParts& parts);
   // A part has been sent again, to another worker. It may be called during a pass.
   void move(const PlacedPart& part) { parts_.at(part.block.index()) = part; }
   // Unless it is empty, `convene` waits until a product with A may set out, and gives its company.

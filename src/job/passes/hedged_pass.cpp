@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
+#include "farsolve/helpers.pb.h"
 
 namespace farsolve::job {
 namespace {
@@ -13,11 +14,12 @@ struct Lateness {
   double factor;
   Seconds margin;
 };
-using Rules = std::array<Lateness, 2>;
-constexpr Rules kAlone{{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}}};
+using Rules = std::span<const Lateness>;
+constexpr Lateness kAlone[]{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}};
 // If all of a company turned to many other copies, the reading from disk would make yet more readers late.
-constexpr Rules kInCompany{{{2, 4, Seconds(0.5)}, {20, 1.15, Seconds(0.2)}}};
-// Few, since the late reader may answer at any moment.
+constexpr Lateness kInCompany[]{{2, 2, Seconds(0.5)}, {8, 1.25, Seconds(0.2)}, {20, 1.05, Seconds(0.2)}};
+// Few, since the late reader may answer at any moment. But a company asks for all at once, so that one
+// read serves many of its members.
 constexpr Index kPartsPerSubstitute = 2, kPartsPerLastOne = 64;
 // Beyond twice the time of half of the parts.
 constexpr Seconds kWorthExplaining{0.5};
@@ -42,8 +44,8 @@ class HedgedPass {
       changed_.wait_for(early ? *late_at - now() : kUntilDone, [this] { return news_; });
       status_.value();
       if (!for_half && 2 * open_.size() <= parts_.size()) for_half = now() - began;
-      if (open_.empty()) return explain(*for_half, now() - began);
-      for (const Lateness& rule : common_.has_company() ? kInCompany : kAlone) {
+      if (open_.empty()) return dismiss_late_readers(), explain(*for_half, now() - began);
+      for (const Lateness& rule : common_.has_company() ? Rules(kInCompany) : Rules(kAlone)) {
         const Instant due = began + rule.factor * (now() - began) + rule.margin;
         if (std::ssize(open_) * rule.parts_per_open <= std::ssize(parts_))
           late_at = std::min(due, late_at.value_or(due));
@@ -62,6 +64,17 @@ class HedgedPass {
     Index calls = 0;  // under way
     bool has_stand_in = false;
   };
+
+  // Or they would hold up the solves and products that come next.
+  void dismiss_late_readers() {
+    for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+      if (calls_to_[worker] == 0 || is_out(worker)) continue;
+      wire::EndPass message;
+      tree_.address(worker, *message.mutable_shared());
+      message.set_epoch(message.shared().epoch());
+      peers_.tell(worker, message, {}, Priority::urgent);
+    }
+  }
 
   void explain(Seconds for_half, Seconds for_all) const {
     if (for_all < 2 * for_half + kWorthExplaining) return;
@@ -92,7 +105,8 @@ class HedgedPass {
       if (part.calls == 0 && part.unasked.empty()) part.unasked = {stand_in_for(number, part)};
       const auto reader = std::ranges::find_if(part.unasked, [&, calls = part.calls](WorkerId worker) {
         return calls_to_[worker] < most_calls &&
-               (calls == 0 || !dealt.contains(worker) || std::ssize(dealt[worker]) < kPartsPerSubstitute);
+               (calls == 0 || common_.has_company() || !dealt.contains(worker) ||
+                std::ssize(dealt[worker]) < kPartsPerSubstitute);
       });
       if (reader == part.unasked.end()) continue;
       if (part.calls++ > 0) probe("solve.asked_other_copy_of_late_part");

@@ -63,6 +63,11 @@ void InputReader::read_ahead() {
   reading_ahead_.spawn([this] { rows_.read_ahead(); });
 }
 
+void InputReader::expect(std::vector<matrix::Part> parts) {
+  expecting_.spawn(
+      [this, parts = std::move(parts)] { std::ignore = capture([&] { rows_.others(parts).read_ahead(); }); });
+}
+
 With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
   validate(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
   validate(all_below(request.workers(), peers_.size()), "a pass goes to peers");

@@ -32,6 +32,8 @@ class InputReader {
   void detach_from_factors() { scaling_ = &own_scaling_; }
   // Brings this worker's parts into the page cache, until the first product is asked for.
   void read_ahead();
+  // The same for parts of others that it will be asked for.
+  void expect(std::vector<matrix::Part> parts);
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
   AdjointSums& adjoint_sums() { return adjoint_sums_; }
   Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
@@ -73,7 +75,7 @@ class InputReader {
   matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};
   AdjointSums adjoint_sums_{peers_, rows_.shape()};
   double reading_bytes_per_s_ = 0;
-  Scope reading_ahead_{services_.runtime};
+  Scope reading_ahead_{services_.runtime}, expecting_{services_.runtime};
 };
 
 }  // namespace farsolve::job

@@ -231,7 +231,7 @@ class SessionRequests::Handlers {
       return session.patches().fill(request), Buffer();
     });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
-      return session.relay().keep(request.slice(), x), Buffer();
+      return session.relay().keep(request, x), Buffer();
     });
     serve_bytes<wire::GetSlice>([](Session& session, const auto& request, const Buffer&) {
       return session.relay().slice(request.slice());
@@ -314,7 +314,20 @@ class SessionRequests::Handlers {
         }));
   }
 
+  template <class Message>
+  void listen_as_reader(void (*take)(InputReader&, const Message&)) {
+    registrations_.push_back(
+        services_.rpc.listen<Message>([this, take](const Address&, const Message& message, Buffer) {
+          if (const auto job_entry = working_in(message.epoch()))
+            std::ignore = capture([&] { take(job_entry->session->input(), message); });
+        }));
+  }
+
   void listen() {
+    listen_as_reader<wire::ExpectParts>(
+        [](InputReader& input, const auto& message) { input.expect(decode(message.parts())); });
+    listen_as_reader<wire::EndPass>(
+        [](InputReader& input, const auto& message) { input.broadcast().end(message.shared()); });
     Rpc& rpc = services_.rpc;
     registrations_.push_back(
         rpc.listen<wire::Wants>([this](const Address&, const wire::Wants& wants, Buffer) {

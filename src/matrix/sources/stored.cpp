@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "core/api/parts.hpp"
 #include "core/validation.hpp"
@@ -19,11 +20,17 @@ class StoredSource final : public Source {
       : store_(store), shape_(std::move(shape)), find_holders_(std::move(find_holders)) {}
 
   const Shape& shape() const override { return shape_; }
-  Buffer read(const Part& part) const override { return store_.get(id_of(part), holders_of(part)).value(); }
+  Buffer read(const Part& part) const override {
+    return expected_.contains(part.index) ? fetch(part) : store_.get(id_of(part), holders_of(part)).value();
+  }
   void scan(const Part& part, Bytes stride, const Scanner& scanner) const override {
     store_.scan(id_of(part), holders_of(part), stride, scanner).value();
   }
-  void read_ahead(const Part& part) const override { store_.read_ahead(id_of(part)); }
+  void read_ahead(const Part& part) const override {
+    if (part.holders.empty() || store_.has_whole_copy(id_of(part))) return store_.read_ahead(id_of(part));
+    if (std::ssize(expected_) * shape_.rows_per_part * shape_.row_size() < kFetchedKept)
+      expected_.insert(part.index), fetch(part);
+  }
   void scan_rows(const Part& part, std::span<const Index> rows, const Scanner& scanner) const override {
     const Bytes size = shape_.row_size();
     if (store_.scan_some(id_of(part), size, rows, sums_[part.digest], scanner)) return;
@@ -57,6 +64,7 @@ class StoredSource final : public Source {
   const Shape shape_;
   const FindHolders find_holders_;
   mutable std::map<Digest, std::vector<std::uint64_t>> sums_;  // by which single rows are checked
+  mutable std::set<Index> expected_;                           // from other workers, and worth keeping
   mutable std::deque<Fetched> fetched_;
   mutable Semaphore fetching_{1};
 };

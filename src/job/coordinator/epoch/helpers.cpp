@@ -137,17 +137,22 @@ void Helpers::use_backup(numeric::RemoteSystem<E>& system, RhsRange rhs_range, c
 template void Helpers::use_backup(numeric::RemoteSystem<double>&, RhsRange, const Buffer&);
 template void Helpers::use_backup(numeric::RemoteSystem<numeric::Complex>&, RhsRange, const Buffer&);
 
-// The best first. Each attempt has its own order, which mixes the sites.
+// The best first. Each attempt has its own order, in which the sites take turns.
 std::vector<WorkerId> Helpers::candidates() const {
   const std::vector<lu::WorkerSlot> worker_slots = worker_group_.worker_slots();
-  std::multimap<std::tuple<bool, bool, std::uint64_t>, WorkerId> ranked;
+  std::multimap<std::uint64_t, WorkerId> by_lot;
   for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
-    if (worker == worker_group_.self() || worker_slots[worker].threads == 0 ||
-        worker_group_.is_lost(worker) || ranking_.slow.contains(worker))
-      continue;
-    const std::uint64_t lot =
-        checksum(worker_group_.members()[worker].name, job_.attempts().rbegin()->factors());
-    ranked.emplace(std::tuple(slab_holders_.contains(worker), !ranking_.quick.contains(worker), lot), worker);
+    if (worker != worker_group_.self() && worker_slots[worker].threads > 0 &&
+        !worker_group_.is_lost(worker) && !ranking_.slow.contains(worker))
+      by_lot.emplace(checksum(worker_group_.members()[worker].name, job_.attempts().rbegin()->factors()),
+                     worker);
+  }
+  using Kind = std::pair<bool, bool>;
+  std::map<std::pair<Kind, lu::SiteId>, Index> seen;
+  std::multimap<std::pair<Kind, Index>, WorkerId> ranked;
+  for (const auto& [lot, worker] : by_lot) {
+    const Kind kind(slab_holders_.contains(worker), !ranking_.quick.contains(worker));
+    ranked.emplace(std::pair(kind, seen[{kind, worker_slots[worker].site}]++), worker);
   }
   std::vector<WorkerId> workers;
   for (const auto& [rank, worker] : ranked) workers.push_back(worker);
@@ -208,7 +213,11 @@ std::vector<Helpers::Pair> Helpers::form_pairs(const std::deque<RhsRange>& batch
   pairs.resize(std::min(std::ssize(pairs), most));
   std::vector<WorkerId> free = candidates();
   for (const Pair& pair : pairs) std::erase(free, *pair.helper);
-  for (Pair& pair : pairs) pair.backup = take_backup(free, *pair.helper);
+  std::map<Index, Index> turns;
+  for (Pair& pair : pairs) {
+    pair.backup = take_backup(free, *pair.helper);
+    pair.turn = turns[worker_group_.peers()[*pair.helper].site()]++;
+  }
   return pairs;
 }
 
@@ -237,6 +246,7 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
     JobLog{job_.id(), common_.epoch()}.info("They avoid what is slow: {}", fmt::join(names, ", "));
   wire::PlacedParts parts = matrix_.readers();
   relieve_slow_readers(ranking_, worker_group_.peers().all(), parts);
+  matrix_.announce(parts);
   parts_ = Buffer::copy_of(parts.SerializeAsString());
   if (spread_bytes()) {
     *common_.mutable_job()->mutable_rhs() = job_.rhs();
@@ -255,7 +265,7 @@ void Helpers::refine(std::deque<RhsRange> batches, const GetRhs& get, const Take
         stopped.notify();
       } else {
         batches.push_front(rhs_range);
-        pair = {pair.backup, std::nullopt, pair.lane};
+        pair = {pair.backup, std::nullopt, pair.lane, pair.turn};
       }
     }
   };
@@ -269,6 +279,7 @@ std::optional<RefinedBatch> Helpers::ask(Pair& pair, Lockstep::Member& member, R
   wire::RefineBatch request = common_;
   const Buffer b = request.readers().empty() ? get(rhs_range) : Buffer();
   request.set_lane(pair.lane);
+  request.set_turn(pair.turn);
   request.set_ticket(++tickets_);
   if (certificate_) {
     request.set_condition(certificate_->condition);

@@ -53,6 +53,7 @@ class Helpers {
   struct Pair {
     std::optional<WorkerId> helper, backup;
     Index lane = 0;
+    Index turn = 0;  // in its site
     bool knows_parts = false;
   };
 

@@ -349,6 +349,9 @@ void Run::await_panels() {
 }
 
 EpochRun::Ending Run::refine() {
+  std::vector<double> paces;
+  for (const wire::PollReply& poll_reply : poll_replies_) paces.push_back(poll_reply.reading_bytes_per_s());
+  matrix_.relieve_slow_readers(paces);
   side_by_side([this] { fetch_right_hand_sides(); }, [this] { await_panels(); });
   if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
   log_time("The tournament LU", first_step() < history_.steps());

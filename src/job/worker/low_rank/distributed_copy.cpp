@@ -19,12 +19,16 @@ constexpr Seconds kBetweenPings{0.1};
 
 // Helpers begin with different holders, and so share them.
 DistributedCopy::DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis,
-                                 Index lane)
-    : peers_(peers), epoch_(epoch), layout_(std::move(layout)), analysis_(analysis), lane_(lane) {
+                                 Index lane, Index turn)
+    : peers_(peers),
+      epoch_(epoch),
+      layout_(std::move(layout)),
+      analysis_(analysis),
+      lane_(lane),
+      turn_(turn) {
   validate(!layout_.holders.empty(), "patches have holders");
   for (std::vector<WorkerId>& holders : layout_.holders) {
-    if (!holders.empty())
-      std::ranges::rotate(holders, holders.begin() + (peers.self() + lane) % std::ssize(holders));
+    if (!holders.empty()) std::ranges::rotate(holders, holders.begin() + turn % std::ssize(holders));
   }
 }
 
@@ -91,6 +95,8 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
   common.set_columns(x.cols);
   common.set_tolerance(layout_.tolerance);
   const std::uint64_t product = this_runtime().random();
+  const auto site_of = [this](Index patch) { return peers_[layout_.holders[patch][0]].site(); };
+  std::map<std::pair<Index, Index>, WorkerId> near_relays;  // by slice and site
   Scope keeping;
   for (Index in = 0; in < ins; ++in) {
     wire::MultiplyPatch& request = *common.add_terms()->mutable_request();
@@ -106,20 +112,35 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     wire::KeepSlice keep;
     keep.set_epoch(epoch_);
     *keep.mutable_slice() = request.slice();
-    for (const WorkerId keeper : std::set{peers_.self(), relays[in]})
+    const auto give_to = [&](WorkerId keeper) {
       keeping.spawn(
-          [&, keep, keeper, in] { std::ignore = peers_.call<wire::Done>(keeper, keep, slices[in]); });
+          [this, keep, keeper, x = slices[in]] { std::ignore = peers_.call<wire::Done>(keeper, keep, x); });
+    };
+    if (relays[in] != peers_.self()) give_to(peers_.self());
+    for (Index out = 0; out < outs; ++out) {
+      const Index patch = patch_of(in, (out + turn_ / 2) % outs);
+      for (const WorkerId holder : layout_.holders[patch]) {
+        if (peers_.is_near(holder) || peers_.is_lost(holder) || peers_.is_slow(holder)) continue;
+        if (near_relays.try_emplace({in, site_of(patch)}, holder).second) keep.add_pass_on_to(holder);
+      }
+    }
+    give_to(relays[in]);
   }
   const auto add_slice = [&](Index out) {
     const BlockVectors vectors = vectors_of(patch_of(0, out), !plain);
     wire::SumPatches request = common;
     assign(request.mutable_blocks(), vectors.blocks);
     for (Index in = 0; wire::SumPatches::Term & term : *request.mutable_terms()) {
-      term.mutable_request()->set_patch(patch_of(in, out));
-      assign(term.mutable_holders(), layout_.holders[patch_of(in++, out)]);
+      const Index patch = patch_of(in, out);
+      term.mutable_request()->set_patch(patch);
+      assign(term.mutable_holders(), layout_.holders[patch]);
+      if (!term.holders().empty() && near_relays.contains({in, site_of(patch)}))
+        term.mutable_request()->set_near_relay(near_relays.at({in, site_of(patch)}));
+      ++in;
     }
     const auto ask = [&](WorkerId adder) { return peers_.call<wire::Done>(adder, request)->payload; };
-    const auto& adders = layout_.holders[patch_of((out + peers_.self() / 2) % ins, out)];
+    const auto& adders =
+        layout_.holders[patch_of((out + turn_ / 2 + peers_[peers_.self()].site()) % ins, out)];
     const Buffer sum = peers_.ask_any(adders, patience_for(x.cols), ask).value();
     offload(Lane::io, [&] { vectors.add_to<E>(z, sum); });
   };

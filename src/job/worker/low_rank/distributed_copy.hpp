@@ -11,12 +11,14 @@ namespace farsolve::job::low_rank {
 // cannot be had, it gives nothing more.
 //
 // The caller sends x once and receives the result once. It gives each slice of x to a *relay* in its own
-// site, from which the patches' holders fetch it. For each slice of the result it asks one holder, which asks
-// the others and adds up their products. Every one of those calls has another worker to turn to.
+// site, which passes it on to one holder in each other site. So it is there when the others fetch it, and a
+// product crosses between sites only once each way. For each slice of the result it asks one holder, which
+// asks the others and adds up their products. Every one of those calls has another worker to turn to.
 class DistributedCopy {
  public:
   // The analysis must outlive it.
-  DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis, Index lane = 0);
+  DistributedCopy(Peers& peers, Epoch epoch, FineLayout layout, const Analysis& analysis, Index lane = 0,
+                  Index turn = 0);
 
   // This must outlive it.
   template <numeric::Entry E>
@@ -33,7 +35,7 @@ class DistributedCopy {
   const Epoch epoch_;
   FineLayout layout_;
   const Analysis& analysis_;
-  const Index lane_;
+  const Index lane_, turn_;
   std::optional<TiledProduct> product_;
   Semaphore preparing_{1};
   bool failed_ = false;

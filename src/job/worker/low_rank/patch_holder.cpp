@@ -12,6 +12,7 @@ constexpr Index kStripsInFlight = 3;
 constexpr Patience kPatience{Seconds(3)};
 // The request to fill a patch was sent before any to multiply by it.
 constexpr Seconds kTimeToBegin{3};
+constexpr Seconds kTimeToCross{0.05};
 // A product takes turns of a few milliseconds on the threads, since each round of a solve waits behind one.
 // Its work is the patch's bytes times its columns, and decoding counts as so many more.
 constexpr Index kWorkPerTurn = 100'000'000, kColumnsPerDecoding = 12;
@@ -75,13 +76,18 @@ std::shared_ptr<const Patch> PatchHolder::find(const wire::MultiplyPatch& reques
 }
 
 Buffer PatchHolder::fetch_slice(const wire::MultiplyPatch& request) {
-  const std::array<WorkerId, 2> sources{request.relay(), request.slice().caller()};
-  validate(all_below(sources, peers_.size()), "a slice is with peers");
+  const Patience patience = patience_for(request.columns());
+  // The near relay answers pings while it waits for one that is paused.
+  std::vector<Candidate> sources{{request.relay(), {patience.quiet, kTimeToCross + 2 * patience.quiet}},
+                                 {request.slice().caller(), patience}};
+  if (request.has_near_relay()) sources.insert(sources.begin(), {request.near_relay(), patience});
+  for (const Candidate& source : sources)
+    validate(is_below(source.worker, peers_.size()), "a slice is with peers");
   wire::GetSlice wanted;
   wanted.set_epoch(request.epoch());
   *wanted.mutable_slice() = request.slice();
   const auto ask = [&](WorkerId source) { return peers_.call<wire::Done>(source, wanted)->payload; };
-  return peers_.ask_any(sources, patience_for(request.columns()), ask).value();
+  return peers_.ask_any(sources, ask).value();
 }
 
 template <numeric::Entry E>

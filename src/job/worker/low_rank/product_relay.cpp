@@ -16,15 +16,22 @@ constexpr Seconds kFirstWait{0.5};
 
 }  // namespace
 
-void ProductRelay::keep(const wire::Slice& slice, Buffer x) {
-  validate(is_below(slice.caller(), peers_.size()) && is_below(slice.lane(), kMostLanes),
+void ProductRelay::keep(const wire::KeepSlice& request, const Buffer& x) {
+  const wire::Slice& slice = request.slice();
+  validate(is_below(slice.caller(), peers_.size()) && is_below(slice.lane(), kMostLanes) &&
+               request.pass_on_to_size() <= peers_.size() && all_below(request.pass_on_to(), peers_.size()),
            "a slice is a peer's");
   std::deque<Product>& products = products_[{slice.caller(), slice.lane()}];
   auto product = std::ranges::find(products, slice.product(), &Product::number);
   if (product == products.end()) product = products.insert(product, {slice.product()});
-  product->slices[slice.group()] = std::move(x);
+  product->slices[slice.group()] = x;
   if (products.size() > kProductsKept) products.pop_front();
   kept_.notify();
+  wire::KeepSlice last = request;
+  last.clear_pass_on_to();
+  for_each_index(request.pass_on_to_size(), request.pass_on_to_size(), [&](Index i) {
+    std::ignore = peers_.call_unless_lost<wire::Done>(request.pass_on_to(int(i)), last, x);
+  }).value();
 }
 
 const Buffer* ProductRelay::find(const wire::Slice& slice) {

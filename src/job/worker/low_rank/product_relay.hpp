@@ -12,7 +12,7 @@ class ProductRelay {
  public:
   explicit ProductRelay(Peers& peers) : peers_(peers) {}
 
-  void keep(const wire::Slice& slice, Buffer x);
+  void keep(const wire::KeepSlice& request, const Buffer& x);
   Buffer slice(const wire::Slice& slice);
   Buffer sum(const Tiling& tiling, Dtype dtype, const wire::SumPatches& request);
 

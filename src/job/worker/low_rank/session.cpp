@@ -207,9 +207,9 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
   if (request.has_fine_layout()) {
     fine.emplace(peers_, epoch(),
                  FineLayout::decode(request.fine_layout(), factors_->tiling().blocks(), peers_.size()),
-                 *factors_->analysis, request.lane());
+                 *factors_->analysis, request.lane(), request.turn());
   }
-  factors.share_holders(rhs_range.first / rhs_range.count);
+  factors.share_holders(request.turn());
   const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
   const Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
   const IterateBackup backup{peers_, epoch(),
