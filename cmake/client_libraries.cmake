@@ -1,4 +1,4 @@
-# The libraries for C, Fortran, ScaLAPACK programs and MATLAB. The build folder is laid out as they are installed,
+# The libraries for C, Fortran and MATLAB, and the stand-ins. The build folder is laid out as they are installed,
 # so it can be used as a prefix.
 enable_language(Fortran)
 
@@ -6,18 +6,23 @@ include(cmake/c_library.cmake)
 add_library(farsolve_static STATIC $<TARGET_OBJECTS:c_objects>)
 set_target_properties(farsolve_static PROPERTIES OUTPUT_NAME farsolve)
 
-add_library(farsolve_scalapack SHARED clients/scalapack/gesv.cpp)
-target_include_directories(farsolve_scalapack PRIVATE .)
-target_link_libraries(farsolve_scalapack PRIVATE farsolve_shared)
-set_target_properties(farsolve_scalapack PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN)
+add_library(stand_in OBJECT clients/stand_in/factors.cpp clients/stand_in/marks.cpp clients/stand_in/memory_search.cpp)
+target_include_directories(stand_in PUBLIC .)
+set_target_properties(stand_in PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
+add_library(farsolve_lapack SHARED clients/lapack/lapacke.cpp clients/lapack/real_lapack.cpp clients/lapack/routines.cpp)
+add_library(farsolve_scalapack SHARED clients/scalapack/routines.cpp)
+foreach(library farsolve_lapack farsolve_scalapack)
+  target_link_libraries(${library} PRIVATE stand_in farsolve_shared)
+  set_target_properties(${library} PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN
+                        CXX_VISIBILITY_PRESET hidden SOVERSION 0)
+endforeach()
 
 add_library(farsolve_fortran STATIC clients/fortran/farsolve.f90)
 set_target_properties(farsolve_fortran PROPERTIES COMPILE_OPTIONS "-Wall;-Werror;-std=f2018;-frecursive"
                       Fortran_MODULE_DIRECTORY ${CMAKE_BINARY_DIR}/include/farsolve)
 
-set(libraries farsolve_shared farsolve_static farsolve_scalapack farsolve_fortran)
+set(libraries farsolve_shared farsolve_static farsolve_lapack farsolve_scalapack farsolve_fortran)
 set_target_properties(${libraries} PROPERTIES POSITION_INDEPENDENT_CODE ON)
-set_target_properties(farsolve_scalapack PROPERTIES CXX_VISIBILITY_PRESET hidden SOVERSION 0)
 set_target_properties(${libraries} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib
                       ARCHIVE_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 add_custom_target(libraries DEPENDS ${libraries} farsolve-hdf5)

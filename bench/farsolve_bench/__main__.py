@@ -14,6 +14,7 @@ from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, 
                upload)
 from . import bad_links
 from . import patches, predicted_day
+from . import stand_ins
 from . import computed
 from .case import ROOT, Case
 from .disturbances import KINDS
@@ -100,6 +101,12 @@ def add_single_jobs(commands: Commands) -> None:
     sent.add_argument("--hmat", nargs=2, type=float, default=[], metavar=("FINE", "ROUGH"), help="tolerances")
     sent.add_argument("--alone", action="store_true", help="without hmat-oss")
     sent.set_defaults(example="dam")
+
+    relinked = command(commands, "stand-ins", "SciPy's LU, with LAPACK and with the stand-in",
+                       repeated_job_options,
+                       lambda asked: stand_ins.benchmark(Case.of(asked), asked.repeats, asked.sizes))
+    relinked.set_defaults(example="dam", mbit=10000)
+    relinked.add_argument("--sizes", nargs="+", type=int, default=[30, 1000, 4000, 16000, 32000], metavar="N")
 
     hindered = command(commands, "bad-links", "beside a bad link, a slow disk or a flapping site",
                        repeated_job_options,

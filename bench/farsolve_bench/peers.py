@@ -112,14 +112,17 @@ def scalapack(case: Case) -> float:
     return _verified_seconds(printed, r"^pdgesv ([\d.]+) s")
 
 
+def widest_kernels() -> list[str]:
+    """Debian's OpenBLAS does not know the newest processors, and would leave their widest units idle."""
+    return ["OPENBLAS_CORETYPE=SkylakeX"] * ("avx512vl" in Path("/proc/cpuinfo").read_text())
+
+
 def hmat_report(example: str, n: int, seed: int, *tolerances: float) -> str:
     """The whole job, from the example model, on one core."""
     subprocess.run([ROOT / "scripts/install", "libhmat-oss-dev"], check=True)
     subprocess.run(["cmake", "-B", "build"], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
     subprocess.run([ROOT / "scripts/build", "hmat_bench"], check=True, stdout=subprocess.DEVNULL)
-    # Debian's OpenBLAS does not know the newest processors, and would leave their widest units idle.
-    widest = ["OPENBLAS_CORETYPE=SkylakeX"] * ("avx512vl" in Path("/proc/cpuinfo").read_text())
-    run = Running("env", "OPENBLAS_NUM_THREADS=1", "LAPACKE_NANCHECK=0", *widest,
+    run = Running("env", "OPENBLAS_NUM_THREADS=1", "LAPACKE_NANCHECK=0", *widest_kernels(),
                   ROOT / "build/bin/hmat_bench", example, n, seed, *tolerances)
     return run.wait(TIMEOUT_S).checked().stdout
 

@@ -3,19 +3,17 @@
 #include <cstdio>
 #include <cstdlib>
 #include <string>
+#include <utility>
 #include <vector>
 
-#include "clients/c/farsolve.h"
-#include "clients/c/out_of_memory.hpp"
 #include "clients/scalapack/distributed.hpp"
+#include "clients/stand_in/conventions.hpp"
+#include "clients/stand_in/factors.hpp"
 
 namespace farsolve::scalapack {
 
-using farsolve::c_library::kOutOfMemory;
-
-// How often the processes hand A over, if the cluster is out of reach or loses some of it.
-inline constexpr int kRounds = 8;
-inline constexpr int kLongestId = 128;
+using c_library::kOutOfMemory;
+using stand_in::Factors, stand_in::is_finite, stand_in::kLongestId, stand_in::kRounds;
 
 // Every process makes every call, and gets the same code from it.
 class CollectiveSolve {
@@ -24,10 +22,41 @@ class CollectiveSolve {
       : grid_(grid), a_(a), b_(b), name_(name) {}
   ~CollectiveSolve() { farsolve_close(job_); }
 
-  // These two return INFO.
+  // These three return INFO. The first two overwrite A with marks once the cluster has saved it, or is done
+  // with one that is not to be kept.
   int send_and_solve() {
-    if (grid_.largest(!make_room_for_b())) return a_.rows + 1;
+    if (grid_.largest(!make_room_for_b())) return info_for(FARSOLVE_FAILED);
     exchange_b(Way::to_root);
+    if (const int code = send(); code != FARSOLVE_OK) return info_for(code);
+    const int code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
+    if (code == FARSOLVE_OK) exchange_b(Way::from_root);
+    Factors::hold(a_.share(grid_), a_.rows, id_.data(), 0);
+    return info_for(code);
+  }
+
+  // For a b without columns.
+  int send_and_factor() {
+    const int code = send();
+    if (code == FARSOLVE_OK)
+      Factors::hold(a_.share(grid_), a_.rows, id_.data(), grid_.is_root() ? std::exchange(job_, 0) : 0);
+    return info_for(code);
+  }
+
+  int solve_on(Factors& factors, char trans) {
+    if (grid_.largest(!make_room_for_b())) return info_for(FARSOLVE_FAILED);
+    exchange_b(Way::to_root);
+    const int code = grid_.largest(grid_.is_root() ? factors.solve(name_, trans, whole_b()) : FARSOLVE_OK);
+    if (code == FARSOLVE_OK) exchange_b(Way::from_root);
+    return info_for(code);
+  }
+
+  bool is_saved() const { return is_saved_; }
+
+ private:
+  enum class Way { to_root, from_root };
+
+  int send() {
+    Factors::release_superseded();
     int code = FARSOLVE_UNAVAILABLE;
     for (int round = 0; round < kRounds && (code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE);
          ++round) {
@@ -36,32 +65,15 @@ class CollectiveSolve {
     }
     if (code != FARSOLVE_OK && grid_.is_root() && !commit_in_doubt_) farsolve_delete(job_);
     is_saved_ = code == FARSOLVE_OK;
-    if (is_saved_) code = deliver_x();
-    // A job that is too large has the same code.
-    if (code == FARSOLVE_INVALID && suspect_ != 0 &&
-        grid_.largest(!(suspect_ == 3 ? a_ : b_).is_finite(grid_)))
-      return -suspect_;
-    return info_for(code);
+    return code;
   }
-
-  int solve_on_matrix_of(const std::string& id, const std::string& transpose) {
-    if (grid_.largest(!make_room_for_b())) return a_.rows + 1;
-    exchange_b(Way::to_root);
-    int code = FARSOLVE_UNAVAILABLE;
-    for (int round = 0; round < kRounds && code == FARSOLVE_UNAVAILABLE; ++round)
-      code = agree(grid_.is_root() ? submit_load_case(id, transpose) : FARSOLVE_OK);
-    return info_for(code == FARSOLVE_OK ? deliver_x() : code);
-  }
-
-  // Whether the cluster has acknowledged A, or is done with one that is not to be kept, and as which job.
-  bool is_saved() const { return is_saved_; }
-  const char* id() const { return id_.data(); }
-
- private:
-  enum class Way { to_root, from_root };
 
   int info_for(int code) const {
-    return code == FARSOLVE_OK ? 0 : code == FARSOLVE_SINGULAR ? a_.rows : a_.rows + 1;
+    // A job that is too large has the same code.
+    if (code == FARSOLVE_INVALID && suspect_ != 0 &&
+        grid_.largest(!is_finite((suspect_ == 3 ? a_ : b_).share(grid_))))
+      return -suspect_;
+    return int(stand_in::info_for(code, a_.rows));
   }
 
   void say(const char* sentence) const {
@@ -76,11 +88,8 @@ class CollectiveSolve {
     return grid_.largest(passing ? code : kFinal + code) % kFinal;
   }
 
-  // Without right-hand sides A is still to be saved, and a job needs one: it gets zeros.
-  int sent_columns() const { return std::max(1, b_.cols); }
-
   bool make_room_for_b() try {
-    whole_b_.resize(std::size_t(b_.rows) * b_.width() * (grid_.is_root() ? sent_columns() : 1));
+    whole_b_.resize(std::size_t(b_.rows) * b_.width() * (grid_.is_root() ? b_.cols : 1));
     return true;
   } catch (const std::bad_alloc&) {
     say(kOutOfMemory);
@@ -106,7 +115,7 @@ class CollectiveSolve {
   }
 
   farsolve_array whole_b() const {
-    return farsolve_col_major(b_.type, whole_b_.data(), b_.rows, sent_columns(), b_.rows);
+    return farsolve_col_major(b_.type, whole_b_.data(), b_.rows, b_.cols, b_.rows);
   }
 
   int submit() {
@@ -115,34 +124,21 @@ class CollectiveSolve {
     suspect_ = 3;
     if (const int code = commit_in_doubt_ ? FARSOLVE_OK : agree(put_a()); code != FARSOLVE_OK) return code;
     suspect_ = 8;
-    const int code = agree(grid_.is_root() ? farsolve_commit(job_, whole_b()) : FARSOLVE_OK);
+    const int code = agree(grid_.is_root() ? commit() : FARSOLVE_OK);
     commit_in_doubt_ = code == FARSOLVE_UNAVAILABLE;
     if (code == FARSOLVE_OK) suspect_ = 0;
     return code;
   }
 
-  int submit_load_case(const std::string& id, const std::string& transpose) {
-    if (!job_) {
-      if (const int code = farsolve_open_on(nullptr, id.c_str(), &job_); code != FARSOLVE_OK) return code;
-      farsolve_set(job_, "label", name_);
-      if (farsolve_set(job_, "transpose", transpose.c_str()) != FARSOLVE_OK) return FARSOLVE_FAILED;
-    }
-    return farsolve_commit(job_, whole_b());
-  }
-
-  int deliver_x() {
-    const int code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
-    if (code == FARSOLVE_OK) exchange_b(Way::from_root);
-    return code;
-  }
+  int commit() const { return b_.cols == 0 ? farsolve_factor(job_) : farsolve_commit(job_, whole_b()); }
 
   // The root makes up the id.
   int open() {
     const auto open_once = [&](const char* id) {
       int code = job_ ? FARSOLVE_OK : farsolve_open(id, a_.rows, a_.type, &job_);
-      // With a pin, p?getrs never finds A gone. It is off, since nothing tells when a program is done with a
-      // matrix, so one that solves many would fill the disks. Turn it on for p?getrs (journal/1100).
-      const char* const wanted = std::getenv("FARSOLVE_KEEP");
+      // With a pin, a p?getrs after p?gesv never finds A gone. It is off, since the job outlives the program,
+      // and most want only x. Turn it on for p?getrs (journal/1100). p?getrf's handle pins A by itself.
+      const char* const wanted = b_.cols == 0 ? nullptr : std::getenv("FARSOLVE_KEEP");
       const std::string_view keep = wanted ? wanted : "";
       if (code == FARSOLVE_OK && !keep.empty()) code = farsolve_set(job_, "keep", wanted);
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "stays", "yes");

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cstdint>
-#include <cstring>
-#include <span>
+
+#include "clients/c/farsolve.h"
 
 extern "C" {
 void Cblacs_gridinfo(int context, int* rows, int* columns, int* row, int* column);
@@ -21,10 +20,6 @@ void Cdgebr2d(int context, const char* scope, const char* topology, int m, int n
 // ScaLAPACK's grids and block-cyclic matrices. The processes talk through the BLACS that the program is
 // linked with, so this suits whichever MPI that uses.
 namespace farsolve::scalapack {
-
-// Numbers are looked at by their bits, since a program may trap on a signalling NaN.
-inline constexpr uint64_t kExponent = 0x7ff0'0000'0000'0000, kQuietNan = 0x7ff8'0000'0000'0000;
-inline uint64_t bits_of(const double& number) { return std::bit_cast<uint64_t>(number); }
 
 struct Descriptor {
   int type, context, rows, cols, tile_rows, tile_cols, first_grid_row, first_grid_col, leading;
@@ -101,26 +96,12 @@ struct Submatrix {
             (grid.col + grid.cols - layout.first_grid_col) % grid.cols};
   }
 
-  // Shows this process's share to `visit`, a column at a time.
-  void for_each_column(const Grid& grid, const auto& visit) const {
+  // What this process holds of it.
+  farsolve_array share(const Grid& grid) const {
     const Share down = row_share(grid), across = col_share(grid);
-    const int64_t first = down.first_local(), end = down.end_local();
-    for (int64_t j = across.first_local(); first < end && j < across.end_local(); ++j)
-      visit(std::span(at(first, j), at(end, j)));
-  }
-  bool all_numbers(const Grid& grid, const auto& condition) const {
-    bool all = true;
-    for_each_column(grid,
-                    [&](std::span<double> column) { all = all && std::ranges::all_of(column, condition); });
-    return all;
-  }
-  bool is_finite(const Grid& grid) const {
-    return all_numbers(grid, [](const double& number) { return (bits_of(number) & kExponent) != kExponent; });
-  }
-  void fill(const Grid& grid, uint64_t bits) const {
-    for_each_column(grid, [&](std::span<double> column) {
-      for (double& number : column) std::memcpy(&number, &bits, sizeof bits);
-    });
+    return farsolve_col_major(type, at(down.first_local(), across.first_local()),
+                              down.end_local() - down.first_local(),
+                              across.end_local() - across.first_local(), layout.leading);
   }
 
   // As -INFO names it, or 0. `position` is that of the matrix among the arguments.

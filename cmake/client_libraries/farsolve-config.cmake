@@ -1,5 +1,5 @@
-# Gives farsolve::farsolve, farsolve::static, farsolve::fortran, and farsolve::scalapack, which is linked before
-# ScaLAPACK.
+# Gives farsolve::farsolve, farsolve::static, farsolve::fortran, and farsolve::lapack and farsolve::scalapack, which are
+# linked before the libraries that they stand in for.
 if(TARGET farsolve::farsolve)
   return()
 endif()
@@ -16,4 +16,6 @@ endfunction()
 _farsolve_import(farsolve SHARED libfarsolve.so)
 _farsolve_import(static STATIC libfarsolve.a @c_needs@)
 _farsolve_import(fortran STATIC libfarsolve_fortran.a farsolve::farsolve)
+_farsolve_import(lapack SHARED libfarsolve_lapack.so)
+set_target_properties(farsolve::lapack PROPERTIES INTERFACE_LINK_OPTIONS LINKER:--no-as-needed)  # see its .pc file
 _farsolve_import(scalapack SHARED libfarsolve_scalapack.so)

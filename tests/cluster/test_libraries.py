@@ -157,6 +157,21 @@ def test_after_the_stand_in_a_program_gets_the_right_x_or_an_error_and_nans() ->
         assert ours[name][0] == 0 and ours[name][1] == pytest.approx(theirs[name][1])
 
 
+def test_getrf_holds_a_large_matrix_in_the_cluster_until_the_program_ends(
+        cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    user = cluster.add_user(f"u{uuid.uuid4().hex[:8]}")
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(user.config))
+    monkeypatch.setenv("FARSOLVE_FROM_N", "21")
+    run(f"mpif90.mpich -c {CALLERS}/after_gesv.f90 -o gesv.o")
+    ours = gesv_cases("$(pkg-config --libs farsolve-scalapack) -lscalapack-mpich", "only-getrf")
+    for name in "own-getrs", "complex-C":
+        assert ours[name][0] == 0 and abs(ours[name][1]) < 1e-9, name
+    for name, info in {"own-gecon": -3, "own-getri": -2, "after-singular": -4}.items():
+        assert ours[name][0] == info and np.isnan(ours[name][1]), name
+    assert ours["singular"][0] == 21
+    assert not [job for job in user.run("list", json=True).json if "/" not in job["id"]]
+
+
 def test_the_stand_in_can_pin_the_matrix_that_it_overwrites(cluster: Cluster) -> None:
     user = cluster.add_user(f"u{uuid.uuid4().hex[:8]}")
     setting = f"export FARSOLVE_CONFIG={user.config} FARSOLVE_KEEP"

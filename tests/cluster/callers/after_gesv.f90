@@ -1,4 +1,4 @@
-! Goes on from pdgesv and pzgesv, whoever supplies them, as programs do. Each line has a case, INFO and a number:
+! Goes on from p?gesv and p?getrf, whoever supplies them, as programs do. Each line has a case, INFO and a number:
 ! for a solve, the sum of the errors in x.
 program after_gesv
   implicit none
@@ -19,45 +19,58 @@ program after_gesv
   whole = reshape([((cmplx(sin(real(i*i*j + 3*j*j + i, dp)), cos(real(i*j*j, dp)), dp), i=1, n), j=1, n)], [n, n])
   x = [(cmplx(i, -1, dp), i=1, n)]
 
-  z = spread_out(whole)
-  y = spread_out(reshape(x, [n, 1]))
-  call pzgesv(n, 1, z, first, first, desc, pivots, y, first, first, desc, info)
-  call solve_complex("N", whole)
-  call solve_complex("T", transpose(whole))
-  call solve_complex("c", conjg(transpose(whole)))
+  if (command_argument_count() == 0) call go_on_from_gesv
 
   whole = real(whole)
   x = real(x)
-  before = real(spread_out(whole))
-  a = before
-  b = a
-  call pdgesv(n, 0, a, first, first, desc, pivots, b, first, first, desc, info)
-  copy = a
-  call solve("without-loads", "N", n, whole)
-  a = 2*before
-  call pdgesv(n, 1, a, first, first, desc, pivots, b, first, first, desc, info)
-  if (any(before == 7 .neqv. a == 14)) error stop "entries outside A were changed"
-  call solve("transposed", "Conjugate", n, 2*transpose(whole))
-  a = copy
-  call solve("copied", "N", n, whole)
-  call solve("part", "N", n - 1, whole)
-  call pdelget("A", " ", number, a, first, first, desc)
-  call tell("pivot", number)
-  call pdgecon("1", n, a, first, first, desc, 1d0, number, work, room, iwork, room, info)
-  call tell("gecon", number)
-  call invert("getri")
-  a = 2*copy
-  call solve("scaled", "N", n, whole)
-
-  a = before
+  a = real(spread_out(whole))
   call pdgetrf(n, n, a, first, first, desc, pivots, info)
   call solve("own-getrs", "T", n, transpose(whole))
   call pdgecon("1", n, a, first, first, desc, 1d0, number, work, room, iwork, room, info)
   call tell("own-gecon", number)
   call invert("own-getri")
+  z = spread_out(whole*(1, 2))
+  call pzgetrf(n, n, z, first, first, desc, pivots, info)
+  call solve_complex("C", conjg(transpose(whole*(1, 2))))
+  a = 1
+  call pdgetrf(n, n, a, first, first, desc, pivots, info)
+  call tell("singular", 0d0)
+  call solve("after-singular", "N", n, whole)
   call blacs_exit(0)
 
 contains
+
+  subroutine go_on_from_gesv
+    z = spread_out(whole)
+    y = spread_out(reshape(x, [n, 1]))
+    call pzgesv(n, 1, z, first, first, desc, pivots, y, first, first, desc, info)
+    call solve_complex("N", whole)
+    call solve_complex("T", transpose(whole))
+    call solve_complex("c", conjg(transpose(whole)))
+
+    whole = real(whole)
+    x = real(x)
+    before = real(spread_out(whole))
+    a = before
+    b = a
+    call pdgesv(n, 0, a, first, first, desc, pivots, b, first, first, desc, info)
+    copy = a
+    call solve("without-loads", "N", n, whole)
+    a = 2*before
+    call pdgesv(n, 1, a, first, first, desc, pivots, b, first, first, desc, info)
+    if (any(before == 7 .neqv. a == 14)) error stop "entries outside A were changed"
+    call solve("transposed", "Conjugate", n, 2*transpose(whole))
+    a = copy
+    call solve("copied", "N", n, whole)
+    call solve("part", "N", n - 1, whole)
+    call pdelget("A", " ", number, a, first, first, desc)
+    call tell("pivot", number)
+    call pdgecon("1", n, a, first, first, desc, 1d0, number, work, room, iwork, room, info)
+    call tell("gecon", number)
+    call invert("getri")
+    a = 2*copy
+    call solve("scaled", "N", n, whole)
+  end subroutine
 
   ! This process's share of a larger matrix of sevens.
   function spread_out(entries) result(local)

@@ -1,23 +1,18 @@
-// p?gesv with ScaLAPACK's arguments, solved by farsolve, and the routines that take its factors. See
-// docs/libraries.md.
-//
-// The factors stay in the cluster, so no routine may ever take A for them: once A is saved, it is overwritten
-// with marks. p?getrs solves on the job that they stand for, and p?getri and p?gecon refuse them. Factors of
-// ScaLAPACK's own go to its own routines.
+// p?gesv, p?getrf and p?getrs with ScaLAPACK's arguments, on factors that the cluster holds. p?getri and
+// p?gecon refuse those. Small orders, and factors of ScaLAPACK's own, go to its own routines.
 
 #include <dlfcn.h>
 
-#include <cctype>
 #include <limits>
 
 #include "clients/scalapack/collective_solve.hpp"
-#include "clients/scalapack/marks.hpp"
 
 namespace farsolve::scalapack {
 namespace {
 
-using In = const int&;      // Fortran takes everything by reference
-constexpr int kQuery = -1;  // as a workspace's size, it asks only how much is needed
+using namespace stand_in;
+
+using In = const int&;  // Fortran takes everything by reference
 
 Submatrix submatrix(const char* routine, double* local, int row, int col, int rows, int cols,
                     const int* descriptor) {
@@ -35,14 +30,16 @@ int check_arguments(const char* name, const Grid& grid, const Submatrix& a, cons
   return -bad;
 }
 
+// With a b that has no columns, this is p?getrf.
 int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) {
   const Grid grid(a.layout.context);
   if (grid.row < 0) return -602;
   if (const int info = check_arguments(name, grid, a, b, 1); info != 0 || a.rows == 0) return info;
   CollectiveSolve solve(grid, a, b, name);
-  const int info = solve.send_and_solve();
-  if (!solve.is_saved()) return info;
-  Marks::put(grid, a, solve.id());
+  const int info = b.cols == 0 ? solve.send_and_factor() : solve.send_and_solve();
+  if (!solve.is_saved() && b.cols > 0) return info;
+  // A p?getrs will follow, and not all programs look at INFO first.
+  if (!solve.is_saved()) Marks().put_in(a.share(grid));
   const Share rows = a.row_share(grid);
   for (int64_t i = rows.first_local(); i < rows.end_local(); ++i)
     pivots[i] = a.first_row + int(rows.index_of(i));
@@ -52,51 +49,62 @@ int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) 
 // Every process gets the same answer.
 bool is_marked(const Submatrix& a) {
   const Grid grid(a.layout.context);
-  return grid.row >= 0 && grid.largest(a.rows > 0 && a.bad_argument(grid, 1) == 0 && Marks::are_in(grid, a));
+  return grid.row >= 0 && grid.largest(a.rows > 0 && a.bad_argument(grid, 1) == 0 && Marks::begin(a.share(grid)));
 }
 
-// Returns INFO. `position` is that of A among the arguments.
-int refuse_marks(const char* name, const Submatrix& a, int position, const char* why) {
-  if (Grid(a.layout.context).is_root())
-    std::fprintf(stderr, "farsolve: %s: A holds no factors, since p%cgesv has left them in the cluster. %s\n",
-                 name, name[1], why);
+// Those whose marks, all of them and unchanged, are `a`. Every process gets them, or none does.
+std::shared_ptr<Factors> factors_in(const Grid& grid, const Submatrix& a) {
+  // Some processes may hold nothing.
+  constexpr int kHalf = Marks::kKeyBits / 2;
+  const uint64_t own = Marks::read(a.share(grid)).key;
+  const uint64_t high = grid.largest(int(own >> kHalf)), low = grid.largest(int(own % (1 << kHalf)));
+  const Marks marks{high << kHalf | low};
+  const auto factors = Factors::find(marks, a.rows, a.type);
+  return grid.largest(!factors || !marks.are_all_of(a.share(grid))) ? nullptr : factors;
+}
+
+// Returns INFO, given the position of the argument.
+int refuse(const char* name, const Submatrix& a, int position, const char* why) {
+  if (Grid(a.layout.context).is_root()) say(name, why);
   return -position;
 }
 
 int getrs(const char* name, char trans, const Submatrix& a, const Submatrix& b) {
   const Grid grid(a.layout.context);
+  if (!is_one_of(trans, "NTCntc")) return refuse(name, a, 1, "argument 1 has an illegal value");
   if (const int info = check_arguments(name, grid, a, b, 2); info != 0 || b.cols == 0) return info;
-  const std::string id = Marks::job_of(grid, a),
-                    transpose{char(std::toupper(static_cast<unsigned char>(trans)))};
-  const int info =
-      id.empty() ? refuse_marks(name, a, 4, "They serve only the same run, with all of A as it was left.")
-                 : CollectiveSolve(grid, a, b, name).solve_on_matrix_of(id, transpose);
+  const auto factors = factors_in(grid, a);
+  const int info = factors ? CollectiveSolve(grid, a, b, name).solve_on(*factors, trans) : refuse(name, a, 4, kUnknownFactors);
   // ScaLAPACK's own cannot fail, so few programs look at its INFO.
-  if (info != 0) b.fill(grid, kQuietNan);
+  if (info != 0) fill_with_nans(b.share(grid));
   return info;
 }
 
-constexpr char kFactorIt[] = "Factor a copy of the matrix with p?getrf.";
-
-// Calls ScaLAPACK's routine of that name, which ours hides. Without it the program ends, as for any missing
-// symbol.
+// Calls ScaLAPACK's routine of that name, which ours hides.
 template <class... Arguments>
 void pass_on(const char* name, Arguments... arguments) {
-  if (void* const theirs = ::dlsym(RTLD_NEXT, (std::string(name) + '_').c_str()))
-    return reinterpret_cast<void (*)(Arguments...)>(theirs)(arguments...);
-  std::fprintf(stderr, "farsolve: ScaLAPACK's own %s is needed; link ScaLAPACK as a shared library\n", name);
-  std::exit(FARSOLVE_INVALID);
+  void* const theirs = ::dlsym(RTLD_NEXT, (std::string(name) + '_').c_str());
+  if (!theirs) end_program(name, "ScaLAPACK's own routine is needed; link ScaLAPACK as a shared library");
+  reinterpret_cast<void (*)(Arguments...)>(theirs)(arguments...);
 }
 
 }  // namespace
 
 // The real and the complex routines differ only in their names. A letter's length is Fortran's last argument.
+// p?gesv passes on only if it is told to, so that a program with no other call may have a static ScaLAPACK.
 #define FARSOLVE_ROUTINES(p)                                                                             \
   void p##gesv_(In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv, double* b, In ib,   \
                 In jb, const int* descb, int& info) {                                                    \
+    if (n >= 0 && n < stated_from_n().value_or(0)) \
+      return pass_on(#p "gesv", &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info); \
     info = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                  \
                 submatrix(#p, b, ib, jb, n, nrhs, descb));                                               \
   }                                                                                                      \
+  void p##getrf_(In m, In n, double* a, In ia, In ja, const int* desca, int* ipiv, int& info) { \
+    if (m != n || n < stated_from_n().value_or(kDefaultFromN)) \
+      return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info); \
+    info = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv, submatrix(#p, a, ia, ja, n, 0, desca)); \
+  } \
   void p##getrs_(const char* trans, In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv, \
                  double* b, In ib, In jb, const int* descb, int& info) {                                 \
     const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                          \
@@ -110,7 +118,7 @@ void pass_on(const char* name, Arguments... arguments) {
     const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                          \
     if (lwork == kQuery || lmore == kQuery || !is_marked(lu))                                            \
       return pass_on(#p "getri", &n, a, &ia, &ja, desca, ipiv, work, &lwork, more, &lmore, &info);       \
-    info = refuse_marks(#p "getri", lu, 2, kFactorIt);                                                   \
+    info = refuse(#p "getri", lu, 2, kNoFactors);                                                   \
   }                                                                                                      \
   void p##gecon_(const char* norm, In n, double* a, In ia, In ja, const int* desca, double* anorm,       \
                  double* rcond, void* work, In lwork, void* more, In lmore, int& info) {                 \
@@ -118,7 +126,7 @@ void pass_on(const char* name, Arguments... arguments) {
     if (lwork == kQuery || lmore == kQuery || !is_marked(lu))                                            \
       return pass_on(#p "gecon", norm, &n, a, &ia, &ja, desca, anorm, rcond, work, &lwork, more, &lmore, \
                      &info, sizeof *norm);                                                               \
-    info = refuse_marks(#p "gecon", lu, 3, kFactorIt);                                                   \
+    info = refuse(#p "gecon", lu, 3, kNoFactors);                                                   \
     *rcond = std::numeric_limits<double>::quiet_NaN();                                                   \
   }
 

@@ -1,0 +1,85 @@
+#include "clients/lapack/real_lapack.hpp"
+
+#include <dlfcn.h>
+#include <link.h>
+
+#include <string>
+#include <vector>
+
+#include "clients/stand_in/conventions.hpp"
+
+namespace farsolve::lapack {
+namespace {
+
+constexpr const char* kUsualLibraries[] = {"liblapack.so.3", "libflexiblas.so.3", "libopenblas.so.0",
+                                           "liblapacke.so.3"};
+
+Dl_info library_with(const void* address) {
+  Dl_info library{};
+  ::dladdr(address, &library);
+  return library;
+}
+
+// In that library or one that it needs. A library that has it stays loaded.
+void* symbol_in(const char* library, const std::string& symbol, int how = RTLD_NOLOAD) {
+  void* const handle = library && *library ? ::dlopen(library, RTLD_LAZY | how) : nullptr;
+  if (!handle) return nullptr;
+  void* const found = ::dlsym(handle, symbol.c_str());
+  if (found && library_with(found).dli_fbase != library_with(kUsualLibraries).dli_fbase) return found;
+  ::dlclose(handle);
+  return nullptr;
+}
+
+std::vector<std::string> loaded_libraries() {
+  std::vector<std::string> names;
+  const auto note = [](dl_phdr_info* library, std::size_t, void* list) {
+    static_cast<std::vector<std::string>*>(list)->push_back(library->dlpi_name);
+    return 0;
+  };
+  ::dl_iterate_phdr(note, &names);
+  return names;
+}
+
+void* hidden_by_us(const std::string& symbol, const void* caller) {
+  if (void* const found = ::dlsym(RTLD_NEXT, symbol.c_str())) return found;
+  // A plug-in, such as a module of Python, keeps its LAPACK to itself.
+  if (void* const found = symbol_in(library_with(caller).dli_fname, symbol)) return found;
+  // It may have passed a pointer to the routine on.
+  for (const std::string& library : loaded_libraries()) {
+    if (void* const found = symbol_in(library.c_str(), symbol)) return found;
+  }
+  // The linker drops a LAPACK of which the program uses only our routines.
+  if (const char* const stated = std::getenv("FARSOLVE_LAPACK"); stated && *stated)
+    return symbol_in(stated, symbol, RTLD_LOCAL);
+  for (const char* const library : kUsualLibraries) {
+    if (void* const found = symbol_in(library, symbol, RTLD_LOCAL)) return found;
+  }
+  return nullptr;
+}
+
+// ILAVER writes three, and so shows how wide they are.
+Integers integers_beside(const void* routine) {
+  void* const ilaver = symbol_in(library_with(routine).dli_fname, "ilaver_");
+  int64_t major = -1, minor = -1, patch = -1;
+  if (ilaver) RealRoutine{.address = ilaver}(&major, &minor, &patch);
+  return {major < 0 ? 4 : 8};
+}
+
+}  // namespace
+
+RealRoutine RealRoutine::find(const char* name, const void* caller) {
+  const bool is_fortran = !std::string_view(name).starts_with("LAPACKE_");
+  void* const address = hidden_by_us(std::string(name) + (is_fortran ? "_" : ""), caller);
+  const char* const library = library_with(caller).dli_fname;
+  const Integers integers = integers_beside(address);
+  ::dlerror();  // the program may look for an error of its own
+  return {name, caller, address, integers, library && std::strstr(library, "/_umath_linalg.")};
+}
+
+void RealRoutine::report_missing() const {
+  stand_in::end_program(name,
+                        "LAPACK's own routine is needed; link LAPACK as a shared library, or name that in "
+                        "FARSOLVE_LAPACK");
+}
+
+}  // namespace farsolve::lapack

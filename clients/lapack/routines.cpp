@@ -1,0 +1,193 @@
+// ?gesv, ?getrf, ?getrs and ?gecon with LAPACK's arguments, on factors that the cluster holds. ?getri refuses
+// those. All else goes to the real LAPACK: small orders, its own factors, and bad arguments.
+
+#include <cmath>
+#include <complex>
+#include <limits>
+#include <vector>
+
+#include "clients/lapack/real_lapack.hpp"
+#include "clients/stand_in/conventions.hpp"
+#include "clients/stand_in/factors.hpp"
+
+namespace farsolve::lapack {
+namespace {
+
+using namespace stand_in;
+
+using In = const void*;                // an integer
+using Out = void*;                     // one or more
+constexpr std::size_t kOneLetter = 1;  // Fortran passes a text's length after all the arguments
+
+int send_and_factor(const char* name, const farsolve_array& a, farsolve_job& job) {
+  const bool is_real = a.type == FARSOLVE_REAL || a.type == FARSOLVE_REAL_SINGLE;
+  for (int round = 1;; ++round) {
+    int code =
+        job ? FARSOLVE_OK : farsolve_open(nullptr, a.rows, is_real ? FARSOLVE_REAL : FARSOLVE_COMPLEX, &job);
+    if (code == FARSOLVE_OK) code = farsolve_set(job, "label", name);
+    if (code == FARSOLVE_OK) code = farsolve_lu_factor(job, a);
+    if (round == kRounds || !is_outage(code)) return code;
+    say(name, (std::string("trying again: ") + farsolve_message()).c_str());
+  }
+}
+
+// Returns INFO. A is the third argument, and becomes marks whatever happens: not all programs look at INFO.
+int64_t factor(const RealRoutine& real, const farsolve_array& a, Out pivots) {
+  Factors::release_superseded();
+  for (int64_t i = 0; i < a.rows; ++i) real.integers.write(pivots, i + 1, i);
+  farsolve_job job = 0;
+  char id[kLongestId];
+  int code = send_and_factor(real.name, a, job);
+  if (code == FARSOLVE_OK) code = farsolve_get(job, "id", id, sizeof id);
+  if (code == FARSOLVE_OK) return Factors::hold(a, a.rows, id, job), 0;
+
+  say(real.name, farsolve_message());
+  const bool is_to_blame = code == FARSOLVE_INVALID && !is_finite(a);
+  if (code != FARSOLVE_UNAVAILABLE) farsolve_delete(job);
+  farsolve_close(job);
+  Marks().put_in(a);
+  return is_to_blame ? -3 : info_for(code, a.rows);
+}
+
+std::shared_ptr<Factors> factors_in(const char* name, const farsolve_array& a) {
+  const Marks marks = Marks::read(a);
+  if (auto factors = Factors::find(marks, a.rows, a.type); factors && marks.are_all_of(a)) return factors;
+  say(name, kUnknownFactors);
+  return nullptr;
+}
+
+// Returns INFO, given A's position among the arguments. LAPACK's own cannot fail, so a failure leaves NaNs.
+int64_t solve(const char* name, char trans, const farsolve_array& a, int position, const farsolve_array& b) {
+  const auto factors = factors_in(name, a);
+  const int code = factors ? factors->solve(name, trans, b) : FARSOLVE_INVALID;
+  if (code == FARSOLVE_OK) return 0;
+  const int64_t info = !factors ? -position : !is_finite(b) ? -(position + 3) : info_for(code, a.rows);
+  fill_with_nans(b);
+  return info;
+}
+
+template <class T, int kType>
+struct Routines {
+  using Real = decltype(std::abs(T()));
+
+  RealRoutine real;
+
+  void gesv(In n, In nrhs, T* a, In lda, Out pivots, T* b, In ldb, Out info) const {
+    const farsolve_array matrix = array(a, n, n, lda), loads = array(b, n, nrhs, ldb);
+    if (!is_large(matrix) || !is_legal(loads)) return real(n, nrhs, a, lda, pivots, b, ldb, info);
+    int64_t outcome = factor(real, matrix, pivots);
+    if (outcome != 0 && outcome != matrix.rows) fill_with_nans(loads);  // a singular A leaves B, as in LAPACK
+    if (outcome == 0 && loads.cols > 0) outcome = solve(real.name, 'N', matrix, 3, loads);
+    real.integers.write(info, outcome);
+  }
+
+  void getrf(In m, In n, T* a, In lda, Out pivots, Out info) const {
+    const farsolve_array matrix = array(a, m, n, lda);
+    // numpy wants only a determinant, and would take any failure for one of 0.
+    if (!is_large(matrix) || real.is_for_numpy) return real(m, n, a, lda, pivots, info);
+    real.integers.write(info, factor(real, matrix, pivots));
+  }
+
+  void getrs(const char* trans, In n, In nrhs, T* a, In lda, In pivots, T* b, In ldb, Out info) const {
+    const farsolve_array lu = array(a, n, n, lda), loads = array(b, n, nrhs, ldb);
+    const int bad = !is_one_of(*trans, "NTCntc") ? 1
+                    : lu.rows < 0                ? 2
+                    : loads.cols < 0             ? 3
+                    : !is_legal(lu)              ? 5
+                    : !is_legal(loads)           ? 8
+                                                 : 0;
+    real.integers.write(info, -bad);  // OpenBLAS only prints it
+    if (bad != 0 || loads.cols == 0 || !is_marked(lu))
+      return real(trans, n, nrhs, a, lda, pivots, b, ldb, info, kOneLetter);
+    real.integers.write(info, solve(real.name, *trans, lu, 4, loads));
+  }
+
+  void gecon(const char* norm, In n, T* a, In lda, const Real* a_norm, Real* rcond, void* work, void* more,
+             Out info) const {
+    const farsolve_array lu = array(a, n, n, lda);
+    if (!is_one_of(*norm, "1OoIi") || !is_marked(lu) || std::islessequal(*a_norm, Real(0)))
+      return real(norm, n, a, lda, a_norm, rcond, work, more, info, kOneLetter);
+    *rcond = std::numeric_limits<Real>::quiet_NaN();
+    const auto factors = factors_in(real.name, lu);
+    if (!factors || std::isnan(*a_norm)) return real.integers.write(info, factors ? -5 : -3);
+    Real inverse_norm = 0;
+    const int code = estimate_inverse_norm(*factors, lu.rows, is_one_of(*norm, "Ii"), inverse_norm);
+    if (code == FARSOLVE_OK) *rcond = 1 / inverse_norm / *a_norm;
+    if (code == FARSOLVE_SINGULAR) *rcond = 0;
+    real.integers.write(info, code == FARSOLVE_SINGULAR ? 0 : info_for(code, lu.rows));
+  }
+
+  void getri(In n, T* a, In lda, In pivots, void* work, In work_size, Out info) const {
+    if (real.integers.read(work_size) == kQuery || !is_marked(array(a, n, n, lda)))
+      return real(n, a, lda, pivots, work, work_size, info);
+    say(real.name, kNoFactors);
+    real.integers.write(info, -2);
+  }
+
+  farsolve_array array(T* numbers, In rows, In cols, In leading) const {
+    return {numbers, real.integers.read(rows),    real.integers.read(cols),
+            1,       real.integers.read(leading), kType};
+  }
+  static bool is_legal(const farsolve_array& a) {
+    return a.rows >= 0 && a.cols >= 0 && a.col_stride >= a.rows;
+  }
+  static bool is_marked(const farsolve_array& a) { return is_legal(a) && Marks::begin(a); }
+  static bool is_large(const farsolve_array& a) {
+    return a.rows >= stated_from_n().value_or(kDefaultFromN) && a.rows == a.cols && is_legal(a) &&
+           a.cols >= Marks::fewest_columns(kType);
+  }
+
+  // By LAPACK's own estimator, which asks for some five solves. The job's condition is of the scaled matrix.
+  int estimate_inverse_norm(Factors& factors, int64_t n, bool by_rows, Real& estimate) const {
+    const std::string name = *real.name + std::string("lacn2");
+    const RealRoutine lacn2 = RealRoutine::find(name.c_str(), real.caller);
+    std::vector<T> v(n), x(n);
+    std::vector<int64_t> signs(n);  // these integers suit either width
+    int64_t wanted = 0, state[3] = {};
+    for (;;) {
+      if constexpr (std::is_same_v<T, Real>) {
+        lacn2(&n, v.data(), x.data(), signs.data(), &estimate, &wanted, state);
+      } else {
+        lacn2(&n, v.data(), x.data(), &estimate, &wanted, state);
+      }
+      if (wanted == 0) return FARSOLVE_OK;
+      const char trans = (wanted == 1) != by_rows ? 'N' : 'C';
+      const int code =
+          factors.solve(real.name, trans, farsolve_vector(kType, x.data(), n), Factors::Warn::never);
+      if (code != FARSOLVE_OK) return code;
+    }
+  }
+};
+
+}  // namespace
+
+#define FARSOLVE_CALL(p, T, type, routine) Routines<T, type>{FARSOLVE_REAL_ROUTINE(#p #routine)}.routine
+
+#define FARSOLVE_ROUTINES(p, T, Real, type)                                                                  \
+  void p##gesv_(In n, In nrhs, T* a, In lda, Out ipiv, T* b, In ldb, Out info) noexcept {                    \
+    FARSOLVE_CALL(p, T, type, gesv)(n, nrhs, a, lda, ipiv, b, ldb, info);                                    \
+  }                                                                                                          \
+  void p##getrf_(In m, In n, T* a, In lda, Out ipiv, Out info) noexcept {                                    \
+    FARSOLVE_CALL(p, T, type, getrf)(m, n, a, lda, ipiv, info);                                              \
+  }                                                                                                          \
+  void p##getrs_(const char* trans, In n, In nrhs, T* a, In lda, In ipiv, T* b, In ldb, Out info) noexcept { \
+    FARSOLVE_CALL(p, T, type, getrs)(trans, n, nrhs, a, lda, ipiv, b, ldb, info);                            \
+  }                                                                                                          \
+  void p##gecon_(const char* norm, In n, T* a, In lda, Real* anorm, Real* rcond, void* work, void* more,     \
+                 Out info) noexcept {                                                                        \
+    FARSOLVE_CALL(p, T, type, gecon)(norm, n, a, lda, anorm, rcond, work, more, info);                       \
+  }                                                                                                          \
+  void p##getri_(In n, T* a, In lda, In ipiv, void* work, In lwork, Out info) noexcept {                     \
+    FARSOLVE_CALL(p, T, type, getri)(n, a, lda, ipiv, work, lwork, info);                                    \
+  }
+
+#pragma GCC visibility push(default)
+extern "C" {
+FARSOLVE_ROUTINES(s, float, float, FARSOLVE_REAL_SINGLE)
+FARSOLVE_ROUTINES(d, double, double, FARSOLVE_REAL)
+FARSOLVE_ROUTINES(c, std::complex<float>, float, FARSOLVE_COMPLEX_SINGLE)
+FARSOLVE_ROUTINES(z, std::complex<double>, double, FARSOLVE_COMPLEX)
+}
+#pragma GCC visibility pop
+
+}  // namespace farsolve::lapack

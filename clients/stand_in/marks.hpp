@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "clients/c/farsolve.h"
+
+// Where LAPACK would leave the factors, every number becomes a mark: a NaN whose spare bits stand for the job
+// that has the matrix. A copy of the marks is as good as they are. They are signalling NaNs, which any
+// arithmetic turns into quiet ones, so "factors" that a program has changed are never taken for the job's.
+//
+// All arrays here are stored by columns. Numbers are handled by their bits, since a program may trap on a
+// NaN.
+namespace farsolve::stand_in {
+
+struct Marks {
+  static constexpr int kKeyBits = 44;
+
+  static Marks of_job(std::string_view id);
+  // Those that `a` would have, by its first row. Of an empty array, the key is 0.
+  static Marks read(const farsolve_array& a);
+  // Whether `a` begins with any mark, even one that has been computed with.
+  static bool begin(const farsolve_array& a);
+  // A float has room for only a part of the key, so the columns take turns.
+  static int fewest_columns(int type);
+
+  void put_in(const farsolve_array& a) const;
+  bool are_all_of(const farsolve_array& a) const;
+  // Whether these eight bytes begin with one of them.
+  bool include(int type, uint64_t bytes) const;
+
+  uint64_t key = 0;  // 0 stands for a factorisation that has failed
+};
+
+int64_t column_bytes(const farsolve_array& a);
+bool is_finite(const farsolve_array& a);
+void fill_with_nans(const farsolve_array& a);
+
+}  // namespace farsolve::stand_in

@@ -1,0 +1,93 @@
+#include "clients/stand_in/memory_search.hpp"
+
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cinttypes>
+#include <cstdio>
+#include <cstring>
+#include <fstream>
+#include <string>
+#include <vector>
+
+namespace farsolve::stand_in {
+namespace {
+
+// A third of a second's worth. Only a tiny array takes more, and that is not worth looking for.
+constexpr int64_t kMostSamples = 1 << 20;
+constexpr int kSamplesAtOnce = 256;
+
+struct Mapping {
+  uintptr_t begin, end;
+  bool is_writable;
+  int64_t used = 0;  // in memory or swapped out
+
+  int64_t size() const { return end - begin; }
+};
+
+// Empty if they cannot be read.
+std::vector<Mapping> own_mappings() {
+  std::vector<Mapping> mappings;
+  std::ifstream file("/proc/self/smaps");
+  for (std::string line; std::getline(file, line);) {
+    uintptr_t begin, end;
+    char rights[5];
+    if (std::sscanf(line.c_str(), "%" SCNxPTR "-%" SCNxPTR " %4s", &begin, &end, rights) == 3)
+      mappings.push_back({begin, end, rights[1] == 'w'});
+    for (const std::string_view field : {"Rss:", "Swap:", "Private_Hugetlb:", "Shared_Hugetlb:"}) {
+      if (!mappings.empty() && line.starts_with(field))
+        mappings.back().used += std::atoll(&line[field.size()]) << 10;
+    }
+  }
+  return file.eof() ? mappings : std::vector<Mapping>();
+}
+
+// Whether two samples in a row are parts. The kernel reads them, since the memory may be unmapped meanwhile.
+bool may_be_within(uintptr_t begin, uintptr_t end, int64_t stride,
+                   const std::function<bool(uint64_t)>& is_part) {
+  uint64_t samples[kSamplesAtOnce];
+  iovec places[kSamplesAtOnce];
+  int in_a_row = 0;
+  for (uintptr_t next = begin; next < end && in_a_row < 2;) {
+    int asked = 0;
+    for (uintptr_t at = next; at < end && asked < kSamplesAtOnce; at += stride)
+      places[asked++] = {reinterpret_cast<void*>(at), sizeof *samples};
+    const iovec into{samples, sizeof samples};
+    const ssize_t bytes = ::process_vm_readv(::gettid(), &into, 1, places, asked, 0);
+    if (bytes < 0 && errno != EFAULT) return true;
+    const int got = bytes < 0 ? 0 : int(bytes / sizeof *samples);
+    for (int i = 0; i < got && in_a_row < 2; ++i) in_a_row = is_part(samples[i]) ? in_a_row + 1 : 0;
+    next += (got + (got < asked)) * stride;
+  }
+  ::explicit_bzero(samples, sizeof samples);  // or the next search would find these
+  return in_a_row == 2;
+}
+
+bool may_be_anywhere(const Footprint& array, int64_t stride, const std::function<bool(uint64_t)>& is_part) {
+  std::vector<Mapping> mappings = own_mappings();
+  // One mapping has much of a copy, or the copy fills several.
+  std::erase_if(mappings, [&](const Mapping& each) {
+    return !each.is_writable || (each.used < array.bytes / 4 && each.used < each.size() / 2);
+  });
+  int64_t samples = 0;
+  for (const Mapping& each : mappings) samples += each.size() / stride;
+  if (mappings.empty() || samples > kMostSamples) return true;
+  for (const Mapping& each : mappings) {
+    if (may_be_within(each.begin, each.end + stride, stride, is_part)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool may_be_in_memory(const Footprint& array, const std::function<bool(uint64_t)>& is_part) {
+  const int64_t stride = array.line_bytes / 2 / sizeof(uint64_t) * sizeof(uint64_t);
+  if (stride == 0 || array.bytes == 0) return true;
+  const auto origin = reinterpret_cast<uintptr_t>(array.origin);
+  if (may_be_within(origin, origin + 2 * stride, stride, is_part)) return true;
+  // Twice, since another thread may move it to where the first search has been.
+  return may_be_anywhere(array, stride, is_part) || may_be_anywhere(array, stride, is_part);
+}
+
+}  // namespace farsolve::stand_in

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+namespace farsolve::stand_in {
+
+// An array that lay at `origin`, and that may since have been copied, transposed, overwritten or freed.
+struct Footprint {
+  const void* origin;
+  int64_t line_bytes;  // that are consecutive in any copy
+  int64_t bytes;
+};
+
+// False only if this process has no copy of it in its memory. `is_part` knows any eight of its bytes.
+// It looks at two places for each line that would fit, and so at very little of the memory.
+bool may_be_in_memory(const Footprint& array, const std::function<bool(uint64_t)>& is_part);
+
+}  // namespace farsolve::stand_in

@@ -1,0 +1,117 @@
+"""Programs that call LAPACK, relinked or with the stand-in preloaded."""
+
+import os
+import subprocess
+import sys
+import textwrap
+import uuid
+from pathlib import Path
+
+import pytest
+from common import NewCluster
+
+from farsolve_lab import Cluster, program
+
+CALLERS = Path(__file__).with_name("callers")
+LIB = program().parents[1] / "lib"
+LINK = f"$(PKG_CONFIG_PATH={LIB}/pkgconfig pkg-config --libs farsolve-lapack)"
+
+
+def run(folder: Path, script: str, code: int = 0, **environment: object) -> subprocess.CompletedProcess[str]:
+    stated = {"FARSOLVE_FROM_N": "20"} | {name: str(value) for name, value in environment.items()}
+    outcome = subprocess.run(["bash", "-ec", script], cwd=folder, env=os.environ | stated,
+                             capture_output=True, text=True, timeout=600)
+    assert outcome.returncode == code, outcome.stdout + outcome.stderr
+    return outcome
+
+
+def run_python(folder: Path, script: str, config: object) -> str:
+    """Returns its standard error."""
+    (folder / "script.py").write_text(textwrap.dedent(f"""
+        import json, os, subprocess, numpy as np, pytest, scipy.linalg as sl
+        def farsolve(*words):
+            return subprocess.run(["{program()}", *words], check=True, stdout=subprocess.PIPE).stdout
+        def jobs():
+            return [job for job in json.loads(farsolve("list", "--json")) if "/" not in job["id"]]
+        random = np.random.default_rng(1)
+        a, x = random.standard_normal((300, 300)) + 40 * np.eye(300), random.standard_normal(300)
+        """) + textwrap.dedent(script))
+    return run(folder, f"LD_PRELOAD={LIB}/libfarsolve_lapack.so {sys.executable} script.py",
+               FARSOLVE_CONFIG=config, MALLOC_MMAP_THRESHOLD_=1 << 17).stderr  # as for large arrays
+
+
+@pytest.mark.parametrize("letter, numbers, lapack", [
+    ("s", "-DT=real -DK=4", "-llapack"),
+    ("d", "-DT=real -DK=8", "-Wl,--as-needed -lopenblas"),
+    ("c", "-DT=complex -DK=4", "-lopenblas"),
+    ("z", "-DT=complex -DK=8 -fdefault-integer-8", "-l:liblapack64.so.3")])
+def test_a_relinked_program_that_traps_on_nans_finds_lapacks_conventions(
+        cluster: Cluster, scratch: Path, letter: str, numbers: str, lapack: str) -> None:
+    names = " ".join(f"-D{name.upper()}={letter}{name}" for name in "gesv getrf getrs gecon getri".split())
+    outcome = run(scratch, f"gfortran -ffpe-trap=invalid,zero,overflow {numbers} {names} {CALLERS}/lapack.F90"
+                           f" {LINK} {lapack}; ./a.out", FARSOLVE_CONFIG=cluster.config)
+    assert outcome.stdout.endswith("all is well\n")
+    assert f"{letter}getri: A holds no factors" in outcome.stderr
+
+
+def test_factors_that_lapacke_has_moved_and_transposed_are_kept(cluster: Cluster, scratch: Path) -> None:
+    outcome = run(scratch, f"cc {CALLERS}/lapacke.c {LINK} -llapacke; ./a.out",
+                  FARSOLVE_CONFIG=cluster.config)
+    assert outcome.stdout == "nan -8 1 81.0\nnan -2 0.5 25.0\n"
+
+
+def test_scipy_keeps_the_factors_that_it_has_and_frees_the_others(cluster: Cluster, scratch: Path) -> None:
+    user = cluster.add_user(f"u{uuid.uuid4().hex[:8]}")
+    run_python(scratch, """
+        from concurrent.futures import ThreadPoolExecutor
+        first = sl.lu_factor(a)
+        first = first[0].copy("C"), first[1]
+        for scale in 2, 3:
+            assert np.allclose(sl.lu_solve(sl.lu_factor(scale * a), scale * a @ x), x)
+            assert [job["matrix"]["pinned"] for job in jobs()] == [True, True]
+        if os.fork() == 0:
+            raise SystemExit(not np.allclose(sl.lu_solve(first, a @ x), x))
+        assert os.wait()[1] == 0
+        with ThreadPoolExecutor() as threads:
+            found = [threads.submit(np.linalg.solve, 1j * a, 1j * a @ x),
+                     threads.submit(sl.lu_solve, first, a @ x), threads.submit(sl.lu_solve, first, x @ a, 1)]
+        assert all(np.allclose(each.result(), x) for each in found)
+        for letter, norm in ("1", 1), ("I", np.inf):
+            rcond, info = sl.lapack.dgecon(first[0], np.linalg.norm(a, norm), letter)
+            exact = np.linalg.norm(a, norm) * np.linalg.norm(np.linalg.pinv(a), norm)
+            assert info == 0 and 0.999 < rcond * exact < 2
+        np.save("factors.npy", first[0])
+        """, user.config)
+    assert not [job for job in user.run("list", json=True).json if "/" not in job["id"]]
+    assert "in the same run" in run_python(scratch, """
+        with pytest.raises(ValueError):
+            sl.lu_solve((np.load("factors.npy"), np.arange(300)), x)
+        """, user.config)
+
+
+def test_without_a_cluster_small_orders_work_and_no_large_one_seems_to(scratch: Path) -> None:
+    assert "set FARSOLVE_CONFIG" in run_python(scratch, """
+        small = a[:19, :19]
+        assert np.allclose(sl.solve(small, small @ x[:19]), x[:19])
+        assert np.allclose(sl.inv(small), np.linalg.inv(small)) and np.linalg.det(small) > 0
+        lu, pivots, found, info = sl.lapack.dgesv(a, x)
+        assert info == 301 and np.isnan(found).all() and np.isnan(lu).all()
+        found, info = sl.lapack.dgetrs(lu, pivots, x)
+        assert info == -4 and np.isnan(found).all() and np.linalg.det(np.eye(300)) == 1
+        """, "")
+
+
+def test_a_program_gets_its_x_after_the_cluster_has_lost_its_power_and_a_disk(new_cluster: NewCluster,
+                                                                              scratch: Path) -> None:
+    cluster = new_cluster(workers=4)
+    run_python(scratch, f"""
+        lu = sl.lu_factor(a)
+        nodes = {[node.name for node in cluster.nodes()]}
+        farsolve("local", "kill", "{cluster.folder}", *nodes)
+        farsolve("local", "wipe", "{cluster.folder}", "worker1")
+        farsolve("local", "restart", "{cluster.folder}", *nodes)
+        assert np.allclose(sl.lu_solve(lu, a @ x), x)
+        farsolve("delete", jobs()[0]["id"])
+        found, info = sl.lapack.dgetrs(*lu, x)
+        assert info == 301 and np.isnan(found).all()
+        """, cluster.config)
