@@ -25,13 +25,13 @@ def benchmark(case: Case, repeats: int, sizes: list[int]) -> list[Table]:
     setting = str(case).replace(f"n = {case.n:,}, ", "")
     table = Table(f"{setting}. SciPy's LAPACK has a thread for each worker. Every answer was checked.")
     with case.cluster() as cluster:
-        ways = {"LAPACK": {}, "stand-in": {"LD_PRELOAD": program().parents[1] / "lib/libfarsolve_lapack.so"}}
+        ways = {"LAPACK": "", "stand-in": program().parents[1] / "lib/libfarsolve_lapack.so"}
         for n, seed in ((n, seed) for n in sizes for seed in range(1, repeats + 1)):
             row = {"n": f"{n:,}", "the stand-in uses": "LAPACK" if n < FROM_N else "the cluster"}
             with replace(case, n=n).system(seed) as system:
-                for way, environment in ways.items():
+                for way, preloaded in ways.items():
                     seconds = _seconds(system, FARSOLVE_CONFIG=cluster.config, FARSOLVE_FROM_N=FROM_N,
-                                       OPENBLAS_NUM_THREADS=case.workers, **environment)
+                                       OPENBLAS_NUM_THREADS=case.workers, LD_PRELOAD=preloaded)
                     row |= {f"{way}: {routine} s": f"{taken:.3g}" for routine, taken in seconds.items()}
             table.add(row)
     return [table]
