@@ -7,6 +7,7 @@ namespace farsolve::job {
 namespace {
 
 constexpr Seconds kShortestWait{1}, kLongestWait{15};
+constexpr Index kBlocksAtOnce = 4;
 
 void wait_and_say_why(JobJournal& job_journal, Seconds time, const std::string& reason) {
   pb::Progress& progress = *job_journal.job().mutable_progress();
@@ -16,7 +17,7 @@ void wait_and_say_why(JobJournal& job_journal, Seconds time, const std::string& 
   sleep_for(time);
 }
 
-Result<pb::Blob> put_when_enough_are_live(store::Store& store, JobJournal& job_journal, const Buffer& x) {
+Result<pb::Blob> put_when_enough_are_live(store::Store& store, JobJournal& job_journal, const Columns& x) {
   for (;;) {
     const Status enough = store.check_enough_live(std::min(x.size(), store::kBlobBlockSize));
     if (enough) break;
@@ -25,8 +26,19 @@ Result<pb::Blob> put_when_enough_are_live(store::Store& store, JobJournal& job_j
                      "the answer waits until it can be stored safely: " + enough.error().message);
   }
   pb::Blob blob;
-  const Status stored = store.for_whole_cluster(
-      [&] { blob = store.put_blob(bucket_name("result", job_journal.job().id()), x).value(); });
+  blob.set_bucket(bucket_name("result", job_journal.job().id()));
+  blob.set_size(x.size());
+  while (blob.digests_size() < x.blocks()) blob.add_digests();
+  const auto put = [&](Index i) {
+    Buffer block;
+    offload(Lane::io, [&] { block = x.block(i); });
+    blob.set_digests(
+        int(i),
+        store.put_blob(blob.bucket(), block, nullptr, store::Precedence::usual, store::Redundancy::full, i)
+            ->digests(0));
+  };
+  const Status stored =
+      store.for_whole_cluster([&] { for_each_index(x.blocks(), kBlocksAtOnce, put).value(); });
   if (!stored) return stored.error();
   return blob;
 }
@@ -35,7 +47,7 @@ Result<pb::Blob> put_when_enough_are_live(store::Store& store, JobJournal& job_j
 
 void store_result(const Services& services, JobJournal& job_journal, RightHandSides& solved) {
   pb::Job& job = job_journal.job();
-  const Buffer& x = solved.x();
+  const Columns& x = solved.x();
   Result<pb::Blob> blob =
       solved.stored() ? *solved.stored() : put_when_enough_are_live(services.store, job_journal, x);
   control::RoomShortage shortage;

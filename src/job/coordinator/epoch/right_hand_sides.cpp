@@ -1,7 +1,5 @@
 #include "job/coordinator/epoch/right_hand_sides.hpp"
 
-#include <cstring>
-
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "core/validation.hpp"
@@ -12,7 +10,6 @@ namespace farsolve::job {
 namespace {
 
 using numeric::Findings;
-using numeric::Matrix;
 using numeric::Verdict;
 
 constexpr Index kBlocksAtOnce = 4;
@@ -36,10 +33,10 @@ RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
   is_solved_.resize(count_);
   const bool spills = rhs_spill(size, services.directory.self().memory) > 0;
   if (spills) probe("solve.spilled_right_hand_sides");
-  rows_ = spills ? spill(size, services) : Buffer::allocate(size);
-  is_loaded_.resize(ceil_div(size, store::kBlobBlockSize));
+  columns_ = {spills ? spill(size, services) : Buffer::allocate(size), job};
+  is_loaded_.resize(columns_.blocks());
   if (!job.progress().saved_batches().empty()) load();
-  for (const SavedBatches::Solved& batch : saved_.restore(job.progress(), rows_))
+  for (const SavedBatches::Solved& batch : saved_.restore(job.progress(), columns_))
     count_as_solved(batch.rhs_range, batch.findings, batch.checksum_change);
 }
 
@@ -49,11 +46,11 @@ void RightHandSides::load() {
     const Buffer whole =
         Buffer::allocate(std::min(store::kBlobBlockSize, b_.size() - i * store::kBlobBlockSize));
     services_.store.read_blob(b_, i, whole).value();
-    const Buffer read = whole.slice(0, block(i).size());
+    const Buffer read = whole.slice(0, columns_.size_of_block(i));
     std::uint64_t sum = 0;
     offload(Lane::io, [&] {
       sum = additive_checksum(read.as<const double>(), i * kNumbersPerBlock);
-      std::memcpy(block(i).data(), read.data(), read.size());
+      columns_.set_block(i, read);
     });
     checksum_ += sum, is_loaded_[i] = true;
     loaded_.notify();
@@ -86,7 +83,7 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
   if (findings_.verdict != Verdict::solved) {
     check_each_block([](Index, const Buffer&) { return true; });  // or damage could fail the job
   } else if (helpers && helpers->keep_batches()) {
-    store_through<E>(*helpers, job);
+    store_through(*helpers, job);
   }
   return findings_;
 }
@@ -106,7 +103,7 @@ void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& 
       refine_next(system, job, count_, helpers);
     }
     // After the last, the result is stored.
-    if (solved_ < count_ && findings_.verdict == Verdict::solved) saved_.save_if_due(rows_);
+    if (solved_ < count_ && findings_.verdict == Verdict::solved) saved_.save_if_due(columns_);
     reply_cache.forget_replies();
   }
 }
@@ -135,7 +132,7 @@ void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job&
   saved_.resume();
   if (helpers && start_.first != rhs_range) start_ = {rhs_range, helpers->earlier_iterates(rhs_range)};
   if (helpers) helpers->use_backup(system, rhs_range, start_.second);
-  take<E>(rhs_range, refine_batch(system, job, rhs_range, columns_of<E>(rhs_range, {0, job.n()}, job)), job);
+  take(rhs_range, refine_batch(system, job, rhs_range, columns_of(rhs_range, {0, job.n()})));
   time_per_rhs_ = (now() - began) / rhs_range.count;
 }
 
@@ -165,14 +162,14 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
     helpers.refine(
         batches,
         [&](RhsRange rhs_range) {
-          return columns_of<E>(rhs_range, {0, job.n()}, job);
+          return columns_of(rhs_range, {0, job.n()});
         },
         [&](RhsRange rhs_range, const RefinedBatch& batch, bool are_all_dealt) {
           if (are_all_dealt && !put_off_until) put_off_until = now() + saved_.interval();
-          const bool goes_on = take<E>(rhs_range, batch, job);
+          const bool goes_on = take(rhs_range, batch);
           is_taken = true, changed.notify();
           if (goes_on && solved_ < count_ && saved_.is_far_behind() && now() >= put_off_until)
-            saved_.save_if_due(rows_, true);
+            saved_.save_if_due(columns_, true);
           return goes_on;
         });
   };
@@ -181,7 +178,7 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
       changed.wait([&] { return is_taken && solved_ < count_; });
       if (now() < put_off_until) sleep_for(*put_off_until - now());
       is_taken = false;
-      saved_.save_if_due(rows_, true);
+      saved_.save_if_due(columns_, true);
     }
   };
   race({[&] { side_by_side(refine_first, refine_others); }, save_behind,
@@ -189,15 +186,12 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
       .value();
 }
 
-template <numeric::Entry E>
 void RightHandSides::store_through(Helpers& helpers, const pb::Job& job) {
   std::optional<pb::Blob> blob;
   std::vector<Digest> digests;
   RunningDigest whole;
   side_by_side(
-      [&] {
-        blob = helpers.store([&](RhsRange range, RowSpan rows) { return columns_of<E>(range, rows, job); });
-      },
+      [&] { blob = helpers.store([&](RhsRange range, RowSpan rows) { return columns_of(range, rows); }); },
       [&] {
         check_each_block([&](Index, const Buffer& copy) {
           return whole.add(copy.view()), digests.push_back(sha256(copy.view())), true;
@@ -209,33 +203,21 @@ void RightHandSides::store_through(Helpers& helpers, const pb::Job& job) {
   stored_ = blob, digest_ = whole.finish();
 }
 
-template <numeric::Entry E>
-numeric::View<E> RightHandSides::rows_of(RhsRange rhs_range, const pb::Job& job) const {
-  const Index width = columns_per_rhs(job);
-  return Matrix<E>(rows_, count_ * width, job.n())
-      .row_range(rhs_range.first * width, rhs_range.end() * width);
-}
-
-template <numeric::Entry E>
-Buffer RightHandSides::columns_of(RhsRange rhs_range, RowSpan rows, const pb::Job& job) {
+Buffer RightHandSides::columns_of(RhsRange rhs_range, RowSpan rows) {
   await_load();
-  Matrix<E> b;
-  offload(Lane::io,
-          [&] { b = numeric::transposed<E>(rows_of<E>(rhs_range, job).col_range(rows.first, rows.end)); });
-  return b.buffer();
+  Buffer b;
+  offload(Lane::io, [&] { b = columns_.columns(rhs_range, rows); });
+  return b;
 }
 
 // Returns whether all have been solved so far.
-template <numeric::Entry E>
-bool RightHandSides::take(RhsRange rhs_range, const RefinedBatch& batch, const pb::Job& job) {
+bool RightHandSides::take(RhsRange rhs_range, const RefinedBatch& batch) {
   await_load();
   if (findings_.verdict != Verdict::solved) return false;
   if (batch.findings.verdict != Verdict::solved) return findings_ = batch.findings, false;
-  const numeric::View<E> rows = rows_of<E>(rhs_range, job);
-  const Matrix<E> x(batch.x, rows.cols, rows.rows);
   {
     const Shield shield;  // or a fault could leave x where the next epoch looks for b
-    offload(Lane::io, [&] { numeric::transpose<E>(x, rows); });
+    offload(Lane::io, [&] { columns_.set_columns(rhs_range, batch.x); });
     count_as_solved(rhs_range, batch.findings, batch.checksum_change);
     saved_.add(rhs_range, batch);
   }
@@ -250,9 +232,9 @@ void RightHandSides::count_as_solved(RhsRange rhs_range, const Findings& finding
   if (findings_.verdict == Verdict::solved) findings_ = worst_of(findings_, findings);
 }
 
-const Buffer& RightHandSides::x() const {
+const Columns& RightHandSides::x() const {
   require(solved_ == count_, "only a whole x is given out");
-  return rows_;
+  return columns_;
 }
 
 Digest RightHandSides::confirm(const pb::Blob& stored) {
@@ -265,18 +247,13 @@ Digest RightHandSides::confirm(const pb::Blob& stored) {
   return digest.finish();
 }
 
-Buffer RightHandSides::block(Index i) const {
-  const Bytes offset = i * store::kBlobBlockSize;
-  return rows_.slice(offset, std::min(store::kBlobBlockSize, rows_.size() - offset));
-}
-
 // A block at a time, since a long call on the disk counts as a hang.
 void RightHandSides::check_each_block(const std::function<bool(Index, const Buffer&)>& accept) {
   std::uint64_t sum = 0;
   bool accepted = true;
-  for (Index i = 0; i < ceil_div(rows_.size(), store::kBlobBlockSize); ++i) {
+  for (Index i = 0; i < columns_.blocks(); ++i) {
     offload(Lane::io, [&] {
-      const Buffer copy = Buffer::copy_of(block(i).view());
+      const Buffer copy = columns_.block(i);
       sum += additive_checksum(copy.as<const double>(), i * kNumbersPerBlock);
       accepted &= accept(i, copy);
     });

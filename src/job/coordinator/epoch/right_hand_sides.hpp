@@ -28,8 +28,8 @@ class RightHandSides {
   template <numeric::Entry E>
   numeric::Findings solve(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
                           Helpers* helpers);
-  // Row after row, as the store keeps it. Only once all are solved.
-  const Buffer& x() const;
+  // Only once all are solved.
+  const Columns& x() const;
   // If the helpers of the latest solve() have put that very x into the store.
   const std::optional<pb::Blob>& stored() const { return stored_; }
   // The digest of x. Throws Failure, and serves no more, unless what was stored is the x that passed the gate
@@ -37,7 +37,6 @@ class RightHandSides {
   Digest confirm(const pb::Blob& stored);
 
  private:
-  Buffer block(Index i) const;
   void check_each_block(const std::function<bool(Index, const Buffer&)>& accept);
   void await_load();
   numeric::Certificate certificate() const {
@@ -52,14 +51,9 @@ class RightHandSides {
                   Helpers* helpers);
   template <numeric::Entry E>
   void refine_on(Helpers& helpers, Index width, const numeric::RemoteSystem<E>& system, const pb::Job& job);
-  template <numeric::Entry E>
   void store_through(Helpers& helpers, const pb::Job& job);
-  template <numeric::Entry E>
-  numeric::View<E> rows_of(RhsRange rhs_range, const pb::Job& job) const;
-  template <numeric::Entry E>
-  Buffer columns_of(RhsRange rhs_range, RowSpan rows, const pb::Job& job);
-  template <numeric::Entry E>
-  bool take(RhsRange rhs_range, const RefinedBatch& batch, const pb::Job& job);
+  Buffer columns_of(RhsRange rhs_range, RowSpan rows);
+  bool take(RhsRange rhs_range, const RefinedBatch& batch);
   void count_as_solved(RhsRange rhs_range, const numeric::Findings& findings, std::uint64_t checksum_change);
 
   const Services& services_;
@@ -67,7 +61,7 @@ class RightHandSides {
   const Index count_;
   SavedBatches saved_;
   const pb::Blob b_;
-  Buffer rows_;
+  Columns columns_;
   std::vector<bool> is_loaded_;  // each block of those
   Signal loaded_;
   std::uint64_t checksum_ = 0;  // that rows_ should have

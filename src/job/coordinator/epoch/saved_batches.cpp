@@ -1,7 +1,5 @@
 #include "job/coordinator/epoch/saved_batches.hpp"
 
-#include <cstring>
-
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "core/validation.hpp"
@@ -41,18 +39,15 @@ SavedBatches::SavedBatches(const Services& services, const pb::Job& job)
       count_(job.rhs_count()),
       entry_bytes_(entry_bytes(job.dtype())) {}
 
-Buffer SavedBatches::in_row(const Buffer& rows, Index row, RhsRange rhs_range) const {
-  return rows.slice((row * count_ + rhs_range.first) * entry_bytes_, rhs_range.count * entry_bytes_);
-}
-
-std::vector<SavedBatches::Solved> SavedBatches::restore(const pb::Progress& progress, const Buffer& rows) {
+std::vector<SavedBatches::Solved> SavedBatches::restore(const pb::Progress& progress,
+                                                        const Columns& columns) {
   std::vector<Solved> restored;
   lost_work_ = Seconds(progress.unsaved_refinement_s());
   const Instant give_up_at = now() + Seconds(kTimeoutsForReading * services_.settings.failure_timeout_s);
   const auto named = progress.saved_batches();  // the record changes meanwhile
   for (const pb::SavedBatch& saved : named) {
     const auto bytes = read(saved, give_up_at);
-    const auto batch = bytes ? put_back(saved, bytes.value(), rows) : std::nullopt;
+    const auto batch = bytes ? put_back(saved, bytes.value(), columns) : std::nullopt;
     probe(batch ? "solve.restored_batch" : "solve.saved_batch_was_lost");
     if (batch) {
       restored.push_back(*batch);
@@ -77,7 +72,7 @@ Result<Buffer> SavedBatches::read(const pb::SavedBatch& saved, Instant give_up_a
 
 // The checksum shows that this is the x that passed the gate, and that the gate saw these columns of b.
 std::optional<SavedBatches::Solved> SavedBatches::put_back(const pb::SavedBatch& saved, const Buffer& bytes,
-                                                           const Buffer& rows) const {
+                                                           const Columns& columns) const {
   const RhsRange rhs_range{saved.first(), saved.count()};
   if (!is_below(rhs_range.first, count_) || rhs_range.count < 1 ||
       rhs_range.count > count_ - rhs_range.first || bytes.size() < size_of(rhs_range))
@@ -91,13 +86,13 @@ std::optional<SavedBatches::Solved> SavedBatches::put_back(const pb::SavedBatch&
   const Bytes width = rhs_range.count * entry_bytes_;
   std::uint64_t change = 0;
   offload(Lane::io, [&] {
+    const Buffer b = columns.rows(rhs_range);
     for (Index row = 0; row < n_; ++row) {
       const Index place = (row * count_ + rhs_range.first) * entry_bytes_ / kNumberBytes;
       change += additive_checksum(bytes.slice(row * width, width).as<const double>(), place) -
-                additive_checksum(in_row(rows, row, rhs_range).as<const double>(), place);
+                additive_checksum(b.slice(row * width, width).as<const double>(), place);
     }
-    for (Index row = 0; row < n_ && change == batch.checksum_change; ++row)
-      std::memcpy(in_row(rows, row, rhs_range).data(), bytes.data() + row * width, width);
+    if (change == batch.checksum_change) columns.set_rows(rhs_range, bytes);
   });
   if (change != batch.checksum_change) return std::nullopt;
   return Solved{rhs_range, batch.findings, change};
@@ -124,7 +119,7 @@ Seconds SavedBatches::interval() const { return Seconds(kMostUnsaved * services_
 
 bool SavedBatches::is_far_behind() const { return unsaved_work() >= 2 * interval(); }
 
-void SavedBatches::save_if_due(const Buffer& rows, bool work_goes_on) {
+void SavedBatches::save_if_due(const Columns& columns, bool work_goes_on) {
   const auto turn = saving_.acquire();
   if (unsaved_work() < interval() || now() < next_try_) return;
   while (!unsaved_.empty()) {
@@ -136,7 +131,7 @@ void SavedBatches::save_if_due(const Buffer& rows, bool work_goes_on) {
       joined.checksum_change += next.checksum_change;
       joined.work += next.work;
     }
-    if (const Status saved = save(joined, rows); !saved) {
+    if (const Status saved = save(joined, columns); !saved) {
       probe("solve.batch_was_not_saved");
       JobLog{job_id_}.warn("Solved right-hand sides were not saved: {}", saved.error().message);
       next_try_ = now() + interval();
@@ -148,16 +143,13 @@ void SavedBatches::save_if_due(const Buffer& rows, bool work_goes_on) {
   if (!work_goes_on) resume();
 }
 
-Status SavedBatches::save(const Solved& batch, const Buffer& rows) {
+Status SavedBatches::save(const Solved& batch, const Columns& columns) {
   const Instant began = now();
   const std::string trailer =
       subject_ + encode(RefinedBatch{batch.findings, {}, batch.checksum_change}).message.SerializeAsString();
-  const Bytes width = batch.rhs_range.count * entry_bytes_;
-  const Buffer bytes = Buffer::allocate(n_ * width + std::ssize(trailer));
+  Buffer bytes;
   offload(Lane::io, [&] {
-    for (Index row = 0; row < n_; ++row)
-      std::memcpy(bytes.data() + row * width, in_row(rows, row, batch.rhs_range).data(), width);
-    std::memcpy(bytes.data() + n_ * width, trailer.data(), trailer.size());
+    bytes = concatenate(std::array{columns.rows(batch.rhs_range), Buffer::copy_of(trailer)});
   });
   pb::Blob blob;
   const Status stored = services_.store.for_whole_cluster([&] {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "job/protocol/batch.hpp"
+#include "job/coordinator/epoch/columns.hpp"
 #include "job/protocol/services.hpp"
 
 namespace farsolve::job {
@@ -11,7 +11,7 @@ namespace farsolve::job {
 numeric::Findings worst_of(const numeric::Findings& one, const numeric::Findings& other);
 
 // The checkpoint of a refinement: solved batches are put into the store, and the job's record names them by
-// their digests. `rows` is always the job's b, row after row, with x in the columns that are solved.
+// their digests. `columns` are always the job's b, with x in those that are solved.
 class SavedBatches {
  public:
   struct Solved {
@@ -24,7 +24,7 @@ class SavedBatches {
   SavedBatches(const Services& services, const pb::Job& job);
 
   // Puts into `rows` the batches that the record names, as far as they can be read and are of that b.
-  std::vector<Solved> restore(const pb::Progress& progress, const Buffer& rows);
+  std::vector<Solved> restore(const pb::Progress& progress, const Columns& columns);
   // What earlier coordinators had refined beyond those.
   Seconds lost_work() const { return lost_work_; }
 
@@ -33,7 +33,7 @@ class SavedBatches {
   void note_work();
   void add(RhsRange rhs_range, const RefinedBatch& batch);
   // A job can end without them, so if the store refuses, they wait for a later call.
-  void save_if_due(const Buffer& rows, bool work_goes_on = false);
+  void save_if_due(const Columns& columns, bool work_goes_on = false);
   // Less work than this is not worth saving.
   Seconds interval() const;
   // So much is unsaved that refinement should wait for the store.
@@ -42,11 +42,11 @@ class SavedBatches {
 
  private:
   Seconds unsaved_work() const;
-  Status save(const Solved& batch, const Buffer& rows);
+  Status save(const Solved& batch, const Columns& columns);
   Result<Buffer> read(const pb::SavedBatch& saved, Instant give_up_at);
-  std::optional<Solved> put_back(const pb::SavedBatch& saved, const Buffer& bytes, const Buffer& rows) const;
+  std::optional<Solved> put_back(const pb::SavedBatch& saved, const Buffer& bytes,
+                                 const Columns& columns) const;
   Bytes size_of(RhsRange rhs_range) const { return n_ * rhs_range.count * entry_bytes_; }
-  Buffer in_row(const Buffer& rows, Index row, RhsRange rhs_range) const;
 
   const Services& services_;
   const std::string job_id_;
