@@ -58,6 +58,17 @@ class Peers {
     return reply;
   }
 
+  // For a request that may be served twice, so that a connection that breaks under it ends no epoch.
+  template <class Reply, class Request>
+  Result<With<Reply>> call_and_repeat(WorkerId to, const Request& request, const Buffer& payload = {}) {
+    for (Index tries = 1;; ++tries, sleep_for(kBetweenTries)) {
+      const Instant asked = now();
+      auto reply = call<Reply>(to, request, payload);
+      const bool broke = !reply && reply.error().code == Code::unavailable && now() - asked < kLongestBreak;
+      if (!broke || tries == kMostTries) return reply;
+    }
+  }
+
   // Those that the epoch goes on without.
   void set_lost(std::set<WorkerId> lost) { lost_ = std::move(lost), lost_changed_->notify(); }
   bool is_lost(WorkerId worker) const { return lost_.contains(worker); }
@@ -99,6 +110,10 @@ class Peers {
   }
 
  private:
+  static constexpr Index kMostTries = 5;
+  static constexpr Seconds kBetweenTries{0.05};
+  static constexpr Seconds kLongestBreak{2};  // a slower failure is a dead link, which a new epoch must avoid
+
   void count(WorkerId other, const google::protobuf::Message& message, const Buffer& payload) {
     if (!is_near(other)) wan_bytes_ += message.ByteSizeLong() + payload.size();
   }

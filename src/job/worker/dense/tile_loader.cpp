@@ -101,8 +101,9 @@ void TileLoader::deal(const wire::InputPass& request, Equilibration* equilibrati
         wire::PartRows rows;
         rows.set_epoch(plan_.epoch());
         rows.set_part(part);
+        rows.set_columns_are_scaled(!equilibration);
         assign(rows.mutable_columns(), order.blocks);
-        if (const auto reply = peers_.call<wire::Done>(order.holder, rows, slice); !reply)
+        if (const auto reply = peers_.call_and_repeat<wire::Done>(order.holder, rows, slice); !reply)
           delivered = reply.error();
       });
     }
@@ -129,6 +130,9 @@ void TileLoader::scale_columns(const wire::InputPass& request) {
 
 void TileLoader::receive(const wire::PartRows& rows, const Buffer& elements) {
   check(rows, factors_.shard);
+  Delivery& delivery = deliveries_[{rows.part(), rows.columns_are_scaled()}];
+  const auto permit = delivery.one_at_a_time.acquire();
+  if (delivery.is_done) return;
   const Index first_row = layout_.first_row(rows.part());
   const Index height = layout_.rows_in_part(rows.part()), top = layout_.place_of(first_row);
   offload(Lane::compute, [&] {
@@ -145,6 +149,7 @@ void TileLoader::receive(const wire::PartRows& rows, const Buffer& elements) {
       }
     });
   });
+  delivery.is_done = true;
 }
 
 }  // namespace farsolve::job

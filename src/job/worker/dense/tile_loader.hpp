@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "job/passes/input_reader.hpp"
 #include "job/worker/dense/factors.hpp"
 
@@ -16,6 +18,12 @@ class TileLoader {
   void receive(const wire::PartRows& rows, const Buffer& elements);
 
  private:
+  // A repeated request's twin may come late, and must not undo what has been done to the tiles since.
+  struct Delivery {
+    Semaphore one_at_a_time{1};
+    bool is_done = false;
+  };
+
   // With an equilibration, it takes the rows' exponents from that.
   void deal(const wire::InputPass& request, numeric::Equilibration* equilibration);
   void scale_columns(const wire::InputPass& request);
@@ -26,6 +34,7 @@ class TileLoader {
   Factors& factors_;
   const lu::Layout& layout_;
   const wire::Prepare& plan_;
+  std::map<std::pair<Index, bool>, Delivery> deliveries_;  // by part, and whether its columns are scaled
 };
 
 }  // namespace farsolve::job
