@@ -235,7 +235,9 @@ void ModelProcess::send(char request) {
 // reads only after it has answered. So a nudge that is gone before the answer has come convicts it, by no
 // clock.
 void ModelProcess::await_answer() {
+  limits_.while_waiting();
   for (bool nudged = false; !is_readable(answers_.reader, kNudgeAfterMs); nudged = true) {
+    limits_.while_waiting();
     if (!nudged) send(kModelNudge);
     if (!is_readable(requests_.reader) && !is_readable(answers_.reader))
       fail(kProgramsFault, "hung: it waits for input instead of answering");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -23,6 +24,8 @@ struct Limits {
   Bytes memory = kGiB;  // of address space, beside its data
   Seconds to_open{120};
   Seconds for_request{30};
+  // Called by the thread that waits for an answer: at once, and then five times a second.
+  std::function<void()> while_waiting = [] {};
 };
 
 // A program and its data, sealed in memory. Any number of processes share them, whatever their parameters.

@@ -10,8 +10,9 @@ import pytest
 from common import NewCluster, new_id
 from numpy.typing import NDArray
 
-from farsolve_lab import Cluster, Json, holds, program
+from farsolve_lab import Cluster, Json, holds, program, wait_until
 from farsolve_lab.api import Response
+from farsolve_lab.processes import processor_seconds
 
 
 def digest(data: bytes) -> str:
@@ -110,6 +111,25 @@ def test_a_bad_program_fails_only_its_own_job(new_cluster: NewCluster) -> None:
 def children_of(pid: int) -> list[int]:
     listings = Path(f"/proc/{pid}/task").glob("*/children")
     return [int(child) for listing in listings for child in listing.read_text().split()]
+
+
+def test_other_jobs_go_on_beside_a_program_that_spins(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers=4, settings={"threads": 1, "model_request_cpu_s": 3000})
+    commit(cluster, "spinning", "900 spin-midway", method="dense")
+
+    def spins() -> bool:
+        programs = [child for node in cluster.nodes("worker") if node.pid for child in children_of(node.pid)]
+        return processor_seconds(programs) > 1
+
+    wait_until(spins, "the program spins")
+    np.save(scratch / "A.npy", matrix(900))
+    np.save(scratch / "b.npy", own_rhs(900))
+    cluster.ask("submit", scratch / "A.npy", scratch / "b.npy", id="stored")
+    commit(cluster, "sound", "900 real")
+    for job_id in ("stored", "sound"):
+        check(cluster, job_id, matrix(900), own_rhs(900))
+    assert cluster.status("spinning")["state"] == "running"
+    cluster.ask("cancel", "spinning")
 
 
 def test_a_job_outlives_killed_programs_and_its_coordinator(new_cluster: NewCluster) -> None:

@@ -13,6 +13,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "core/runtime/compute_lane.hpp"
 #include "core/runtime/hang_detector.hpp"
 
 namespace farsolve {
@@ -49,7 +50,7 @@ struct EventLoop::State {
   Timer next_timer = 1;
   std::mt19937_64 chance = seeded_by_the_system();
   HangDetector hang_watch;
-  asio::thread_pool compute{std::size_t(cores)};
+  ComputeLane compute{cores};
   asio::thread_pool io{std::size_t(cores + kSpareIoThreads)};
   std::thread thread{[this] { context.run(); }};
 };
@@ -98,16 +99,16 @@ void EventLoop::cancel(Timer timer) { const auto removed = state_->alarms.extrac
 
 void EventLoop::offload(Lane lane, Callback work, Callback done) {
   state_->computing += lane == Lane::compute;
-  asio::post(lane == Lane::compute ? state_->compute : state_->io,
-             [state = state_.get(), lane, work = std::move(work), done = std::move(done)]() mutable {
-               state->hang_watch.run(work);
-               state->computing -= lane == Lane::compute;
-               // `work` goes back too, so that its captures are destroyed on the loop.
-               asio::post(state->context, [work = std::move(work), done = std::move(done)]() mutable {
-                 work = nullptr;
-                 done();
-               });
-             });
+  auto task = [state = state_.get(), lane, work = std::move(work), done = std::move(done)]() mutable {
+    state->hang_watch.run(work);
+    state->computing -= lane == Lane::compute;
+    // `work` goes back too, so that its captures are destroyed on the loop.
+    asio::post(state->context, [work = std::move(work), done = std::move(done)]() mutable {
+      work = nullptr;
+      done();
+    });
+  };
+  lane == Lane::compute ? state_->compute.post(std::move(task)) : asio::post(state_->io, std::move(task));
 }
 
 asio::io_context& EventLoop::context() { return state_->context; }

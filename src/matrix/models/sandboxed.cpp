@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "core/digest.hpp"
+#include "core/runtime/compute_lane.hpp"
 #include "core/runtime/hang_detector.hpp"
 #include "sandbox/model_process.hpp"
 
@@ -18,6 +19,8 @@ constexpr Index kMemoryPerModel = 4;
 constexpr Bytes kLeastModelMemory = 256 * kMiB, kMostModelMemory = 4 * kGiB;
 
 constexpr Index kRequestsPerMeasurement = 1024;
+// For so long a model may keep other jobs from a compute thread. Then it shares the cores with them.
+constexpr Seconds kLongestTurn{0.3};
 
 std::atomic<Bytes> memory_of_all = 0;
 
@@ -137,7 +140,8 @@ std::unique_ptr<ModelLauncher> sandboxed_launcher(const Settings& settings, Byte
       std::clamp(memory / kMemoryPerModel / settings.threads, kLeastModelMemory, kMostModelMemory);
   return std::make_unique<SandboxedLauncher>(
       sandbox::Limits{settings.model_memory_mb > 0 ? settings.model_memory_mb * kMiB : usual,
-                      Seconds(settings.model_open_cpu_s), Seconds(settings.model_request_cpu_s)});
+                      Seconds(settings.model_open_cpu_s), Seconds(settings.model_request_cpu_s),
+                      [] { ComputeLane::end_turn_after(kLongestTurn); }});
 }
 
 }  // namespace farsolve::matrix
