@@ -33,14 +33,14 @@ std::vector<Address> ancestors_of(const Member& self, std::vector<Member> worker
 ModelFiles::ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory)
     : rpc_(rpc), store_(store), directory_(directory), tidying_(runtime), fetching_ahead_(runtime) {
   service_ = rpc.serve<pb::GetModelFile, pb::GetModelFile>([this](const pb::GetModelFile& request, Buffer) {
-    return With<pb::GetModelFile>{{}, get(request.file())};
+    return With<pb::GetModelFile>{{}, request.has_file() ? get(request.file()) : Buffer()};
   });
   hints_ = rpc.listen<pb::GetModelFile>([this](const Address&, const pb::GetModelFile& hint, Buffer) {
     if (fetching_ahead_.size() == 0) fetching_ahead_.spawn([this, hint] { get(hint.file()); });
   });
 }
 
-Buffer ModelFiles::get(const pb::Blob& blob) {
+Buffer ModelFiles::get(const pb::Blob& blob, Route route) {
   validate(is_below(blob.size() - 1, kMaxModelBytes) &&
                blob.digests_size() == ceil_div(blob.size(), kModelPartBytes),
            "a model's file has a digest for each part");
@@ -53,7 +53,7 @@ Buffer ModelFiles::get(const pb::Blob& blob) {
   file->wanted_at = now();
   forget_unwanted();
   const auto turn = file->fetching.acquire();
-  if (file->bytes.empty()) file->bytes = fetch(blob);
+  if (file->bytes.empty()) file->bytes = fetch(blob, route);
   return file->bytes;
 }
 
@@ -67,12 +67,15 @@ void ModelFiles::forget_unwanted() {
   }
 }
 
-Buffer ModelFiles::fetch(const pb::Blob& file) {
-  const std::vector<Address> ancestors = ancestors_of(directory_.self(), directory_.workers());
+Buffer ModelFiles::fetch(const pb::Blob& file, Route route) {
+  std::vector<Address> sources;
+  if (route == Route::tree) sources = ancestors_of(directory_.self(), directory_.workers());
+  const Index ancestors = std::ssize(sources);
+  sources.push_back(rpc_.address());
   const Seconds patience =
-      double(ancestors.size()) * (kLeastPatience + Seconds(double(file.size()) / kBytesPerSecondOfPatience));
-  const Result<Buffer> bytes = first_in_turn(std::ssize(ancestors) + 1, patience, [&](Index i) {
-    return i < std::ssize(ancestors) ? fetch_from(ancestors[i], file) : store_.get_blob(file).value();
+      double(ancestors) * (kLeastPatience + Seconds(double(file.size()) / kBytesPerSecondOfPatience));
+  const Result<Buffer> bytes = first_in_turn(rpc_, sources, patience, [&](Index i) {
+    return i < ancestors ? fetch_from(sources[i], file) : store_.get_blob(file).value();
   });
   if (bytes) return bytes.value();
   throw Failure(error(Code::unavailable, "the model cannot be read: {}", bytes.error().message));

@@ -12,8 +12,10 @@ class ModelFiles {
  public:
   ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory);
 
+  // One that is the first to want it need not wait for the tree.
+  enum class Route { tree, store };
   // Waits in a fiber, and throws Failure.
-  Buffer get(const pb::Blob& file);
+  Buffer get(const pb::Blob& file, Route route = Route::tree);
 
  private:
   struct File {
@@ -22,7 +24,7 @@ class ModelFiles {
     Semaphore fetching{1};
   };
 
-  Buffer fetch(const pb::Blob& file);
+  Buffer fetch(const pb::Blob& file, Route route);
   Buffer fetch_from(const Address& worker, const pb::Blob& file);
   void forget_unwanted();
 

@@ -85,7 +85,8 @@ With<pb::ModelTrial> Models::try_out(const pb::TryModel& request) {
   const ModelLauncher& launcher = launcher_for(request.model());
   const auto bucket = parse_bucket_name(request.model().file().bucket());
   validate(bucket.has_value(), "a model has an owner");
-  const Buffer file = files_.get(request.model().file());
+  const Buffer file = files_.get(request.model().file(),
+                                 request.n() == 0 ? ModelFiles::Route::store : ModelFiles::Route::tree);
   std::erase_if(trials_, [](const auto& of_user) { return of_user.second.expired(); });
   std::weak_ptr<Semaphore>& listed = trials_[owner_of(bucket->job_id)];
   const auto of_user = listed.expired() ? std::make_shared<Semaphore>(kMostTrialsOfOneUser) : listed.lock();

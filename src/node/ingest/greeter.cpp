@@ -15,17 +15,32 @@ constexpr Seconds kBetweenGreetings{0.03};
 // A worker's parts can be far apart, when one slow link feeds all.
 constexpr Seconds kKeptAfterPart{90};
 
+std::vector<Member> live_in(const Directory& directory) {
+  std::vector<Member> workers = directory.workers();
+  std::erase_if(workers, [](const Member& worker) { return !worker.live; });
+  return workers;
+}
+
+bool is_worth_it(Index workers, Bytes matrix_size) {
+  return kFewestWorkers <= workers && workers <= kMostWorkers && matrix_size / workers >= kLeastShare;
+}
+
 }  // namespace
 
-Greeter::Greeter(Runtime& runtime, Rpc& rpc)
-    : rpc_(rpc),
-      listener_(rpc.listen<pb::Greeting>([](const Address&, const auto&, Buffer) {})),
+Greeter::Greeter(Runtime& runtime, Rpc& rpc, const Directory& directory)
+    : runtime_(runtime),
+      rpc_(rpc),
+      directory_(directory),
+      listener_(rpc.listen<pb::Greeting>([this](const Address&, const pb::Greeting& greeting, Buffer) {
+        if (greeting.matrix_size() > 0)
+          note_part(live_in(directory_), directory_.self().name, greeting.matrix_size());
+      })),
       scope_(runtime) {}
 
 void Greeter::note_part(const std::vector<Member>& workers, const std::string& self, Bytes matrix_size) {
   const Index count = std::ssize(workers);
-  if (count < kFewestWorkers || count > kMostWorkers || matrix_size / count < kLeastShare) return;
-  last_part_ = now();
+  if (!is_worth_it(count, matrix_size)) return;
+  last_part_ = runtime_.now();
   if (std::exchange(is_active_, true)) return;
   // Each begins with another, so that nobody is greeted by all at once.
   const Index own = std::ranges::find(workers, self, &Member::name) - workers.begin();
@@ -34,6 +49,14 @@ void Greeter::note_part(const std::vector<Member>& workers, const std::string& s
     if (const Member& peer = workers[(own + i) % count]; peer.name != self) peers.push_back(peer.address);
   }
   scope_.spawn([this, peers] { greet(peers), is_active_ = false; });
+}
+
+void Greeter::announce(Bytes matrix_size) {
+  const std::vector<Member> workers = live_in(directory_);
+  if (!is_worth_it(std::ssize(workers), matrix_size)) return;
+  pb::Greeting greeting;
+  greeting.set_matrix_size(matrix_size);
+  for (const Member& worker : workers) rpc_.tell(worker.address, greeting, {}, Priority::urgent);
 }
 
 void Greeter::greet(const std::vector<Address>& peers) {

@@ -12,15 +12,19 @@ namespace farsolve::node {
 // four seconds, so they are made while the matrix arrives. See journal/1505.
 class Greeter {
  public:
-  Greeter(Runtime& runtime, Rpc& rpc);
+  Greeter(Runtime& runtime, Rpc& rpc, const Directory& directory);
 
   // A part has come, of a matrix that these workers share. Never waits.
   void note_part(const std::vector<Member>& workers, const std::string& self, Bytes matrix_size);
+  // Has all workers begin, for a matrix that has no parts. Never waits.
+  void announce(Bytes matrix_size);
 
  private:
   void greet(const std::vector<Address>& peers);
 
+  Runtime& runtime_;
   Rpc& rpc_;
+  const Directory& directory_;
   const Rpc::Registration listener_;
   Instant last_part_;
   bool is_active_ = false;

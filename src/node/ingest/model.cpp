@@ -3,6 +3,7 @@
 #include "core/api/model.hpp"
 
 #include "core/api/run.hpp"
+#include "core/runtime/log.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/uploads/model_input.hpp"
 #include "node/uploads/stored_input.hpp"
@@ -93,7 +94,9 @@ pb::Job Uploads::seal_model(const pb::Job& found, Submission submission) {
   pb::Job job = is_open ? found : open_as(submission.shape);
   if (job.state() != pb::UPLOADING) return job;
 
+  const Instant began = now();
   ModelInput input = try_model(submission);
+  const Instant tried = now();
   const pb::ModelTrial& trial = input.trial();
   submission.model = input.model();
   const auto rhs_bucket = [&] {
@@ -118,7 +121,13 @@ pb::Job Uploads::seal_model(const pb::Job& found, Submission submission) {
     submission.rhs_parts = store_own_rhs(input, store_, rhs_bucket());
   }
   if (trial.has_fault()) submission.failure = trial.fault().reason();
-  return seal(job, submission);
+  if (!trial.has_fault()) greeter_.announce(submission.shape.matrix_size());
+  const Instant had_rhs = now();
+  job = seal(job, submission);
+  JobLog{job.id()}.info(
+      "Trying the model took {:.2f} s, computing and storing b {:.2f} s, and sealing {:.2f} s",
+      (tried - began).count(), (had_rhs - tried).count(), (now() - had_rhs).count());
+  return job;
 }
 
 // Its client cannot send that b again.

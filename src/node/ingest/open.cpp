@@ -92,7 +92,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       settings_(settings),
       claims_(rpc, table, members, store, settings),
       shares_(rpc, members, store),
-      greeter_(runtime, rpc),
+      greeter_(runtime, rpc, members),
       warmer_(runtime, store, members),
       touch_interval_(touch_interval(settings)),
       scope_(runtime),

@@ -31,9 +31,17 @@ bool outlive_covered_faults(const std::vector<Member>& some, Index all) {
   return std::ssize(some) == all || (std::ssize(some) > (all - 1) / 2 && sites.size() > 1);
 }
 
+// Those that are asked in turn for one thing.
+std::vector<Address> some_of(const std::vector<Member>& workers, Index first, Index apart) {
+  std::vector<Address> some;
+  for (Index i = 0; i < std::min(kMostAsked, std::ssize(workers)); ++i)
+    some.push_back(workers[(first + i * apart) % workers.size()].address);
+  return some;
+}
+
 // A machine's fault is a reason to ask another.
-With<pb::ModelTrial> call(Rpc& rpc, const Member& worker, const auto& request, Seconds timeout) {
-  const With<pb::ModelTrial> reply = rpc.call<pb::ModelTrial>(worker.address, request, timeout).value();
+With<pb::ModelTrial> call(Rpc& rpc, const Address& worker, const auto& request, Seconds timeout) {
+  const With<pb::ModelTrial> reply = rpc.call<pb::ModelTrial>(worker, request, timeout).value();
   if (reply.message.fault().blame() != pb::ModelFault::MACHINE) return reply;
   throw Failure({Code::unavailable, reply.message.fault().reason()});
 }
@@ -129,12 +137,12 @@ std::vector<Member> ModelInput::live_from_self(std::vector<Member> workers) cons
 }
 
 Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
-  workers = live_from_self(std::move(workers));
+  const std::vector<Address> asked = some_of(live_from_self(std::move(workers)), 0, 1);
   pb::TryModel request;
   *request.mutable_model() = model_;
   request.set_times_rhs(needs_rhs_);
-  return matrix::first_in_turn(std::min(kMostAsked, std::ssize(workers)), kPatienceWithTrial,
-                               [&](Index i) { return call(rpc_, workers[i], request, timeout_).message; });
+  return matrix::first_in_turn(rpc_, asked, kPatienceWithTrial,
+                               [&](Index i) { return call(rpc_, asked[i], request, timeout_).message; });
 }
 
 Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
@@ -160,16 +168,16 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
     request.set_timeout_s(timeout_.count());
     request.set_first_row(first_row + share * each);
     request.set_rows(std::min(each, rows - share * each));
+    const std::vector<Address> asked = some_of(workers, share, apart);
     Index failures = 0;
     // If all are late, they are only busy, and asking more would make that worse.
     const auto ask = [&](Index i) {
       changed.wait([&] { return failures >= i || 2 * done >= shares - 1; });
-      const auto got = capture(
-          [&] { return call(rpc_, workers[(share + i * apart) % workers.size()], request, timeout_); });
+      const auto got = capture([&] { return call(rpc_, asked[i], request, timeout_); });
       failures += !got, changed.notify();
       return got.value();
     };
-    const auto reply = matrix::first_in_turn(std::min(kMostAsked, std::ssize(workers)), patience, ask);
+    const auto reply = matrix::first_in_turn(rpc_, asked, patience, ask);
     ++done, changed.notify();
     if (reply->message.has_fault()) *trial_.mutable_fault() = reply->message.fault();
     validate(reply->payload.size() == request.rows() * row_size, "b comes with the rows that were asked for");

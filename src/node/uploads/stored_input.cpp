@@ -220,7 +220,10 @@ class InputCheck {
     // An inventory need not wait for a pausing worker, but only parity can make up for one.
     const bool has_parity = of_matrix_ == store::Redundancy::full && !wan_bytes_;
     std::vector<store::Holding> holdings;
-    if (has_parity) holdings = store_.inventory(array.bucket).value();
+    // A model has no rival versions to look for, so those that answer at once may show all that matters.
+    if (has_parity && submission_.model) holdings = store_.glimpse(array.bucket).holdings;
+    if (has_parity && !unprotected(array, holdings).empty())
+      holdings = store_.inventory(array.bucket).value();
     if (!unprotected(array, holdings).empty()) {
       // A worker has failed since the parts arrived, or they have been only a cache for a while.
       if (has_parity) probe("node.input_protected_again");

@@ -8,11 +8,21 @@
 namespace farsolve::node {
 namespace {
 
-TEST(Greeter, GreetsEveryOtherWorkerOnceForEachLargeUpload) {
+struct Roster final : Directory {
+  const Member& self() const override { return members[0]; }
+  std::vector<Member> workers() const override { return members; }
+  const std::vector<std::string>& sites() const override { return names; }
+
+  std::vector<Member> members{{.name = "own", .address = "own"}};
+  std::vector<std::string> names{"east", "west"};
+};
+
+TEST(Greeter, GreetsEveryOtherWorkerOnceForEachLargeUploadOrModel) {
   constexpr Index kWorkers = 40;
   world::World world;
   world::Node& own = world.add_node("own", "east");
-  std::vector<Member> workers{{.name = "own", .address = "own"}};
+  Roster roster;
+  std::vector<Member>& workers = roster.members;
   Index greetings = 0;
   for (Index i = 1; i < kWorkers; ++i) {
     const std::string name = fmt::format("peer{}", i);
@@ -24,8 +34,9 @@ TEST(Greeter, GreetsEveryOtherWorkerOnceForEachLargeUpload) {
       world::sleep_forever();
     });
   }
+  for (Member& worker : workers) worker.live = true;
   const auto play = [&] {
-    Greeter greeter(own.runtime(), own.rpc());
+    Greeter greeter(own.runtime(), own.rpc(), roster);
     const auto upload = [&](Bytes size) {
       for (Index part = 0; part < 20; ++part) greeter.note_part(workers, "own", size), sleep_for(Seconds(20));
       sleep_for(Seconds(200));
@@ -34,6 +45,8 @@ TEST(Greeter, GreetsEveryOtherWorkerOnceForEachLargeUpload) {
     EXPECT_EQ(upload(kGiB), 0);
     EXPECT_EQ(upload(100 * kGiB), 2 * (kWorkers - 1));
     EXPECT_EQ(upload(100 * kGiB), 2 * (kWorkers - 1));
+    greeter.announce(kGiB), greeter.announce(100 * kGiB), sleep_for(Seconds(200));
+    EXPECT_EQ(greetings, (1 + 2) * (kWorkers - 1));
   };
   world.run([&] { own.run(play); });
 }
