@@ -9,6 +9,8 @@ constexpr Seconds kUsualWithinSite{0.005}, kUsualBetweenSites{0.06};
 // A wait looks at its candidates after this part of its patience, or of the time that it has lasted.
 constexpr double kLooksInPatience = 2, kLooksInWait = 16;
 constexpr Seconds kShortestLook{0.005}, kLongestLook{1};
+// After a look that is so late, it is this worker that was paused. Answers to its pings may lie unread.
+constexpr Seconds kStoodStill{0.4}, kTimeToCatchUp{0.1};
 
 // One call of Peers::ask_any.
 class Asking {
@@ -30,7 +32,10 @@ class Asking {
       ask_those_due();
       look = std::clamp(std::max<Seconds>(patience_ / kLooksInPatience, (now() - began) / kLooksInWait),
                         kShortestLook, kLongestLook);
-      ended_.wait_for(look, [this, before = ends_] { return ends_ != before; });
+      const Instant due = now() + look;
+      const auto has_news = [this, before = ends_] { return ends_ != before; };
+      if (!ended_.wait_for(look, has_news) && now() > due + kStoodStill)
+        ended_.wait_for(kTimeToCatchUp, has_news);
     }
     return outcome_;
   }

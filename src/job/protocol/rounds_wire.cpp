@@ -3,11 +3,19 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-// About what it takes to fetch a task's inputs and run it.
-constexpr Seconds kSilenceBeforeRunningAgain{0.5};
+// A spare host must fetch a task's inputs and run it, behind its own. The more each host has of those, the
+// longer it may leave a ping unanswered, and spares that began then would make yet more hosts seem silent.
+constexpr Seconds kLeastSilence{0.5}, kLongestSilence{5};
+constexpr double kBytesPerSecondOfSilence = 15e6;
 constexpr Index kMostLevels = 64;
 // Narrower tiles were asked for, so those of the later levels and the root are no wider.
 constexpr Index kNarrowestUsualTile = 256;
+
+Seconds silence_before_running_again(const wire::StartRounds& start) {
+  const double share = double(start.compressed_bytes()) / std::max(start.threads_size(), 1);
+  return std::clamp(kLeastSilence + Seconds(share / kBytesPerSecondOfSilence), kLeastSilence,
+                    kLongestSilence);
+}
 
 }  // namespace
 
@@ -64,7 +72,8 @@ HostTable::HostTable(const wire::StartRounds& start, const Peers& peers, const P
       outcomes_(decode_holders(start.outcomes(), peers.size())),
       factors_(decode_holders(start.group_factors(), peers.size())),
       twins_(start.twins()),
-      lot_(start.lot()) {
+      lot_(start.lot()),
+      before_spare_{silence_before_running_again(start)} {
   validate(start.threads_size() == peers.size() && all_below(start.threads(), kGiB) &&
                is_below(start.coordinator(), peers.size()) &&
                (strips_.empty() || std::ssize(strips_) == plan.blocks(0)),
@@ -92,7 +101,7 @@ std::vector<Candidate> HostTable::candidates(GroupId id, Patience between) {
   const Hosts& hosts = of(id);
   std::vector<Candidate> candidates;
   for (const WorkerId host : peers_.nearest_first(hosts.ready)) candidates.push_back({host, between});
-  for (const WorkerId host : hosts.spare) candidates.push_back({host, {kSilenceBeforeRunningAgain}});
+  for (const WorkerId host : hosts.spare) candidates.push_back({host, before_spare_});
   return candidates;
 }
 

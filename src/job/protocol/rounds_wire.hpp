@@ -65,6 +65,7 @@ class HostTable {
   const Holders strips_, outcomes_, factors_;
   const bool twins_;
   const std::uint64_t lot_;
+  const Patience before_spare_;
   std::vector<lu::WorkerSlot> worker_slots_;
   std::map<Index, std::vector<Hosts>> levels_;
 };

@@ -224,12 +224,10 @@ class SessionRequests::Handlers {
     serve_bytes<wire::GetStripTiles>([](Session& session, const auto& request, const Buffer&) {
       return session.compressor().tiles(request);
     });
-    serve_bytes<wire::GetFineTiles>([](Session& session, const auto& request, const Buffer&) {
-      return session.compressor().fine_tiles(request);
-    });
-    serve_bytes<wire::FillPatch>([](Session& session, const auto& request, const Buffer&) {
-      return session.patches().fill(request), Buffer();
-    });
+    serve_bytes<wire::GetFineTiles>(
+        [](Session& session, const auto& request, const Buffer&) { return session.fine_tiles(request); });
+    serve_bytes<wire::FillPatch>(
+        [](Session& session, const auto& request, const Buffer&) { return session.fill(request), Buffer(); });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
       return session.relay().keep(request.slice(), x), Buffer();
     });

@@ -20,7 +20,7 @@ constexpr double kMostDecodedBytesPerS = 1e9;
 
 }  // namespace
 
-void PatchHolder::fill(const wire::FillPatch& request) {
+void PatchHolder::fill(const wire::FillPatch& request, const std::function<void()>& give_way) {
   const Tiling& tiling = factors_.tiling();
   FineLayout layout = FineLayout::decode(request.layout(), tiling.blocks(), peers_.size());
   const Index number = request.patch();
@@ -39,6 +39,7 @@ void PatchHolder::fill(const wire::FillPatch& request) {
   const std::shared_ptr<void> counted(nullptr, [&](void*) { fine.filling -= size; });
   for_each_index(std::ssize(fetched), kStripsInFlight, [&](Index turn) {
     const Index i = (turn + peers_.self()) % std::ssize(fetched);
+    give_way();
     wire::GetFineTiles wanted;
     wanted.set_epoch(request.epoch());
     wanted.set_strip(patch.strips[i]);

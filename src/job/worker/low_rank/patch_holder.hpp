@@ -15,7 +15,8 @@ class PatchHolder {
       : services_(services), peers_(peers), factors_(factors) {}
 
   // The worker must have the analysis.
-  void fill(const wire::FillPatch& request);
+  // It calls `give_way`, which may wait, before each transfer.
+  void fill(const wire::FillPatch& request, const std::function<void()>& give_way);
   Buffer multiply(const wire::MultiplyPatch& request);
 
  private:

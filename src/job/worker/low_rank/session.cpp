@@ -245,6 +245,19 @@ PatchHolder& Session::patches() {
   return patches_;
 }
 
+void Session::let_chain_pass() {
+  if (host_) host_->let_chain_pass();
+}
+
+void Session::fill(const wire::FillPatch& request) {
+  patches().fill(request, [this] { let_chain_pass(); });
+}
+
+Buffer Session::fine_tiles(const wire::GetFineTiles& request) {
+  let_chain_pass();
+  return compressor_.fine_tiles(request);
+}
+
 wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
   wire::PollReply poll_reply;
   peers_.set_lost({request.lost().begin(), request.lost().end()});

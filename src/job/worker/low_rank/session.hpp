@@ -27,6 +27,8 @@ class Session final : public EpochSession {
   void adopt(const wire::AdoptAnalysis& request, const Buffer& payload);
   // Waits for the analysis.
   PatchHolder& patches();
+  void fill(const wire::FillPatch& request);
+  Buffer fine_tiles(const wire::GetFineTiles& request);
   ProductRelay& relay() { return relay_; }
   Buffer sum(const wire::SumPatches& request);
   Buffer links() const;  // joined
@@ -52,6 +54,7 @@ class Session final : public EpochSession {
   void note_solved() override { solved_ = true; }
 
  private:
+  void let_chain_pass();
   With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
   wire::PollReply report(const wire::Poll& request, Seconds interval) override;
   void check_analysis() const;

@@ -23,6 +23,9 @@ constexpr Index kSurveysAheadPerThread = 8;
 constexpr Bytes kMemoryPerGathering = 16;
 // With more, answers queue until their holders seem late. Then all are pinged, and their twins are asked too.
 constexpr Index kStripsInFlight = 32;
+// Other transfers have one round in which to end, and then wait until the task's pieces have been sent.
+constexpr Index kRoundsOfNotice = 2;
+constexpr Seconds kLongestForChain{2};
 
 bool is_of_first_strips(const Need& need) { return need.task.kind == Kind::strip && need.task.level == 0; }
 
@@ -94,6 +97,19 @@ void TaskHost::begin_next_matrix(Index level) {
 
 bool TaskHost::is_ready_host(GroupId id) {
   return std::ranges::count(hosts_.of(id).ready, peers_.self()) > 0;
+}
+
+bool TaskHost::has_turn_soon() const {
+  return !abandoned_ && std::ranges::any_of(running_, [this](TaskId task) {
+    if (task.kind != Kind::elimination || task.level == 0 || plan().is_closed(task.level)) return false;
+    const auto [level, colour] = urgency_of(plan(), task);
+    return colour <= (latest_round_.first == level ? latest_round_.second : -1) + kRoundsOfNotice;
+  });
+}
+
+void TaskHost::let_chain_pass() {
+  changed_.wait_for(kLongestForChain, [this] { return !has_turn_soon(); });
+  if (now() < chain_passed_at_) sleep_for(chain_passed_at_ - now());
 }
 
 void TaskHost::await_links(Index count) {
@@ -195,6 +211,8 @@ std::vector<Results> TaskHost::fetch_all(const std::vector<Need>& needs) {
   for_each_index(count, at_once, [&](Index turn) {
     const Index i = (first + turn) % count;
     all[i] = fetch(needs[i]);
+    if (needs[i].task.kind == Kind::elimination)
+      latest_round_ = std::max(latest_round_, urgency_of(plan(), needs[i].task));
   }).value();
   return all;
 }
@@ -348,6 +366,7 @@ Results TaskHost::eliminate(TaskId task) {
   });
   compute(task, "eliminate", [&] { results = finish(pieces); });
   --surveys_ahead_;
+  if (task.level > 0) chain_passed_at_ = now() + kTimeToSend;
   if (!plan().is_closed(task.level)) begin(task.as(Kind::later_pieces));
   return results;
 }

@@ -31,6 +31,9 @@ class TaskHost {
 
   // All the results of a group's elimination, joined.
   Buffer outcome(Index number);
+  // A later level is a chain of tasks on a few hosts, for which all others wait. This returns once that chain
+  // is not about to pass through this worker, or has taken long.
+  void let_chain_pass();
   // The attempt goes on without the rounds.
   void abandon();
   void report(wire::PollReply& poll_reply) const;
@@ -43,6 +46,7 @@ class TaskHost {
   void fetch_own_columns();
   void begin_next_matrix(Index level);
   bool is_ready_host(GroupId id);
+  bool has_turn_soon() const;
 
   void begin(TaskId task);
   Results await(const Need& need);
@@ -74,6 +78,8 @@ class TaskHost {
   std::multiset<std::pair<Index, Index>> waiting_for_thread_;  // by urgency
   Index free_threads_ = services_.directory.self().threads;
   std::map<Index, Semaphore> gathering_;  // by level, since one level's tiles wait for those of the last
+  std::pair<Index, Index> latest_round_;  // level and colour, of the eliminations that it has had results of
+  Instant chain_passed_at_;
   Bytes arriving_ = 0;
   Index surveys_ahead_ = 0;
   bool abandoned_ = false;
