@@ -14,11 +14,19 @@ Model pipe_bend(Index n, Noise noise);
 Model slit(Index n, Noise noise);
 Model cracks(Index n, Noise noise);
 
+// Slender members: members.cpp.
+Model i_beam(Index n, Noise noise);
+Model coil(Index n, Noise noise);
+Model shell_roof(Index n, Noise noise);
+Model pile(Index n, Noise noise);
+
 // Several regions: regions.cpp.
 Model layers(Index n, Noise noise);
+Model bearing(Index n, Noise noise);
 Model coating(Index n, Noise noise);
 Model inclusions(Index n, Noise noise);
 Model penalty_ties(Index n, Noise noise);
+Model unmatched_ties(Index n, Noise noise);
 Model contact_springs(Index n, Noise noise);
 
 // The ground: ground.cpp. A harmonic model has so many elements to the shortest wavelength.

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "examples/models/designs.hpp"
 
 namespace farsolve::examples::bem {
@@ -37,6 +39,22 @@ Model layers(Index n, Noise noise) {
   }
   const bool shared = draw.either();
   const Vec plan{draw.about(2), draw.about(1.5), 0};
+  draw.mesh(model,
+            stack(plan, heights, [=](Index lower, Index upper) { return bonded(lower, upper, shared); }), n);
+  return model;
+}
+
+// Nearly incompressible rubber between steel plates.
+Model bearing(Index n, Noise noise) {
+  Draws draw(noise);
+  Model model;
+  const Solid rubber{draw.between(2e6, 5e6), draw.between(0.47, 0.499)};
+  const double pad = draw.between(0.012, 0.03), plate = draw.between(0.004, 0.012);
+  std::vector<double> heights;
+  for (const bool is_rubber : {false, true, false, true, false})
+    model.add_region(is_rubber ? rubber : kSteel), heights.push_back(is_rubber ? pad : plate);
+  const bool shared = draw.either();
+  const Vec plan{draw.about(0.2), draw.about(0.15), 0};
   draw.mesh(model,
             stack(plan, heights, [=](Index lower, Index upper) { return bonded(lower, upper, shared); }), n);
   return model;
@@ -103,6 +121,43 @@ Model penalty_ties(Index n, Noise noise) {
     to.add_to_equations(to.add_element(0, shape, u, {}), {incline.x * gap, Sum{}, incline.z * gap});
   };
   draw.mesh(model, patches, n);
+  return model;
+}
+
+// The blocks' meshes do not match. A penalty ties each element of the finer to a mean of the nearest three.
+Model unmatched_ties(Index n, Noise noise) {
+  struct Tied {
+    Vec centre;
+    Field u;
+    Index equations;
+  };
+  Draws draw(noise);
+  Model model;
+  model.add_region(kConcrete), model.add_region(kSteel);
+  const double penalty = draw.power_of_ten(3, 8), heights[] = {draw.about(1), draw.about(0.8)};
+  std::array<std::vector<Tied>, 2> sides;
+  const auto side = [&](Index region) -> Condition {
+    return {3, [&sides, region](Model& to, const Quad& shape) {
+              const Field u = to.add_unknowns(region, Kind::displacement);
+              sides[region].push_back({shape.centroid(), u, to.add_element(region, shape, u, {})});
+            }};
+  };
+  const Vec plan{draw.about(1.2), draw.about(1), 0};
+  std::vector<Patch> patches = stack(plan, heights, [&](Index lower, Index) { return side(lower); });
+  patches.push_back({flipped(patches[5].surface), side(1), draw.between(1.1, 1.6)});
+  draw.mesh(model, patches, n);
+  for (const Tied& fine : sides[1]) {
+    const auto closeness = [&](const Tied& coarse) { return 1 / (1e-9 + norm(coarse.centre - fine.centre)); };
+    std::ranges::stable_sort(sides[0], std::greater{}, closeness);
+    const auto nearest = std::span(sides[0]).first(std::min<std::size_t>(3, sides[0].size()));
+    double all = 0;
+    for (const Tied& coarse : nearest) all += closeness(coarse);
+    Field gap = fine.u;
+    for (const Tied& coarse : nearest) gap = gap + -closeness(coarse) / all * coarse.u;
+    model.add_to_equations(fine.equations, penalty * gap);
+    for (const Tied& coarse : nearest)
+      model.add_to_equations(coarse.equations, -penalty * closeness(coarse) / all * gap);
+  }
   return model;
 }
 

@@ -147,7 +147,7 @@ TEST(Engineering, EveryModelHasItsOrderAndTheSameFiniteBitsInAnyRange) {
       }
     }
   }
-  EXPECT_EQ(fingerprint, 3184575059935234488u);
+  EXPECT_EQ(fingerprint, 1530078436668356812u);
 }
 
 }  // namespace
