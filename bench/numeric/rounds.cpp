@@ -96,6 +96,8 @@ void print_variants(const Cases& cases, const std::string& family, const example
         name, variant, lu->tiling().n(), lu->tiling().blocks(), double(root_bytes) / 1e6, factor_s,
         system.iterations(*lu), solve_ms(1), solve_ms(64));
     for (const FinishedLevel& level : lu->levels()) print_level(level);
+    fmt::print("  the root's chain: {:.1f} s in panels, {:.1f} s in last updates, and {:.0f} MB\n",
+               lu->chain().factor_s, lu->chain().update_s, double(lu->chain().bytes) / 1e6);
     std::fflush(stdout);
   }
 }

@@ -4,6 +4,7 @@
 
 #include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/substitution.hpp"
+#include "numeric/timed.hpp"
 
 namespace farsolve::numeric::low_rank {
 
@@ -22,13 +23,17 @@ TiledLu<T>::TiledLu(const Tiling& tiling, skeleton::TiledMatrix matrix, const sk
   }
 
   while (!columns.empty()) {
-    const Multipliers multipliers = columns.front().factor();
+    const Multipliers multipliers = timed(chain_.factor_s, [&] { return columns.front().factor(); });
+    chain_.bytes += multipliers.bytes().size();
     panels_.push_back(columns.front().finish(multipliers));
     columns.pop_front();
     const auto step = std::make_shared<const Step<T>>(multipliers);
     for_each(std::ssize(columns), [&](Index j) {
-      columns[j].apply(step);
-      while (columns[j].must_recompress()) columns[j].recompress();
+      double off_chain_s = 0;
+      timed(j == 0 ? chain_.update_s : off_chain_s, [&] {
+        columns[j].apply(step);
+        while (columns[j].must_recompress()) columns[j].recompress();
+      });
     });
   }
 }

@@ -1,22 +1,11 @@
 #include "numeric/low_rank/skeleton/reference.hpp"
 
-#include <ctime>
 #include <map>
+
+#include "numeric/timed.hpp"
 
 namespace farsolve::numeric::low_rank::skeleton {
 namespace {
-
-auto timed(double& seconds, const auto& work) {
-  const auto now = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return double(time.tv_sec) + 1e-9 * double(time.tv_nsec);
-  };
-  const double start = now();
-  auto result = work();
-  seconds += now() - start;
-  return result;
-}
 
 std::vector<Index> groups_of_colour(const Level& level, Index colour) {
   std::vector<Index> groups;
