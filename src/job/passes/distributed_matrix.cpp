@@ -4,8 +4,10 @@
 #include <set>
 
 #include "core/api/compact.hpp"
+#include "core/median.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "farsolve/helpers.pb.h"
 #include "job/passes/input_reader.hpp"
 #include "job/passes/scale_sums.hpp"
 
@@ -17,13 +19,16 @@ using numeric::View;
 
 // When a pass fails, the coordinator gets this long to give up the worker that is to blame.
 constexpr Seconds kTimeToGiveUp{1};
+// Of the median pace. With fewer readers, the others would have too much to read from their disks.
+constexpr double kSlowPace = 0.7;
+constexpr Index kFewestToRelieveSome = 48;
 
 void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
                                     const std::vector<std::vector<wire::StoredBlock>>& parts) {
   parts_.assign(shape_.parts(), {});
   for (WorkerId reader = 0; reader < peers_.size(); ++reader) {
     for (const wire::StoredBlock& block : parts[reader]) {
-      PlacedPart& part = parts_.at(block.index()) = {block, {reader}};
+      PlacedPart& part = parts_.at(block.index()) = {block, {reader}, reader};
       for (const std::string& name : block.holders()) {
         if (const auto holder = worker_group.find(name); holder && holder != reader)
           part.readers.push_back(*holder);
@@ -38,6 +43,7 @@ wire::PlacedParts DistributedMatrix::readers() const {
     wire::PlacedParts::Part& placed = *all.add_parts();
     *placed.mutable_block() = part.block;
     assign(placed.mutable_readers(), part.readers);
+    if (part.planned_for) placed.set_planned_for(*part.planned_for);
   }
   return all;
 }
@@ -48,8 +54,38 @@ void DistributedMatrix::set_readers(const wire::PlacedParts& parts) {
     validate(part.block().index() == std::ssize(parts_) && all_below(part.readers(), peers_.size()),
              "parts are listed in order, and read by peers");
     parts_.push_back({part.block(), {part.readers().begin(), part.readers().end()}});
+    if (part.has_planned_for()) parts_.back().planned_for = part.planned_for();
   }
   validate(std::ssize(parts_) == shape_.parts(), "every part is listed");
+}
+
+void DistributedMatrix::relieve_slow_readers(const std::vector<double>& paces) {
+  std::vector<double> known = paces;
+  std::erase_if(known, [](double pace) { return !(pace > 0); });
+  if (std::ssize(known) < kFewestToRelieveSome) return;
+  const double usual = median(std::move(known));
+  const auto is_slow = [&](WorkerId worker) {
+    return paces[worker] > 0 && paces[worker] < kSlowPace * usual;
+  };
+  std::vector<double> excess(peers_.size());
+  for (PlacedPart& part : parts_) {
+    std::vector<WorkerId>& readers = part.readers;
+    if (!is_slow(readers[0]) || (excess[readers[0]] += 1 - paces[readers[0]] / usual) < 1) continue;
+    if (const auto other = std::ranges::find_if_not(readers, is_slow); other != readers.end())
+      --excess[readers[0]], std::iter_swap(readers.begin(), other);
+  }
+  announce(readers());
+}
+
+void DistributedMatrix::announce(const wire::PlacedParts& parts) {
+  std::map<WorkerId, wire::ExpectParts> messages;
+  for (const auto& part : parts.parts()) {
+    if (part.readers(0) != part.planned_for()) *messages[part.readers(0)].add_parts() = part.block();
+  }
+  for (auto& [reader, message] : messages) {
+    message.set_epoch(stream_.epoch);
+    if (!peers_.is_lost(reader)) peers_.tell(reader, message, {}, Priority::urgent);
+  }
 }
 
 wire::InputPass DistributedMatrix::request_for(wire::InputPass::Task task) const {
@@ -64,8 +100,9 @@ With<wire::InputRead> DistributedMatrix::pass(const wire::InputPass& request, Bu
   return peers_.call<wire::InputRead>(peers_.self(), request, std::move(payload)).value();
 }
 
-BroadcastTree DistributedMatrix::share(Buffer bytes, std::vector<WorkerId> workers, Bytes expanded_size) {
-  return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers), expanded_size};
+BroadcastTree DistributedMatrix::share(Buffer bytes, const std::vector<WorkerId>& workers,
+                                       Bytes expanded_size) {
+  return {peers_, stream_, ++passes_, std::move(bytes), workers, expanded_size};
 }
 
 // A worker with few parts has been slow, so it does not relay either.
@@ -260,6 +297,8 @@ template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply(View<const E> x, Summation summation) {
   const bool doubled = summation == Summation::doubled;
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}, {x.rows, doubled ? x.cols : 0}};
+  if (summation == Summation::only_signed)
+    std::ranges::fill(products.absolute_sum.buffer().template as<double>(), 0);
   const auto take = [&](Index part, const Buffer& result) {
     place_rows(unpack<E>(result, shape_.rows_in(part), x.cols, summation), products, shape_.first_row(part));
   };

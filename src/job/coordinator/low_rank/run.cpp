@@ -327,6 +327,7 @@ void Run::start_team() {
   plain.set_compressed_bytes(job_journal_.attempt().compressed_bytes());
   plain.set_matrix_bytes(ring_bytes());
   plain.set_home_site(worker_group_.peers()[worker_group_.self()].site());
+  plain.set_expects_helpers(!borrows() && Helpers::are_expected(services_.settings, job_journal_.job()));
   if (!rounds_) encode_holders(compression_.holders(), *plain.mutable_strips());
   wire::StartTeam with_checkpoint = plain;
   for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();
@@ -348,6 +349,9 @@ void Run::await_panels() {
 }
 
 EpochRun::Ending Run::refine() {
+  std::vector<double> paces;
+  for (const wire::PollReply& poll_reply : poll_replies_) paces.push_back(poll_reply.reading_bytes_per_s());
+  matrix_.relieve_slow_readers(paces);
   side_by_side([this] { fetch_right_hand_sides(); }, [this] { await_panels(); });
   if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
   log_time("The tournament LU", first_step() < history_.steps());
