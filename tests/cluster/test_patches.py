@@ -287,7 +287,7 @@ def test_a_lost_matrix_that_is_needed_is_restored_by_its_own_job(
     cluster.kill(*cluster.workers())
     for worker in workers:
         for file in Path(worker.data_dir).rglob("*.segment"):
-            if b"matrix".hex() in str(file):
+            if file.stat().st_size > 100_000:  # parts of A, and no record
                 file.unlink()
     cluster.restart(*cluster.workers())
     cluster.watch("root", lambda job: not job["matrix"]["stored"])
