@@ -28,7 +28,10 @@ inline constexpr Index kMostMembers = 100'000;
 inline constexpr Bytes kLargestVariable = 4096 * kMiB;
 
 std::unique_ptr<Archive> open_npz(const std::string& path);
-// Of versions 5 to 7.
-std::unique_ptr<Archive> open_mat_file(const std::string& path);
+// Of versions 5 to 7. Loads may be sparse, and are then shown with their zeros.
+std::unique_ptr<Archive> open_mat_file(const std::string& path, bool for_loads);
+
+// A .npz file, in memory, whose only array is that .npy file. Returns its size, and its bytes.
+std::pair<Bytes, Archive::Reader> pack_npz(const std::string& path, const std::string& name);
 
 }  // namespace farsolve::hdf5

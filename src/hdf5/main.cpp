@@ -98,6 +98,14 @@ void serve_writes(const std::string& path, const std::string& name) {
   checked(H5Fflush(file, H5F_SCOPE_LOCAL));
 }
 
+void reply_in_pieces(Bytes left, const Archive::Reader& read) {
+  for (std::vector<char> piece; left > 0; left -= std::ssize(piece)) {
+    piece.resize(std::min(left, kUnpackedAtOnce));
+    read(piece);
+    reply(piece.data(), std::ssize(piece));
+  }
+}
+
 void serve_member(const Archive& archive) {
   const Index count = archive.count();
   if (count > kMostMembers) refuse("holds more than {} files", kMostMembers);
@@ -107,15 +115,18 @@ void serve_member(const Archive& archive) {
     reply(&member, sizeof member);
   }
   const auto chosen = receive<Index>();
-  Bytes left = archive.describe(chosen).size;
+  const Bytes size = archive.describe(chosen).size;
   rewind_clock(kProcessorSecondsPerVariable);
   const Archive::Reader read = archive.open(chosen);
   reply();
-  for (std::vector<char> piece; left > 0; left -= std::ssize(piece)) {
-    piece.resize(std::min(left, kUnpackedAtOnce));
-    read(piece);
-    reply(piece.data(), std::ssize(piece));
-  }
+  reply_in_pieces(size, read);
+}
+
+void serve_npz(const std::string& path, const std::string& name) {
+  rewind_clock(kProcessorSecondsPerVariable);
+  const auto [size, read] = pack_npz(path, name);
+  reply(&size, sizeof size);
+  reply_in_pieces(size, read);
 }
 
 void check_holds_only(const std::string& path, const std::string& name) {
@@ -126,7 +137,10 @@ void check_holds_only(const std::string& path, const std::string& name) {
 
 void serve(const std::vector<std::string>& words) {
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-  if (words[0] == "unpack") return serve_member(*(words[2] == "npz" ? open_npz : open_mat_file)(words[1]));
+  if (words[0] == "unpack")
+    return serve_member(
+        *(words[2] == "npz" ? open_npz(words[1]) : open_mat_file(words[1], words.back() == "rhs")));
+  if (words[0] == "pack") return serve_npz(words[1], words[2]);
   if (words[0] == "read") serve_reads(words[1], words[2], words.back());
   words[0] == "write" ? serve_writes(words[1], words[2]) : check_holds_only(words[1], words[2]);
   reply();
@@ -138,7 +152,7 @@ void serve(const std::vector<std::string>& words) {
 int main(int argc, char** argv) {
   using namespace farsolve::hdf5;
   if (argc < 4) return fmt::print(stderr, "farsolve runs this program to read and write HDF5 files\n"), 2;
-  limit_this_process(kMostMemory + (argv[1] == std::string_view("unpack") ? kLargestVariable : 0));
+  limit_this_process(kMostMemory + (std::string_view(argv[1]).ends_with("pack") ? kLargestVariable : 0));
   const auto outcome = farsolve::capture([&] { serve({argv + 1, argv + argc}); });
   if (outcome) return 0;
   const std::string refusal = outcome.error().message.substr(0, kLongestRefusal);

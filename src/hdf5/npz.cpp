@@ -54,4 +54,22 @@ class Npz final : public Archive {
 
 std::unique_ptr<Archive> open_npz(const std::string& path) { return std::make_unique<Npz>(path); }
 
+std::pair<Bytes, Archive::Reader> pack_npz(const std::string& path, const std::string& name) {
+  const auto check = [](bool succeeded) {
+    if (!succeeded) refuse("cannot be zipped, probably for want of memory");
+  };
+  const std::shared_ptr<zip_source_t> memory(zip_source_buffer_create(nullptr, 0, 0, nullptr),
+                                             zip_source_free);
+  check(memory != nullptr);
+  zip_source_keep(memory.get());  // the archive gives it up as it is closed
+  zip_t* const zip = zip_open_from_source(memory.get(), ZIP_TRUNCATE, nullptr);
+  check(zip && zip_file_add(zip, (name + ".npy").c_str(), zip_source_file(zip, path.c_str(), 0, 0), 0) == 0);
+  check(zip_set_file_compression(zip, 0, ZIP_CM_STORE, 0) == 0 && zip_close(zip) == 0);
+  zip_stat_t whole;
+  check(zip_source_stat(memory.get(), &whole) == 0 && zip_source_open(memory.get()) == 0);
+  return {whole.size, [=](std::span<char> out) {
+            check(zip_source_read(memory.get(), out.data(), out.size()) == std::ssize(out));
+          }};
+}
+
 }  // namespace farsolve::hdf5

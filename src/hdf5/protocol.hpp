@@ -14,8 +14,9 @@
 //   write FILE DATASET             is sent a Description, then each Selection and its elements; replies with
 //                                  nothing to each, and again once the file is closed
 //   check FILE DATASET             replies with nothing if the file, if any, holds nothing else
-//   unpack FILE npz|mat            replies with the number of its arrays, and with a Member for each; is sent
+//   unpack FILE npz|mat matrix|rhs replies with the number of its arrays, and with a Member for each; is sent
 //                                  the index of one; replies with nothing, and then with its bytes in pieces
+//   pack FILE NAME                 replies with the size of a .npz of that .npy file, and with it in pieces
 namespace farsolve::hdf5 {
 
 inline constexpr int kSocket = 0;  // the helper's end
@@ -52,6 +53,8 @@ struct Member {
   Bytes size = 0;
 };
 inline constexpr Bytes kUnpackedAtOnce = kMiB;
+// Of a sparse b, with its zeros. It is held in memory.
+inline constexpr Index kMostSparseEntries = 1 << 26;
 
 // These return whether the other end is still there.
 inline bool send_all(int socket, const void* bytes, Bytes size) {

@@ -137,6 +137,25 @@ def test_sparse_loads_from_scipy_are_read(cluster: Cluster) -> None:
     assert_solves(cluster, "A.npy", REAL, "b.mtx", np.eye(N, 4, -3))
 
 
+@pytest.mark.parametrize("loads", [np.eye(N, 4, -3, int), np.eye(N, 4, -3) * [1.5, 2j, 0, 3 - 1j]])
+def test_sparse_loads_are_the_same_job_from_scipys_archives_and_mat_files(cluster: Cluster,
+                                                                          loads: Array) -> None:
+    for form in "csr", "csc", "coo", "dia":
+        scipy.sparse.save_npz(f"{form}.npz", scipy.sparse.coo_matrix(loads).asformat(form))
+    scipy.io.savemat("scipy.mat", {"f": scipy.sparse.csc_matrix(loads),
+                                   "mask": scipy.sparse.csc_matrix(loads != 0)})
+    scipy.io.savemat("g.mat", {"g": loads * 1.0})
+    subprocess.run(["octave-cli", "--eval", "load g.mat; f = sparse(g); save -v7 octave.mat f"], check=True)
+    for name in "csr.npz", "csc.npz", "coo.npz", "scipy.mat:f", "octave.mat":
+        assert_solves(cluster, "A.npy", REAL, name, loads * 1.0)
+    assert_solves(cluster, "A.npy", REAL, "scipy.mat:mask", (loads != 0) * 1.0)
+    assert "tocsc()" in refusal(cluster, "A.npy", "dia.npz")
+    assert "toarray()" in refusal(cluster, "csr.npz")
+    for part in "indices", "indptr", "shape":
+        np.savez("broken.npz", **dict(np.load("csr.npz")) | {part: np.load("csr.npz")[part] + 1})
+        assert "damaged" in refusal(cluster, "A.npy", "broken.npz")
+
+
 def test_text_in_a_pipe_is_not_taken_for_raw_numbers(cluster: Cluster) -> None:
     words = "upload /dev/stdin:dtype=float64,order=C --id files-piped-text --run one --n 2".split()
     ended = subprocess.run([program(), *words], input="1250.25 -310.75\n4400.50 1875.00\n", text=True,

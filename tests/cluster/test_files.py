@@ -163,6 +163,10 @@ def test_other_software_reads_x_in_each_format(cluster: Cluster, a: Array, b: Ar
         "x.h5": lambda: h5py.File("x.h5")["x"][()],
         "y.h5:results/u,order=F": lambda: h5py.File("y.h5")["results/u"][()].T,
         "x.mat:u": lambda: hdf5storage.loadmat("x.mat")["u"],
+        "x.npz": lambda: np.load("x.npz")["x"],
+        "y.npz:u": lambda: np.load("y.npz")["u"],
+        "y.bin:order=F,records=1":
+            lambda: scipy.io.FortranFile("y.bin").read_record(x.dtype).reshape(x.shape, order="F"),
         "x.mtx": lambda: scipy.io.mmread("x.mtx"),
         "x.csv": lambda: np.loadtxt("x.csv", x.dtype, delimiter=","),
         "x.txt": lambda: np.loadtxt("x.txt", x.dtype),
@@ -179,9 +183,11 @@ def test_x_never_replaces_a_file_that_holds_other_datasets(cluster: Cluster) -> 
     save_hdf5("m.h5", REAL)
     assert "holds 'model/K'" in refusal(cluster, "m.h5:order=C", x_name="m.h5:x")
     assert "order=C" in refusal(cluster, "A.npy", x_name="x.bin")
-    assert "choose .npy" in refusal(cluster, "A.npy", x_name="x.npz")
-    for _ in range(2):
-        cluster.ask("solve", "m.h5:order=C", "b.npy", "-o", "x.h5", id=job_for(REAL, B))
+    assert "choose .npy" in refusal(cluster, "A.npy", x_name="x.json")
+    np.savez("both.npz", x=B, K=REAL)
+    assert "holds 'K'" in refusal(cluster, "A.npy", x_name="both.npz")
+    for name in ["x.h5", "x.npz"] * 2:
+        cluster.ask("solve", "m.h5:order=C", "b.npy", "-o", name, id=job_for(REAL, B))
 
 
 def with_attribute(file: str) -> None:

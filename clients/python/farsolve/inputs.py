@@ -23,7 +23,7 @@ def _open(given: Any, name: str, open_files: ExitStack) -> Source:
         return hdf5.open_path(given, open_files)
     if hdf5.is_dataset(given):
         return hdf5.open_dataset(given, name, open_files)
-    if hasattr(given, "toarray"):
+    if hasattr(given, "toarray") and name != "b":
         raise InvalidInput(f"{name} is sparse, and farsolve solves dense systems")
     # Arrays of zarr, dask and the like, which may not fit in memory.
     if isinstance(getattr(given, "dtype", None), np.dtype) and not isinstance(given, np.ndarray | np.generic):

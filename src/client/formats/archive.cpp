@@ -38,6 +38,8 @@ class Contents {
     }
   }
 
+  const std::vector<std::string>& names() const { return names_; }
+
   Index choose(std::string name, Wanted wanted, Index columns) const {
     if (std::ranges::none_of(members_, [](const hdf5::Member& each) { return header_of(each).ok(); }))
       refuse(file_,
@@ -72,17 +74,25 @@ class Contents {
   std::vector<Kind> kinds_;
 };
 
+Contents contents_of_npz(const InputFile& file) {
+  Hdf5Helper helper(file.name(), {"unpack", Hdf5Helper::kOpenFile, "npz", "rhs"}, file.descriptor());
+  return {file, helper};
+}
+
 }  // namespace
+
+bool is_scipy_sparse(const InputFile& npz) {
+  const Contents contents = contents_of_npz(npz);
+  return contents.holds("format") && contents.holds("shape") && contents.holds("data");
+}
 
 std::shared_ptr<const ByteSource> unpack(const InputFile& file, Archive kind, const ArrayName& name,
                                          Wanted wanted, Index columns) {
-  Hdf5Helper helper(file.name(), {"unpack", Hdf5Helper::kOpenFile, kind == Archive::npz ? "npz" : "mat"},
+  Hdf5Helper helper(file.name(),
+                    {"unpack", Hdf5Helper::kOpenFile, kind == Archive::npz ? "npz" : "mat",
+                     wanted == Wanted::matrix ? "matrix" : "rhs"},
                     file.descriptor());
   const Contents contents(file, helper);
-  if (kind == Archive::npz && contents.holds("format") && contents.holds("shape") && contents.holds("data"))
-    refuse(file,
-           "is a sparse matrix of SciPy's, and farsolve solves dense systems; use a sparse solver, or save "
-           "its toarray()");
   const Index chosen = contents.choose(name.dataset, wanted, columns);
   helper.send(&chosen, sizeof chosen);
   helper.receive(nullptr, 0);
@@ -94,6 +104,29 @@ std::shared_ptr<const ByteSource> unpack(const InputFile& file, Archive kind, co
     array->write(done, piece);
   }
   return array;
+}
+
+void pack_as_npz(OutputFile& file, const std::string& name) {
+  const InputFile draft(file.named_draft());
+  Hdf5Helper helper(file.name(), {"pack", Hdf5Helper::kOpenFile, name}, draft.descriptor());
+  Bytes size = 0;
+  helper.receive(&size, sizeof size);
+  require(size > draft.size(), "an archive without compression covers its array");
+  std::string piece;
+  for (Bytes done = 0; done < size; done += std::ssize(piece)) {
+    piece.resize(std::min(hdf5::kUnpackedAtOnce, size - done));
+    helper.receive(piece.data(), std::ssize(piece));
+    file.write(done, piece);
+  }
+}
+
+void check_npz_holds_only(const InputFile& file, const std::string& name) {
+  if (file.size() == 0) return;
+  const Contents contents = contents_of_npz(file);
+  for (const std::string& other : contents.names()) {
+    if (other != name)
+      refuse(file, "would be replaced whole, and it holds '{}'; write x to a file of its own", other);
+  }
 }
 
 }  // namespace farsolve::client

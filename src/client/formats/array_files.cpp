@@ -3,10 +3,12 @@
 #include "client/formats/archive.hpp"
 #include "client/formats/delimited_text.hpp"
 #include "client/formats/flat_array.hpp"
+#include "client/formats/fortran_records.hpp"
 #include "client/formats/hdf5.hpp"
 #include "client/formats/matrix_market.hpp"
 #include "client/formats/npy_header.hpp"
 #include "client/formats/raw.hpp"
+#include "client/formats/scipy_sparse.hpp"
 #include "client/formats/signatures.hpp"
 #include "client/formats/table.hpp"
 #include "client/formats/text.hpp"
@@ -59,6 +61,8 @@ std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile
   if (!name.is_raw() && !name.is_table() && !start.starts_with(kNpyMagic)) {
     if (start.starts_with(kZipMark) || start.starts_with(kMatFileMark)) {
       check_no_order(*file, name);
+      if (start.starts_with(kZipMark) && is_scipy_sparse(*file))
+        return open_scipy_sparse(*file, name, wanted, open_npy);
       return open_npy(
           unpack(*file, start.starts_with(kZipMark) ? Archive::npz : Archive::mat, name, wanted, columns));
     }
@@ -82,18 +86,20 @@ ArrayName name_to_write(const std::string& text) {
   ArrayName name = ArrayName::parse(text).value();
   const Format format = format_by_ending(name.path);
   if (format == Format::foreign) {
-    throw Failure(
-        error(Code::invalid, "cannot write {}: choose .npy, .csv, .txt, .h5, .mat, .mtx or .bin", text));
+    throw Failure(error(Code::invalid,
+                        "cannot write {}: choose .npy, .npz, .csv, .txt, .h5, .mat, .mtx or .bin", text));
   }
-  if (name.is_raw() || (!is_in_hdf5(format) && !name.dataset.empty()) ||
+  const bool has_datasets = is_in_hdf5(format) || format == Format::npz;
+  if (!name.dtype.empty() || !name.shape.empty() || name.offset || (!has_datasets && !name.dataset.empty()) ||
+      (name.records && (format != Format::raw || name.records->last != 1)) ||
       (name.by_columns && format != Format::raw && format != Format::hdf5)) {
     throw Failure(error(Code::invalid,
-                        "cannot write {}: only .h5 and .mat files take a dataset's name, and only .h5 "
-                        "and raw files an order",
+                        "cannot write {}: only .h5, .mat and .npz files take a dataset's name, only .h5 "
+                        "and raw files an order, and only raw files records=1",
                         text));
   }
   if (name.dataset.empty()) name.dataset = "x";
-  if (is_in_hdf5(format)) check_helper(name.path);  // before a job is run
+  if (has_datasets) check_helper(name.path);  // before a job is run
   return name;
 }
 
@@ -159,6 +165,7 @@ ArrayWriter::ArrayWriter(const std::string& name)
     : name_(name_to_write(name)),
       format_(format_by_ending(name_.path)),
       file_(name_.path, [this](const InputFile& present) {
+        if (format_ == Format::npz) return check_npz_holds_only(present, name_.dataset);
         is_in_hdf5(format_) ? check_holds_only(present, name_.dataset) : check_holds_one_thing(present);
         check_is_an_array(present);
       }) {}
@@ -175,7 +182,7 @@ void ArrayWriter::set_shape(const std::vector<Index>& shape, Dtype dtype, std::s
   shape_ = shape, dtype_ = dtype;
   const Index cols = shape.size() == 2 ? shape[1] : 1;
   check_columns(cols);
-  if (format_ != Format::npy) {
+  if (format_ != Format::npy && format_ != Format::npz) {
     held_ = std::make_shared<Scratch>(file_.name(), shape[0] * cols * entry_bytes(dtype));
     return;
   }
@@ -190,7 +197,8 @@ void ArrayWriter::write(Bytes offset, std::string_view numbers) const {
 
 void ArrayWriter::publish() {
   const bool by_columns = name_.by_columns.value_or(false) && shape_.size() == 2;
-  if (format_ == Format::raw) write_rows(*held(by_columns), file_);
+  if (format_ == Format::npz) pack_as_npz(file_, name_.dataset);
+  if (format_ == Format::raw) (name_.records ? write_fortran_record : write_rows)(*held(by_columns), file_);
   if (format_ == Format::hdf5) write_hdf5(*held(by_columns), name_.dataset, false, file_);
   if (format_ == Format::matlab) write_hdf5(*held(true), name_.dataset, true, file_);
   if (format_ == Format::matrix_market) write_matrix_market(*held(true), file_);

@@ -7,8 +7,8 @@
 namespace farsolve::client {
 namespace {
 
-constexpr std::string_view kForeignEndings[] = {".gz",  ".jld2", ".json", ".nc",   ".npz", ".parquet", ".pkl",
-                                                ".vtk", ".vtu",  ".xls",  ".xlsx", ".xml", ".zip"};
+constexpr std::string_view kForeignEndings[] = {".gz",  ".jld2", ".json", ".nc",   ".parquet", ".pkl",
+                                                ".vtk", ".vtu",  ".xls",  ".xlsx", ".xml",     ".zip"};
 
 // Returns what precedes the separator, and leaves what follows it.
 std::string_view take_until(std::string_view& text, char separator) {
@@ -75,6 +75,7 @@ Format format_by_ending(const std::filesystem::path& path) {
   for (char& c : ending) c = char(std::tolower(static_cast<unsigned char>(c)));
   if (ending == ".h5" || ending == ".hdf5") return Format::hdf5;
   if (ending == ".bin" || ending == ".raw") return Format::raw;
+  if (ending == ".npz") return Format::npz;
   if (ending == ".csv") return Format::csv;
   if (ending == ".tsv" || ending == ".txt") return Format::tab_separated;
   if (std::ranges::count(kForeignEndings, ending) > 0) return Format::foreign;

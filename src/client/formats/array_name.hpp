@@ -13,7 +13,7 @@ namespace farsolve::client {
 // What an array is wanted as. It tells the candidates in a file apart.
 enum class Wanted { matrix, rhs };
 
-enum class Format { npy, raw, hdf5, matlab, matrix_market, csv, tab_separated, foreign };
+enum class Format { npy, npz, raw, hdf5, matlab, matrix_market, csv, tab_separated, foreign };
 
 // For files that are yet to be written. A foreign format is one that we cannot write, and an
 // ending that names none stands for .npy.
@@ -52,7 +52,7 @@ struct ArrayName {
   std::filesystem::path path = {};
   std::string dataset = {};
   std::optional<bool> by_columns = {};  // order=F or C
-  // Only of raw files.
+  // Only of raw files. To write one, records=1 asks for a Fortran record.
   std::string dtype = {};
   std::vector<Index> shape = {};
   std::optional<Bytes> offset = {};

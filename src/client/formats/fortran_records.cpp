@@ -8,6 +8,7 @@ namespace {
 
 constexpr Bytes kMarker = sizeof(std::int32_t);
 constexpr std::size_t kMostSubrecords = 1 << 22;
+constexpr Bytes kLongestSubrecord = 2'147'483'639;  // as gfortran and ifort write them
 
 // Its length stands before and after it. A record of over 2 GB has several: the first marker is negative if
 // another follows, and the second if another went before.
@@ -98,6 +99,27 @@ std::shared_ptr<const ByteSource> fortran_records(std::shared_ptr<const ByteSour
   }
   check_equally_long(*file, subrecords);
   return std::make_shared<Records>(std::move(file), std::move(subrecords));
+}
+
+void write_fortran_record(const RowSource& rows, const OutputFile& file) {
+  const Bytes row_size = rows.numbers_per_row() * kNumberBytes, total = rows.rows() * row_size;
+  const auto place_of = [](Bytes offset) { return offset + (offset / kLongestSubrecord * 2 + 1) * kMarker; };
+  const auto mark = [&](Bytes place, std::int32_t marker) {
+    file.write(place, {reinterpret_cast<const char*>(&marker), sizeof marker});
+  };
+  for (Bytes first = 0; first < total; first += kLongestSubrecord) {
+    const auto size = std::int32_t(std::min(kLongestSubrecord, total - first));
+    mark(place_of(first) - kMarker, first + size < total ? -size : size);
+    mark(place_of(first) + size, first > 0 ? -size : size);
+  }
+  scan_rows(rows, {0, rows.rows()}, [&](Index first_row, std::span<const double> numbers) {
+    std::string_view bytes = bytes_of(numbers);
+    for (Bytes offset = first_row * row_size; !bytes.empty();) {
+      const std::string_view run = bytes.substr(0, kLongestSubrecord - offset % kLongestSubrecord);
+      file.write(place_of(offset), run);
+      offset += std::ssize(run), bytes.remove_prefix(run.size());
+    }
+  });
 }
 
 }  // namespace farsolve::client

@@ -5,6 +5,7 @@
 
 #include "client/formats/array_name.hpp"
 #include "client/rows/files.hpp"
+#include "client/rows/row_source.hpp"
 
 namespace farsolve::client {
 
@@ -13,5 +14,8 @@ namespace farsolve::client {
 // things.
 std::shared_ptr<const ByteSource> fortran_records(std::shared_ptr<const ByteSource> file, bool big_endian,
                                                   std::optional<Counted> chosen);
+
+// All the rows, as one record.
+void write_fortran_record(const RowSource& rows, const OutputFile& file);
 
 }  // namespace farsolve::client

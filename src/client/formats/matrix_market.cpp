@@ -13,14 +13,13 @@
 #include "client/formats/stored_array.hpp"
 #include "client/formats/text.hpp"
 #include "core/api/parts.hpp"
+#include "hdf5/protocol.hpp"
 
 namespace farsolve::client {
 namespace {
 
 constexpr std::size_t kLongestWord = 1024, kNumbersAtOnce = 1 << 17;
 constexpr std::string_view kBanner = "matrixmarket", kBeforeBanner = "% \t\n";
-// Of a sparse b, with its zeros. It is held in memory.
-constexpr Index kMostSparseEntries = 1 << 26;
 
 std::string in_lower_case(std::string_view text) {
   std::string word(text);
@@ -176,7 +175,7 @@ std::shared_ptr<const Scratch> read_entries(const ByteSource& file, const Header
 }
 
 std::unique_ptr<RowSource> read_sparse(const ByteSource& file, const Header& header, Words& words) {
-  if (std::max(header.rows, header.cols) > kMaxOrder || header.rows * header.cols > kMostSparseEntries)
+  if (std::max(header.rows, header.cols) > kMaxOrder || header.rows * header.cols > hdf5::kMostSparseEntries)
     refuse(file, "is {} x {}, which is too large for b", header.rows, header.cols);
   const auto next_place = [&](Index count) {
     const Index place = words.next_integer();

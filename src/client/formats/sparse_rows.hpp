@@ -16,14 +16,15 @@ class SparseRows final : public RowSource {
     std::array<double, 2> value;
   };
 
-  SparseRows(Index rows, Index cols, Dtype dtype, std::vector<Entry> entries)
-      : rows_(rows), cols_(cols), dtype_(dtype), entries_(std::move(entries)) {
+  SparseRows(Index rows, Index cols, Dtype dtype, std::vector<Entry> entries, double rounding = 0)
+      : rows_(rows), cols_(cols), dtype_(dtype), rounding_(rounding), entries_(std::move(entries)) {
     std::ranges::stable_sort(entries_, {}, &Entry::row);
   }
 
   Index rows() const override { return rows_; }
   Index cols() const override { return cols_; }
   Dtype dtype() const override { return dtype_; }
+  double rounding() const override { return rounding_; }
   void read(Index first_row, std::span<double> out) const override {
     std::ranges::fill(out, 0);
     const Index width = numbers_per_entry(dtype_), end_row = first_row + std::ssize(out) / numbers_per_row();
@@ -37,6 +38,7 @@ class SparseRows final : public RowSource {
  private:
   const Index rows_, cols_;
   const Dtype dtype_;
+  const double rounding_;
   std::vector<Entry> entries_;
 };
 
