@@ -156,4 +156,5 @@ def benchmark(file: Path, measured_gbit: float, caps: Sequence[float],
                   [{"job": job["id"], "measured": f"{job['ended_s'] - job['at_s']:.0f}",
                     "played": f"{played.ends_s[ANSWERED] - played.at_s:.0f}"}
                    for job, played in zip(record["jobs"], replayed)]),
-            Table(f"Predicted, not measured: {len(days)} sweep days, in seconds from a job's first byte.", rows)]
+            Table(f"Predicted, not measured: {len(days)} sweep days, in seconds from a job's first byte.",
+                  rows)]
