@@ -8,6 +8,8 @@ namespace {
 // The fine digits may add this share of a strip's entries to those that are fetched, or so many tiles. If
 // they add more, the entries are noisy or the ranks high, and a digit is given up.
 constexpr double kMostAddedShare = 0.25, kMostAddedTiles = 12;
+// Without its last digit, one strip costs all the others their copy.
+constexpr double kMostAddedShareForLastDigit = 0.6;
 // Wider sketches are worth a round if they are well under their tiles' width, and most tiles need them, or a
 // good share beside the few near ones that any strip has.
 constexpr double kMostTiles = 0.7, kGoodShare = 0.25, kNearTiles = 12;
@@ -159,10 +161,12 @@ void StripCompressor<E>::choose_digits() {
     }
     return double(entries);
   };
-  const double most =
-      fetched_for([this](double norm) { return keeper_.rough_error(norm); }) +
-      double(height_) * std::max(kMostAddedShare * double(tiling_.n()), kMostAddedTiles * double(height_));
-  while (fetched_for([this](double norm) { return keeper_.allowed_error(norm); }) > most)
+  const double rough = fetched_for([this](double norm) { return keeper_.rough_error(norm); });
+  const auto most_added = [&] {
+    const double share = keeper_.has_digits_to_spare() ? kMostAddedShare : kMostAddedShareForLastDigit;
+    return double(height_) * std::max(share * double(tiling_.n()), kMostAddedTiles * double(height_));
+  };
+  while (fetched_for([this](double norm) { return keeper_.allowed_error(norm); }) > rough + most_added())
     keeper_.give_up_a_digit();
 }
 

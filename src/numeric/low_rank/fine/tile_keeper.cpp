@@ -48,8 +48,12 @@ CrossGoal TileKeeper<E>::goal(Index height, Index width) const {
 
 template <Entry E>
 void TileKeeper<E>::give_up_a_digit() {
-  fine_.tolerance *= 10;
-  if (fine_.tolerance > kRoughestFineTolerance) fine_.tolerance = 0;
+  fine_.tolerance = has_digits_to_spare() ? 10 * fine_.tolerance : 0;
+}
+
+template <Entry E>
+bool TileKeeper<E>::has_digits_to_spare() const {
+  return 10 * fine_.tolerance <= kRoughestFineTolerance;
 }
 
 template <Entry E>

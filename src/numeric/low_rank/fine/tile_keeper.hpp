@@ -29,6 +29,7 @@ class TileKeeper {
   CrossGoal goal(Index height, Index width) const;
   // Of the fine copy. With too few, it gives up the copy.
   void give_up_a_digit();
+  bool has_digits_to_spare() const;
 
   bool has(Index column) const { return tiles_[column].rough.has_value(); }
   // These two are given the tile's transpose.
