@@ -21,6 +21,8 @@ constexpr Index kLargestOrderOfAnyWidth = 4096;
 constexpr Index kUsualTile = 512, kFewestBlocks = 8, kNarrowestUsualTile = 32;
 // The work on tiles grows with the cube of their number, so a very large matrix gets wider ones.
 constexpr Index kMostUsualBlocks = 240, kMostBlocks = 600;
+// Waves leave a large skeleton in each group, so fewer groups leave a far smaller root (journal/1677).
+constexpr Index kMostUsualComplexBlocks = 100;
 // Tiles narrower than this pivot no better, and each is still a task and a message.
 constexpr Index kNarrowestRetry = 8;
 // A job that names a narrower panel means the dense method.
@@ -69,8 +71,10 @@ Index narrowest_tile(const pb::Job& job) { return std::min(ceil_div(job.n(), kMo
 
 Index first_tile(const pb::Job& job) {
   const Index asked = job.options().panel_width();
+  const Index most_blocks =
+      job.matrix().dtype() == pb::COMPLEX128 ? kMostUsualComplexBlocks : kMostUsualBlocks;
   const Index usual = std::max(std::clamp(ceil_div(job.n(), kFewestBlocks), kNarrowestUsualTile, kUsualTile),
-                               ceil_div(job.n(), kMostUsualBlocks));
+                               ceil_div(job.n(), most_blocks));
   return std::min({std::max(asked > 0 ? asked : usual, narrowest_tile(job)), kWidestPanel, job.n()});
 }
 

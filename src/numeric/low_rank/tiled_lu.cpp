@@ -14,12 +14,13 @@ TiledLu<T>::TiledLu(const Tiling& tiling, skeleton::TiledMatrix matrix, const sk
   if (options.levels > 0) levels_ = skeleton::run_rounds<T>(options, tiling, matrix, for_each);
   tiling_ = std::make_shared<Tiling>(levels_.empty() ? tiling : levels_.back().merger.tiling());
 
+  const Accuracy accuracy = levels_.empty() ? options.tiles : levels_[0].level.options.tiles;
   std::deque<BlockColumn<T>> columns;
   const PanelDigest origin = origin_of(*tiling_);
   for (auto& packed : matrix) {
     std::vector<Tile<T>> tiles;
     for (const PackedTiles& tile : std::exchange(packed, {})) tiles.push_back(tile.unpack<T>(0));
-    columns.emplace_back(tiling_, std::ssize(columns), std::move(tiles), options.tiles, origin);
+    columns.emplace_back(tiling_, std::ssize(columns), std::move(tiles), accuracy, origin);
   }
 
   while (!columns.empty()) {

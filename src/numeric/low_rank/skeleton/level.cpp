@@ -84,8 +84,11 @@ Options loosened_for_waves(Options options, Index n, const Contacts& contacts) {
   const double least = 2 * std::norm(options.rank_of_waves) * width / kUsualWidth;
   if (double(std::min(median(closest), 4 * median(usual))) <= least) return options;
   options.levels = 1;
-  options.tolerance *= kLooserForWaves;
-  options.tiles.tolerance *= kLooserForWaves;
+  // A wider group drops more at the same tolerance.
+  const double looser = kLooserForWaves * std::min(kUsualWidth / width, 1.0);
+  options.most_halo = std::max(options.most_halo, Index(options.halo * width));
+  options.tolerance *= looser;
+  options.tiles.tolerance *= looser;
   return options;
 }
 

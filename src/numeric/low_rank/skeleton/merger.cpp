@@ -9,7 +9,7 @@ constexpr Index kSeeds = 12;
 // With fewer, workers would idle. But blocks narrower than this level's would only add steps.
 constexpr Index kEnoughBlocks = 16;
 // Beyond so many, the hops between the root's steps cost what narrower ones save.
-constexpr Index kMostNarrowSteps = 32;
+constexpr Index kMostNarrowSteps = 64;
 
 Index size_of(std::span<const Survivors> survivors, std::span<const Index> groups) {
   Index size = 0;
