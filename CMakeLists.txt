@@ -52,7 +52,7 @@ add_layer(src/matrix FOLDERS models patches sources . USES numeric store sandbox
 add_layer(src/control FOLDERS etcd voter membership matrices jobs accounts USES net PkgConfig::grpc)
 add_layer(src/scheduler USES lu control)
 add_layer(src/job FOLDERS protocol group passes worker/session worker/dense worker/low_rank worker
-                          coordinator/record coordinator/epoch coordinator/dense coordinator/low_rank coordinator
+                          coordinator/record coordinator/epoch coordinator/dense coordinator/low_rank coordinator held
           USES scheduler matrix)
 add_layer(src/diagnostics USES job)
 add_layer(src/node FOLDERS jobs uploads ingest worker http api/documents api/logs api .

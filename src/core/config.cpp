@@ -33,6 +33,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("max_running_jobs", settings.max_running_jobs, 1);
   visit("one_site_up_to_n", settings.one_site_up_to_n, 0);
   visit("least_move_gain", settings.least_move_gain, 0);
+  visit("resident_share", settings.resident_share, 0);
   visit("least_paused_share", settings.least_paused_share, 0);
   visit("own_kernels", settings.own_kernels, 0);
   visit("most_vector_bits", settings.most_vector_bits, 256);

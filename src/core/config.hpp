@@ -38,6 +38,7 @@ struct Settings {
   double max_lost_work_s = 600;      // promise 4
   double cache_retention_s = 86400;  // of a finished job's matrix and factors
   double upload_expiry_s = 3600;     // after which an untouched upload is collected
+  double resident_share = 0.25;      // of a worker's memory, for small matrices that lu_solve is used on
   Index run_models = 1;              // 0 keeps users' programs off this worker
   Index model_memory_mb = 0;         // of each of a model's processes; 0 is a share of the worker's
   double model_open_cpu_s = 120;     // that a model may take to open its data

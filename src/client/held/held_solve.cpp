@@ -12,12 +12,125 @@
 namespace farsolve::client {
 namespace {
 
+// One travels while the other is solved.
+constexpr Index kRequestsPerHost = 2;
+// On a matrix that is spread over the cluster, more is work enough to wait for its turn in the queue.
+constexpr Index kMostRequestsIfSpread = 2;
+
 std::vector<Endpoint> hosts_in(const Json& document) {
   std::vector<Endpoint> hosts;
   for (const Json& host : document.value("hosts", Json::array()))
     hosts.push_back({host.at("name"), host.at("site"), host.at("address")});
   return hosts;
 }
+
+// `numbers` are b, and on success x. Returns the document that follows x in the reply.
+Result<Json> ask(Failover& cluster, const HeldMatrix& matrix, Index host, const std::string& query,
+                 std::string& numbers) {
+  std::string received;
+  Request request{"POST",
+                  fmt::format("{}/solve?input={}&host={}&sha256={}&{}", job_path(matrix.id),
+                              escape(matrix.input), host, to_hex(sha256(numbers)), query),
+                  numbers, "application/octet-stream"};
+  request.sink = [&](Bytes offset, std::string_view piece) {
+    if (offset > std::ssize(numbers) + kMiB) throw Failure(unexpected_reply());
+    received.resize(offset), received += piece;
+  };
+  const auto sent = cluster.call(request, host < std::ssize(matrix.hosts) ? matrix.hosts[host] : Endpoint());
+  if (!sent && sent.error().code == Code::corrupt) return Error{Code::failed, sent.error().message};
+  if (!sent) return sent;
+  if (received.size() <= numbers.size()) return unexpected_reply();
+  const Result<Json> document = decode({200, received.substr(numbers.size())});
+  received.resize(numbers.size());
+  if (!document || document->value("result_sha256", "") != to_hex(sha256(received)))
+    return error(Code::failed, "x was damaged on its way here");
+  numbers = std::move(received);
+  return document;
+}
+
+// It waits for a moment at most, and says whether the host is `ready`.
+Result<Json> greet(Failover& cluster, const HeldMatrix& matrix, Index host) {
+  std::string nothing;
+  return ask(cluster, matrix, host, "rhs_count=0", nothing);
+}
+
+// The requests of one solve, which turn b into x in place. Each host takes the next columns when it is free.
+class Requests {
+ public:
+  Requests(Failover& cluster, HeldMatrix& matrix, HeldAnswer& answer, std::string query)
+      : cluster_(cluster), matrix_(matrix), answer_(answer), query_(std::move(query)) {
+    for (Index i = 0; i < count_; ++i) open_.insert(i);
+  }
+
+  // Returns whether all were answered.
+  bool run() {
+    if (count_ > kMostRequestsIfSpread) {
+      const auto greeting = greet(cluster_, matrix_, 0);
+      if (!greeting && greeting.error().code == Code::failed) return false;
+      if (!greeting->at("resident")) return false;
+      matrix_.hosts = hosts_in(greeting.value());
+      const Index threads = std::min(count_, kRequestsPerHost * std::ssize(matrix_.hosts));
+      in_parallel(threads, std::max<Index>(1, threads), [this](Index i) { work_with(i / kRequestsPerHost); });
+    }
+    work_with(0);
+    if (!status_ && status_.error().code != Code::failed) status_.value();
+    if (!latest_.is_null()) matrix_.hosts = hosts_in(latest_);
+    return status_.ok();
+  }
+
+ private:
+  // Only the first host's failures count. Another's columns go back to the rest.
+  void work_with(Index host) {
+    if (host > 0 && !await_ready(host)) return;
+    while (const std::optional<Index> number = take()) {
+      const Status status = capture([&] { solve(*number, host); });
+      if (status) continue;
+      const std::lock_guard lock(mutex_);
+      open_.insert(*number);
+      if (host == 0 && status_) status_ = status;
+      return;
+    }
+  }
+
+  bool await_ready(Index host) {
+    while (std::lock_guard(mutex_), status_ && !open_.empty()) {
+      const auto greeting = greet(cluster_, matrix_, host);
+      if (!greeting || greeting->at("ready")) return greeting.ok();
+    }
+    return false;
+  }
+
+  std::optional<Index> take() {
+    const std::lock_guard lock(mutex_);
+    return status_ && !open_.empty() ? std::optional(open_.extract(open_.begin()).value()) : std::nullopt;
+  }
+
+  void solve(Index number, Index host) {
+    const Index first = answer_.cols * number / count_, end = answer_.cols * (number + 1) / count_;
+    const ArrayView columns = answer_.view().some_columns(first, end - first);
+    const Buffer packed = Buffer::allocate(columns.size());
+    columns.pack(packed.as<double>().data());
+    std::string numbers(packed.view());
+    const std::string query = fmt::format("rhs_count={}&first_rhs={}&{}", columns.cols, first, query_);
+    const Json document = ask(cluster_, matrix_, host, query, numbers).value();
+    const Bytes row_size = columns.size() / columns.rows;
+    for (Index i = 0; i < columns.rows; ++i) std::memcpy(columns.at(i, 0), &numbers[i * row_size], row_size);
+    const std::lock_guard lock(mutex_);
+    latest_ = document;
+    if (answer_.warning.empty()) answer_.warning = document.value("warning", "");
+  }
+
+  Failover& cluster_;
+  HeldMatrix& matrix_;
+  HeldAnswer& answer_;
+  const std::string query_;
+  const Index count_ = ceil_div(answer_.cols, most_rhs_in_request(answer_.rows, answer_.dtype));
+
+  std::mutex mutex_;
+  std::set<Index> open_;
+  Status status_;
+  Json latest_;  // of the replies
+};
 
 void solve_as_job(Failover& cluster, const HeldMatrix& matrix, const RowSource& b, Trans trans,
                   HeldAnswer& answer) {
@@ -63,8 +176,12 @@ Json HeldMatrix::document() const {
   return {{"id", id}, {"input_sha256", input}, {"n", n}, {"matrix_dtype", name_of(dtype)}, {"hosts", listed}};
 }
 
-// A load case needs no preparation.
-void get_ready(Failover&, HeldMatrix&) {}
+void get_ready(Failover& cluster, HeldMatrix& matrix) {
+  while (const auto greeting = greet(cluster, matrix, 0)) {
+    matrix.hosts = hosts_in(greeting.value());
+    if (greeting->at("ready")) return;
+  }
+}
 
 HeldAnswer solve_held(Failover& cluster, HeldMatrix& matrix, const RowSource& b, Trans trans) {
   if (b.rows() != matrix.n)
@@ -76,7 +193,9 @@ HeldAnswer solve_held(Failover& cluster, HeldMatrix& matrix, const RowSource& b,
   const std::span numbers = answer.x.as<double>();
   dtype == b.dtype() ? b.read(0, numbers) : ComplexRows(b).read(0, numbers);
   check_finite("b", b.cols(), 0, numbers, dtype).value();
-  solve_as_job(cluster, matrix, b, trans, answer);
+  const std::string query =
+      fmt::format("dtype={}&transpose={}&rhs_rounding={}", name_of(dtype), char(trans), b.rounding());
+  if (!Requests(cluster, matrix, answer, query).run()) solve_as_job(cluster, matrix, b, trans, answer);
   return answer;
 }
 

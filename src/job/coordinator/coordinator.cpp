@@ -8,6 +8,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "job/coordinator/dense/dense_run.hpp"
+#include "job/coordinator/earlier_factors.hpp"
 #include "job/coordinator/epoch/model_referee.hpp"
 #include "job/coordinator/epoch/result.hpp"
 #include "job/coordinator/low_rank/analyse.hpp"
@@ -18,7 +19,6 @@
 #include "job/protocol/hold_points.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "matrix/patches/chain.hpp"
-#include "scheduler/borrowing.hpp"
 #include "scheduler/exposure.hpp"
 #include "scheduler/ladder.hpp"
 #include "scheduler/memory_model.hpp"
@@ -26,7 +26,6 @@
 namespace farsolve::job {
 namespace {
 
-constexpr Seconds kTimeToFindFactors{0.25}, kFindFactorsTimeout{2.5};
 constexpr Seconds kSlowStart{1};  // of an epoch, which the log then explains
 constexpr Seconds kLongestBackoff{5};
 // By then the directory would have listed the others as down, if they were.
@@ -335,109 +334,14 @@ class Coordinator {
         error(Code::unavailable, "only {} of {} live workers are within reach", worker_group.size(), live));
   }
 
-  static wire::Fence fence_for(JobJournal& job_journal) {
-    wire::Fence fence;
-    fence.set_epoch(job_journal.epoch());
-    fence.set_job_id(job_journal.job().id());
-    assign(fence.mutable_running_jobs(), job_journal.running_jobs());
-    if (!job_journal.has_attempt()) return fence;
-    fence.set_factors(job_journal.attempt().factors());
-    fence.set_rounding_changes(job_journal.attempt().rounding_changes());
-    if (job_journal.attempt().method() == pb::DENSE) DenseRun::describe_checkpoint(job_journal, fence);
-    return fence;
-  }
-
   // Reuse is a recovery in which most tiles turn out to be finished.
   void adopt_earlier_factors(JobJournal& job_journal) {
-    wire::FindFactors request;
-    request.set_matrix(matrix_key(job_journal.job()));
-    const std::vector<pb::Ancestor> ancestors = ancestors_worth_asking_for(job_journal.job());
-    for (const pb::Ancestor& ancestor : ancestors)
-      request.add_ancestors(matrix_key(job_journal.job(), ancestor.identity()));
-    std::map<std::uint64_t, wire::FoundFactors> found;
-    const auto workers = workers_to_ask(services_.directory, {.all_others = carried_.exclusions.all_others});
-    const auto ask = [&](Index i) {
-      const auto reply =
-          services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsTimeout);
-      if (!reply || !reply->message.has_attempt()) return;
-      const auto [entry, first] = found.try_emplace(reply->message.attempt().factors(), reply->message);
-      const auto age =
-          reply->message.attempt().rounding_changes() <=> entry->second.attempt().rounding_changes();
-      if (std::is_gt(age)) entry->second = reply->message;
-      if (!first && std::is_eq(age)) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
-    };
-    // Low-rank factors are held twice, so there is no need to wait for a worker that is paused.
-    const auto until_enough = [&] {
-      const auto are_whole = [&](const auto& entry) {
-        return scheduler::may_reuse(job_journal.job(), entry.second.attempt()) &&
-               entry.second.attempt().method() == pb::LOW_RANK &&
-               entry.second.tiles() >= entry.second.steps();
-      };
-      do sleep_for(kTimeToFindFactors);
-      while (std::ranges::none_of(found, are_whole));
-    };
-    const auto ask_all = [&] { for_each_index(std::ssize(workers), std::ssize(workers), ask).value(); };
-    side_by_side(
-        [&] {
-          race({ask_all, until_enough}).value();
-        },
-        [&] { carried_.read_owner(services_, job_journal.job()); });
-    add_saved_factors(found);
-
-    for (wire::FoundFactors& factors : nearest_first(found, job_journal.job(), ancestors)) {
-      factors.mutable_attempt()->set_reused_factors(true);
-      factors.mutable_attempt()->clear_passes();
-      const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
-      if (factors.attempt().scales() != scales_checksum() ||
-          !scheduler::may_reuse(job_journal.job(), factors.attempt()))
-        continue;
-      if (factors.attempt().method() == pb::DENSE && job_journal.job().reserved_for() == pb::LOW_RANK)
+    for (const auto& found :
+         find_earlier_factors(services_, job_journal.job(), carried_, scales_checksum())) {
+      if (found.attempt().method() == pb::DENSE && job_journal.job().reserved_for() == pb::LOW_RANK)
         return void(reserve_for(pb::DENSE, job_journal));
-      if (adopt(job_journal, factors)) return probe("solve.reused_factors");
+      if (adopt_factors(job_journal, found)) return probe("solve.reused_factors");
     }
-  }
-
-  bool is_worth_borrowing(const pb::Job& job, const pb::Ancestor& ancestor, pb::Method method) const {
-    return scheduler::is_worth_borrowing(job, ancestor, method, services_.directory.self().memory);
-  }
-
-  // The nearest first.
-  std::vector<pb::Ancestor> ancestors_worth_asking_for(const pb::Job& job) const {
-    const auto& all = job.matrix().patched().ancestors();
-    std::vector<pb::Ancestor> ancestors;
-    std::copy_if(all.rbegin(), all.rend(), std::back_inserter(ancestors), [&](const pb::Ancestor& ancestor) {
-      return is_worth_borrowing(job, ancestor, pb::LOW_RANK) || is_worth_borrowing(job, ancestor, pb::DENSE);
-    });
-    return ancestors;
-  }
-
-  // Those of the job's own matrix, and then those that it would borrow.
-  std::vector<wire::FoundFactors> nearest_first(const std::map<std::uint64_t, wire::FoundFactors>& found,
-                                                const pb::Job& job,
-                                                std::span<const pb::Ancestor> ancestors) const {
-    std::vector<wire::FoundFactors> all;
-    for (const auto& [id, factors] : found) {
-      if (factors.matrix() == matrix_key(job)) all.emplace_back(factors).mutable_attempt()->clear_borrowed();
-    }
-    for (const pb::Ancestor& ancestor : ancestors) {
-      for (const auto& [id, factors] : found) {
-        if (factors.matrix() == matrix_key(job, ancestor.identity()) &&
-            is_worth_borrowing(job, ancestor, factors.attempt().method()))
-          *all.emplace_back(factors).mutable_attempt()->mutable_borrowed() = ancestor;
-      }
-    }
-    return all;
-  }
-
-  void add_saved_factors(std::map<std::uint64_t, wire::FoundFactors>& found) const {
-    const std::optional<pb::Job>& owner = carried_.owner;
-    if (!owner || !owner->attempts().rbegin()->has_saved_factors()) return;
-    wire::FoundFactors& factors = found[owner->attempts().rbegin()->factors()];
-    factors.set_matrix(key_of_factored(*owner));
-    *factors.mutable_attempt() = *owner->attempts().rbegin();
-    factors.mutable_attempt()->set_outcome("running");
-    factors.mutable_attempt()->clear_passes();
-    factors.set_steps(owner->progress().steps());
   }
 
   void conclude(JobJournal& job_journal, const Paces& paces) {

@@ -44,6 +44,7 @@ wire::MatrixPlan matrix_plan(const Services& services, const pb::Job& job,
   *plan.mutable_matrix() = job.matrix();
   plan.set_coordinator(services.directory.self().address);
   plan.set_epoch(job.epoch());
+  plan.set_pinned(job.options().keep_s() > 0);
   plan.set_borrows(!job.attempts().empty() && job.attempts().rbegin()->has_borrowed());
   if (job.matrix().has_patched()) *plan.mutable_patch_holders() = patch_holders;
   return plan;

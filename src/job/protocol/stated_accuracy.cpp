@@ -3,6 +3,7 @@
 #include "core/api/accuracy.hpp"
 #include "core/api/dtype.hpp"
 #include "core/validation.hpp"
+#include "numeric/stated_scaling.hpp"
 
 namespace farsolve::job {
 
@@ -26,6 +27,10 @@ std::vector<double> read_scales(store::Store& store, const pb::Job& job) {
   std::vector<double> scales;
   for (Index j = 0; j < job.n(); ++j) scales.push_back(numbers[j * numbers_per_entry(job.dtype())]);
   return scales;
+}
+
+std::vector<int> read_size_exponents(store::Store& store, const pb::Job& job) {
+  return job.has_scales() ? numeric::size_exponents_of(read_scales(store, job)) : std::vector<int>(job.n());
 }
 
 }  // namespace farsolve::job

@@ -10,7 +10,8 @@ namespace farsolve::job {
 namespace {
 
 // Earlier jobs' factors stay as long as they raise a worker's peak memory by no more than this. Slabs of
-// low-rank factors lie on few workers, and stay whenever they fit.
+// low-rank factors lie on few workers, and stay whenever they fit. Those of pinned matrices may fill half of
+// it.
 constexpr Bytes kCacheAllowance = 96 * kMiB;
 
 FactorCache::Need need_of(const Factors& factors, const wire::Prepare& plan) {
@@ -70,6 +71,7 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
   make_room(*factors, size_of(*factors), running, memory);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
+  factors->pinned |= plan.source().pinned();
   factors->set_aside = is_kept_for_another(*factors, plan.job_id());
   factors->in_the_way = false;
   factors->in_use = true;
@@ -154,11 +156,13 @@ void FactorCache::make_room(HeldFactors& current, Need need, const std::set<Fact
   std::ranges::stable_sort(idle, std::greater{}, [](const HeldFactors* other) {
     return std::pair(other->set_aside, other->last_used);
   });
-  Bytes total = need.factors + current.others_bytes, largest = total;
+  planned_bytes_ = need.factors + current.others_bytes;
+  Bytes total = planned_bytes_, largest = total;
   for (HeldFactors* other : idle) {
     const Bytes size = other->memory_at_rest();
     const Bytes with_it = total + size, larger = std::max(largest, size);
-    const bool cheap = with_it <= larger + kCacheAllowance || other->attempt.method() == pb::LOW_RANK;
+    const bool cheap = with_it <= larger + kCacheAllowance || other->attempt.method() == pb::LOW_RANK ||
+                       (other->pinned && with_it <= memory / 2);
     const bool is_cache = cheap && other->complete() && other->matrix != current.matrix;
     if ((is_cache || other->set_aside) && !other->in_the_way && with_it + need.beside <= memory) {
       total = with_it;

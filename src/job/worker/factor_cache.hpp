@@ -30,6 +30,8 @@ class FactorCache {
   std::shared_ptr<Factors> take(const wire::Prepare& plan, const std::set<FactorsId>& running, Bytes memory);
   std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan,
                                           const std::set<FactorsId>& running, Bytes memory);
+  // What the latest take() expected of the factors in use, its own among them.
+  Bytes planned_bytes() const { return planned_bytes_; }
   void drop_if_idle(FactorsId id);
   // The same, unless they are set aside with another job.
   void give_up(FactorsId id, const std::string& job_id);
@@ -52,6 +54,7 @@ class FactorCache {
   void make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running, Bytes memory);
 
   std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;
+  Bytes planned_bytes_ = 0;
   const Index threads_;  // of the worker
 };
 

@@ -21,7 +21,7 @@ struct JobEntry {
 
   // Epochs only rise, except after etcd has been rebuilt, by when the old one has long been silent.
   void enter(Epoch next) {
-    if (next < epoch && now() - heard < kOrphaned) {
+    if (epoch != 0 && next < epoch && now() - heard < kOrphaned) {
       probe("solve.refused_old_coordinator");
       throw Failure(
           error(Code::fenced, "job {} has moved on from epoch {} to {}", timeline.job_id(), next, epoch));

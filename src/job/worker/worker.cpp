@@ -23,6 +23,10 @@ namespace farsolve::job {
 namespace {
 
 constexpr Seconds kTimeToLookUp{3};  // the paused jobs, while a new one waits
+constexpr Seconds kTimeToPlan{5};    // from a fence, as a rule
+// Guests have no reservation. They stay beside a job only while the factors in use take at most this part of
+// the memory.
+constexpr double kMostWithGuests = 0.25;
 constexpr Seconds kTidyInterval{5};
 // Factors go with their matrix. A worker that has no piece of it cannot tell a cache from the tiles of a job
 // that waits for a quorum, so it keeps both for this long, or for as long as caches last.
@@ -140,15 +144,48 @@ class Worker::State {
       const auto permit = job_entry->changing_session.acquire();
       if (!job_entry->session || job_entry->session->epoch() != request.epoch()) continue;
       job_entry->solved = request.solved();
+      job_entry->ended |= is_guest(job_entry->epoch) && job_entry->epoch == request.epoch();
       if (request.solved()) job_entry->session->note_solved();
       end_session(*job_entry);
       if (!request.keep_tiles()) factor_cache_.give_up(*job_entry->factors, job_id);
     }
   }
 
+  // Ends the guests from before `epoch` that have these factors, or all of those. Returns whether there were
+  // any.
+  bool send_guests_away(Epoch epoch, std::optional<FactorsId> factors, const std::string& newcomer) {
+    bool any = false;
+    for (const auto& [id, job_entry] : std::map(job_entries_)) {
+      JobEntry& guest = *job_entry;
+      const auto must_go = [&] {
+        return is_guest(guest.epoch) && guest.epoch < epoch && !guest.ended &&
+               (!factors || guest.factors == factors);
+      };
+      if (id == newcomer || !must_go()) continue;
+      const Epoch last = guest.epoch + 1;
+      guest.enter(last);
+      const auto permit = guest.changing_session.acquire();
+      if (guest.epoch != last) continue;
+      probe("held.guest_gave_way");
+      end_session(guest);
+      guest.ended = guest.epoch == last, any = true;
+    }
+    return any;
+  }
+
+  // A job has asked what is left of them, and rests its plan on the answer.
+  bool are_promised(FactorsId factors) const {
+    return std::ranges::any_of(job_entries_, [&](const auto& entry) {
+      const JobEntry& job = *entry.second;
+      return !is_guest(job.epoch) && !job.ended && job.factors == factors && job.planned != job.epoch &&
+             now() - job.heard < kTimeToPlan;
+    });
+  }
+
   // Stops the jobs that have ended, in case their EndEpoch was lost, and any whose factors this one takes.
   void retire_others(const wire::Fence& fence) {
     for (const auto& [job_id, job_entry] : std::map(job_entries_)) {
+      if (is_guest(fence.epoch()) || is_guest(job_entry->epoch)) continue;
       const bool runs = std::ranges::count(fence.running_jobs(), job_id) > 0;
       const bool older = job_entry->epoch < fence.epoch() || now() - job_entry->heard > kOrphaned;
       const bool gives_way = older && (!runs || job_entry->factors == fence.factors());
@@ -178,6 +215,7 @@ class Worker::State {
     const auto job_entry = entry_of(request.job_id());
     job_entry->enter(request.epoch());
     retire_others(request);
+    send_guests_away(request.epoch(), request.factors(), request.job_id());
     const auto permit = job_entry->changing_session.acquire();
     job_entry->enter(request.epoch());
     end_session(*job_entry);
@@ -244,13 +282,20 @@ class Worker::State {
 
   // A job that was set aside may be back by the end of its eviction, so the room is counted again.
   auto take_factors(const auto& plan) {
+    if (is_guest(plan.epoch()) && are_promised(plan.attempt().factors()))
+      throw Failure(error(Code::fenced, "a job is about to use the factors"));
     look_for_jobs_set_aside(plan.job_id());
+    send_guests_away(plan.epoch(), plan.attempt().factors(), plan.job_id());
     for (;;) {
       std::set<FactorsId> running;
       for (const auto& [job_id, other] : job_entries_) {
         if (!other->ended && other->factors) running.insert(*other->factors);
       }
       const auto factors = factor_cache_.take(plan, running, services_.directory.self().memory);
+      const bool is_crowded =
+          double(factor_cache_.planned_bytes()) > kMostWithGuests * double(services_.directory.self().memory);
+      if (!is_guest(plan.epoch()) && is_crowded && send_guests_away(plan.epoch(), {}, plan.job_id()))
+        continue;
       const auto evicted = factor_cache_.next_to_evict();
       if (!evicted) return factors;
       save_and_drop_tiles(services_, *evicted);
@@ -280,7 +325,10 @@ class Worker::State {
       sleep_for(kTidyInterval);
       std::multimap<Instant, std::string, std::greater<>> ended;
       for (const auto& [job_id, job_entry] : std::map(job_entries_)) {
-        if (job_entry->ended) ended.emplace(job_entry->heard, job_id);
+        const bool is_gone =
+            is_guest(job_entry->epoch) && !job_entry->session && now() - job_entry->heard > kOrphaned;
+        if (is_gone) job_entries_.erase(job_id);
+        if (job_entry->ended && !is_guest(job_entry->epoch)) ended.emplace(job_entry->heard, job_id);
         if (!job_entry->session || now() - job_entry->heard <= kOrphaned) continue;
         const auto permit = job_entry->changing_session.acquire();
         if (now() - job_entry->heard > kOrphaned) end_session(*job_entry);

@@ -112,6 +112,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/jobs/{id}/acknowledgement", &Api::acknowledgement},
     {"POST", "/v1/jobs/{id}/senders", &Api::hear_sender},
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
+    {"POST", "/v1/jobs/{id}/solve", &Api::solve},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
     {"GET", "/v1/jobs/{id}/scales", &Api::scales},
     {"GET", "/v1/jobs/{id}/timeline", &Api::timeline},
@@ -168,7 +169,8 @@ HttpReply Api::handle(HttpRequest request) {
     // Again, since a worker that was behind learns of new tokens only as it admits the request, if then.
     AuditLog::Event event = event_of(request, without_tokens(asked, worker_, request.token), reply);
     event.detail = remark;
-    event.changes = admitted && request.method != "GET" && (reply || reply.error().code == Code::unavailable);
+    const bool only_reads = request.method == "GET" || (found && route->handle == &Api::solve);
+    event.changes = admitted && !only_reads && (reply || reply.error().code == Code::unavailable);
     audit_.note(event);
   });
   reply = capture([&] {

@@ -87,6 +87,9 @@ class Api {
   std::string readable_job(const HttpRequest& request);
   std::string matrix_to_reuse(const HttpRequest& request, const std::string& name);
 
+  // In held_route.cpp.
+  HttpReply solve(const HttpRequest&);
+
   // In user_routes.cpp.
   HttpReply me(const HttpRequest&);
   HttpReply user(const HttpRequest&);
@@ -126,6 +129,7 @@ class Api {
   FairPool document_memory_{2 * kMaxDocumentBytes, 4 * kMaxDocumentBytes};
   FairPool parsed_memory_{32 * kMiB, 16 * kMiB};
   FairPool result_memory_{64 * kMiB, 64 * kMiB};
+  FairPool held_memory_{64 * kMiB, 32 * kMiB};
   FairPool timelines_{1, 1};
   FairPool estimates_{2, 0};
   FairPool examinations_{1, 0};
@@ -135,6 +139,8 @@ class Api {
     Instant stale_at;
   } cluster_overview_;
   std::map<std::string, Instant> paced_until_;  // by user
+  // By a user and their name for it, as their latest solve has found it. Only a hint.
+  std::map<std::pair<std::string, std::string>, pb::Job> held_jobs_;
   Instant quorum_seen_;
   Scope scope_;
 };

@@ -9,6 +9,7 @@
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
+#include "job/held/held_solves.hpp"
 #include "net/paths/speed_watch.hpp"
 #include "node/jobs/matrix_keeper.hpp"
 #include "node/jobs/promised_room.hpp"
@@ -115,6 +116,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   };
   store_.maintain(retention, record_eviction);
   solver_.emplace(services());
+  held_solves_ = std::make_unique<job::HeldSolves>(services(), [this] { return solver_->factor_bytes(); });
   delegation_.emplace(services(), members_, [this](const std::string& id) { tell_of_run(id); });
   dispatcher_.emplace(
       seams.runtime, table_, members_, config_.settings,

@@ -34,6 +34,10 @@ class Router;
 class SpeedWatch;
 }  // namespace farsolve::net
 
+namespace farsolve::job {
+class HeldSolves;
+}
+
 namespace farsolve::node {
 
 // All that a worker needs from its surroundings, real or simulated.
@@ -72,6 +76,7 @@ class Worker {
   scheduler::ClusterProfiler& cluster_profiler() { return cluster_profiler_; }
   job::Worker& solver() { return *solver_; }
   const job::Worker& solver() const { return *solver_; }
+  job::HeldSolves& held_solves() { return *held_solves_; }
   job::Services services();
   pb::Speeds speeds();  // of the links and disks. Waits for a moment at most
 
@@ -115,6 +120,7 @@ class Worker {
                      [this] { return speeds(); }};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<job::Worker> solver_;
+  std::unique_ptr<job::HeldSolves> held_solves_;
   Scope scope_;  // outlives the next two, whose jobs start fibers in it as they end
   std::optional<Delegation> delegation_;
   std::optional<control::Dispatcher> dispatcher_;

@@ -12,22 +12,34 @@ RowDistribution RowDistribution::cyclic(Index n, Index run, Index groups, Index 
 
 template <Scalar T>
 ReferenceLu<T>::ReferenceLu(View<const T> a, Index d, const RowDistribution& distribution, Multiplication how)
-    : factors_(Matrix<T>::copy_of(a)), order_(a.rows) {
-  const Index n = a.rows;
+    : ReferenceLu(Matrix<T>::copy_of(a), d, distribution, how, [](Index count, const auto& task) {
+        for (Index i = 0; i < count; ++i) task(i);
+      }) {}
+
+template <Scalar T>
+ReferenceLu<T>::ReferenceLu(Matrix<T> a, Index d, const RowDistribution& distribution, Multiplication how,
+                            const Tasks& tasks)
+    : factors_(std::move(a)), order_(factors_.rows) {
+  constexpr Index kStrip = 1536;  // of columns, in one task
+  const Index n = factors_.rows;
   std::iota(order_.begin(), order_.end(), 0);
   for (Index first = 0; first < n; first += d) {
     const Index end = std::min(first + d, n);
-    move_to_top(first, tournament(first, end, distribution).ids);
-    const View<T> a11 = factors_.block(first, first, end - first, end - first);
-    const View<T> a22 = factors_.block(end, end, n - end, n - end);
-    const Step& step = steps_.emplace_back(Step{first, end, SquareLu<T>(a11)});
+    tasks(1, [&](Index) {
+      move_to_top(first, tournament(first, end, distribution).ids);
+      const View<T> a11 = factors_.block(first, first, end - first, end - first);
+      const Step& step = steps_.emplace_back(Step{first, end, SquareLu<T>(a11)});
+      step.a11.solve_from_right(below(step));  // M = A21·A11⁻¹
 
-    step.a11.solve_from_right(below(step));                 // M = A21·A11⁻¹
-    subtract_product(a22, how, below(step), beside(step));  // A22 −= M·A12
-
-    growth_.multipliers = std::max(growth_.multipliers, max_abs<T>(below(step)));
-    growth_.winners = std::max({growth_.winners, max_abs<T>(a11), max_abs<T>(beside(step))});
-    growth_.diagonal_u = std::max(growth_.diagonal_u, step.a11.max_abs_u());
+      growth_.multipliers = std::max(growth_.multipliers, max_abs<T>(below(step)));
+      growth_.winners = std::max({growth_.winners, max_abs<T>(a11), max_abs<T>(beside(step))});
+      growth_.diagonal_u = std::max(growth_.diagonal_u, step.a11.max_abs_u());
+    });
+    tasks(ceil_div(n - end, kStrip), [&](Index i) {
+      const auto strip = [i](View<T> of) { return of.clipped(0, i * kStrip, kAll, kStrip); };
+      const View<T> a22 = factors_.block(end, end, n - end, n - end);
+      subtract_product(strip(a22), how, below(steps_.back()), strip(beside(steps_.back())));  // A22 −= M·A12
+    });
   }
 }
 

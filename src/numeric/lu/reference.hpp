@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "numeric/kernels/kernels.hpp"
@@ -24,7 +25,10 @@ struct Growth {
   double diagonal_u = 0;   // in the U of any A11
 };
 
-// The cluster's factorisation on one thread, to be checked against the paper and to check the cluster by.
+// Runs task(0) .. task(count - 1), perhaps side by side.
+using Tasks = std::function<void(Index count, const std::function<void(Index)>& task)>;
+
+// The cluster's factorisation in one process, to be checked against the paper and to check the cluster by.
 // Each step picks d winners by tournament, and then
 //   [A11 A12]   [I 0] [A11 A12        ]
 //   [A21 A22] = [M I] [ 0  A22 − M·A12],   M = A21·A11⁻¹.
@@ -33,6 +37,9 @@ class ReferenceLu {
  public:
   ReferenceLu(View<const T> a, Index d, const RowDistribution& distribution,
               Multiplication how = Multiplication::full);
+  // In the memory of `a`, with the same bits. All the arithmetic is done in `tasks`.
+  ReferenceLu(Matrix<T> a, Index d, const RowDistribution& distribution, Multiplication how,
+              const Tasks& tasks);
 
   // B ← op(A)⁻¹·B
   void solve(Op op, View<T> b) const;

@@ -210,7 +210,8 @@ std::vector<wire::TileState> DenseRun::prepare() {
 }
 
 std::optional<AttemptFailure> DenseRun::load(const std::vector<wire::TileState>& restarted) {
-  if (borrows() && (!restarted.empty() || !carried_.scaling)) return lost_what_was_borrowed();
+  if ((!may_factor() && !restarted.empty()) || (borrows() && !carried_.scaling))
+    return lost_what_was_borrowed();
   if (borrows()) return std::nullopt;
   std::vector<Index> empty;
   for (const wire::TileState& tile : restarted) {

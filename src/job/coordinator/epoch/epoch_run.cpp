@@ -81,7 +81,7 @@ EpochRun::Ending EpochRun::run() {
   race({do_work, watch, [this] { keep_record(); }}).value();
   update_record();
   const auto* const attempt_failure = std::get_if<AttemptFailure>(&*ending);
-  keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles || borrows();
+  keep_tiles_ = !attempt_failure || attempt_failure->keeps_tiles || !may_factor();
   // They are another matrix's.
   if (attempt_failure && borrows()) carried_.analysis.reset(), carried_.scaling.reset();
   solved_ = std::holds_alternative<Solution>(*ending);
@@ -141,6 +141,7 @@ const numeric::TransposedScaling& EpochRun::special_scales() {
 
 // Helpers that have a certificate need not wait for a large b: they read their columns themselves.
 void EpochRun::fetch_right_hand_sides() {
+  if (carried_.serve_guest) return void(certificate_ = certificate_from(carried_.owner, job_journal_.job()));
   const pb::Attempt& attempt = job_journal_.attempt();
   const bool can_wait = attempt.reused_factors() && attempt.method() == pb::LOW_RANK &&
                         job_journal_.job().rhs().size() > services_.settings.batch_bytes;
@@ -179,6 +180,12 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   run_in_fibers(remote);
   remote.certificate = certificate_;
   remote.seed = job_journal_.attempt().factors();  // drawn after the commit, and the same in every epoch
+  if (carried_.serve_guest) {
+    carried_.serve_guest(
+        held_system<E>(services_, job,
+                       {remote, std::bind_front(&EpochRun::special_scales, this),
+                        std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_)}));
+  }
   const auto serve_passengers = passengers_.emplace(services_, job).share(remote);
   carried_.reply_cache.keep_to(job_journal_.attempt().factors(), history);
   carried_.reply_cache.assist(remote);

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "core/runtime/log.hpp"
+#include "job/coordinator/epoch/held_system.hpp"
 #include "job/coordinator/epoch/load_balancer.hpp"
 #include "job/coordinator/epoch/passengers.hpp"
 #include "job/coordinator/epoch/reply_cache.hpp"
@@ -43,6 +44,8 @@ struct Carried {
   std::optional<pb::Job> owner;  // the job that it names, if that was solved
   ReplyCache reply_cache;
   std::optional<RightHandSides> rhs;
+  // For a guest, in place of those. It does not return.
+  std::function<void(const HeldSystem&)> serve_guest;
 };
 
 // Carried::rhs holds a verified x.
@@ -94,6 +97,8 @@ class EpochRun {
   // Whether the factors are those of an earlier matrix in a chain of patches. What is missing of them cannot
   // be computed again, since that matrix may be gone.
   bool borrows() const { return job_journal_.attempt().has_borrowed(); }
+  // Nor does a guest compute any.
+  bool may_factor() const { return !borrows() && !carried_.serve_guest; }
   static AttemptFailure lost_what_was_borrowed();
   void fetch_right_hand_sides();
   // After that. `factors` need only be able to solve. `history` names their pivots.

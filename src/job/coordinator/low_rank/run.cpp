@@ -232,7 +232,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
   const Index n = borrows() ? job_journal_.attempt().borrowed().n() : job_journal_.job().n();
   const Index width = job_journal_.attempt().panel_width();
   const PanelDigest origin = recovered_.origin;
-  if (borrows() && origin == 0) return lost_what_was_borrowed();
+  if (!may_factor() && origin == 0) return lost_what_was_borrowed();
   const bool for_transpose = job_journal_.attempt().scaled_for_transpose();
   const std::uint64_t scales = job_journal_.attempt().scales();
   const bool cross = job_journal_.attempt().cross();
@@ -313,7 +313,7 @@ std::vector<double> Run::spare_laggards() {
 std::optional<AttemptFailure> Run::compress() {
   const bool needed = job_journal_.attempt().compressed_bytes() == 0 || (rounds_ && rounds_->need_strips()) ||
                       needs_strips(plan_team(), recovered_);
-  if (needed && borrows()) return lost_what_was_borrowed();
+  if (needed && !may_factor()) return lost_what_was_borrowed();
   compression_.set_paces(spare_laggards());
   if (auto attempt_failure = compression_.run(tiling(), encoded_analysis_, needed)) return attempt_failure;
   compressed_ = true;

@@ -1,6 +1,7 @@
 #include "job/coordinator/record/job_journal.hpp"
 
 #include "core/runtime/log.hpp"
+#include "job/protocol/guests.hpp"
 
 namespace farsolve::job {
 
@@ -12,6 +13,7 @@ JobJournal::JobJournal(const Services& services, pb::Job job) : services_(servic
 }
 
 std::vector<std::string> JobJournal::running_jobs() const {
+  if (is_guest(epoch())) return {};
   // A hint that shows this epoch shows all the earlier ones.
   auto queue = services_.jobs.queue(control::Freshness::hint, {job_.id()});
   const auto shows_this_epoch = [this](const control::QueuePlace& place) {
@@ -54,6 +56,7 @@ void JobJournal::begin_activity(const std::string& activity) {
 
 // A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.
 void JobJournal::save() {
+  if (is_guest(epoch())) return;
   if (written_ && !control::has_ended(job_.state())) {
     for (; *written_ < entries(); ++*written_)
       write(*written_, entries_[*written_], checkpoint_steps_.at(*written_)).value();
@@ -79,6 +82,7 @@ Status JobJournal::append(const google::protobuf::Message& entry, Index checkpoi
 }
 
 Status JobJournal::write(Index sequence, const std::string& entry, Index checkpoint_step) {
+  if (is_guest(epoch())) return {};
   const auto change = [&](pb::Job& stored) { return copy_into(stored, checkpoint_step); };
   const auto written =
       services_.jobs.write_log(job_.id(), epoch(), sequence, entry, control::if_same_input(job_, change));

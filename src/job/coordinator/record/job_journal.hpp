@@ -9,6 +9,7 @@ namespace farsolve::job {
 
 // The coordinator's copy of a job's record and log during one epoch. Every write is fenced by the
 // epoch. A call that throws may still have written, so the next epoch reads everything afresh.
+// A guest's is only in memory.
 class JobJournal {
  public:
   // `job` is as the start of the epoch has left it.

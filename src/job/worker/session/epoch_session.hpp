@@ -4,6 +4,7 @@
 
 #include "core/runtime/log.hpp"
 #include "job/passes/input_reader.hpp"
+#include "job/protocol/guests.hpp"
 #include "job/worker/session/held_factors.hpp"
 
 namespace farsolve::job {
@@ -52,7 +53,7 @@ class EpochSession {
 
   HeldFactors& factors_;
   const Rpc::Registration connections_ = services_.rpc.keep_connections();
-  const std::shared_ptr<void> right_of_way_ = services_.store.make_way();
+  const std::shared_ptr<void> right_of_way_ = is_guest(epoch()) ? nullptr : services_.store.make_way();
   InputReader input_;
   std::map<WorkerId, Trouble> troubles_;
   bool ending_ = false;

@@ -32,6 +32,7 @@ struct HeldFactors {
   Bytes model_bytes = 0;   // of its own model's processes, while it is in use
   bool in_use = false;     // by a session
   bool wanted = true;      // until the store drops the matrix
+  bool pinned = false;     // that matrix, by some job that has used them
   bool set_aside = false;  // with its job, which will be tried again
   // Set aside, and found beside a job that had no room. They go when room is next made.
   bool in_the_way = false;

@@ -72,6 +72,10 @@ std::string job_to_read(const Caller& caller, const std::string& name, Jobs& job
 }
 
 std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jobs) {
+  return reusable_job(caller, name, jobs).id();
+}
+
+pb::Job reusable_job(const Caller& caller, const std::string& name, Jobs& jobs) {
   // Mostly the matrix is that job's own, and then one round serves for all.
   const std::string id = resolve(caller, name);
   Result<pb::Job> lender = pb::Job();
@@ -84,10 +88,10 @@ std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jo
     throw Failure(error(Code::denied, "the matrix of job {} is another user's, who does not share it with {}",
                         name, caller.name));
   }
-  if (!control::has_ended(job.state())) return job.id();
+  if (!control::has_ended(job.state())) return job;
   if (control::matrix_id_of(job) != id) matrix = jobs.confirmed_matrix(control::matrix_id_of(job));
   jobs.check_matrix_is_stored(job, matrix.value()).value();
-  return job.id();
+  return job;
 }
 
 std::string turn_for(const Caller& caller, const std::string& job_id, const std::string& asked) {

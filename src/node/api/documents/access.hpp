@@ -19,6 +19,8 @@ std::string job_to_manage(const Caller& caller, const std::string& name);
 std::string job_to_read(const Caller& caller, const std::string& name, Jobs& jobs);
 // For a new job on its matrix, which must be stored. The owner of the matrix decides, whoever owns that job.
 std::string job_to_reuse(const Caller& caller, const std::string& name, Jobs& jobs);
+// The same job, as a quorum has it.
+pb::Job reusable_job(const Caller& caller, const std::string& name, Jobs& jobs);
 
 // Whose turn in the queue the job takes, if the caller `asked` for that one, or for none. Throws Failure.
 std::string turn_for(const Caller& caller, const std::string& job_id, const std::string& asked);

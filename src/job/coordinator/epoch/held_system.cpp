@@ -1,0 +1,94 @@
+#include "job/coordinator/epoch/held_system.hpp"
+
+#include "job/coordinator/epoch/saved_batches.hpp"
+#include "job/protocol/batch.hpp"
+#include "job/protocol/refinement_memory.hpp"
+#include "scheduler/ladder.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Matrix;
+using numeric::Verdict;
+
+template <numeric::Entry E>
+class Answerer {
+ public:
+  Answerer(const Services& services, pb::Job job, FactoredMatrix<E> matrix)
+      : services_(services), job_(std::move(job)), matrix_(std::move(matrix)) {
+    numeric::RemoteSystem<E>& system = matrix_.system;
+    certificates_[job_.options().transpose()] = system.certificate;
+    system.multiply_adjoint = [this](numeric::View<const E> y) {
+      return matrix_.multiply_adjoint(matrix_.system.scaling, y, numeric::Summation::working).signed_sum;
+    };
+  }
+
+  HeldAnswer answer(const wire::SolveHeld& request, const Buffer& b) {
+    const pb::Job job = load_case(request);
+    const pb::Attempt& attempt = *job.attempts().rbegin();
+    if (!scheduler::may_reuse(job, attempt))
+      throw Failure(error(Code::failed, "the factors are in the scales of the other transposition"));
+    const Index width = columns_per_rhs(job);
+    const Matrix<E> rows(b, job.rhs_count() * width, job.n()), x(rows.rows, rows.cols);
+    numeric::RemoteSystem<E> system = system_for(job);
+    std::optional<numeric::Certificate>& certificate = certificates_[request.transpose()];
+    numeric::Findings findings{.verdict = Verdict::solved};
+    for (Index first = 0; first < job.rhs_count();) {
+      const auto grant = services_.refinement_memory.acquire(job, attempt, job.rhs_count() - first);
+      const Index top = first * width, bottom = top + grant.rhs_count * width;
+      system.direction_bytes = grant.direction_bytes;
+      system.certificate = certificate;
+      Matrix<E> columns;
+      offload(Lane::io, [&] { columns = numeric::transposed<E>(rows.row_range(top, bottom)); });
+      const RefinedBatch batch =
+          refine_batch(system, job, {request.first_rhs() + first, grant.rhs_count}, columns.buffer());
+      if (batch.findings.verdict != Verdict::solved) return {batch.findings};
+      offload(Lane::io, [&] {
+        numeric::transpose<E>(Matrix<E>(batch.x, columns.rows, columns.cols), x.row_range(top, bottom));
+      });
+      certificate = {batch.findings.condition_estimate, batch.findings.log2_inverse_norm};
+      findings = worst_of(findings, batch.findings);
+      first += grant.rhs_count;
+    }
+    return {findings, x.buffer()};
+  }
+
+ private:
+  // The job that would do the same.
+  pb::Job load_case(const wire::SolveHeld& request) const {
+    pb::Job job = job_;
+    job.set_rhs_count(request.rhs_count());
+    job.set_dtype(request.dtype());
+    pb::JobOptions& options = *job.mutable_options();
+    options.Clear();
+    options.set_transpose(request.transpose());
+    options.set_conjugate(request.conjugate());
+    options.set_rhs_rounding(request.rhs_rounding());
+    return job;
+  }
+
+  numeric::RemoteSystem<E> system_for(const pb::Job& job) const {
+    if (!job.options().transpose()) return matrix_.system;
+    const numeric::TransposedScaling& scaling = matrix_.transposed_scaling();
+    return numeric::transposed_system<E>(matrix_.system, scaling.of_transpose, transposition_of(job),
+                                         std::bind_front(matrix_.multiply_adjoint, scaling.of_stored));
+  }
+
+  const Services& services_;
+  const pb::Job job_;
+  FactoredMatrix<E> matrix_;
+  std::array<std::optional<numeric::Certificate>, 2> certificates_;  // of A, and of its transpose
+};
+
+}  // namespace
+
+template <numeric::Entry E>
+HeldSystem held_system(const Services& services, const pb::Job& job, FactoredMatrix<E> matrix) {
+  return std::bind_front(&Answerer<E>::answer,
+                         std::make_shared<Answerer<E>>(services, job, std::move(matrix)));
+}
+
+template HeldSystem held_system(const Services&, const pb::Job&, FactoredMatrix<double>);
+template HeldSystem held_system(const Services&, const pb::Job&, FactoredMatrix<numeric::Complex>);
+
+}  // namespace farsolve::job

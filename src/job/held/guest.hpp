@@ -1,0 +1,45 @@
+#pragma once
+
+#include "job/coordinator/epoch/held_system.hpp"
+#include "job/coordinator/epoch/model_referee.hpp"
+
+namespace farsolve::job {
+
+// Answers from a job's factors where they lie, spread over the workers, in epochs of a guest: see
+// job/protocol/guests.hpp. An epoch lasts while requests keep coming.
+class Guest : public std::enable_shared_from_this<Guest> {
+ public:
+  // Its epochs run in `scope`. The services must outlive that.
+  Guest(const Services& services, Scope& scope, pb::Job job)
+      : services_(services), scope_(scope), job_(std::move(job)) {}
+
+  // One at a time, in their order. Fails with `failed` if that takes a job. Throws Failure.
+  HeldAnswer answer(const wire::SolveHeld& request, const Buffer& b);
+
+ private:
+  struct Ticket {
+    wire::SolveHeld request;
+    Buffer b;
+    std::optional<Result<HeldAnswer>> outcome = {};
+  };
+
+  Result<HeldAnswer> ask_epoch(const wire::SolveHeld& request, const Buffer& b);
+  void host_epoch();
+  pb::Job job_for_epoch() const;
+  void run_epoch(pb::Job job);
+  void serve(const HeldSystem& system);
+  void await_idleness_or_stall();
+
+  const Services& services_;
+  Scope& scope_;
+  const pb::Job job_;
+  ModelReferee referee_{services_};
+  Exclusions exclusions_;
+  Semaphore turn_{1};
+  std::shared_ptr<Ticket> ticket_;  // that waits for its outcome
+  bool has_epoch_ = false;
+  Instant leaves_at_;  // from then on, the epoch ends before the next request
+  Signal changed_;
+};
+
+}  // namespace farsolve::job

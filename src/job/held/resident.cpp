@@ -1,0 +1,225 @@
+#include "job/held/resident.hpp"
+
+#include <numeric>
+
+#include "job/passes/input.hpp"
+#include "job/passes/open_source.hpp"
+#include "job/protocol/attempt_failure.hpp"
+#include "job/protocol/batch.hpp"
+#include "job/protocol/guests.hpp"
+#include "job/protocol/stated_accuracy.hpp"
+#include "matrix/patches/chain.hpp"
+#include "numeric/refinement/adjoint_products.hpp"
+#include "numeric/refinement/doubled_products.hpp"
+#include "numeric/refinement/local_system.hpp"
+#include "numeric/stated_scaling.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Matrix;
+using numeric::Products;
+using numeric::RowBlock;
+using numeric::Scaling;
+using numeric::Summation;
+using numeric::View;
+
+// For each thread, counted in FP32: about ten seconds.
+constexpr double kMostFlops = 1.5e12;
+// One thread reads all the factors for a single right-hand side.
+constexpr Bytes kMostFactorBytes = kGiB;
+constexpr Bytes kOverhead = 4 * kMiB;  // which also bounds the number of tiny ones
+constexpr Index kPanelWidth = 256;
+constexpr Index kPartsFetchedAtOnce = 6;
+constexpr Index kLeastColumnsForThread = 16;
+
+Bytes factor_size(const pb::Job& job, pb::Precision precision) {
+  return job.n() * job.n() * numbers_per_entry(job.matrix().dtype()) * number_bytes(precision);
+}
+
+// In short tasks, so that those of jobs get their turns in between.
+numeric::Tasks on_threads(Index threads) {
+  return [threads](Index count, const std::function<void(Index)>& task) {
+    for_each_index(count, threads, [&](Index i) { offload(Lane::compute, [&] { task(i); }); }).value();
+  };
+}
+
+// Every exact entry of A.
+template <numeric::Entry E>
+class WholeMatrix {
+ public:
+  WholeMatrix(const Services& services, const pb::Job& job)
+      : shape_(matrix_shape(job)), threads_(services.directory.self().threads), parts_(shape_.parts()) {
+    std::vector<matrix::Part> located;
+    for (const wire::StoredBlock& part : locate_parts(services, job, {})) located.push_back(decode(part));
+    const pb::PatchHolders holders = job.matrix().has_patched()
+                                         ? matrix::locate_patches(services.store, job.matrix())
+                                         : pb::PatchHolders();
+    const matrix::Rows rows(open_source(services, job, holders), std::move(located), kPartsFetchedAtOnce);
+    rows.for_each_part([&](const matrix::Part& part) {
+      KeptPart& kept = parts_[part.index];
+      kept.rows = rows.read(part);
+      offload(Lane::io, [&] { kept.checksum = checksum(kept.rows.view()); });
+    });
+  }
+
+  // The store checks its parts at every pass, and so must this.
+  void check() const {
+    bool is_intact = true;
+    for (const KeptPart& part : parts_)
+      offload(Lane::io, [&] { is_intact &= checksum(part.rows.view()) == part.checksum; });
+    if (!is_intact) throw Failure(error(Code::corrupt, "its host's copy of the matrix was damaged"));
+  }
+
+  Scaling find_scaling() const {
+    numeric::Equilibration equilibration(shape_.n);
+    each_part(1, [&](Index first_row, RowBlock<E> rows) { equilibration.add(first_row, rows); });
+    return equilibration.scaling();
+  }
+
+  numeric::ScalingPasses scaling_passes() const {
+    const auto measure_columns = [this](const Scaling& of_rows) {
+      numeric::ColumnSizes sizes(shape_.n);
+      each_part(1, [&](Index first_row, RowBlock<E> rows) {
+        sizes.add(rows, std::span(of_rows.row_exponents).subspan(first_row));
+      });
+      return sizes;
+    };
+    const auto measure_rows = [this](const Scaling& of_columns) {
+      std::vector<numeric::RowSize> sizes(shape_.n);
+      each_part(threads_, [&](Index first_row, RowBlock<E> rows) {
+        numeric::measure_rows(of_columns, rows, std::span(sizes).subspan(first_row, rows.rows));
+      });
+      return sizes;
+    };
+    return {measure_columns, measure_rows};
+  }
+
+  const numeric::TransposedScaling& transposed_scaling() {
+    const auto turn = scaling_.acquire();
+    if (transposed_scaling_) return *transposed_scaling_;
+    const std::vector<int> zeros(shape_.n);
+    const numeric::ColumnSizes columns = scaling_passes().measure_columns({zeros, zeros});
+    return transposed_scaling_.emplace(columns, scaling_passes().measure_rows(columns.scaling()));
+  }
+
+  const Scaling& state_scaling(const std::vector<int>& size_exponents, bool transpose) {
+    return transposed_scaling_.emplace(stated_scaling(scaling_passes(), size_exponents, transpose)).of_stored;
+  }
+
+  template <numeric::Scalar T>
+  Matrix<T> scaled(const Scaling& scaling) const {
+    std::vector<Index> columns(shape_.n);
+    std::iota(columns.begin(), columns.end(), 0);
+    const Matrix<T> s(shape_.n, shape_.n);
+    each_part(threads_, [&](Index first_row, RowBlock<E> rows) {
+      numeric::scaled_columns<T>(scaling, first_row, rows, columns,
+                                 s.row_range(first_row, first_row + rows.rows));
+    });
+    return s;
+  }
+
+  Products<E> multiply(const Scaling& scaling, View<const E> x, Summation summation) const {
+    const auto sums = Products<E>::zeros(x.rows, x.cols, summation);
+    each_part(threads_, [&](Index first_row, RowBlock<E> rows) {
+      numeric::multiply_rows_into<E>(scaling, {first_row, rows}, x, sums, first_row);
+    });
+    return sums;
+  }
+
+  Products<E> multiply_adjoint(const Scaling& scaling, View<const E> y, Summation summation) const {
+    numeric::AdjointProducts<E> sums(scaling, y, summation);
+    for_each_index(threads_, threads_, [&](Index strip) {
+      each_part(1, [&](Index first_row, RowBlock<E> rows) {
+        sums.add_rows({y.rows * strip / threads_, y.rows * (strip + 1) / threads_}, first_row, rows);
+      });
+    }).value();
+    return sums.sums();
+  }
+
+ private:
+  struct KeptPart {
+    Buffer rows;
+    std::uint64_t checksum = 0;
+  };
+
+  void each_part(Index threads, const std::function<void(Index first_row, RowBlock<E>)>& visit) const {
+    on_threads(threads)(shape_.parts(), [&](Index part) {
+      visit(shape_.first_row(part),
+            {parts_[part].rows.template as<const E>().data(), shape_.rows_in(part), shape_.n});
+    });
+  }
+
+  const matrix::Shape shape_;
+  const Index threads_;
+  std::vector<KeptPart> parts_;
+  Semaphore scaling_{1};
+  std::optional<numeric::TransposedScaling> transposed_scaling_;
+};
+
+template <numeric::Scalar T, numeric::Entry E>
+numeric::RemoteSystem<E> factor(const std::shared_ptr<WholeMatrix<E>>& a, const Scaling& scaling,
+                                Index threads) {
+  const Index n = std::ssize(scaling.row_exponents);
+  const auto lu = std::make_shared<const numeric::ReferenceLu<T>>(
+      a->template scaled<T>(scaling), kPanelWidth, numeric::RowDistribution::cyclic(n, n, 1, 1),
+      numeric::Multiplication::full, on_threads(threads));
+  const auto solve = [lu, threads](numeric::Op op, View<const E> b) {
+    const Matrix<E> x(b.rows, b.cols);
+    const Index shares = std::min(threads, ceil_div(b.cols, kLeastColumnsForThread));
+    on_threads(threads)(shares, [&](Index share) {
+      const Index first = b.cols * share / shares, end = b.cols * (share + 1) / shares;
+      const Matrix<T> y = numeric::converted<T, E>(b.col_range(first, end));
+      lu->solve(op, y);
+      std::copy_n(y.data, y.rows * y.cols, x.column(first));
+    });
+    return x;
+  };
+  return {scaling, std::numeric_limits<numeric::RealOf<T>>::epsilon() / 2, solve,
+          std::bind_front(&WholeMatrix<E>::multiply, a, scaling)};
+}
+
+}  // namespace
+
+Bytes resident_size(const pb::Job& job, pb::Precision precision) {
+  return kOverhead + job.n() * job.n() * entry_bytes(job.matrix().dtype()) + factor_size(job, precision);
+}
+
+// A computed matrix is what most workers make of it, which one alone cannot tell.
+bool is_worth_residence(const pb::Job& job, pb::Precision precision, Index threads) {
+  const double flops = 2.0 / 3 * std::pow(job.n(), 3) * double(products_per_entry(job.matrix().dtype())) *
+                       double(number_bytes(precision) / number_bytes(pb::FP32));
+  return !job.matrix().has_computed() && flops <= kMostFlops * double(threads) &&
+         factor_size(job, precision) <= kMostFactorBytes;
+}
+
+HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Precision precision) {
+  pb::Job described = job;
+  described.set_id(guest_id(job.id()));
+  pb::Attempt attempt;
+  attempt.set_dtype(job.matrix().dtype());
+  attempt.set_precision(precision);
+  attempt.set_scales(job.attempts().rbegin()->scales());
+  attempt.set_scaled_for_transpose(attempt.scales() != 0 && job.options().transpose());
+  assign(described.mutable_attempts(), std::array{attempt});
+  return with_scalar(attempt, [&]<class T>(T) -> HeldSystem {
+    using E = numeric::EntryOf<T>;
+    const auto a = std::make_shared<WholeMatrix<E>>(services, job);
+    Scaling scaling = a->find_scaling();
+    if (const auto flaw = flaw_in(scaling)) throw Failure({Code::corrupt, flaw->detail});
+    if (attempt.scales() != 0)
+      scaling = a->state_scaling(read_size_exponents(services.store, job), job.options().transpose());
+    numeric::RemoteSystem<E> system = factor<T>(a, scaling, services.directory.self().threads);
+    run_in_fibers(system);
+    system.seed = services.runtime.random();
+    const HeldSystem answer = held_system<E>(services, described,
+                                             {system, std::bind_front(&WholeMatrix<E>::transposed_scaling, a),
+                                              std::bind_front(&WholeMatrix<E>::multiply_adjoint, a)});
+    return [a, answer](const wire::SolveHeld& request, const Buffer& b) {
+      const HeldAnswer found = answer(request, b);
+      return a->check(), found;
+    };
+  });
+}
+
+}  // namespace farsolve::job

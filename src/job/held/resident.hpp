@@ -1,0 +1,18 @@
+#pragma once
+
+#include "job/coordinator/epoch/held_system.hpp"
+
+// A *resident* is a small matrix that one worker keeps whole in its memory, with dense factors of its own.
+// One core multiplies by it in about the time of a round trip between sites, and a solve makes none
+// (journal/1600).
+namespace farsolve::job {
+
+Bytes resident_size(const pb::Job& job, pb::Precision precision);
+// Whether a worker with so many threads would factor it, and solve with it, quickly enough.
+bool is_worth_residence(const pb::Job& job, pb::Precision precision, Index threads);
+
+// Fetches the job's matrix, and factors it. The result fails with `corrupt` if its copy of the matrix has
+// changed since. Waits in a fiber, and throws Failure.
+HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Precision precision);
+
+}  // namespace farsolve::job

@@ -1,0 +1,166 @@
+#include "job/held/residents.hpp"
+
+#include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+#include "job/worker/session/process_memory.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Verdict;
+
+// Without a request: at a matrix's first host, and at the others, which only many right-hand sides need.
+constexpr Seconds kLongestIdle{900}, kLongestIdleAtOthers{90};
+constexpr Seconds kBetweenLooks{0.1}, kGreeting{0.2}, kSetbackRemembered{3600};
+// So that a program which takes turns between more matrices than fit does not factor one for every solve.
+constexpr Seconds kLeastIdleToMakeWay{10};
+// From here on, FP32 factors gain less than two digits a step.
+constexpr double kConditionForFp64 = 1e6;
+constexpr double kMostOfProcess = 0.8;
+
+// After a recovery, an id may stand for other numbers.
+std::string key_of(const pb::Job& job) { return job.input_digest() + job.id(); }
+
+// The search judges the matrix and the factors, and leaves a certificate for the later ones.
+bool passes_trial(const HeldSystem& system, const pb::Job& job) {
+  wire::SolveHeld trial;
+  trial.set_rhs_count(1);
+  trial.set_dtype(job.matrix().dtype());
+  trial.set_transpose(job.options().transpose());
+  const Buffer zeros = Buffer::copy_of(std::string(job.n() * entry_bytes(trial.dtype()), '\0'));
+  return system(trial, zeros).findings.verdict == Verdict::solved;
+}
+
+}  // namespace
+
+Residents::Residents(const Services& services, std::function<Bytes()> factor_bytes)
+    : services_(services), factor_bytes_(std::move(factor_bytes)) {}
+
+// A job takes up to as much again as its factors.
+Bytes Residents::room() const {
+  const Bytes memory = services_.directory.self().memory;
+  return std::min(Bytes(services_.settings.resident_share * double(memory)),
+                  memory / 2 - 2 * factor_bytes_());
+}
+
+std::optional<pb::Precision> Residents::precision_for(const pb::Job& job) const {
+  const auto suits = [&](pb::Precision precision) {
+    return is_worth_residence(job, precision, services_.directory.self().threads) &&
+           resident_size(job, precision) <= room();
+  };
+  const auto setback = setbacks_.find(key_of(job));
+  if (setback != setbacks_.end() && setback->second.precision == pb::FP64) return std::nullopt;
+  const bool needs_fp64 = setback != setbacks_.end() || job.attempts().rbegin()->precision() == pb::FP64;
+  if ((needs_fp64 || job.accuracy().condition_estimate() > kConditionForFp64) && suits(pb::FP64))
+    return pb::FP64;
+  return !needs_fp64 && suits(pb::FP32) ? std::optional(pb::FP32) : std::nullopt;
+}
+
+bool Residents::make_room(Bytes more, bool from_busy_too) {
+  while (size_ > 0 && size_ + more > room()) {
+    const auto use_of = [](const auto& entry) {
+      return std::pair(entry.second->users > 0, entry.second->used_at);
+    };
+    Resident& idlest = *std::ranges::min_element(residents_, {}, use_of)->second;
+    if (!from_busy_too && (idlest.users > 0 || now() - idlest.used_at < kLeastIdleToMakeWay)) return false;
+    probe("held.resident_made_way");
+    evict(idlest);
+  }
+  return true;
+}
+
+// It counts as busy while the result lives.
+std::shared_ptr<Residents::Resident> Residents::use(const wire::SolveHeld& request) {
+  const pb::Job& job = request.job();
+  if (!residents_.contains(key_of(job))) {
+    std::erase_if(setbacks_, [](const auto& entry) { return now() - entry.second.at > kSetbackRemembered; });
+    const std::optional<pb::Precision> precision = precision_for(job);
+    if (!precision || !make_room(resident_size(job, *precision), false)) return nullptr;
+    const auto fresh = residents_[key_of(job)] = std::make_shared<Resident>(Resident{job, *precision});
+    size_ += resident_size(job, *precision);
+    scope_.spawn([this, fresh] { build(*fresh); });
+    if (!std::exchange(is_watching_, true)) scope_.spawn([this] { watch(); });
+  }
+  const std::shared_ptr<Resident> resident = residents_.at(key_of(job));
+  resident->longest_idle =
+      std::max(resident->longest_idle, request.host() == 0 ? kLongestIdle : kLongestIdleAtOthers);
+  ++resident->users;
+  return {resident.get(), [resident](Resident*) { --resident->users, resident->used_at = now(); }};
+}
+
+void Residents::build(Resident& resident) {
+  const auto make = [&] {
+    const auto turn = builds_.acquire();
+    const Instant began = now();
+    const HeldSystem system = make_resident(services_, resident.job, resident.precision);
+    if (!passes_trial(system, resident.job)) return give_up(resident);
+    JobLog{resident.job.id()}.detail("Keeps the matrix whole, with {} factors, after {:.2f} s",
+                                     pb::Precision_Name(resident.precision), (now() - began).count());
+    resident.system = system, resident.used_at = now();
+  };
+  const Status made = race({make, [&] { changed_.wait([&] { return resident.is_gone; }); }});
+  if (!made)
+    JobLog{resident.job.id()}.warn("Its matrix could not be fetched: {}", made.error().message),
+        evict(resident);
+  changed_.notify();
+}
+
+void Residents::watch() {
+  for (; !residents_.empty(); sleep_for(kBetweenLooks)) {
+    make_room(0, true);
+    const bool is_full = process_outgrows(Bytes(kMostOfProcess * double(services_.directory.self().memory)));
+    for (const auto& [key, resident] : std::map(residents_)) {
+      if (is_full || (resident->users == 0 && now() - resident->used_at > resident->longest_idle))
+        evict(*resident);
+    }
+  }
+  is_watching_ = false;
+}
+
+void Residents::evict(Resident& resident) {
+  if (std::exchange(resident.is_gone, true)) return;
+  size_ -= resident_size(resident.job, resident.precision);
+  residents_.erase(key_of(resident.job));
+  changed_.notify();
+}
+
+void Residents::give_up(Resident& resident) {
+  probe("held.resident_fell_short");
+  setbacks_[key_of(resident.job)] = {resident.precision, now()};
+  evict(resident);
+}
+
+void Residents::evict_if(const std::function<bool(const pb::Job&)>& is_unwanted) {
+  for (const auto& [key, resident] : std::map(residents_)) {
+    if (is_unwanted(resident->job)) evict(*resident);
+  }
+}
+
+std::optional<bool> Residents::get_ready(const wire::SolveHeld& request) {
+  const std::shared_ptr<Resident> resident = use(request);
+  if (!resident) return std::nullopt;
+  changed_.wait_for(kGreeting, [&] { return resident->system || resident->is_gone; });
+  return resident->is_gone ? std::nullopt : std::optional(resident->system != nullptr);
+}
+
+// Once in each precision.
+std::optional<HeldAnswer> Residents::answer(const wire::SolveHeld& request, const Buffer& b) {
+  for (std::optional<pb::Precision> tried; precision_for(request.job()) != tried || !tried;) {
+    const std::shared_ptr<Resident> resident = use(request);
+    if (!resident) break;
+    changed_.wait([&] { return resident->system || resident->is_gone; });
+    const auto turn = searches_.acquire();
+    if (!resident->is_gone) {
+      const Result<HeldAnswer> found = capture([&] { return resident->system(request, b); });
+      if (!found && found.error().code == Code::corrupt)
+        return probe("held.resident_damaged"), evict(*resident), std::nullopt;
+      const Verdict verdict = found->findings.verdict;
+      if (verdict != Verdict::inaccurate && verdict != Verdict::ill_conditioned) return found.value();
+      give_up(*resident);
+    }
+    if ((tried = resident->precision) == pb::FP64) break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace farsolve::job
