@@ -461,6 +461,32 @@ paths:
           description: The verified result.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/solve:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Solves on a solved job's matrix, with the gate and the verdict of a job, and makes none. After `failed`, submit a load case.
+      description: |
+        The body is b, row after row. It may have 4 MiB, or eight right-hand sides within 16 MiB, or one.
+        With none, the host only gets ready.
+      parameters:
+        - {$ref: "#/components/parameters/sha256"}
+        - {$ref: "#/components/parameters/input"}
+        - {name: rhs_count, in: query, schema: {type: integer, minimum: 0, default: 1}}
+        - {name: dtype, in: query, description: Of b and x. A complex matrix needs complex128., schema: {type: string, enum: [float64, complex128]}}
+        - {name: transpose, in: query, schema: {type: string, enum: ["N", T, C]}}
+        - {name: rhs_rounding, in: query, description: The relative error of the form that b had., schema: {type: number}}
+        - {name: first_rhs, in: query, description: The number by which messages name the first., schema: {type: integer}}
+        - {name: host, in: query, description: "Which of the hosts answers. Any but 0 serves only a resident matrix.", schema: {type: integer}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: |
+            x, as long as the body, and then a JSON object. That has result_sha256, the three errors, condition_estimate and warning as a job does; passes;
+            `resident`, if the host keeps the whole matrix; `ready`; and `hosts`, the name, site and address of the workers that answer soonest.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/scales:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:

@@ -14,7 +14,7 @@ from . import (answer, burst, compare, crowd, dashboard, day, formats, gallery, 
                upload)
 from . import bad_links
 from . import patches, predicted_day
-from . import computed
+from . import computed, held
 from .case import ROOT, Case
 from .disturbances import KINDS
 from .table import Table
@@ -94,6 +94,15 @@ def add_single_jobs(commands: Commands) -> None:
     patched.add_argument("--shapes", nargs="*", default=["100+0", "100+100", "320+320"], metavar="ROWS+COLS")
     patched.add_argument("--chain", type=int, default=0, help="so many small patches follow, side by side")
     patched.add_argument("--link", type=int, default=12, help="the rows, and the columns, of each of those")
+
+    later = command(commands, "held", "lu_factor and lu_solve, beside SciPy's", repeated_job_options,
+                    lambda asked: held.benchmark(Case.of(asked), asked.repeats, asked.sizes, asked.ways,
+                                                 asked.steps, asked.loads))
+    later.set_defaults(example="dam")
+    later.add_argument("--sizes", nargs="+", type=int, default=[], metavar="N", help="on one cluster")
+    later.add_argument("--ways", nargs="+", default=["lu_solve", "scipy"], choices=held.WAYS)
+    later.add_argument("--steps", type=int, default=10, help="dependent solves, after the first")
+    later.add_argument("--loads", type=int, default=1000, help="unit loads in one call")
 
     sent = command(commands, "computed", "CPU-seconds as a model, beside hmat-oss", repeated_job_options,
                    lambda asked: computed.benchmark(Case.of(asked), asked.repeats, asked.hmat, asked.alone))

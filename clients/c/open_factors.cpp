@@ -19,6 +19,7 @@ void OpenJob::factor(const std::function<Numbers()>& checked_a) {
         client::keep_for_factors(submission_.keep, id_is_made_up_ ? client::kKeepOwn : client::kKeepNamed);
     if (id_is_made_up_) take_lease(id_, submission_.keep, connect);
   }
+  is_factoring_ = true;
   if (model_ && !checked_a) return commit_model();
   client::RowsInMemory zeros = client::no_load(order());
   const ArrayView b{zeros.numbers().data(), zeros.dtype(), zeros.rows(), 1, 1, 1};

@@ -327,7 +327,9 @@ void OpenJob::try_to_commit(const std::optional<ArrayView>& b, const client::Row
   for (int refills = 0;; ++refills, fill_again()) {
     const auto job = capture([&] {
       if (blocks_ && !a) blocks_->prepare(submission);
-      return client::submit(cluster_, submission, {}).value();
+      return client::submit(cluster_, submission,
+                            is_factoring_ ? client::getting_ready(cluster_, {}) : client::UploadObserver())
+          .value();
     });
     if (job) {
       const std::lock_guard lock(mutex_);

@@ -105,6 +105,7 @@ class OpenJob {
   std::atomic<bool> takes_blocks_ = false;
   std::atomic<bool> broken_off_ = false;  // the latest block has failed
   std::atomic<bool> stays_ = false;
+  std::atomic<bool> is_factoring_ = false;
   std::atomic<bool> committed_ = false;
   std::atomic<bool> commit_failed_ = false;  // so the job, if there is one, may have other numbers
 

@@ -9,7 +9,7 @@ module farsolve
   use, intrinsic :: iso_fortran_env, only: compiler_version, error_unit
   implicit none
   private
-  public :: farsolve_open_model, farsolve_commit_model
+  public :: farsolve_open_model, farsolve_commit_model, farsolve_lu_factor, farsolve_factor, farsolve_lu_solve
   public :: farsolve_open, farsolve_open_on, farsolve_attach, farsolve_close, farsolve_put, farsolve_put_cyclic, &
             farsolve_fill_real, farsolve_fill_complex, farsolve_flush, farsolve_set, farsolve_set_scales, &
             farsolve_commit, farsolve_wait, farsolve_result, farsolve_get, farsolve_cancel, farsolve_delete, &
@@ -73,6 +73,12 @@ module farsolve
   end interface
   interface farsolve_solve
     module procedure solve_real, solve_complex
+  end interface
+  interface farsolve_lu_factor
+    module procedure lu_factor_real, lu_factor_complex
+  end interface
+  interface farsolve_lu_solve
+    module procedure lu_solve_real, lu_solve_complex
   end interface
   interface farsolve_result
     module procedure result_real, result_complex
@@ -207,6 +213,8 @@ module farsolve
   end interface
 
 contains
+
+  include "farsolve_lu.inc"
 
   function farsolve_message() result(sentence)
     character(:), allocatable :: sentence

@@ -33,6 +33,16 @@ static int break_off(void* context, int64_t first_row, int64_t first_col, farsol
   return 1;
 }
 
+static int lu_solve(farsolve_job job, mxArray** x) {
+  const int64_t type = integer(4);
+  const int is_single = mxIsSingle(arguments[3]);
+  const mxArray* numbers = argument(3, is_single ? mxSINGLE_CLASS : mxDOUBLE_CLASS);
+  farsolve_array b = entries_in(numbers, type);
+  if (is_single) b.type = type == FARSOLVE_REAL ? FARSOLVE_REAL_SINGLE : FARSOLVE_COMPLEX_SINGLE;
+  *x = mxCreateDoubleMatrix((mwSize)mxGetM(numbers), (mwSize)mxGetN(numbers), mxREAL);
+  return farsolve_lu_solve(job, text(2)[0], b, entries_in(*x, type));
+}
+
 static int call(const char* name, mxArray** value) {
   if (!strcmp(name, "open") || !strcmp(name, "open_on") || !strcmp(name, "attach")) {
     *value = mxCreateNumericMatrix(1, 1, mxINT64_CLASS, mxREAL);
@@ -49,6 +59,8 @@ static int call(const char* name, mxArray** value) {
     return farsolve_put(job, integer(4), 0, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
   if (!strcmp(name, "commit"))
     return farsolve_commit(job, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
+  if (!strcmp(name, "factor")) return farsolve_factor(job);
+  if (!strcmp(name, "lu_solve")) return lu_solve(job, value);
   if (!strcmp(name, "wait")) return farsolve_wait(job, (double)integer(2));
   if (!strcmp(name, "delete")) return farsolve_delete(job);
   if (!strcmp(name, "close")) {

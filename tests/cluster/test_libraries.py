@@ -96,6 +96,11 @@ def test_octave_solves_complex_transposed_and_computed_systems_and_names_its_err
     assert run(f"octave-cli {CALLERS}/caller.m").stdout == "all is well\n"
 
 
+def test_fortran_and_octave_factor_now_and_solve_later() -> None:
+    run(f"gfortran {CALLERS}/held.f90 $(pkg-config --cflags --libs farsolve-fortran)")
+    assert run(f"./a.out && octave-cli {CALLERS}/held.m").stdout == 2 * "all is well\n"
+
+
 def test_the_rows_of_a_call_that_broke_off_in_octave_fill_no_gap(cluster: Cluster) -> None:
     """A is asked for 1,398 rows, and then for the rest."""
     job_id, n = new_id(), 1500

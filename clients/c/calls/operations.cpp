@@ -222,7 +222,8 @@ Json factor(Call& call, const Json& request) {
                std::bind_front(&Client::connect, call.client().shared_from_this()));
   }
   Json named = request;
-  named["input"] = client::submit(call.cluster(), submission, reporter(call, request))->at("input_sha256");
+  const auto observer = client::getting_ready(call.cluster(), reporter(call, request));
+  named["input"] = client::submit(call.cluster(), submission, observer)->at("input_sha256");
   Json job = wait(call, named);
   if (job.at("state") != "solved") return job;
   client::HeldMatrix matrix = client::HeldMatrix::of(job);

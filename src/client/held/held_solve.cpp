@@ -183,6 +183,16 @@ void get_ready(Failover& cluster, HeldMatrix& matrix) {
   }
 }
 
+UploadObserver getting_ready(Failover& cluster, UploadObserver observer) {
+  observer.on_provisional = [&cluster, show = observer.on_provisional,
+                             has_greeted = false](const Json& job) mutable {
+    show(job);
+    if (job.at("state") == "solved" && !std::exchange(has_greeted, true))
+      std::ignore = greet(cluster, HeldMatrix::of(job), 0);
+  };
+  return observer;
+}
+
 HeldAnswer solve_held(Failover& cluster, HeldMatrix& matrix, const RowSource& b, Trans trans) {
   if (b.rows() != matrix.n)
     throw Failure(

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/http/failover.hpp"
 #include "client/rows/array_view.hpp"
+#include "client/upload/upload.hpp"
 #include "core/api/held.hpp"
 
 // Solves on the matrix of an earlier job. Calls throw Failure, and are safe to repeat.
@@ -32,6 +32,9 @@ struct HeldAnswer {
 
 // Returns once the cluster is as ready for a solve as it can be without a job. No Failure leaves it.
 void get_ready(Failover& cluster, HeldMatrix& matrix);
+
+// For the job that factors. Its host gets ready as soon as it is solved, while A is still being saved.
+UploadObserver getting_ready(Failover& cluster, UploadObserver observer);
 
 // If the held factors cannot answer, a load case does, which is deleted afterwards.
 HeldAnswer solve_held(Failover& cluster, HeldMatrix& matrix, const RowSource& b, Trans trans);

@@ -72,7 +72,7 @@ pb::Job Guest::job_for_epoch() const {
   job.set_id(guest_id(job_.id()));
   job.set_state(pb::RUNNING);
   job.set_epoch(new_guest_epoch(services_.runtime));
-  job.set_first_epoch(std::numeric_limits<Epoch>::max());  // its turn for threads comes last
+  job.set_first_epoch(kLargestNumber);  // its turn for threads comes last
   job.set_n(job_.n());
   job.set_rhs_count(1);
   job.set_dtype(job_.matrix().dtype());

@@ -16,6 +16,7 @@ namespace {
 // others there.
 constexpr Bytes kMostOfUser = 32 * kMiB, kMostOfAll = 64 * kMiB, kMostWithNewcomers = 96 * kMiB;
 constexpr Bytes kLeastCost = 512 * kKiB;
+constexpr Index kMostUnderWay = 2;  // of one user on one matrix, so another user never waits behind more
 constexpr std::size_t kMostGuests = 8;
 constexpr Seconds kLongestAnswer{280}, kBetweenLooks{0.25};
 
@@ -40,9 +41,6 @@ class HeldSolves::Host {
         services.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
           if (news.job().state() != pb::DELETED) return;
           residents_.evict_if([&](const pb::Job& job) { return job.id() == news.job().id(); });
-        }),
-        services.store.on_drop([this](const std::string& bucket) {
-          residents_.evict_if([&](const pb::Job& job) { return job.matrix().bucket() == bucket; });
         })};
   }
 
@@ -72,6 +70,13 @@ class HeldSolves::Host {
             }};
   }
 
+  std::shared_ptr<Semaphore> line_of(const wire::SolveHeld& request) {
+    std::erase_if(lines_, [](const auto& entry) { return entry.second.expired(); });
+    std::weak_ptr<Semaphore>& listed = lines_[{request.user(), request.job().id()}];
+    const auto line = listed.expired() ? std::make_shared<Semaphore>(kMostUnderWay) : listed.lock();
+    return listed = line, line;
+  }
+
   void check_may_be_guest(const wire::SolveHeld& request) const {
     if (request.host() > 0)
       throw Failure(error(Code::failed, "{} does not keep the matrix", services_.directory.self().name));
@@ -86,6 +91,8 @@ class HeldSolves::Host {
 
   // The gate cannot see damage to b, so its digest is checked last.
   void solve(const wire::SolveHeld& request, const Buffer& b, With<wire::SolvedHeld>& reply) {
+    const std::shared_ptr<Semaphore> line = line_of(request);
+    const auto turn = line->acquire();
     std::optional<HeldAnswer> found = residents_.answer(request, b);
     reply.message.set_resident(found.has_value());
     reply.message.set_ready(true);
@@ -118,6 +125,7 @@ class HeldSolves::Host {
   std::map<std::string, std::weak_ptr<Guest>> guests_;  // each lives while it has a request or an epoch
   std::map<std::string, Bytes> waiting_;                // by user
   Bytes all_waiting_ = 0;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<Semaphore>> lines_;  // by user and job
   Scope epochs_{services_.runtime};
   std::vector<Rpc::Registration> registrations_;
 };

@@ -30,6 +30,7 @@ constexpr double kMostFlops = 1.5e12;
 constexpr Bytes kMostFactorBytes = kGiB;
 constexpr Bytes kOverhead = 4 * kMiB;  // which also bounds the number of tiny ones
 constexpr Index kPanelWidth = 256;
+constexpr Index kRowsInTask = 256;
 constexpr Index kPartsFetchedAtOnce = 6;
 constexpr Index kLeastColumnsForThread = 16;
 
@@ -49,7 +50,7 @@ template <numeric::Entry E>
 class WholeMatrix {
  public:
   WholeMatrix(const Services& services, const pb::Job& job)
-      : shape_(matrix_shape(job)), threads_(services.directory.self().threads), parts_(shape_.parts()) {
+      : shape_(matrix_shape(job)), threads_(services.directory.self().threads), checksums_(shape_.parts()) {
     std::vector<matrix::Part> located;
     for (const wire::StoredBlock& part : locate_parts(services, job, {})) located.push_back(decode(part));
     const pb::PatchHolders holders = job.matrix().has_patched()
@@ -57,37 +58,41 @@ class WholeMatrix {
                                          : pb::PatchHolders();
     const matrix::Rows rows(open_source(services, job, holders), std::move(located), kPartsFetchedAtOnce);
     rows.for_each_part([&](const matrix::Part& part) {
-      KeptPart& kept = parts_[part.index];
-      kept.rows = rows.read(part);
-      offload(Lane::io, [&] { kept.checksum = checksum(kept.rows.view()); });
+      const Buffer bytes = rows.read(part);
+      offload(Lane::io, [&] {
+        checksums_[part.index] = checksum(bytes.view());
+        std::ranges::copy(bytes.as<std::byte>(), rows_of(part.index).data());
+      });
     });
   }
 
   // The store checks its parts at every pass, and so must this.
   void check() const {
     bool is_intact = true;
-    for (const KeptPart& part : parts_)
-      offload(Lane::io, [&] { is_intact &= checksum(part.rows.view()) == part.checksum; });
+    offload(Lane::io, [&] {
+      for (Index part = 0; part < shape_.parts(); ++part)
+        is_intact &= checksum(rows_of(part).view()) == checksums_[part];
+    });
     if (!is_intact) throw Failure(error(Code::corrupt, "its host's copy of the matrix was damaged"));
   }
 
   Scaling find_scaling() const {
     numeric::Equilibration equilibration(shape_.n);
-    each_part(1, [&](Index first_row, RowBlock<E> rows) { equilibration.add(first_row, rows); });
+    each_block(1, [&](Index first_row, RowBlock<E> rows) { equilibration.add(first_row, rows); });
     return equilibration.scaling();
   }
 
   numeric::ScalingPasses scaling_passes() const {
     const auto measure_columns = [this](const Scaling& of_rows) {
       numeric::ColumnSizes sizes(shape_.n);
-      each_part(1, [&](Index first_row, RowBlock<E> rows) {
+      each_block(1, [&](Index first_row, RowBlock<E> rows) {
         sizes.add(rows, std::span(of_rows.row_exponents).subspan(first_row));
       });
       return sizes;
     };
     const auto measure_rows = [this](const Scaling& of_columns) {
       std::vector<numeric::RowSize> sizes(shape_.n);
-      each_part(threads_, [&](Index first_row, RowBlock<E> rows) {
+      each_block(threads_, [&](Index first_row, RowBlock<E> rows) {
         numeric::measure_rows(of_columns, rows, std::span(sizes).subspan(first_row, rows.rows));
       });
       return sizes;
@@ -112,7 +117,7 @@ class WholeMatrix {
     std::vector<Index> columns(shape_.n);
     std::iota(columns.begin(), columns.end(), 0);
     const Matrix<T> s(shape_.n, shape_.n);
-    each_part(threads_, [&](Index first_row, RowBlock<E> rows) {
+    each_block(threads_, [&](Index first_row, RowBlock<E> rows) {
       numeric::scaled_columns<T>(scaling, first_row, rows, columns,
                                  s.row_range(first_row, first_row + rows.rows));
     });
@@ -121,7 +126,7 @@ class WholeMatrix {
 
   Products<E> multiply(const Scaling& scaling, View<const E> x, Summation summation) const {
     const auto sums = Products<E>::zeros(x.rows, x.cols, summation);
-    each_part(threads_, [&](Index first_row, RowBlock<E> rows) {
+    each_block(threads_, [&](Index first_row, RowBlock<E> rows) {
       numeric::multiply_rows_into<E>(scaling, {first_row, rows}, x, sums, first_row);
     });
     return sums;
@@ -130,7 +135,7 @@ class WholeMatrix {
   Products<E> multiply_adjoint(const Scaling& scaling, View<const E> y, Summation summation) const {
     numeric::AdjointProducts<E> sums(scaling, y, summation);
     for_each_index(threads_, threads_, [&](Index strip) {
-      each_part(1, [&](Index first_row, RowBlock<E> rows) {
+      each_block(1, [&](Index first_row, RowBlock<E> rows) {
         sums.add_rows({y.rows * strip / threads_, y.rows * (strip + 1) / threads_}, first_row, rows);
       });
     }).value();
@@ -138,21 +143,21 @@ class WholeMatrix {
   }
 
  private:
-  struct KeptPart {
-    Buffer rows;
-    std::uint64_t checksum = 0;
-  };
+  Buffer rows_of(Index part) const {
+    return rows_.slice(shape_.first_row(part) * shape_.row_size(), shape_.rows_in(part) * shape_.row_size());
+  }
 
-  void each_part(Index threads, const std::function<void(Index first_row, RowBlock<E>)>& visit) const {
-    on_threads(threads)(shape_.parts(), [&](Index part) {
-      visit(shape_.first_row(part),
-            {parts_[part].rows.template as<const E>().data(), shape_.rows_in(part), shape_.n});
+  void each_block(Index threads, const std::function<void(Index first_row, RowBlock<E>)>& visit) const {
+    on_threads(threads)(ceil_div(shape_.n, kRowsInTask), [&, n = shape_.n](Index task) {
+      const Index first = task * kRowsInTask;
+      visit(first, {&rows_.as<const E>()[first * n], std::min(kRowsInTask, n - first), n});
     });
   }
 
   const matrix::Shape shape_;
   const Index threads_;
-  std::vector<KeptPart> parts_;
+  const Buffer rows_ = Buffer::allocate(shape_.n * shape_.row_size());
+  std::vector<std::uint64_t> checksums_;  // by part
   Semaphore scaling_{1};
   std::optional<numeric::TransposedScaling> transposed_scaling_;
 };

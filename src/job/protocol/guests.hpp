@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/runtime.hpp"
+#include "core/validation.hpp"
 
 // A *guest* is an epoch that no job has: it answers requests from finished factors. The invariants:
 //
@@ -16,10 +17,10 @@ constexpr bool is_guest(Epoch epoch) { return epoch < 0; }
 
 // Later ones are higher, as far as the clocks agree. Their order decides only who has to begin again.
 inline Epoch new_guest_epoch(Runtime& runtime) {
-  constexpr int kRandomBits = 27;
-  const auto ticks = Epoch(std::clamp(4 * runtime.cluster_time_s(), 0.0, 0x1p35));
-  return std::numeric_limits<Epoch>::min() + (ticks << kRandomBits) +
-         Epoch(runtime.random() >> (64 - kRandomBits));
+  constexpr int kRandomBits = 20;
+  const auto ticks =
+      Epoch(std::clamp(4 * runtime.cluster_time_s(), 0.0, double(kLargestNumber >> kRandomBits) - 2));
+  return -kLargestNumber + (ticks << kRandomBits) + Epoch(runtime.random() >> (64 - kRandomBits));
 }
 
 // No job can have it.
