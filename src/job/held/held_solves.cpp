@@ -153,14 +153,19 @@ std::vector<Member> HeldSolves::hosts_of(const pb::Job& job) const {
   if (const auto first = std::ranges::find(hosts, home, &Member::site); first != hosts.end())
     std::rotate(hosts.begin(), first, first + 1);
   hosts.resize(std::min(kMostHosts, std::ssize(hosts)));
+  // Site by site, so that factors which are passed along cross few links.
+  std::ranges::stable_sort(hosts, {}, [first = hosts.empty() ? "" : hosts[0].site](const Member& host) {
+    return std::pair(host.site != first, host.site);
+  });
   return hosts;
 }
 
-With<wire::SolvedHeld> HeldSolves::solve(const wire::SolveHeld& request, const Buffer& b) {
+With<wire::SolvedHeld> HeldSolves::solve(wire::SolveHeld request, const Buffer& b) {
   const std::vector<Member> hosts = hosts_of(request.job());
   if (!is_below(request.host(), std::ssize(hosts)))
     throw Failure(error(Code::failed, "the matrix has only {} hosts", hosts.size()));
   const Member& host = hosts[request.host()];
+  if (request.host() > 0) request.set_predecessor(hosts[request.host() - 1].address);
   Result<With<wire::SolvedHeld>> reply = error(Code::unavailable, "its host {} is down", host.name);
   const auto is_live_host = [&](const Member& worker) { return worker.live && worker.name == host.name; };
   race({[&] { reply = services_.rpc.call<wire::SolvedHeld>(host.address, request, kLongestAnswer, b); },

@@ -22,7 +22,7 @@ class HeldSolves {
   Bytes resident_bytes() const;
 
   // Has the request's host answer it. The caller sees to the rights. Waits in a fiber, and throws Failure.
-  With<pb::solving::SolvedHeld> solve(const pb::solving::SolveHeld& request, const Buffer& b);
+  With<pb::solving::SolvedHeld> solve(pb::solving::SolveHeld request, const Buffer& b);
 
  private:
   class Host;

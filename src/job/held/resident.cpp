@@ -113,10 +113,10 @@ class WholeMatrix {
   }
 
   template <numeric::Scalar T>
-  Matrix<T> scaled(const Scaling& scaling) const {
+  Matrix<T> scaled(const Scaling& scaling, const Buffer& memory) const {
     std::vector<Index> columns(shape_.n);
     std::iota(columns.begin(), columns.end(), 0);
-    const Matrix<T> s(shape_.n, shape_.n);
+    const Matrix<T> s(memory, shape_.n, shape_.n);
     each_block(threads_, [&](Index first_row, RowBlock<E> rows) {
       numeric::scaled_columns<T>(scaling, first_row, rows, columns,
                                  s.row_range(first_row, first_row + rows.rows));
@@ -162,13 +162,36 @@ class WholeMatrix {
   std::optional<numeric::TransposedScaling> transposed_scaling_;
 };
 
+// An image has the factors, and then the order of the rows.
+Bytes image_size(Index n, Bytes scalar_bytes) { return round_up(n * n * scalar_bytes, sizeof(Index)) + n * Bytes(sizeof(Index)); }
+std::span<Index> order_in(const Buffer& image, Index n) { return image.as<Index>().last(n); }
+
+template <numeric::Scalar T>
+using SharedLu = std::shared_ptr<const numeric::ReferenceLu<T>>;
+
 template <numeric::Scalar T, numeric::Entry E>
-numeric::RemoteSystem<E> factor(const std::shared_ptr<WholeMatrix<E>>& a, const Scaling& scaling,
-                                Index threads) {
+SharedLu<T> factor(const WholeMatrix<E>& a, const Scaling& scaling, Index threads, FactorImage& image) {
   const Index n = std::ssize(scaling.row_exponents);
+  const Buffer memory = image.allocate(image_size(n, sizeof(T)));
   const auto lu = std::make_shared<const numeric::ReferenceLu<T>>(
-      a->template scaled<T>(scaling), kPanelWidth, numeric::RowDistribution::cyclic(n, n, 1, 1),
+      a.template scaled<T>(scaling, memory), kPanelWidth, numeric::RowDistribution::cyclic(n, n, 1, 1),
       numeric::Multiplication::full, on_threads(threads));
+  std::ranges::copy(lu->order(), order_in(memory, n).begin());
+  image.note_filled();
+  return lu;
+}
+
+template <numeric::Scalar T>
+SharedLu<T> factors_in(const Buffer& image, Index n) {
+  SharedLu<T> lu;
+  offload(Lane::compute, [&, order = order_in(image, n)] {
+    lu = std::make_shared<const numeric::ReferenceLu<T>>(Matrix<T>(image, n, n), std::vector<Index>(order.begin(), order.end()), kPanelWidth);
+  });
+  return lu;
+}
+
+template <numeric::Scalar T, numeric::Entry E>
+numeric::RemoteSystem<E> system_of(const std::shared_ptr<WholeMatrix<E>>& a, const Scaling& scaling, const SharedLu<T>& lu, Index threads) {
   const auto solve = [lu, threads](numeric::Op op, View<const E> b) {
     const Matrix<E> x(b.rows, b.cols);
     const Index shares = std::min(threads, ceil_div(b.cols, kLeastColumnsForThread));
@@ -198,7 +221,7 @@ bool is_worth_residence(const pb::Job& job, pb::Precision precision, Index threa
          factor_size(job, precision) <= kMostFactorBytes;
 }
 
-HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Precision precision) {
+HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Precision precision, FactorImage& image) {
   pb::Job described = job;
   described.set_id(guest_id(job.id()));
   pb::Attempt attempt;
@@ -209,12 +232,20 @@ HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Preci
   assign(described.mutable_attempts(), std::array{attempt});
   return with_scalar(attempt, [&]<class T>(T) -> HeldSystem {
     using E = numeric::EntryOf<T>;
-    const auto a = std::make_shared<WholeMatrix<E>>(services, job);
+    std::shared_ptr<WholeMatrix<E>> a;
+    SharedLu<T> lu;
+    side_by_side([&] { a = std::make_shared<WholeMatrix<E>>(services, job); },
+                 [&] {
+                   const Buffer memory = image.allocate(image_size(job.n(), sizeof(T)));
+                   if (image.fetch(services.rpc)) lu = factors_in<T>(memory, job.n());
+                 });
     Scaling scaling = a->find_scaling();
     if (const auto flaw = flaw_in(scaling)) throw Failure({Code::corrupt, flaw->detail});
     if (attempt.scales() != 0)
       scaling = a->state_scaling(read_size_exponents(services.store, job), job.options().transpose());
-    numeric::RemoteSystem<E> system = factor<T>(a, scaling, services.directory.self().threads);
+    const Index threads = services.directory.self().threads;
+    if (!lu) lu = factor<T>(*a, scaling, threads, image);
+    numeric::RemoteSystem<E> system = system_of<T>(a, scaling, lu, threads);
     run_in_fibers(system);
     system.seed = services.runtime.random();
     const HeldSystem answer = held_system<E>(services, described,

@@ -16,6 +16,8 @@ constexpr Seconds kBetweenLooks{0.1}, kGreeting{0.2}, kSetbackRemembered{3600};
 constexpr Seconds kLeastIdleToMakeWay{10};
 // From here on, FP32 factors gain less than two digits a step.
 constexpr double kConditionForFp64 = 1e6;
+// More of them factor a matrix sooner than a link brings its factors.
+constexpr Index kMostThreadsToCopy = 2;
 constexpr double kMostOfProcess = 0.8;
 
 // After a recovery, an id may stand for other numbers.
@@ -76,9 +78,15 @@ std::shared_ptr<Residents::Resident> Residents::use(const wire::SolveHeld& reque
     std::erase_if(setbacks_, [](const auto& entry) { return now() - entry.second.at > kSetbackRemembered; });
     const std::optional<pb::Precision> precision = precision_for(job);
     if (!precision || !make_room(resident_size(job, *precision), false)) return nullptr;
-    const auto fresh = residents_[key_of(job)] = std::make_shared<Resident>(Resident{job, *precision});
+    wire::GetFactorBlock name;
+    name.set_matrix(key_of(job));
+    name.set_precision(*precision);
+    const bool copies = services_.directory.self().threads <= kMostThreadsToCopy;
+    const auto image = std::make_shared<FactorImage>(name, copies ? request.predecessor() : "");
+    const auto fresh = residents_[key_of(job)] = std::make_shared<Resident>(Resident{job, *precision, image});
     size_ += resident_size(job, *precision);
     scope_.spawn([this, fresh] { build(*fresh); });
+    changed_.notify();
     if (!std::exchange(is_watching_, true)) scope_.spawn([this] { watch(); });
   }
   const std::shared_ptr<Resident> resident = residents_.at(key_of(job));
@@ -134,6 +142,14 @@ void Residents::evict_if(const std::function<bool(const pb::Job&)>& is_unwanted)
   for (const auto& [key, resident] : std::map(residents_)) {
     if (is_unwanted(resident->job)) evict(*resident);
   }
+}
+
+// A client greets all hosts at once, so the one that asks may be a moment ahead.
+Buffer Residents::serve(const wire::GetFactorBlock& request) {
+  if (!changed_.wait_for(kGreeting, [&] { return residents_.contains(request.matrix()); }) ||
+      residents_.at(request.matrix())->precision != request.precision())
+    throw Failure(error(Code::not_found, "{} has no such factors", services_.directory.self().name));
+  return std::shared_ptr(residents_.at(request.matrix())->image)->serve(request.block());
 }
 
 std::optional<bool> Residents::get_ready(const wire::SolveHeld& request) {

@@ -18,6 +18,8 @@ class Residents {
   std::optional<bool> get_ready(const wire::SolveHeld& request);
   std::optional<HeldAnswer> answer(const wire::SolveHeld& request, const Buffer& b);
 
+  Buffer serve(const wire::GetFactorBlock& request);
+
   // These two never wait.
   void evict_if(const std::function<bool(const pb::Job&)>& is_unwanted);
   Bytes size() const { return size_; }
@@ -26,6 +28,7 @@ class Residents {
   struct Resident {
     pb::Job job;
     pb::Precision precision;
+    std::shared_ptr<FactorImage> image;
     Instant used_at = {};
     Seconds longest_idle{};
     HeldSystem system = {};  // once it is ready

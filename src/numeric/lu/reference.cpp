@@ -43,6 +43,15 @@ ReferenceLu<T>::ReferenceLu(Matrix<T> a, Index d, const RowDistribution& distrib
   }
 }
 
+template <Scalar T>
+ReferenceLu<T>::ReferenceLu(Matrix<T> factors, std::vector<Index> order, Index d)
+    : factors_(std::move(factors)), order_(std::move(order)) {
+  const Index n = factors_.rows;
+  validate(std::ssize(order_) == n && all_below(order_, n), "an order has the matrix's rows");
+  for (Index first = 0; first < n; first += d)
+    steps_.push_back({first, std::min(first + d, n), SquareLu<T>(factors_.clipped(first, first, d, d))});
+}
+
 // Every group proposes, each site merges its groups' proposals, and then the sites' are merged.
 template <Scalar T>
 Proposal<T> ReferenceLu<T>::tournament(Index first, Index end, const RowDistribution& distribution) const {

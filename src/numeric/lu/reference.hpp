@@ -40,6 +40,8 @@ class ReferenceLu {
   // In the memory of `a`, with the same bits. All the arithmetic is done in `tasks`.
   ReferenceLu(Matrix<T> a, Index d, const RowDistribution& distribution, Multiplication how,
               const Tasks& tasks);
+  // From the factors() and the order() of another.
+  ReferenceLu(Matrix<T> factors, std::vector<Index> order, Index d);
 
   // B ← op(A)⁻¹·B
   void solve(Op op, View<T> b) const;

@@ -59,13 +59,14 @@ class Held : public testing::TestWithParam<std::string> {
   }
 
   // Checks any x that it gets.
-  Result<With<SolvedHeld>> ask(const std::string& via, bool transpose = false, const std::string& user = "") {
+  Result<With<SolvedHeld>> ask(const std::string& via, bool transpose = false, const std::string& user = "", Index host = 0) {
     constexpr Index kCount = 2;
     const Buffer b = Buffer::allocate(kOrder * kCount * kNumberBytes);
     for (double& entry : b.as<double>()) entry = this_runtime().random_fraction() - 0.5;
     pb::solving::SolveHeld request;
     *request.mutable_job() = job;
     request.set_user(user);
+    request.set_host(host);
     request.set_rhs_count(kCount);
     request.set_transpose(transpose);
     request.set_rhs_sha256(sha256(b.view()));
@@ -218,6 +219,34 @@ TEST_P(Held, AFloodOfOneUserIsRefusedAndAnotherIsServed) {
     if (!is_resident()) {
       EXPECT_GT(flood.size(), kFlood / 2) << "the other user waited for the flood";
     }
+  });
+}
+
+using Resident = Held;
+INSTANTIATE_TEST_SUITE_P(Factors, Resident, testing::Values("resident"));
+
+TEST_P(Resident, PassesItsFactorsToFurtherHostsWhichDoWithoutThemIfNeedBe) {
+  cluster.run([&] {
+    factor();
+    const std::string first = host(), via = far_from(first, 0);
+    ask(via).value();
+    const Index before = probe_counts()["held.copied_factors"];
+    for_each_index(3, 3, [&](Index i) { ask(via, i % 2, "", 1 + i).value(); }).value();
+    ask(via, false, "", 5).value();
+    EXPECT_EQ(probe_counts()["held.copied_factors"], before + 3);
+  });
+}
+
+TEST_P(Resident, DoesNotTakeTheRoomOfAnotherThatIsInUse) {
+  cluster.settings.resident_share = 6.0 * kMiB / cluster.memory;
+  cluster.run([&] {
+    factor();
+    EXPECT_TRUE(ask("a1")->message.resident());
+    job.set_input_digest("as if it were another matrix");
+    EXPECT_FALSE(ask("a1")->message.resident());
+    sleep_for(Seconds(15));
+    EXPECT_TRUE(ask("a1")->message.resident());
+    on(host(), [](Worker& worker) { EXPECT_LT(worker.held_solves().resident_bytes(), 6 * kMiB); });
   });
 }
 
