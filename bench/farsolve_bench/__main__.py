@@ -16,7 +16,6 @@ from . import bad_links
 from . import patches, predicted_day
 from . import computed, held
 from . import stand_ins
-from . import computed
 from .case import ROOT, Case
 from .disturbances import KINDS
 from .table import Table

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from farsolve_audit.soak.evidence import Run
+from farsolve_audit.soak.held_rules import HELD_RULES
 from farsolve_audit.soak.matrix_rules import MATRIX_RULES
 from farsolve_audit.soak.rules import unattended
 
@@ -22,7 +23,8 @@ def broken(*entries):
     """The entries follow each other a minute apart, unless they have times."""
     run = Run(Path(), [dict(kind="start", settings={}),
                        *(dict(t0=60 * i, t1=60 * i + 1) | entry for i, entry in enumerate(entries))])
-    alarms = [alarm for job in run.jobs.values() for rule in MATRIX_RULES for alarm in rule(job, run)]
+    alarms = [alarm for job in run.jobs.values() for rule in (*MATRIX_RULES, *HELD_RULES)
+              for alarm in rule(job, run)]
     return [promise for promise, *_ in [*alarms, *unattended(run)]]
 
 
@@ -32,6 +34,8 @@ CASE, REFUSED = (call("submit", "ann/b", base="ann/a", code=code) for code in (0
 LENT = [PINNED, call("share bob", "ann/a"), call("submit", "bob/a", base="ann/a")]
 UNSHARE, AGAIN = call("unshare bob", "ann/a"), call("submit", "bob/b", base="bob/a")
 PASSED_ON = [call("share eve", "bob/a"), call("submit", "eve/a", base="bob/a")]
+STEP = call("lu_solve", "ann/", base="ann/a", via="worker1") | dict(job=None)
+SPLIT = dict(kind="fault", t0=30, t1=500, no_quorum=["worker1"])
 TOP, COMMIT = call("upload --run new --share 0/2", "ann/a"), call("commit --run new", "ann/a")
 
 
@@ -46,6 +50,10 @@ TOP, COMMIT = call("upload --run new --share 0/2", "ann/a"), call("commit --run 
     ("M5", [*LENT, AGAIN], [*LENT, call("submit --keep 7d", "bob/b", base="bob/a")]),
     ("O7", [TOP, call("upload --run new --share 1/2", "ann/a"), COMMIT],
      [TOP, call("upload --run old --share 1/2", "ann/a"), COMMIT]),
+    ("M1", [PINNED, STEP | dict(code=3)], [PINNED, STEP | dict(code=5)]),
+    ("H3", [PINNED, STEP, call("delete", "ann/a")], [PINNED, call("delete", "ann/a"), STEP]),
+    ("H3", [PINNED, SPLIT, STEP | dict(via="worker2")], [PINNED, SPLIT, STEP]),
+    ("H4", [PINNED, STEP | dict(code=3)], [PINNED, STEP | dict(code=1)]),
     ("G1", [dict(kind="settled", serves=True)], [dict(kind="settled", serves=False)]),
     ("G2", [call("recover", "", code=3)], [call("recover", "", code=4)]),
     ("G2", [call("recover", "", settled=True)], [call("recover", "", code=3, settled=True)]),

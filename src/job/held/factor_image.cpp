@@ -23,15 +23,17 @@ Buffer FactorImage::block(Index number) const {
 
 bool FactorImage::fetch(Rpc& rpc) {
   if (source_.empty()) return false;
-  const Status fetched = for_each_index(std::ssize(is_there_), kBlocksAtOnce, [&, source = source_](Index number) {
-    pb::solving::GetFactorBlock request = name_;
-    request.set_block(number);
-    const Buffer bytes = rpc.call<pb::solving::FactorBlock>(source, request, kTimeout)->payload, place = block(number);
-    validate(bytes.size() == place.size(), "a block of factors is whole");
-    offload(Lane::io, [&] { std::ranges::copy(bytes.as<std::byte>(), place.data()); });
-    is_there_[number] = true;
-    changed_.notify();
-  });
+  const Status fetched =
+      for_each_index(std::ssize(is_there_), kBlocksAtOnce, [&, source = source_](Index number) {
+        pb::solving::GetFactorBlock request = name_;
+        request.set_block(number);
+        const Buffer bytes = rpc.call<pb::solving::FactorBlock>(source, request, kTimeout)->payload,
+                     place = block(number);
+        validate(bytes.size() == place.size(), "a block of factors is whole");
+        offload(Lane::io, [&] { std::ranges::copy(bytes.as<std::byte>(), place.data()); });
+        is_there_[number] = true;
+        changed_.notify();
+      });
   if (fetched) return probe("held.copied_factors"), true;
   source_.clear(), is_there_.clear(), bytes_ = {};
   changed_.notify();

@@ -12,7 +12,8 @@ namespace farsolve::job {
 class FactorImage {
  public:
   // Without a `source`, its host fills it.
-  FactorImage(pb::solving::GetFactorBlock name, Address source) : name_(std::move(name)), source_(std::move(source)) {}
+  FactorImage(pb::solving::GetFactorBlock name, Address source)
+      : name_(std::move(name)), source_(std::move(source)) {}
 
   const Buffer& allocate(Bytes size);
   // Returns whether all of it has come from the source. Waits in a fiber.

@@ -163,7 +163,9 @@ class WholeMatrix {
 };
 
 // An image has the factors, and then the order of the rows.
-Bytes image_size(Index n, Bytes scalar_bytes) { return round_up(n * n * scalar_bytes, sizeof(Index)) + n * Bytes(sizeof(Index)); }
+Bytes image_size(Index n, Bytes scalar_bytes) {
+  return round_up(n * n * scalar_bytes, sizeof(Index)) + n * Bytes(sizeof(Index));
+}
 std::span<Index> order_in(const Buffer& image, Index n) { return image.as<Index>().last(n); }
 
 template <numeric::Scalar T>
@@ -185,13 +187,15 @@ template <numeric::Scalar T>
 SharedLu<T> factors_in(const Buffer& image, Index n) {
   SharedLu<T> lu;
   offload(Lane::compute, [&, order = order_in(image, n)] {
-    lu = std::make_shared<const numeric::ReferenceLu<T>>(Matrix<T>(image, n, n), std::vector<Index>(order.begin(), order.end()), kPanelWidth);
+    lu = std::make_shared<const numeric::ReferenceLu<T>>(
+        Matrix<T>(image, n, n), std::vector<Index>(order.begin(), order.end()), kPanelWidth);
   });
   return lu;
 }
 
 template <numeric::Scalar T, numeric::Entry E>
-numeric::RemoteSystem<E> system_of(const std::shared_ptr<WholeMatrix<E>>& a, const Scaling& scaling, const SharedLu<T>& lu, Index threads) {
+numeric::RemoteSystem<E> system_of(const std::shared_ptr<WholeMatrix<E>>& a, const Scaling& scaling,
+                                   const SharedLu<T>& lu, Index threads) {
   const auto solve = [lu, threads](numeric::Op op, View<const E> b) {
     const Matrix<E> x(b.rows, b.cols);
     const Index shares = std::min(threads, ceil_div(b.cols, kLeastColumnsForThread));
@@ -221,7 +225,8 @@ bool is_worth_residence(const pb::Job& job, pb::Precision precision, Index threa
          factor_size(job, precision) <= kMostFactorBytes;
 }
 
-HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Precision precision, FactorImage& image) {
+HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Precision precision,
+                         FactorImage& image) {
   pb::Job described = job;
   described.set_id(guest_id(job.id()));
   pb::Attempt attempt;

@@ -12,8 +12,9 @@ Bytes resident_size(const pb::Job& job, pb::Precision precision);
 // Whether a worker with so many threads would factor it, and solve with it, quickly enough.
 bool is_worth_residence(const pb::Job& job, pb::Precision precision, Index threads);
 
-// Fetches the job's matrix, and fetches or fills the image of its factors. The result fails with `corrupt` if its copy of the matrix has
-// changed since. Waits in a fiber, and throws Failure.
-HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Precision precision, FactorImage& image);
+// Fetches the job's matrix, and fetches or fills the image of its factors. The result fails with `corrupt` if
+// its copy of the matrix has changed since. Waits in a fiber, and throws Failure.
+HeldSystem make_resident(const Services& services, const pb::Job& job, pb::Precision precision,
+                         FactorImage& image);
 
 }  // namespace farsolve::job

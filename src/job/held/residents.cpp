@@ -100,7 +100,7 @@ void Residents::build(Resident& resident) {
   const auto make = [&] {
     const auto turn = builds_.acquire();
     const Instant began = now();
-    const HeldSystem system = make_resident(services_, resident.job, resident.precision);
+    const HeldSystem system = make_resident(services_, resident.job, resident.precision, *resident.image);
     if (!passes_trial(system, resident.job)) return give_up(resident);
     JobLog{resident.job.id()}.detail("Keeps the matrix whole, with {} factors, after {:.2f} s",
                                      pb::Precision_Name(resident.precision), (now() - began).count());

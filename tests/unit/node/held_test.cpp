@@ -59,7 +59,8 @@ class Held : public testing::TestWithParam<std::string> {
   }
 
   // Checks any x that it gets.
-  Result<With<SolvedHeld>> ask(const std::string& via, bool transpose = false, const std::string& user = "", Index host = 0) {
+  Result<With<SolvedHeld>> ask(const std::string& via, bool transpose = false, const std::string& user = "",
+                               Index host = 0) {
     constexpr Index kCount = 2;
     const Buffer b = Buffer::allocate(kOrder * kCount * kNumberBytes);
     for (double& entry : b.as<double>()) entry = this_runtime().random_fraction() - 0.5;

@@ -11,6 +11,7 @@ from farsolve_lab.system import Array
 
 from . import systems
 from .evidence import NEVER, Alarms, Run
+from .record import HELD
 
 EPSILON = 2.0**-52
 # Normwise, componentwise, and the scaled residual.
@@ -26,7 +27,8 @@ def answers(run: Run) -> dict[tuple[tuple[tuple[str, ...], ...], str], Json]:
         for c in (c for c in job.calls if "x_file" in c):
             candidates = [tuple(c["system"])] if c["op"] == "solve" else sorted(job.systems)
             found.setdefault((tuple(candidates), c["x_file"]), c)
-    return found
+    steps = (c for c in run.calls if c["op"] == HELD and "x_file" in c)
+    return {((tuple(c["system"]),), c["x_file"]): c for c in steps} | found
 
 
 def _worst(top: Array, bottom: Array) -> float:

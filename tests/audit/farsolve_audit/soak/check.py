@@ -11,7 +11,7 @@ from . import systems
 from .answers import answers, right
 from .evidence import Run, acknowledges, state
 from .matrix_stories import PIN
-from .record import ENDED
+from .record import ENDED, HELD
 from .rules import JOB_RULES, RUN_RULES
 
 
@@ -50,6 +50,7 @@ def counts(run: Run) -> Json:
         answers_by_order=dict(sorted(orders.items())),
         answers_to_models=sum(systems.is_model(of[0][0]) for of, _ in checked if of),
         answers_to_patches=sum(of[0][0].startswith("patched:") for of, _ in checked if of),
+        held_solves=Counter(c["code"] for c in run.calls if c["op"] == HELD),
         sweeps=Counter(c["code"] for c in run.calls if c["op"] == "sweep"),
         answers_from_c=sum(c["library"] == "c" and "x" in c for c in run.calls),
         pins=sum(any(PIN[1] in c["words"] for c in job.accepted) for job in jobs),

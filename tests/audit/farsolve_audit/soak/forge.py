@@ -13,6 +13,7 @@ from farsolve_lab.system import Array
 
 from .check import read, violations
 from .evidence import NEVER, Run
+from .record import HELD
 
 LATE = 10**5
 
@@ -97,6 +98,11 @@ def forgeries(run: Run) -> Iterator[tuple[str, str, list[Json]]]:
     yield "freed", "M2", [call("submit", job=new, words=["--keep", "none"]),
                           call(at=LATE + 60, job=new, doc=dict(matrix=dict(stored=True)), last=True)]
     yield "matrix_rights", "M4", [call("submit", job="guest/forged", user="guest", base=solve["job"])]
+    held: Json = dict(job=None, base=solve["job"])
+    yield "right", "R4", [answer("held", x[::-1])[0] | dict(op=HELD, **held)]
+    yield "private", "I1", [call(HELD, user="guest", **held)]
+    yield "confirmed", "H3", [split, call(HELD, **held)]
+    yield "falls_back", "H4", [call(HELD, code=1, **held)]
     yield "commands", "E2", [call(no_json=True)]
     yield "commands", "E3", [call(t1=LATE + 1000)]
     yield "commands", "E4", [call("result", code=3) | dict(x="0")]

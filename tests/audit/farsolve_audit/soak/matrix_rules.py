@@ -47,7 +47,8 @@ def pinned(job: Job, run: Run) -> Alarms:
             yield "M1", "a pinned matrix is not shown as stored and pinned", [job.ack, c]
     for c in run.on_base[job.name]:
         if c["user"] == job.owner and job.ack["t1"] < c["t0"] and c["t1"] < job.deleting:
-            if c["code"] == 5 and c["t1"] < run.jobs[c["job"]].stopping or c["code"] and c.get("last"):
+            stopped = c["job"] and c["t1"] >= run.jobs[c["job"]].stopping
+            if c["code"] == 5 and not stopped or c["code"] and c.get("last"):
                 yield "M1", "a pinned matrix serves no load case", [job.ack, c]
 
 

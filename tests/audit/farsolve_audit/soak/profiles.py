@@ -9,6 +9,9 @@ SMALL_MATRICES = (
 MODELS = ("model-real:700:1 model-dam:660:1 model-complex:450:2 model-real:700:2 model-crash:700:1 "
           "model-no-points:700:1 model-real:90:1 model-unsteady:450:1 model-nan:90:1 model-real:1500:1")
 BASES = "dam:660:1 helmholtz:600:1 plain:97:1 conductors:660:1 dam:300:1 plain:640:1"  # of patches
+# The models stay spread over the workers, and the others become residents.
+HELD_MATRICES = ("dam:660:1 model-dam:660:1 helmholtz:200:1 model-complex:450:2 scaled-both:97:1 "
+                 "large-condition-1e10:300:1 random:1:1")
 OPTIONS = {"": 12, "--method dense": 2, "--precision fp64": 1, "--method low-rank": 3, "--panel-width 64": 2,
            "--panel-width 24": 1}
 UPLOADS = dict(solve=4, submit=4, senders=3, freeze=3, race=1, cancel=1, repeat=0.5)

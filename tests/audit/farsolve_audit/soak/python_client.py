@@ -16,6 +16,11 @@ CODES = {farsolve.JobFailed: 1, farsolve.InvalidInput: 2, farsolve.Unavailable: 
          farsolve.NoSuchJob: 5, farsolve.NotAllowed: 5}
 
 
+def code_of(error: Exception) -> int:
+    print(repr(error), file=sys.stderr)
+    return next((code for kind, code in CODES.items() if isinstance(error, kind)), CRASHED)
+
+
 def half_of(file: str) -> Iterator[Any]:
     """A model whose assembly hangs, until the process is killed."""
     a = np.load(file)
@@ -45,8 +50,7 @@ def main() -> int:
         np.save(given.o, client.attach(given.matrix_of).solve(b, **options) if given.matrix_of
                 else client.solve(a, b, **options))
     except Exception as error:
-        print(repr(error), file=sys.stderr)
-        return next((code for kind, code in CODES.items() if isinstance(error, kind)), CRASHED)
+        return code_of(error)
     return 0
 
 

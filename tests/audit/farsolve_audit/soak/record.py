@@ -23,6 +23,7 @@ from .systems import System
 
 ENDED = ("solved", "failed", "cancelled")
 SENDS = ("solve", "submit", "commit")
+HELD = "lu_solve"  # has a base and no job
 KEPT = ("state acknowledged input_sha256 result_sha256 reason pause stored_at_sites checkpoint_step "
         "backward_error componentwise_error forward_error_estimate warning recoveries takes_parts stalls "
         "phase coordinator matrix").split()
@@ -86,13 +87,13 @@ class Call:
         line: list[object] = [op]
         if job:
             line += ["--id"] * (op in ("solve", "submit", "upload")) + [job.removeprefix(user + "/")]
-        if system and op in ("solve", "submit"):
+        if system and op in ("solve", "submit", HELD):
             line += (["--matrix-of", base.removeprefix(user + "/")] if base
                      else systems.source(record.folder, system[0]))
-        if system and op in SENDS:
+        if system and op in (*SENDS, HELD):
             np.save(self._b, systems.load_of(record.folder, system))
             line += [self._b, *FORMS[system[2]].split()]
-        line += [*words, *(["-o", self._x] if op in ("solve", "result") else [])]
+        line += [*words, *(["-o", self._x] if op in ("solve", "result", HELD) else [])]
         line += ["--json", "--timeout", timeout, *(["--via", via] if via else [])]
         program = [sys.executable, "-m", f"{__package__}.{library}_client"] if library else [str(lab.program)]
         self.entry: Json = dict(kind="call", number=number, user=user, op=op, job=job, system=system,

@@ -1,4 +1,4 @@
-"""The rules of tests/audit/promise-list.md, but for those of answers.py and matrix_rules.py."""
+"""The rules of tests/audit/promise-list.md, but for those of answers.py and the other *_rules.py."""
 
 import signal
 
@@ -6,6 +6,7 @@ from farsolve_lab import Json
 
 from . import systems
 from .evidence import NEVER, READS, Alarms, Job, Run, acknowledges, blind, first, state
+from .held_rules import HELD_RULES
 from .matrix_rules import MATRIX_RULES
 from .record import ENDED, SENDS
 
@@ -248,5 +249,5 @@ def goes_on(run: Run) -> Alarms:
 
 JOB_RULES = (two_sites, not_lost, result_kept, ends, one_answer, whole, one_outcome, one_input,
              no_false_conflict, stays_deleted, only_asked, solvable, singular, checkpoint, lost_work,
-             no_quorum, private, exit_code, *MATRIX_RULES)
+             no_quorum, private, exit_code, *MATRIX_RULES, *HELD_RULES)
 RUN_RULES = (commands, no_crash, recovers, unattended, goes_on)

@@ -14,9 +14,10 @@ from farsolve_lab import Cluster
 
 from . import disks, ordinary_faults, special_faults, systems
 from .client import Client, User, World
+from .held_stories import HELD_STORIES, step
 from .matrix_stories import MATRIX_STORIES, PIN
 from .means import Skipped
-from .profiles import BASES, MODELS, PROFILES, SMALL_MATRICES, UPLOADS, Profile
+from .profiles import BASES, HELD_MATRICES, MODELS, PROFILES, SMALL_MATRICES, UPLOADS, Profile
 from .record import ENDED, Record
 from .source_stories import MODEL_STORIES, PATCH_STORIES
 from .special_faults import SpecialFaults
@@ -61,9 +62,11 @@ def _users(lab: Cluster, profile: Profile) -> dict[str, User]:
         User("reader", lab.add_user("reader"), small),
         User("patcher", lab.add_user("patcher"), BASES.split(), 12),
         User("modeller", lab.add_user("modeller"), MODELS.split(), 30),
+        User("holder", lab.add_user("holder"), HELD_MATRICES.split(), 6),
         User("coder", lab.add_user("coder"), [*small[:6], "dam:660:1", "random:660:1"], 60,
              (0, 0, 3, 20))]  # C cannot tell one column from a vector
-    lab.ask("user", "set", "modeller", models=True)
+    for name in ("modeller", "holder", "reader"):
+        lab.ask("user", "set", name, models=True)
     return {user.name: user for user in users}
 
 
@@ -83,7 +86,8 @@ def _actors(world: World, plan: Plan) -> list[Actor]:
         roles.append(("coder", {story: 4 if story == "mixed_units" else 1 for story in special}, 0.5))
     roles += [("keeper", MATRIX_STORIES, 1), ("keeper", dict(load_case=1, read=3), 2),
               ("reader", dict(borrow_again=1, read=1), 4),
-              ("patcher", PATCH_STORIES, 1), ("modeller", MODEL_STORIES, 1)]
+              ("patcher", PATCH_STORIES, 1), ("modeller", MODEL_STORIES, 1),
+              ("holder", HELD_STORIES, 1), ("patcher", dict(step_again=1), 5)]
     return [Actor(world, world.users[user], f"{plan.seed} {number}", stories, rest_s)
             for number, (user, stories, rest_s) in enumerate(roles)]
 
@@ -132,6 +136,8 @@ def _read_back(world: World, faults: SpecialFaults, seconds: float) -> None:
     def add_load_case(job: str, matrix: str) -> None:
         owner = clients[job.split("/")[0]]
         owner.ask("solve", owner.fresh(matrix=False), owner.system(matrix), base=job, pinned=0, last=True)
+        if owner.user.name == "holder":
+            step(owner, job, matrix, last=True)
 
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(read, sorted({entry["job"] for entry in record.entries if entry.get("job")})))
@@ -141,7 +147,8 @@ def _read_back(world: World, faults: SpecialFaults, seconds: float) -> None:
         fresh, system = clients["small"], ["dam:300:1", OWN_LOAD, ""]
         list(pool.map(lambda via: fresh.ask("solve", fresh.fresh(), system, via=via, last=True),
                       world.workers))
-        kept = {job for name in ("keeper", "patcher", "modeller") for job in world.users[name].jobs}
+        kept = {job for name in ("keeper", "patcher", "modeller", "holder")
+                for job in world.users[name].jobs}
         pins = {entry["job"]: entry["system"] for entry in record.entries
                 if entry.get("job") in kept and PIN[1] in entry["words"]
                 and systems.nature(entry["system"]) != "faulty"}

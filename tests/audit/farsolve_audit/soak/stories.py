@@ -7,6 +7,7 @@ from collections.abc import Mapping
 
 from . import systems
 from .client import User, World
+from .held_stories import HeldStories
 from .matrix_stories import MatrixStories
 from .record import ENDED, Call
 from .source_stories import SourceStories
@@ -17,7 +18,7 @@ SPECIAL = ("pieces", "pieces_and_a_rival", "abandoned_rows", "two_runs", "mixed_
 LAYOUTS = ("halves", "columns", "tiles", "rows")
 
 
-class Actor(MatrixStories, SourceStories):
+class Actor(HeldStories, MatrixStories, SourceStories):
     def __init__(self, world: World, user: User, seed: object, stories: Mapping[str, float],
                  rest_s: float) -> None:
         super().__init__(world, user, seed)
