@@ -38,9 +38,10 @@ class HeldSolves::Host {
       : services_(services), residents_(services, std::move(factor_bytes)) {
     registrations_ = {
         services.rpc.serve<wire::SolveHeld, wire::SolvedHeld>(std::bind_front(&Host::serve, this)),
-        services.rpc.serve<wire::GetFactorBlock, wire::FactorBlock>([this](const wire::GetFactorBlock& request, Buffer) {
-          return With<wire::FactorBlock>{{}, residents_.serve(request)};
-        }),
+        services.rpc.serve<wire::GetFactorBlock, wire::FactorBlock>(
+            [this](const wire::GetFactorBlock& request, Buffer) {
+              return With<wire::FactorBlock>{{}, residents_.serve(request)};
+            }),
         services.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
           if (news.job().state() != pb::DELETED) return;
           residents_.evict_if([&](const pb::Job& job) { return job.id() == news.job().id(); });

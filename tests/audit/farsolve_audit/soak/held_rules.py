@@ -23,7 +23,8 @@ def confirmed(job: Job, run: Run) -> Alarms:
 
 def falls_back(job: Job, run: Run) -> Alarms:
     for c in (c for c in _steps(job, run) if c["t1"] < job.stopping):
-        if c["code"] == 1 and systems.nature(c["system"]) == "regular" or c["code"] > 5 or c["code"] in (2, 4):
+        fitting = (3, 5) if systems.nature(c["system"]) == "regular" else (1, 3, 5)
+        if c["code"] > 0 and c["code"] not in fitting:
             yield "H4", f"a solve on held factors failed with exit {c['code']}", [c]
 
 
