@@ -9,6 +9,8 @@
 // Columns as they are sent. Unit loads are nearly all zeros, and rough factors give single precision.
 namespace farsolve::job {
 
+inline constexpr Index kMostPackedColumns = 64;
+
 template <numeric::Entry E>
 With<wire::Numbers> pack_columns(numeric::View<const E> columns) {
   With<wire::Numbers> packed;

@@ -168,8 +168,8 @@ template <numeric::Entry E>
 numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history,
                                         Helpers* helpers) {
   const pb::Job& job = job_journal_.job();
+  if (helpers) helpers->share_wide_solves(remote);
   if (borrows()) {
-    if (helpers) helpers->share_wide_solves(remote);
     auto corrected = correct_for_patches(std::move(remote));
     if (const auto* flaw = std::get_if<AttemptFailure>(&corrected)) return {Verdict::singular, flaw->detail};
     remote = std::get<0>(std::move(corrected)), helpers = nullptr;

@@ -25,9 +25,9 @@ constexpr Index kBatchesWorthSpreading = 2;
 constexpr Index kBlocksPerStorer = 2;  // at once
 // A block takes a second, or a few pauses. After this, the coordinator stores x itself.
 constexpr Seconds kTimeToStoreBlock{10};
-// A solve moves about eight times its columns' bytes through its caller. With a worker that takes some of
-// them, which may have to wait for the shelves to be filled:
-constexpr Index kColumnsPerSolver = 2, kWidestOwnSolve = 8;
+// A solve moves about four times its columns' bytes through its caller, so others take a share of a wide one.
+constexpr Index kFewestColumnsToShare = 4;
+// They may have to wait for the shelves to be filled.
 constexpr Patience kPatienceWithSolver{Seconds(0.2), Seconds(5)};
 
 Index full_width(const Settings& settings, const pb::Job& job) {
@@ -84,13 +84,15 @@ template <numeric::Entry E>
 void Helpers::share_wide_solves(numeric::RemoteSystem<E>& system) {
   system.solve = [this, own = system.solve](numeric::Op op, numeric::View<const E> b) {
     Peers& peers = worker_group_.peers();
-    if (b.cols <= std::max(kWidestOwnSolve, full_width(services_.settings, job_))) return own(op, b);
+    if (b.cols < kFewestColumnsToShare || b.cols <= full_width(services_.settings, job_)) return own(op, b);
     std::vector<WorkerId> solvers = candidates();
     std::erase_if(solvers, [&](WorkerId one) { return !peers.is_near(one) || slab_holders_.contains(one); });
     if (solvers.empty()) return own(op, b);
-    const Index shares = std::min(std::ssize(solvers), ceil_div(b.cols, kColumnsPerSolver));
+    std::ranges::reverse(solvers);  // the helpers last
+    const Index shares =
+        ceil_div(b.cols, std::min(least_width(services_.settings, job_), kMostPackedColumns));
     const numeric::Matrix<E> x(b.rows, b.cols);
-    for_each_index(shares, shares, [&](Index share) {
+    for_each_index(shares, std::ssize(solvers), [&](Index share) {
       const Index first = b.cols * share / shares, end = b.cols * (share + 1) / shares;
       const With<wire::Numbers> loads = pack_columns<E>(b.col_range(first, end));
       wire::SolveColumns request;

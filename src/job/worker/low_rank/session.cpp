@@ -169,7 +169,7 @@ DistributedFactors Session::finished_factors(const History& history) {
 
 With<wire::Numbers> Session::solve(const wire::SolveColumns& request, const Buffer& loads) {
   validate(request.history_size() == member().team().slabs.back().end &&
-               is_below(request.columns() - 1, kMostFineColumns),
+               is_below(request.columns() - 1, kMostPackedColumns),
            "a few columns go through the attempt's factors");
   if (!solver_) {
     history_.emplace(factors_->ring_origin, std::span(request.history().data(), request.history_size()));
