@@ -50,7 +50,7 @@ struct EventLoop::State {
   Timer next_timer = 1;
   std::mt19937_64 chance = seeded_by_the_system();
   HangDetector hang_watch;
-  ComputeLane compute{cores};
+  ComputeLane compute{cores}, step{cores};
   asio::thread_pool io{std::size_t(cores + kSpareIoThreads)};
   std::thread thread{[this] { context.run(); }};
 };
@@ -108,7 +108,8 @@ void EventLoop::offload(Lane lane, Callback work, Callback done) {
       done();
     });
   };
-  lane == Lane::compute ? state_->compute.post(std::move(task)) : asio::post(state_->io, std::move(task));
+  if (lane == Lane::io) return asio::post(state_->io, std::move(task));
+  (lane == Lane::compute ? state_->compute : state_->step).post(std::move(task));
 }
 
 asio::io_context& EventLoop::context() { return state_->context; }

@@ -12,6 +12,8 @@ struct JobLog;
 
 enum class Lane {
   compute,  // the worker's configured threads: kernels only
+  step,     // as many again, for the milliseconds of arithmetic in a step of refinement, which wait for no
+            // kernel
   io,       // a few threads for calls that block, and for hashing and coding blocks
 };
 

@@ -41,7 +41,7 @@ Index columns_per_rhs(const pb::Job& job);
 template <numeric::Entry E>
 void run_in_fibers(numeric::RemoteSystem<E>& system) {
   system.both = side_by_side;
-  system.compute = [](const std::function<void()>& work) { offload(Lane::compute, work); };
+  system.compute = [](const std::function<void()>& work) { offload(Lane::step, work); };
 }
 
 inline numeric::Transposition transposition_of(const pb::Job& job) {

@@ -146,6 +146,7 @@ Status Uploads::put_patch_part(Part part) {
     if (!to.job.has_patch())
       throw Failure(error(Code::not_found, "There is no upload of a patch in job {}.", part.job_id));
     store_part(to, part, "patch", {}, members_.self().name);
+    warmer_.note_patch(to.job.matrix().bucket());
     meter_.note_part(part.job_id, part.bytes.size());
   });
 }

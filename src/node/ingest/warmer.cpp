@@ -12,11 +12,26 @@ constexpr Bytes kLeastShare = 256 * kMiB, kTouchedAtOnce = 2 * kMiB;
 constexpr Seconds kBetweenTurns{6};
 // A worker's parts can be far apart, when one slow link feeds all.
 constexpr Seconds kKeptAfterPart{60};
+constexpr std::size_t kMostRemembered = 32;
 
 }  // namespace
 
 void Warmer::note_part(const store::BlockId& part, Bytes share) {
-  if (share < kLeastShare) return;
+  if (share >= kLeastShare) note(part);
+}
+
+void Warmer::note_patch(const std::string& bucket) {
+  const auto root =
+      std::ranges::find(earlier_, bucket, [](const auto& parts) { return parts.begin()->bucket; });
+  if (root == earlier_.end()) {
+    if (matrices_.contains(bucket)) matrices_.at(bucket).last_part = now();
+    return;
+  }
+  for (const store::BlockId& part : *root) note(part);
+  earlier_.erase(root);
+}
+
+void Warmer::note(const store::BlockId& part) {
   if (matrices_.empty()) scope_.spawn([this] { keep_warm(); });
   matrices_[part.bucket].parts.insert(part);
   matrices_[part.bucket].last_part = now();
@@ -39,8 +54,12 @@ void Warmer::keep_warm() {
       idle_buffers = keep_idle_buffers(size);
       touch_buffers(size);
     }
-    std::erase_if(matrices_,
-                  [](const auto& entry) { return now() - entry.second.last_part > kKeptAfterPart; });
+    std::erase_if(matrices_, [this](const auto& entry) {
+      const bool has_arrived = now() - entry.second.last_part > kKeptAfterPart;
+      if (has_arrived) earlier_.push_front(entry.second.parts);
+      return has_arrived;
+    });
+    earlier_.resize(std::min(earlier_.size(), kMostRemembered));
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -17,6 +18,8 @@ class Warmer {
 
   // A part has come to its home, which gets about `share` bytes of that matrix. Never waits.
   void note_part(const store::BlockId& part, Bytes share);
+  // A part of a patch has come, whose job will read the matrix in that bucket. Never waits.
+  void note_patch(const std::string& bucket);
 
  private:
   struct Arriving {
@@ -24,12 +27,14 @@ class Warmer {
     Instant last_part;
   };
 
+  void note(const store::BlockId& part);
   void keep_warm();
   void touch_buffers(Bytes size);
 
   store::Store& store_;
   const Directory& directory_;
-  std::map<std::string, Arriving> matrices_;  // by bucket
+  std::map<std::string, Arriving> matrices_;      // by bucket
+  std::deque<std::set<store::BlockId>> earlier_;  // the parts of those that have arrived, the latest first
   Scope scope_;
 };
 

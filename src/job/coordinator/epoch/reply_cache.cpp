@@ -31,7 +31,7 @@ ReplyCache::Reply ReplyCache::recall(std::string_view call, View<const E> argume
                                      const std::function<Reply()>& ask) {
   if (argument.rows * argument.cols * Bytes(sizeof(E)) > kMostBytes) return ask();
   std::string question(call);
-  offload(Lane::io, [&] { question += sha256(Matrix<E>::copy_of(argument).buffer().view()); });
+  offload(Lane::step, [&] { question += sha256(Matrix<E>::copy_of(argument).buffer().view()); });
   if (const auto known = replies_.find(question); known != replies_.end()) {
     probe("solve.recalled_reply");
     return known->second;

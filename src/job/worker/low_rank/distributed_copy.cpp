@@ -41,9 +41,9 @@ template <numeric::Entry E>
 std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
   if (failed_) return std::nullopt;
   if (const auto turn = preparing_.acquire(); !product_)
-    offload(Lane::compute, [&] { product_.emplace(analysis_); });
+    offload(Lane::step, [&] { product_.emplace(analysis_); });
   Matrix<E> x, z;
-  offload(Lane::compute, [&] { x = product_->before<E>(op, y), z = Matrix<E>::zeros(y.rows, y.cols); });
+  offload(Lane::step, [&] { x = product_->before<E>(op, y), z = Matrix<E>::zeros(y.rows, y.cols); });
   const Status status = capture([&] {
     for (Index first = 0; first < y.cols; first += kMostFineColumns)
       add_tiled_product<E>(op, x.clipped(0, first, x.rows, kMostFineColumns),
@@ -55,7 +55,7 @@ std::optional<Matrix<E>> DistributedCopy::multiply(Op op, View<const E> y) {
       spdlog::warn("Refining without the fine copy: {}", status.error().message);
     return std::nullopt;
   }
-  offload(Lane::compute, [&] { z = product_->after<E>(op, z); });
+  offload(Lane::step, [&] { z = product_->after<E>(op, z); });
   return z;
 }
 
@@ -85,7 +85,7 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
                         true};
   };
   std::vector<Buffer> slices(ins);
-  offload(Lane::io, [&] {
+  offload(Lane::step, [&] {
     for (Index in = 0; in < ins; ++in)
       slices[in] = vectors_of(patch_of(in, 0), plain).template pack<E>(x, layout_.tolerance);
   });
@@ -142,7 +142,7 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     const auto& adders =
         layout_.holders[patch_of((out + turn_ / 2 + peers_[peers_.self()].site()) % ins, out)];
     const Buffer sum = peers_.ask_any(adders, patience_for(x.cols), ask).value();
-    offload(Lane::io, [&] { vectors.add_to<E>(z, sum); });
+    offload(Lane::step, [&] { vectors.add_to<E>(z, sum); });
   };
   const auto give_up = [] {
     sleep_for(kLongestWait);

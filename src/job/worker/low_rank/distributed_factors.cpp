@@ -21,7 +21,7 @@ constexpr Index kFirstSolves = 2;
 constexpr Index kMostEntriesOnLoop = 1 << 19;
 
 void run_for_entries(Index entries, const std::function<void()>& work) {
-  entries <= kMostEntriesOnLoop ? work() : offload(Lane::io, work);
+  entries <= kMostEntriesOnLoop ? work() : offload(Lane::step, work);
 }
 
 }  // namespace
@@ -92,11 +92,11 @@ Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
   ++solves_;
   Matrix<T> y;
   side_by_side([this] { learn_footprints(); },
-               [&] { offload(Lane::compute, [&] { y = analysis_.to_positions<E>(op, b); }); });
+               [&] { offload(Lane::step, [&] { y = analysis_.to_positions<E>(op, b); }); });
   solve_level<T>(0, op, y);
   leave_slow_holders();
   Matrix<E> x;
-  offload(Lane::compute, [&] { x = analysis_.from_positions<E>(op, y); });
+  offload(Lane::step, [&] { x = analysis_.from_positions<E>(op, y); });
   return x;
 }
 

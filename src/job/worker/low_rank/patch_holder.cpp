@@ -98,7 +98,7 @@ std::vector<Buffer> PatchHolder::multiply(const Patch& patch, bool adjoint, cons
   const BlockVectors in{tiling, adjoint ? patch.strips : patch.columns, false};
   const BlockVectors out{tiling, adjoint ? patch.columns : patch.strips, false};
   std::optional<PatchProduct<E>> product;
-  offload(Lane::compute, [&] {
+  offload(Lane::step, [&] {
     const auto x = numeric::Matrix<E>::zeros(width_of(tiling, in.blocks), batch.starts.back());
     for (std::size_t i = 0; i < batch.packed.size(); ++i)
       in.add_to<E>(x.col_range(batch.starts[i], batch.starts[i + 1]), batch.packed[i]);
@@ -108,12 +108,12 @@ std::vector<Buffer> PatchHolder::multiply(const Patch& patch, bool adjoint, cons
   const Index turns =
       std::min(blocks, 1 + patch.size() * (kColumnsPerDecoding + batch.starts.back()) / kWorkPerTurn);
   for_each_index(turns, services_.directory.self().threads, [&](Index turn) {
-    offload(Lane::compute, [&] {
+    offload(Lane::step, [&] {
       for (Index block = turn; block < blocks; block += turns) product->work(block);
     });
   }).value();
   std::vector<Buffer> products;
-  offload(Lane::compute, [&] {
+  offload(Lane::step, [&] {
     for (std::size_t i = 0; i < batch.packed.size(); ++i)
       products.push_back(
           out.pack<E>(product->result().col_range(batch.starts[i], batch.starts[i + 1]), tolerance));

@@ -98,7 +98,7 @@ Buffer ShelfHolder::sweep(const std::vector<const Group*>& groups, const wire::S
   const numeric::Matrix<T> back(back_starts.back(), sent.cols);
   const Index threads = std::min(services_.directory.self().threads, std::ssize(groups));
   for_each_index(threads, threads, [&](Index thread) {
-    offload(Lane::compute, [&] {
+    offload(Lane::step, [&] {
       for (Index i = thread; i < std::ssize(groups); i += threads)
         lu::skeleton::sweep_group<T>(groups[i]->factors, op, sweep,
                                      sent.row_range(sent_starts[i], sent_starts[i + 1]),

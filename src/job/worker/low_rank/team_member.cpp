@@ -243,7 +243,7 @@ Buffer TeamMember::sweep(const Slab& slab, const wire::SweepSlab& request, const
   std::vector<const Panel*> panels;
   for (Index step = slab.first; step < slab.end; ++step) panels.push_back(&factors_.panels.at(step));
   // In one turn, since a whole refinement waits for it.
-  offload(Lane::compute, [&] {
+  offload(Lane::step, [&] {
     for (auto panel = panels.begin(); request.forward() && panel != panels.end(); ++panel)
       substitute<T>(tiling_, **panel, op, Sweep::forward, y, positions.first);
     for (auto panel = panels.rbegin(); request.backward() && panel != panels.rend(); ++panel)
