@@ -17,6 +17,8 @@ bool awaits_acknowledgement(const pb::Job& job) {
   return job.has_provisional() && job.state() != pb::CANCELLED;
 }
 
+bool is_done(const pb::Job& job) { return has_ended(job.state()) && is_acknowledged(job); }
+
 pb::JobState state_to_record(const pb::Job& job) {
   return job.state() == pb::RUNNING ? pb::QUEUED : job.state();
 }
@@ -55,6 +57,7 @@ void give_up_room(pb::Job& job) {
   stop_taking_parts(job);
   job.mutable_claim()->set_state(pb::Claim::WAITING);
   job.mutable_claim()->clear_parity_granted();
+  job.mutable_claim()->clear_run_granted();
 }
 
 bool has_given_up_room(const pb::Job& job) { return awaits_acknowledgement(job) && !holds_room(job.claim()); }
@@ -104,6 +107,7 @@ void unbind(pb::Job& job) {
   *upload.mutable_claim() = job.claim();
   upload.mutable_claim()->set_state(pb::Claim::LAPSED);
   upload.mutable_claim()->clear_parity_granted();
+  upload.mutable_claim()->clear_run_granted();
   upload.mutable_claim()->clear_patch_size();
   upload.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
   job = upload;
