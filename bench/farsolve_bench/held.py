@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import numpy as np
 import scipy.linalg
-from farsolve_lab import Cluster
+from farsolve_lab import Cluster, Json
 from farsolve_lab.system import SLAB_BYTES, Array, measure_errors
 from threadpoolctl import threadpool_limits
 
@@ -32,7 +32,7 @@ def _factor(way: str, cluster: Cluster, case: Case, a: Array) -> Solve:
     import farsolve  # only here, since it needs a built library
 
     client, options = farsolve.Client(cluster.config), vars(case) | {"method": case.method or "auto"}
-    chosen = {name: options[name] for name in ("method", "precision", "panel_width")}
+    chosen: Json = {name: options[name] for name in ("method", "precision", "panel_width")}
     if way == "lu_solve":
         return client.lu_factor(a, **chosen).solve
     job = client.submit(a, np.ones(len(a)), **chosen)
