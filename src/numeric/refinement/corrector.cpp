@@ -9,12 +9,16 @@ namespace {
 // The arithmetic on the directions grows as the square of this.
 constexpr Index kMostSharing = 8;
 // A step costs a small part of a pass, and the next rung many passes. GCR may stand still for a step or two
-// on each soft motion.
-constexpr Index kStepsPerDigit = 16, kMostSteps = 120;
+// on each soft motion. A larger model has more of those, and its next rung is far dearer.
+constexpr Index steps_per_digit(Index n) { return std::clamp<Index>(12 + n / 1000, 16, 48); }
+constexpr Index kMostSteps = 120;
 // Of the first residual: the rounding of the recurrence.
 constexpr double kLeastResidual = 1e-15;
 // Of the last residual. Solving for much the same one again would give nothing new.
 constexpr double kStandsStill = 0.9;
+// After so many such steps in a row, it may be rounding that holds a column up.
+constexpr Index kStillSteps = 3;
+constexpr Index kMostSoftMotions = 64, kDirectionsPerSoftMotion = 3;
 constexpr double kSharpResidual = 1e-3;
 // That a correction aims at, if it iterates on the stored matrix.
 constexpr double kAccuracyWithoutCopy = 1e-9;
@@ -69,8 +73,8 @@ class Corrector<E>::Cycle {
       const Index k = std::ssize(open_);
       open_.push_back({k, request.demand(accuracy), &group->second, {norm2<E>(column(left_, k))}});
     }
-    each_group([&](Directions<E>& directions, Index first, Index end) {
-      directions.reduce(left_.col_range(first, end), found_.col_range(first, end), 0);
+    each_group([&](Group& group, Index first, Index end) {
+      group.directions.reduce(left_.col_range(first, end), found_.col_range(first, end), 0);
     });
     close_finished({});
   }
@@ -94,10 +98,28 @@ class Corrector<E>::Cycle {
   // What the factors are to solve for next.
   View<const E> loads() const { return loads_; }
 
+  bool knows_soft_motions() const {
+    return std::ranges::any_of(open_, [](const Column& one) { return !one.group->soft_motions.empty(); });
+  }
+  // These two are given the solutions for the loads.
+  void spare_soft_motions(View<const E> solved) {
+    each_group([&](Group& group, Index first, Index end) {
+      const View<E> loads = loads_.col_range(first, end);
+      copy<E>(group.soft_motions.without_them(loads, solved.col_range(first, end)), loads);
+    });
+  }
+  void learn_soft_motions(View<const E> solved) {
+    each_group([&](Group& group, Index first, Index end) {
+      if (group.has_stood_still)
+        group.soft_motions.learn(loads_.col_range(first, end), solved.col_range(first, end));
+    });
+  }
+
   // Overwrites both.
   void take(View<E> directions, View<E> images) {
     if (ties_) ties_->mix(op_, false, images);
-    each_group([&](Directions<E>& known, Index first, Index end) {
+    each_group([&](Group& group, Index first, Index end) {
+      Directions<E>& known = group.directions;
       const Index fresh = known.add(directions.col_range(first, end), images.col_range(first, end));
       known.reduce(left_.col_range(first, end), found_.col_range(first, end), fresh);
     });
@@ -120,18 +142,19 @@ class Corrector<E>::Cycle {
   struct Column {
     Index number;
     IsEnough is_enough;
-    Directions<E>* directions;
+    Group* group;
     std::vector<double> norms;  // of its residual, at first and after each step
     double load_unit = 1;
     bool stands_still = false;
+    Index still_steps = 0;  // in a row
   };
 
   static std::span<E> column(View<E> a, Index k) { return {a.column(k), std::size_t(a.rows)}; }
 
-  void each_group(const std::function<void(Directions<E>&, Index first, Index end)>& visit) {
+  void each_group(const std::function<void(Group&, Index first, Index end)>& visit) {
     for (Index first = 0, end = 0; first < std::ssize(open_); first = end) {
-      while (end < std::ssize(open_) && open_[end].directions == open_[first].directions) ++end;
-      visit(*open_[first].directions, first, end);
+      while (end < std::ssize(open_) && open_[end].group == open_[first].group) ++end;
+      visit(*open_[first].group, first, end);
     }
   }
 
@@ -146,15 +169,15 @@ class Corrector<E>::Cycle {
     const std::vector<double>& norms = open_[k].norms;
     if (!(norms.back() > kLeastResidual * norms.front())) return true;
     if (open_[k].is_enough(column(unmixed(left_.col_range(k, k + 1)), 0), column(found_, k))) return true;
-    const Index steps = std::ssize(norms) - 1;
+    const Index steps = std::ssize(norms) - 1, patience = steps_per_digit(n_);
     const bool stalls =
-        steps == kMostSteps || (steps >= kStepsPerDigit && norms.back() > norms[steps - kStepsPerDigit] / 10);
+        steps == kMostSteps || (steps >= patience && norms.back() > norms[steps - patience] / 10);
     has_stalled_ |= stalls;
     return stalls;
   }
 
   // A column that stands still goes on from its newest image, as GMRES does (Jiránek and Rozložník, Numer.
-  // Algorithms 53, 2010).
+  // Algorithms 53, 2010). If rounding has swamped the residual in that image, it must be added again.
   void close_finished(View<E> images) {
     loads_ = Matrix<E>(n_, std::ssize(open_));
     std::vector<Column> open;
@@ -172,6 +195,12 @@ class Corrector<E>::Cycle {
       }
       kept.stands_still = images.cols > 0 && kept.norms.back() > kStandsStill * kept.norms.end()[-2] &&
                           norm2<E>(column(images, k)) > 0;
+      kept.still_steps = kept.stands_still ? kept.still_steps + 1 : 0;
+      kept.group->has_stood_still |= kept.still_steps >= kStillSteps;
+      if (kept.stands_still && kept.group->has_stood_still) {
+        const double weight = norm2<E>(column(images, k)) / kept.norms.back();
+        for (Index i = 0; i < n_; ++i) images(i, k) += weight * left_(i, place);
+      }
       const View<const E> load =
           unmixed(kept.stands_still ? images.col_range(k, k + 1) : left_.col_range(place, place + 1));
       kept.load_unit = power_of_two(std::clamp(std::ilogb(max_abs<E>(load)), -1022, 1022));
@@ -191,6 +220,11 @@ class Corrector<E>::Cycle {
   std::vector<Column> open_;
   bool has_stalled_ = false;
 };
+
+template <Entry E>
+Corrector<E>::Group::Group(Index n, Index capacity)
+    : directions(n, capacity),
+      soft_motions(n, std::min(kMostSoftMotions, capacity / kDirectionsPerSoftMotion)) {}
 
 template <Entry E>
 Corrector<E>::Corrector(const RemoteSystem<E>& system, Index columns)
@@ -219,10 +253,15 @@ Matrix<E> Corrector<E>::solve(Op op, View<const E> loads) const {
 
 template <Entry E>
 void Corrector<E>::step(Cycle& cycle) {
-  const Matrix<E> solved = solve(op_, cycle.loads());  // u = M⁻¹·r
+  Matrix<E> solved = solve(op_, cycle.loads());  // u = M⁻¹·r
+  if (cycle.knows_soft_motions() && max_abs<E>(solved) < kInfinity) {
+    system_.compute([&] { cycle.spare_soft_motions(solved); });
+    solved = solve(op_, cycle.loads());
+  }
   Matrix<E> directions;
   system_.compute([&] {
     if (max_abs<E>(solved) == kInfinity) return;
+    cycle.learn_soft_motions(solved);
     directions = Matrix<E>::copy_of(solved);
     if (system_.ties) return;  // they would magnify the rounding
     for (Index k = 0; k < directions.cols; ++k) round_to_low_precision(directions.col_range(k, k + 1));
@@ -281,8 +320,8 @@ Matrix<E> Corrector<E>::iterate(Op op, View<const E> residuals, std::span<const 
   if (check_at && was_fine_ && !cycle->has_stalled())
     finish_beside_a_pass(cycle, residuals, requests, *check_at);
   while (!cycle->is_over()) step(*cycle);
-  for (const auto& [number, directions] : groups_)
-    magnification_ = worst(magnification_, directions.longest());
+  for (const auto& [number, group] : groups_)
+    magnification_ = worst(magnification_, group.directions.longest());
   if (cycle->has_stalled()) has_hope_ = was_fine_ = false;
   if (!was_fine_) probe("numeric.went_on_without_the_copy"), groups_.clear();
   return cycle->corrections();

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "numeric/refinement/directions.hpp"
 #include "numeric/refinement/remote_system.hpp"
+#include "numeric/refinement/soft_motions.hpp"
 
 namespace farsolve::numeric {
 
@@ -50,7 +50,15 @@ class Corrector {
 
  private:
   class Cycle;
-  using Groups = std::map<Index, Directions<E>>;
+  // What a few columns share. Each soft motion is among the directions.
+  struct Group {
+    Group(Index n, Index capacity);
+
+    Directions<E> directions;
+    SoftMotions<E> soft_motions;
+    bool has_stood_still = false;
+  };
+  using Groups = std::map<Index, Group>;
 
   Matrix<E> iterate(Op op, View<const E> residuals, std::span<const Request> requests,
                     std::optional<double> check_at = {});
