@@ -273,6 +273,12 @@ paths:
           schema: {type: string}
         - {$ref: "#/components/parameters/run"}
         - {$ref: "#/components/parameters/expands_to"}
+        - name: waypoints
+          in: query
+          description: >-
+            Makes the digest cheaper to check. SHA-256's states after each of the first 15 stretches of
+            64 × ((plain size ÷ 1024 − 1) | 1) bytes, in hexadecimal, end to end.
+          schema: {type: string}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <optional>
 
 #ifdef __x86_64__
 #include <cpuid.h>
@@ -17,8 +18,9 @@ namespace {
 // Of each buffer at a time, so that those of all lanes stay in the cache.
 constexpr std::size_t kPiece = 16 * 1024;
 
-std::vector<Digest> one_by_one(std::span<const std::string_view> buffers, const OnHashed& on_hashed) {
-  std::vector<Digest> digests;
+std::vector<DigestAndWaypoints> one_by_one(std::span<const std::string_view> buffers,
+                                           const OnHashed& on_hashed) {
+  std::vector<DigestAndWaypoints> digests;
   for (const std::string_view bytes : buffers) {
     RunningDigest digest;
     for (std::size_t at = 0; at < bytes.size(); at += kDigestLanes * kPiece) {
@@ -26,7 +28,7 @@ std::vector<Digest> one_by_one(std::span<const std::string_view> buffers, const 
       digest.add(piece);
       if (on_hashed) on_hashed(digests.size(), piece);
     }
-    digests.push_back(digest.finish());
+    digests.push_back({digest.finish()});
   }
   return digests;
 }
@@ -55,22 +57,45 @@ constexpr std::array<Word, kCount> roots_of_primes() {
 }
 alignas(16) constexpr auto kRoundConstants = roots_of_primes<64, 3>();
 
+using State = std::array<Word, 8>;
+constexpr std::size_t kWaypoints = kDigestLanes - 1, kLeastWithWaypoints = 256 * 1024;
+
+// Of each leg but the last, which has the rest. It is odd, so that the legs fall into different sets of the
+// cache.
+std::size_t blocks_per_leg(std::size_t size) { return (size / kBlock / kDigestLanes - 1) | 1; }
+
+// The chain through a message, or through a leg of one.
 class Message {
  public:
-  explicit Message(std::string_view bytes)
-      : next(bytes.data()),
-        blocks(bytes.size() / kBlock),
-        unseen(bytes),
-        end_blocks_(bytes.size() % kBlock < 56 ? 1 : 2) {
+  // `bytes` end a message of `whole_size`. Without that they are whole blocks, and more follow.
+  Message(std::string_view bytes, std::optional<std::size_t> whole_size)
+      : next(bytes.data()), blocks(bytes.size() / kBlock), unseen(bytes) {
+    if (!whole_size) return;
+    end_blocks_ = bytes.size() % kBlock < 56 ? 1 : 2;
     end_[bytes.substr(blocks * kBlock).copy(end_.data(), kBlock)] = char(0x80);
-    const std::uint64_t bits = __builtin_bswap64(8 * bytes.size());
+    const std::uint64_t bits = __builtin_bswap64(8 * *whole_size);
     std::memcpy(&end_[end_blocks_ * kBlock - sizeof bits], &bits, sizeof bits);
+  }
+
+  // These two come before the first advance().
+  void note_waypoints() {
+    if (unseen.size() < kLeastWithWaypoints) return;
+    leg_ = blocks_per_leg(unseen.size());
+    later_blocks_ = blocks - leg_, blocks = leg_;
+  }
+  void start_at(std::string_view waypoint) {
+    std::memcpy(state.data(), waypoint.data(), sizeof state);
+    for (Word& word : state) word = __builtin_bswap32(word);
   }
 
   // After that, it is finished if no blocks are left.
   void advance(std::size_t done) {
     next += done * kBlock, blocks -= done;
-    if (blocks == 0) next = end_.data(), std::swap(blocks, end_blocks_);
+    if (blocks > 0) return;
+    if (later_blocks_ == 0) return next = end_.data(), std::swap(blocks, end_blocks_);
+    waypoints += digest();
+    blocks = waypoints.size() < kWaypoints * sizeof state ? leg_ : later_blocks_;
+    later_blocks_ -= blocks;
   }
   Digest digest() const {
     Digest bytes;
@@ -80,14 +105,15 @@ class Message {
     return bytes;
   }
 
-  std::array<Word, 8> state = roots_of_primes<8, 2>();
+  State state = roots_of_primes<8, 2>();
   const char* next;
-  std::size_t blocks;       // that lie end to end from there
+  std::size_t blocks;       // that lie end to end from there, up to the next waypoint
   std::string_view unseen;  // by on_hashed
+  std::string waypoints;
 
  private:
   std::array<char, 2 * kBlock> end_ = {};  // the last bytes, and the padding
-  std::size_t end_blocks_;
+  std::size_t end_blocks_ = 0, leg_ = 0, later_blocks_ = 0;
 };
 
 #define WIDE gnu::target("avx512f,avx512bw")
@@ -228,8 +254,7 @@ void compress_some(std::span<Message* const> unfinished, const auto& show) {
   for (Message* message : some) message->advance(blocks), show(*message, blocks * kBlock);
 }
 
-std::vector<Digest> side_by_side(std::span<const std::string_view> buffers, const OnHashed& on_hashed) {
-  std::vector<Message> messages(buffers.begin(), buffers.end());
+void run_to_their_ends(std::span<Message> messages, const OnHashed& on_hashed) {
   std::vector<Message*> unfinished;
   for (Message& message : messages) message.advance(0), unfinished.push_back(&message);
   const auto show = [&](Message& message, std::size_t size) {
@@ -241,9 +266,29 @@ std::vector<Digest> side_by_side(std::span<const std::string_view> buffers, cons
     compress_some(unfinished, show);
     std::erase_if(unfinished, [](const Message* message) { return message->blocks == 0; });
   }
-  std::vector<Digest> digests;
-  for (const Message& message : messages) digests.push_back(message.digest());
+}
+
+std::vector<DigestAndWaypoints> side_by_side(std::span<const std::string_view> buffers,
+                                             const OnHashed& on_hashed) {
+  std::vector<Message> messages;
+  for (const std::string_view bytes : buffers) messages.emplace_back(bytes, bytes.size()).note_waypoints();
+  run_to_their_ends(messages, on_hashed);
+  std::vector<DigestAndWaypoints> digests;
+  for (const Message& message : messages) digests.push_back({message.digest(), message.waypoints});
   return digests;
+}
+
+// Where the legs end, end to end.
+std::string ends_of_legs(std::string_view bytes, std::string_view waypoints) {
+  const std::size_t leg = blocks_per_leg(bytes.size()) * kBlock;
+  std::vector<Message> legs;
+  for (std::size_t i = 0; i < kWaypoints; ++i) legs.emplace_back(bytes.substr(i * leg, leg), std::nullopt);
+  legs.emplace_back(bytes.substr(kWaypoints * leg), bytes.size());
+  for (std::size_t i = 0; i < kWaypoints; ++i) legs[i + 1].start_at(waypoints.substr(i * sizeof(State)));
+  run_to_their_ends(legs, {});
+  std::string ends;
+  for (const Message& ended : legs) ends += ended.digest();
+  return ends;
 }
 
 #endif
@@ -258,13 +303,30 @@ std::size_t digests_at_once() {
   return 1;
 }
 
-std::vector<Digest> sha256_of_each(std::span<const std::string_view> buffers, const OnHashed& on_hashed) {
+std::vector<DigestAndWaypoints> sha256_with_waypoints(std::span<const std::string_view> buffers,
+                                                      const OnHashed& on_hashed) {
 #ifdef __x86_64__
-  if (kProcessor.has_sha ? buffers.size() > 1
-                         : kProcessor.has_lanes && buffers.size() >= kLeastForLanesWithoutSha)
+  if (kProcessor.has_sha || (kProcessor.has_lanes && buffers.size() >= kLeastForLanesWithoutSha))
     return side_by_side(buffers, on_hashed);
 #endif
   return one_by_one(buffers, on_hashed);
+}
+
+std::vector<Digest> sha256_of_each(std::span<const std::string_view> buffers, const OnHashed& on_hashed) {
+  std::vector<Digest> digests;
+  for (auto& hashed : (buffers.size() == 1 ? one_by_one : sha256_with_waypoints)(buffers, on_hashed))
+    digests.push_back(std::move(hashed.digest));
+  return digests;
+}
+
+bool waypoints_prove([[maybe_unused]] std::string_view bytes,
+                     [[maybe_unused]] const DigestAndWaypoints& claimed) {
+#ifdef __x86_64__
+  if (digests_at_once() > 1 && bytes.size() >= kLeastWithWaypoints &&
+      claimed.waypoints.size() == kWaypoints * sizeof(State))
+    return ends_of_legs(bytes, claimed.waypoints) == claimed.waypoints + claimed.digest;
+#endif
+  return false;
 }
 
 }  // namespace farsolve

@@ -20,6 +20,7 @@ struct Part {
   std::string sha256 = {};      // once it has been read
   Fingerprint::Sum terms = {};  // likewise, if it is of an A that has only this sender
   const char* side = nullptr;   // of a patch: R or C
+  std::string waypoints = {};   // of its digest, until it is sent
 
   const char* array_name() const { return side ? side : kind == "rhs" ? "b" : "A"; }
   Bytes size() const { return count * entry_bytes(dtype); }

@@ -32,10 +32,12 @@ void examine(std::span<Part* const> parts, std::span<const Buffer> numbers, Inde
       check_finite(part.array_name(), cols, entry, some, part.dtype).value();
       if (fingerprint && part.kind == "matrix") fingerprint->add_terms(terms[lane], entry, some);
     };
-    const std::vector<Digest> digests = sha256_of_each(std::span(all).subspan(first, count), look);
+    const auto hashed = sha256_with_waypoints(std::span(all).subspan(first, count), look);
     for (std::size_t lane = 0; lane < count; ++lane) {
       Part& part = *parts[first + lane];
-      if (!part.is_piece) part.terms = terms[lane], part.sha256 = to_hex(digests[lane]);
+      if (part.is_piece) continue;
+      part.terms = terms[lane], part.waypoints = hashed[lane].waypoints;
+      part.sha256 = to_hex(hashed[lane].digest);
     }
   });
 }

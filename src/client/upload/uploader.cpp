@@ -166,7 +166,7 @@ void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fing
   Index left = count;
   is_ending_ = false;
   in_parallel(count, reader.takers(), [&](Index i) {
-    const Part& part = *reader.parts()[i];
+    Part& part = *reader.parts()[i];
     if (part.is_piece) {
       const Buffer record = record_of(part, reader.take(i).bytes.view());
       send_pieces(record);
@@ -175,6 +175,7 @@ void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fing
     } else {
       put(part, reader.take(i), nullptr);
     }
+    std::string().swap(part.waypoints);
     const std::lock_guard lock(observer_mutex_);
     is_ending_ = --left < kLastFewParts && is_private_run(run_);
     observer_.on_progress(done += part.size(), total);
@@ -208,7 +209,9 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
   // Or the small patches of a chain would all lie on the same few workers.
   if (part.kind == "patch") home = home_of(part.index + Index(checksum(id_) % kMaxOrder));
   Request request{.method = "PUT", .content_type = kNumbers, .lent_size = body.bytes.size()};
-  request.target_at = [&, query = body.query()](const std::string& keeper) {
+  const std::string query =
+      body.query() + (part.waypoints.empty() ? "" : "&waypoints=" + to_hex(part.waypoints));
+  request.target_at = [&](const std::string& keeper) {
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
                         : part.kind == "patch"
                             ? fmt::format("patch_rows={}&patch_cols={}", patch_rows_, patch_cols_)

@@ -203,10 +203,12 @@ HttpReply Api::put_part(const HttpRequest& request) {
             .digest = parse_digest(parameter(request, "sha256")),
             .run = parameter(request, "run"),
             .asked_at = now(),
-            .home = parameter(request, "home")};
+            .home = parameter(request, "home"),
+            .waypoints = from_hex(parameter(request, "waypoints")).value()};
   const Bytes cost = memory_for_numbers(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
   const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
                                 : part_memory_.acquire(request.caller.name, cost);
+  worker_.uploads().expect_part(part.job_id, part.asked_at);
   part.bytes = numbers_in(request, part_memory_.receive(permit, request.read_body));
   if (of_matrix) {
     bool parity_deferred = false;
@@ -242,6 +244,7 @@ HttpReply Api::pieces(const HttpRequest& request) {
   const bool only_asks = request.path.back() == "missing";
   const auto permit = part_memory_.acquire(request.caller.name,
                                            memory_for_numbers(request, only_asks ? kMiB : kMaxPiecesBytes));
+  worker_.uploads().expect_part(upload.job_id, upload.asked_at);
   const Buffer body = numbers_in(request, part_memory_.receive(permit, request.read_body));
   if (only_asks) return reply_with({{"missing", worker_.uploads().missing_pieces(upload, body).value()}});
   bool parity_deferred = false;

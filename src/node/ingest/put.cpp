@@ -77,15 +77,16 @@ void Uploads::check_part(Part& part, Bytes expected_size, std::string_view array
                         expected_size, part.bytes.size()));
   }
   std::uint64_t sum = 0;
-  bool is_finite = true;
+  bool is_finite = true, is_proven = false;
   offload(Lane::io, [&] {
     for (Bytes at = 0; at < expected_size; at += kCachedStretch) {
       const Buffer stretch = part.bytes.slice(at, std::min(kCachedStretch, expected_size - at));
       sum = checksum(stretch.view(), sum);
       is_finite = is_finite && !first_not_finite(stretch.as<const double>());
     }
+    is_proven = waypoints_prove(part.bytes.view(), {part.digest, part.waypoints});
   });
-  if (digests_.digest_of(part.bytes) != part.digest) {
+  if (!is_proven && digests_.digest_of(part.bytes) != part.digest) {
     throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
                         part.index, array));
   }
@@ -109,6 +110,10 @@ void Uploads::check_rhs_part(Part& part) {
   if (part.shape.has_scales) check_scales_in(part);
 }
 
+void Uploads::expect_part(const std::string& id, Instant asked_at) {
+  if (members_.quorum().check()) scope_.spawn([=, this] { std::ignore = hints_.peek(id, asked_at); });
+}
+
 Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* parity_deferred) {
   return capture([&] {
     check_matrix_part(part);
@@ -129,7 +134,7 @@ Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* p
 Status Uploads::put_rhs_part(Part part) {
   return capture([&] {
     check_rhs_part(part);
-    store_part(admit(part.job_id, part.run, part.shape.n, {}), part, "rhs", {}, {});
+    store_part(admit(part.job_id, part.run, part.shape.n, {}, part.asked_at), part, "rhs", {}, {});
   });
 }
 

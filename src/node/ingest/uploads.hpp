@@ -70,6 +70,7 @@ struct Part {
   Instant asked_at = Instant::max();           // see JobHints
   std::optional<std::uint64_t> checksum = {};  // made before the digest was checked
   std::string home = {};                       // the worker that its sender has chosen, if any
+  std::string waypoints = {};                  // of the digest
 };
 
 struct StoredParts {
@@ -99,6 +100,8 @@ class Uploads {
 
   // put.cpp
 
+  // A hint that the body of a part, or of pieces, is about to be read. Never waits.
+  void expect_part(const std::string& id, Instant asked_at);
   // These fail with conflict once the job has been committed, unless it lacks this very part.
   // An empty `home_site` follows the plan.
   Status put_matrix_part(Part part, const std::string& home_site = {}, bool* parity_deferred = nullptr);
