@@ -17,6 +17,9 @@ constexpr Index kRefusalsOfALaggard = 2;  // after which another voter is asked 
 constexpr Seconds kTimeToCatchUp{1.5};
 // A call that times out drops its connection.
 constexpr Seconds kShortestTimeout{1};
+// A voter's first answers include the opening of its connection.
+constexpr Index kAnswersToJudgeDistance = 4;
+constexpr Seconds kPassedOverFor{120};
 
 }  // namespace
 
@@ -36,6 +39,7 @@ class CrossCheck::Poll {
   }
 
   Stance stance(std::size_t voter) const { return ballots_[voter].stance; }
+  std::optional<Seconds> round_trip(std::size_t voter) const { return ballots_[voter].round_trip; }
   Index count(Stance stance) const { return std::ranges::count(ballots_, stance, &Ballot::stance); }
 
   // Asks until so many have agreed or may soon, and asks again those that are due.
@@ -60,6 +64,7 @@ class CrossCheck::Poll {
       Ballot& ballot = ballots_[voter];
       if (const auto theirs = outcome_of(reply); theirs && theirs->cluster == answer_.cluster) {
         ballot.stance = theirs->reads == answer_.reads ? Stance::agrees : Stance::differs;
+        ballot.round_trip = now() - ballot.asked_at;
       } else {
         ballot.stance = Stance::refuses;
         ballot.ask_again_at = now() + std::min(kLongestPause, kFirstPause * std::pow(4, ballot.refusals++));
@@ -71,7 +76,8 @@ class CrossCheck::Poll {
   struct Ballot {
     Stance stance = Stance::unasked;
     Index refusals = 0;
-    Instant ask_again_at = Instant::max();
+    Instant asked_at = {}, ask_again_at = Instant::max();
+    std::optional<Seconds> round_trip = {};
 
     bool is_hopeful() const {
       if (stance == Stance::refuses) return refusals < kRefusalsOfALaggard;
@@ -85,7 +91,7 @@ class CrossCheck::Poll {
   };
 
   void send(std::size_t voter) {
-    ballots_[voter].ask_again_at = Instant::max();
+    ballots_[voter].asked_at = now(), ballots_[voter].ask_again_at = Instant::max();
     const EtcdCall call{.to = check_.voters_[voter].client_address,
                         .method = kTxnMethod,
                         .request = request_,
@@ -123,8 +129,26 @@ CrossCheck::Verdict CrossCheck::judge(std::size_t source, const std::vector<Read
     poll.ask(is_patient ? needed() : all);
     poll.await_news(is_patient ? std::min(ask_all_at, deadline) : deadline);
   }
-  std::ranges::stable_partition(order_, [&](std::size_t voter) { return poll.stance(voter) == agrees; });
+  reorder(poll);
   return Verdict::confirmed;
+}
+
+void CrossCheck::reorder(const Poll& poll) {
+  using enum Poll::Stance;
+  for (std::size_t voter = 0; voter < records_.size(); ++voter) {
+    if (poll.stance(voter) == unasked) continue;
+    Record& record = records_[voter];
+    record.passed_over_until = poll.stance(voter) == agrees ? Instant() : now() + kPassedOverFor;
+    if (const auto took = poll.round_trip(voter))
+      ++record.answers, record.quickest = std::min(record.quickest, *took);
+  }
+  std::ranges::stable_partition(order_, [&](std::size_t voter) { return poll.stance(voter) == agrees; });
+  if (!prefers_near_) return;
+  std::ranges::stable_sort(order_, {}, [this, at = now()](std::size_t voter) {
+    const Record& record = records_[voter];
+    return std::pair(record.passed_over_until > at,
+                     record.answers < kAnswersToJudgeDistance ? Seconds(0) : record.quickest);
+  });
 }
 
 }  // namespace farsolve::control

@@ -21,10 +21,16 @@ class CrossCheck {
 
   // `order` lists the voters by their indices, those to be asked first in front.
   CrossCheck(EtcdTransport& transport, std::vector<VoterConfig> voters, std::vector<std::size_t> order)
-      : transport_(transport), voters_(std::move(voters)), order_(std::move(order)) {}
+      : transport_(transport),
+        voters_(std::move(voters)),
+        order_(std::move(order)),
+        records_(voters_.size()) {}
 
   // How many voters must agree, with the one that answered.
   Index needed() const { return (std::ssize(voters_) - 1) / 2 + 1; }
+
+  // Whether it asks the nearest voters first. In a crowd, that would give one site's all the questions.
+  void prefer_near(bool prefers) { prefers_near_ = prefers; }
 
   // Waits in a fiber. After `patience`, it asks all the voters.
   Verdict judge(std::size_t source, const std::vector<Read>& reads, const Outcome& answer, Seconds patience,
@@ -32,10 +38,19 @@ class CrossCheck {
 
  private:
   class Poll;
+  struct Record {
+    Index answers = 0;
+    Seconds quickest = Seconds::max();
+    Instant passed_over_until = {};  // since it was asked and did not agree in time
+  };
+
+  void reorder(const Poll& poll);
 
   EtcdTransport& transport_;
   const std::vector<VoterConfig> voters_;
   std::vector<std::size_t> order_;  // those that last confirmed something come first
+  std::vector<Record> records_;     // by voter
+  bool prefers_near_ = false;
 };
 
 }  // namespace farsolve::control

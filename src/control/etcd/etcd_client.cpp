@@ -158,7 +158,7 @@ class EtcdClient final : public KeyValue {
     return false;
   }
 
-  void set_crowded(bool crowded) override { crowded_ = crowded; }
+  void set_crowded(bool crowded) override { crowded_ = crowded, cross_check_.prefer_near(!crowded); }
 
  private:
   struct Reply {

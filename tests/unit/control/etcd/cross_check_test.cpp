@@ -164,6 +164,30 @@ TEST(DamagedVoters, TakeTurnsToLeave) {
   });
 }
 
+TEST(CrossCheck, SettlesOnTheNearestSite) {
+  world::World world;
+  world::SimulatedEtcd etcd{world, Cluster::kSites};
+  std::vector<Node*> workers;
+  for (const char* name : {"1", "2", "3", "4", "5", "6"}) workers.push_back(&world.add_node(name, "a"));
+  std::vector<double> took_s;
+  world.run([&] {
+    for (Node* worker : workers) {
+      worker->run([&] {
+        const auto client = etcd.connect(*worker);
+        client->set_crowded(false);
+        client->commit({.puts = {{"key", "value"}}}).value();
+        const auto peek = [&](Index) { client->peek({{KeyRange::only("key")}}).value(); };
+        for_each_index(20, 1, peek).value();
+        const Instant began = now();
+        for_each_index(10, 1, peek).value();
+        took_s.push_back(Seconds(now() - began).count() / 10);
+      });
+    }
+    world.shut_down();
+  });
+  EXPECT_LT(std::ranges::max(took_s), 1.05 * std::ranges::min(took_s));
+}
+
 TEST(DamagedVoters, DoNotChangeWhatWorkersKnowOfTheCluster) {
   Cluster cluster;
   cluster.run([&] {
