@@ -30,14 +30,26 @@ bool is_brief(const Reservation& reservation, const QueuePlace& blocked, const R
   });
 }
 
+// A small job, or a few load cases on factors that are there.
+bool is_light(const Reservation& reservation) {
+  const pb::Job& job = reservation.place->outline;
+  const bool finds_factors = job.affinity().has_factored_by() &&
+                             job.affinity().factored_by() == reservation.method &&
+                             job.options().precision() != pb::FP64;
+  return reservation.is_slight() || (finds_factors && control::may_share_passes(job));
+}
+
 bool may_pass(const Reservation& reservation, const Reservation& blocked, const Reservations& reservations) {
   const QueuePlace &place = *reservation.place, &other = *blocked.place;
   if (place.outline.matrix().bucket() == other.outline.matrix().bucket()) return false;
-  if (!other.has_turn()) return reservation.is_slight();
+  // A job that waits for its matrix has no use for idle workers.
+  const bool wants_no_room = blocked.workers.empty();
+  if (!other.has_turn()) return is_light(reservation);
+  if (wants_no_room && is_light(reservation)) return true;
   const bool in_turn =
       place.user == other.user || place.free_since < std::max(other.queued, other.free_since);
   if (is_brief(reservation, other, reservations)) return in_turn || place.lone;
-  return in_turn && blocked.workers.empty();  // a job that waits for its matrix has no use for idle workers
+  return in_turn && wants_no_room;
 }
 
 // Plays the queue and the uploads forward. Each job is slowed by those that start after it, too.
@@ -147,7 +159,7 @@ std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::
     Reservation reservation = reservations.offer(place);
     const auto passes = [&](const Reservation& other) { return may_pass(reservation, other, reservations); };
     // Out of its turn, a job takes only room that nobody waits for, and that it will soon give back.
-    const bool may_start = place.has_turn() || reservation.is_slight() || reservation.method == pb::LOW_RANK;
+    const bool may_start = place.has_turn() || is_light(reservation) || reservation.method == pb::LOW_RANK;
     if (may_start && reservation.reason.empty() && std::ranges::all_of(blocked, passes))
       return control::Admission{place.id, reservations.allocation_of(reservation, slowdown_of)};
     blocked.push_back(std::move(reservation));

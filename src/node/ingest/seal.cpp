@@ -334,6 +334,9 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
       return contradicted(id, upload);
     enqueue(job, submission, input);
     job.set_too_large_for_dense(too_large_for_dense);
+    if (job.affinity().factored_by() == pb::LOW_RANK && !may_be_low_rank &&
+        job.n() >= settings_.low_rank_from_n)
+      job.mutable_affinity()->clear_factored_by();  // its options rule those factors out
     const bool parity_first = !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank;
     if (job.has_provisional() && parity_first) control::put_parity_first(job);
     if (!submission.failure.empty()) fail_at_once(job, submission.failure);

@@ -322,6 +322,19 @@ TEST_F(Schedule, AJobThatWaitsForItsMatrixLeavesIdleWorkersToOthers) {
   EXPECT_EQ(start_next(), "long");
 }
 
+TEST_F(Schedule, OutOfTurnOnlyLightJobsPassOneThatWaitsForItsMatrix) {
+  add("owner", 100);
+  add("loads", 100, "bob").outline.mutable_matrix()->set_bucket("owner");
+  add("small", 100, "cat").free_since = QueuePlace::kNotYet;
+  for (const auto& [id, count] : {std::pair("few", 3), std::pair("many", 500)}) {
+    QueuePlace& place = add(id, 30'000, "cat");
+    place.free_since = QueuePlace::kNotYet;
+    place.outline.set_matrix_of("earlier"), place.outline.set_rhs_count(count);
+    place.outline.mutable_affinity()->set_factored_by(pb::DENSE);
+  }
+  for (const char* id : {"owner", "small", "few", "none"}) EXPECT_EQ(start_next(), id);
+}
+
 TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
   for (int i = 0; i < 200; ++i) add(std::to_string(i), 1000 + 7919 * i % 60'000);
   const auto job_forecasts = forecast(queue, workers, settings, hardware);
