@@ -85,8 +85,9 @@ void solve(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
   const Json queued = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
   // Once the job is acknowledged or has ended, no outage is a reason to give up.
-  for (;;) {
-    const Json job = follow(*cluster, queued.at("id"), options.output, queued.at("input_sha256"));
+  for (bool is_known = client::has_ended(queued);; is_known = false) {
+    const Json job =
+        is_known ? queued : follow(*cluster, queued.at("id"), options.output, queued.at("input_sha256"));
     const Status written = job.at("state") == "solved" ? write_result(*cluster, job, output) : Status();
     if (!written && written.error().code == Code::unavailable) continue;
     written.value();

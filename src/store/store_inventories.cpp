@@ -83,7 +83,11 @@ Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
 
 Result<std::vector<Holding>> Store::quorum_inventory(const std::string& bucket,
                                                      const std::vector<std::string>& witnesses, Pin pin) {
-  Inventory found = take_inventory(parts_->peers, bucket, {.pin = pin == Pin::yes});
+  // An empty bucket takes the longest wait, so no shorter one comes before it.
+  Inventory found =
+      take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::briefly, .pin = pin == Pin::yes});
+  if (found.answered.size() < found.cluster_map->live().size() && !holdings(found).empty())
+    found = take_inventory(parts_->peers, bucket, {.pin = pin == Pin::yes});
   if (holdings(found).empty() || !check_heard(found.answered, *found.cluster_map, witnesses))
     found = take_inventory(parts_->peers, bucket,
                            {.wait = Peers::Wait::for_failure_timeout, .pin = pin == Pin::yes});

@@ -240,7 +240,22 @@ struct Tries {
   bool has_seen_it_uploading = false;
 };
 
-// Returns the acknowledged job, or nothing if one request will not do. The longer way also waits for room,
+Json see_through(Failover& cluster, const Submission& submission, const Json& committed,
+                 const UploadObserver& observer, Tries& tries) {
+  const Json bound = committed.value("input_sha256", Json());
+  if (const Json before = std::exchange(tries.input, bound); !before.is_null() && before != bound)
+    throw Failure(taken_meanwhile(submission.id));
+  return await_acknowledgement(cluster, submission, committed, observer);
+}
+
+// Parts were lost, the upload has expired, or the voters were rebuilt. If it is the owner of a shared matrix
+// that is gone, the next round says so.
+bool calls_for_sending_again(const Error& problem, const Submission& submission) {
+  return problem.code == Code::corrupt || is_unknown(problem) ||
+         (problem.code == Code::not_found && submission.matrix);
+}
+
+// Returns the committed job, or nothing if one request will not do. The longer way also waits for room,
 // inherits scales, sends again what is lost, and tidies up after a refusal.
 std::optional<Json> submit_whole(Failover& cluster, Submission submission, Dtype matrix_dtype,
                                  const UploadObserver& observer) {
@@ -284,7 +299,6 @@ std::optional<Json> submit_whole(Failover& cluster, Submission submission, Dtype
   observer.on_progress(0, size);
   const auto job = cluster.call({"POST", target, body, "application/octet-stream"});
   if (!job && job.error().code != Code::unavailable && !is_refusal(job.error().code)) return std::nullopt;
-  if (!job->value("acknowledged", false)) return std::nullopt;
   observer.on_created(job.value()), observer.on_progress(size, size);
   return job.value();
 }
@@ -294,7 +308,10 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
   const auto checked = capture([&] { return check_input(cluster, submission); });
   if (!checked) return checked.error();
   Dtype matrix_dtype = checked.value();
-  if (const auto job = submit_whole(cluster, submission, matrix_dtype, observer)) return *job;
+  if (const auto queued = submit_whole(cluster, submission, matrix_dtype, observer)) {
+    const auto job = capture([&] { return see_through(cluster, submission, *queued, observer, tries); });
+    if (job || !calls_for_sending_again(job.error(), submission)) return job;
+  }
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
   std::vector<double> scales;
@@ -349,11 +366,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       if (submission.matrix) submission.matrix->check_unchanged();
       if (submission.patch) submission.patch->check_unchanged();
       submission.rhs->check_unchanged();
-      const Json queued = uploader.commit(document).value();
-      const Json bound = queued.value("input_sha256", Json());
-      if (const Json before = std::exchange(tries.input, bound); !before.is_null() && before != bound)
-        throw Failure(taken_meanwhile(submission.id));
-      return await_acknowledgement(cluster, submission, queued, observer);
+      return see_through(cluster, submission, uploader.commit(document).value(), observer, tries);
     });
     if (job) return job;
     const Code code = job.error().code;
@@ -365,9 +378,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
       continue;
     }
     drop_if_invalid(job.error());
-    // Or the voters were rebuilt. If it is the owner of a shared matrix that is gone, the next round says so.
-    const bool expired = is_unknown(job.error()) || (code == Code::not_found && submission.matrix);
-    if (code != Code::corrupt && !expired) return job;
+    if (!calls_for_sending_again(job.error(), submission)) return job;
     if (!knows_the_loss && round++ == kMaxRounds) return Error{Code::unavailable, job.error().message};
     probe("client.sent_parts_again");
   }

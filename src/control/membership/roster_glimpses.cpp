@@ -8,7 +8,9 @@ namespace farsolve::control {
 
 Result<Outcome> RosterGlimpses::commit(const Transaction& transaction) {
   const auto is_a_job = [](const Transaction::Put& put) { return put.key.starts_with(kJobs.prefix); };
-  if (std::ranges::none_of(transaction.puts, is_a_job)) return etcd_.commit(transaction);
+  const bool gets_a_job =
+      transaction.reads.size() == 1 && transaction.reads[0].range.begin.starts_with(kJobs.prefix);
+  if (!gets_a_job && std::ranges::none_of(transaction.puts, is_a_job)) return etcd_.commit(transaction);
 
   Transaction with_roster = transaction;
   with_roster.reads.push_back({KeyRange::only(kRegistryKey)});

@@ -5,8 +5,9 @@
 
 namespace farsolve::control {
 
-// Has every write of a job show whether the workers have changed, which spares the store a commit of its own
-// for that. Once there is a job, no newcomer counts before it has been joining for many seconds.
+// Has every write of a job, and every confirmed read of one, show whether the workers have changed, which
+// spares the store a commit of its own for that. Once there is a job, no newcomer counts before it has been
+// joining for many seconds.
 class RosterGlimpses final : public ForwardingKeyValue {
  public:
   explicit RosterGlimpses(Membership& members)

@@ -313,6 +313,12 @@ HttpReply Api::submit(const HttpRequest& request) {
                       .group = submission.group};
   pb::Job job;
   open_job(id, [&] {
+    // Opening a load case recalls these two.
+    Scope look_ahead;
+    if (!submission.matrix_of.empty()) {
+      look_ahead.spawn([&] { std::ignore = worker_.table().peek(id); });
+      look_ahead.spawn([&] { std::ignore = worker_.table().disk_demand(control::Freshness::hint); });
+    }
     submission.matrix_of = matrix_to_reuse(request, submission.matrix_of);
     submission.user = turn_for(request.caller, id, submission.user);
     job = worker_.uploads().submit(submission, body.slice(0, size), sender).value();

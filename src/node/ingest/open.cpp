@@ -48,8 +48,11 @@ pb::Claim claim_for(const pb::Job& fresh) {
 // That a job had to go dense says nothing of whether its matrix compresses.
 void note_factors(const pb::Job& lender, pb::Affinity& affinity, const Settings& settings) {
   if (lender.state() != pb::SOLVED || lender.attempts().empty()) return;
-  if (lender.n() >= settings.low_rank_from_n && !scheduler::may_be_low_rank(lender, settings)) return;
-  affinity.set_factored_by(lender.attempts().rbegin()->method());
+  const pb::Method method = lender.attempts().rbegin()->method();
+  if (method == pb::DENSE && lender.n() >= settings.low_rank_from_n &&
+      !scheduler::may_be_low_rank(lender, settings))
+    return;
+  affinity.set_factored_by(method);
   *affinity.mutable_allocation() = lender.allocation();
 }
 
@@ -130,8 +133,12 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     members_.quorum().check().value();
     // One round serves for both, and the lists are recalled below.
     Result<pb::Job> earlier = pb::Job();
-    side_by_side([&] { earlier = table_.peek(id); },
-                 [&] { std::ignore = table_.disk_demand(control::Freshness::hint); });
+    const bool has_looked = sender.is_whole && !matrix_of.empty();
+    side_by_side([&] { earlier = has_looked ? table_.recall(id) : table_.peek(id); },
+                 [&] {
+                   std::ignore = table_.disk_demand(has_looked ? control::Freshness::recalled
+                                                               : control::Freshness::hint);
+                 });
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id, false);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender)};

@@ -170,7 +170,9 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
   if (!to || to->job.state() != pb::UPLOADING || !control::holds_room(to->job.claim()))
     to = find(table_.get(id).value());
   if (to->job.state() != pb::UPLOADING) return to.value();
-  touch_now_and_then(id);
+  // Its creation counts as a touch, or all the workers would make one with their first parts.
+  const Seconds age(this_runtime().cluster_time_s() - to->job.timing().created_at_s());
+  if (std::chrono::abs(age) > touch_interval_) touch_now_and_then(id);
   return find(claims_.obtain(to->job));
 }
 
@@ -400,8 +402,11 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::opti
       }
       return parts;
     };
-    if (job.has_patch()) return StoredParts{{}, safe_parts("rhs"), safe_parts("patch")};
-    return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
+    StoredParts stored;
+    side_by_side(
+        [&] { stored.rhs = safe_parts("rhs"); },
+        [&] { job.has_patch() ? stored.patch = safe_parts("patch") : stored.matrix = safe_parts("matrix"); });
+    return stored;
   });
 }
 

@@ -195,6 +195,9 @@ Status Delegation::act_as_delegate(const pb::Coordinate& request, Task& task) {
   const bool is_for_this_process = request.has_job() && request.disk_mark() == members_.self().disk_mark;
   const auto appointed = is_for_this_process ? std::optional(request.job()) : std::nullopt;
   JobLog{job_id}.info("Coordinating it, as a delegate");
+  Scope look_ahead;  // the roll call will recall the queue, once the factors are found
+  if (!request.job().matrix_of().empty())
+    look_ahead.spawn([&] { std::ignore = services_.jobs.queue(control::Freshness::hint, {job_id}); });
   const auto stand_aside = [] {
     throw Failure(error(Code::unavailable, "most workers are out of its reach"));
   };

@@ -106,6 +106,30 @@ TEST(Digest, SideBySideGivesEachBuffersOwnDigestWhateverTheirNumberAndSizes) {
   }
 }
 
+TEST(Digest, WaypointsProveOnlyTheTrueDigestOfUnchangedBytes) {
+  if (digests_at_once() == 1) GTEST_SKIP() << "this processor hashes one buffer at a time";
+  std::mt19937 random(2);
+  std::vector<std::string> all;
+  for (const std::size_t more : {0, 1, 55, 56, 64, 1023, 1024, 2047, 50'001})
+    std::ranges::generate(all.emplace_back(256 * 1024 + more, 0), std::ref(random));
+  auto hashed = sha256_with_waypoints(std::vector<std::string_view>(all.begin(), all.end()));
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    ASSERT_EQ(hashed[i].digest, sha256(all[i]));
+    ASSERT_TRUE(waypoints_prove(all[i], hashed[i]));
+    for (std::string* text : {&all[i], &hashed[i].waypoints, &hashed[i].digest}) {
+      for (std::size_t step = 0; step <= 40; ++step) {
+        char& byte = (*text)[step * (text->size() - 1) / 40];
+        byte ^= 1;
+        EXPECT_FALSE(waypoints_prove(all[i], hashed[i]));
+        byte ^= 1;
+      }
+    }
+    EXPECT_FALSE(waypoints_prove(all[i] + '\0', hashed[i]));
+    EXPECT_FALSE(waypoints_prove(all[i], {hashed[i].digest}));
+    EXPECT_FALSE(waypoints_prove("", hashed[i]));
+  }
+}
+
 TEST(Digest, AChecksumChains) {
   EXPECT_EQ(checksum("56789", checksum("", checksum("1234"))), checksum("123456789"));
 }

@@ -13,12 +13,14 @@ JobJournal::JobJournal(const Services& services, pb::Job job) : services_(servic
 
 std::vector<std::string> JobJournal::running_jobs() const {
   // A hint that shows this epoch shows all the earlier ones.
-  auto queue = services_.jobs.queue(control::Freshness::hint, {job_.id()});
+  auto queue = services_.jobs.queue(control::Freshness::recalled, {job_.id()});
   const auto shows_this_epoch = [this](const control::QueuePlace& place) {
     return place.outline.epoch() == epoch();
   };
-  if (!queue || std::ranges::none_of(queue.value(), shows_this_epoch))
-    queue = services_.jobs.queue(control::Freshness::confirmed);
+  for (const auto freshness : {control::Freshness::hint, control::Freshness::confirmed}) {
+    if (!queue || std::ranges::none_of(queue.value(), shows_this_epoch))
+      queue = services_.jobs.queue(freshness, {job_.id()});
+  }
   std::vector<std::string> ids;
   for (const control::QueuePlace& place : queue.value()) {
     if (place.running) ids.push_back(place.id);
