@@ -34,8 +34,7 @@ bool is_brief(const Reservation& reservation, const QueuePlace& blocked, const R
 bool is_light(const Reservation& reservation) {
   const pb::Job& job = reservation.place->outline;
   const bool finds_factors = job.affinity().has_factored_by() &&
-                             job.affinity().factored_by() == reservation.method &&
-                             job.options().precision() != pb::FP64;
+                             job.affinity().factored_by() == reservation.method && !job.options().fp64_only();
   return reservation.is_slight() || (finds_factors && control::may_share_passes(job));
 }
 
