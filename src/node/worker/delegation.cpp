@@ -118,7 +118,12 @@ Member Delegation::choose(const pb::Job& job, const control::Allocation& allocat
     const auto solver = std::ranges::find(able, allocation.workers.front(), &Member::name);
     if (solver != able.end()) return *solver;
   }
-  const bool pays = jobs_.contains(members_.self().name) && job.n() >= services_.settings.low_rank_from_n;
+  // The links to the other sites are slow, and the factors gather near their coordinator.
+  const std::string& site = job.matrix().kept_at_site();
+  const bool has_site = std::ranges::count(able, site, &Member::site) > 0;
+  if (has_site) std::erase_if(able, [&](const Member& worker) { return worker.site != site; });
+  const bool pays = (has_site && site != members_.self().site) ||
+                    (jobs_.contains(members_.self().name) && job.n() >= services_.settings.low_rank_from_n);
   if (able.empty() || !(pays || must_delegate)) return members_.self();
   std::ranges::rotate(able, able.begin() + services_.runtime.random() % able.size());
   return std::ranges::min(able, {}, [&](const Member& worker) {
