@@ -41,14 +41,11 @@ bool is_light(const Reservation& reservation) {
 bool may_pass(const Reservation& reservation, const Reservation& blocked, const Reservations& reservations) {
   const QueuePlace &place = *reservation.place, &other = *blocked.place;
   if (place.outline.matrix().bucket() == other.outline.matrix().bucket()) return false;
-  // A job that waits for its matrix has no use for idle workers.
-  const bool wants_no_room = blocked.workers.empty();
   if (!other.has_turn()) return is_light(reservation);
-  if (wants_no_room && is_light(reservation)) return true;
   const bool in_turn =
       place.user == other.user || place.free_since < std::max(other.queued, other.free_since);
   if (is_brief(reservation, other, reservations)) return in_turn || place.lone;
-  return in_turn && wants_no_room;
+  return in_turn && blocked.workers.empty();  // a job that waits for its matrix has no use for idle workers
 }
 
 // Plays the queue and the uploads forward. Each job is slowed by those that start after it, too.

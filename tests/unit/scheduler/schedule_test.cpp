@@ -36,7 +36,7 @@ class Schedule : public testing::Test {
     if (!admitted) return "none";
     allocation = admitted->allocation.workers;
     QueuePlace& place = *std::ranges::find(queue, admitted->job_id, &QueuePlace::id);
-    place.running = true;
+    place.running = true, place.free_since = 0;
     place.outline.mutable_allocation()->Assign(allocation.begin(), allocation.end());
     if (admitted->allocation.method) place.outline.set_reserved_for(*admitted->allocation.method);
     *place.outline.mutable_low_rank_allocation() = admitted->allocation.low_rank;
@@ -322,9 +322,7 @@ TEST_F(Schedule, AJobThatWaitsForItsMatrixLeavesIdleWorkersToOthers) {
   EXPECT_EQ(start_next(), "long");
 }
 
-TEST_F(Schedule, OutOfTurnOnlyLightJobsPassOneThatWaitsForItsMatrix) {
-  add("owner", 100);
-  add("loads", 100, "bob").outline.mutable_matrix()->set_bucket("owner");
+TEST_F(Schedule, SmallJobsAndAFewLoadCasesStartOutOfTurn) {
   add("small", 100, "cat").free_since = QueuePlace::kNotYet;
   for (const auto& [id, count] : {std::pair("few", 3), std::pair("many", 500)}) {
     QueuePlace& place = add(id, 30'000, "cat");
@@ -332,7 +330,7 @@ TEST_F(Schedule, OutOfTurnOnlyLightJobsPassOneThatWaitsForItsMatrix) {
     place.outline.set_matrix_of("earlier"), place.outline.set_rhs_count(count);
     place.outline.mutable_affinity()->set_factored_by(pb::DENSE);
   }
-  for (const char* id : {"owner", "small", "few", "none"}) EXPECT_EQ(start_next(), id);
+  for (const char* id : {"small", "few", "none"}) EXPECT_EQ(start_next(), id);
 }
 
 TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
