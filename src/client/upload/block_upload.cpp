@@ -31,6 +31,9 @@ constexpr Bytes kLargestExtended = 16 * kKiB;
 // Among so many of a part's latest drafts, a block looks for one that it continues.
 constexpr std::size_t kDraftsSearched = 64;
 
+// For a handle that has been given so much. Thin panels of columns make pieces in proportion to it.
+Bytes draft_memory_for(Bytes taken) { return std::clamp(taken / 64, kDraftMemory, 3 * kDraftMemory); }
+
 // The range that is `range` and then `next`, if there is one.
 std::optional<StridedRange> joined(StridedRange range, const StridedRange& next) {
   if (next.count > next.run) return {};
@@ -212,8 +215,10 @@ bool BlockUpload::send_in_place(const std::vector<MatrixPiece>& pieces, const Ar
 
 // For a handle that has been given so much.
 void BlockUpload::allow_memory(Bytes taken) {
-  memory_ = std::max(kSendingMemory,
-                     upload_memory(taken, draft_memory_->used() > 0 ? kSendingMemory : kMemoryWithoutDrafts));
+  const Bytes for_drafts = draft_memory_->used() > 0 ? draft_memory_for(taken) - kDraftMemory : 0;
+  memory_ = std::max(
+      kSendingMemory,
+      upload_memory(taken, draft_memory_->used() > 0 ? kSendingMemory : kMemoryWithoutDrafts) - for_drafts);
   queue_.set_memory(memory_);
 }
 
@@ -261,7 +266,9 @@ void BlockUpload::draft(const MatrixPiece& piece, const ArrayView& entries) {
 // Another upload may be holding the memory, so this one may always keep enough for a request.
 void BlockUpload::make_room_for_a_draft() {
   const auto cost_of = [](const auto& home) { return home.second.cost; };
-  while (draft_memory_->used() > kDraftMemory) {
+  // Where memory is short, it stays at the least.
+  const Bytes most = memory_ > kSendingMemory ? draft_memory_for(taken_) : kDraftMemory;
+  while (draft_memory_->used() > most) {
     Bytes cost = 0;
     for (const auto& home : homes_) cost += cost_of(home);
     if (cost <= kBatchSize) return;

@@ -47,8 +47,7 @@ class Gathering {
 
   GatheredPart read() {
     offload(Lane::io, [&] { assembly_.emplace(upload_.parts, request_.part()); });
-    for (const PieceRecord& header : own_)
-      sources_.staged.read(upload_, header, [&](const PieceRecord& record) { add(record); });
+    sources_.staged.read_each(upload_, own_, [&](const PieceRecord& record) { add(record); });
     for (const auto& [holder, headers] : elsewhere_) fetch_the_rest(holder, headers);
     for (const auto& stored : request_.stored()) add_stored(stored);
 
@@ -134,13 +133,11 @@ Buffer read_records(StagedPieces& staged, const UploadKey& upload, const std::ve
   for (const PieceRecord& header : headers) most += PieceRecord::size_of(header.piece(), upload.parts.dtype);
   validate(most <= kMaxPiecesBytes, "pieces are fetched a few at a time");
   const Buffer records = Buffer::allocate(most);
-  for (const PieceRecord& header : headers) {
-    staged.read(upload, header, [&](const PieceRecord& record) {
-      if (record.bytes().size() > most - size) return;  // the header that was asked for is not the piece's
-      std::copy_n(record.bytes().data(), record.bytes().size(), records.data() + size);
-      size += record.bytes().size();
-    });
-  }
+  staged.read_each(upload, headers, [&](const PieceRecord& record) {
+    if (record.bytes().size() > most - size) return;  // the header that was asked for is not the piece's
+    std::copy_n(record.bytes().data(), record.bytes().size(), records.data() + size);
+    size += record.bytes().size();
+  });
   return records.slice(0, size);
 }
 

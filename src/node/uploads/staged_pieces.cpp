@@ -212,21 +212,44 @@ std::vector<PieceRecord> StagedPieces::list(const UploadKey& upload, Index index
 
 void StagedPieces::read(const UploadKey& upload, const PieceRecord& header,
                         const std::function<void(PieceRecord)>& use) {
-  const Slot* found = find(upload, header);
-  if (!found || !found->file) return;
-  const Slot slot = *found;
-  const Bytes size = PieceRecord::size_of(slot.piece, upload.parts.dtype);
-  bool intact = false;
-  const Scanner use_if_intact = [&](Bytes, const Buffer& bytes) {
-    intact = checksum(bytes.view()) == slot.checksum;
-    if (intact) use(PieceRecord::split(bytes, upload.parts).front());
+  read_each(upload, {header}, use);
+}
+
+void StagedPieces::read_each(const UploadKey& upload, const std::vector<PieceRecord>& headers,
+                             const std::function<void(PieceRecord)>& use) {
+  struct Wanted {
+    const PieceRecord* header;
+    Slot slot;
+    Bytes size;
+    Buffer kept;  // its file
+    bool is_intact = false;
   };
-  if (const Buffer kept = slot.file->bytes; !kept.empty())
-    offload(Lane::io, [&] { use_if_intact(0, kept.slice(slot.offset, size)); });
-  if (!intact) std::ignore = disk_.scan(slot.file->path, slot.offset, size, size, use_if_intact);
-  if (intact) return;
-  probe("node.pieces_damaged");
-  forget(upload, {header});
+  std::vector<Wanted> all;
+  for (const PieceRecord& header : headers) {
+    if (const Slot* slot = find(upload, header); slot && slot->file)
+      all.push_back(
+          {&header, *slot, PieceRecord::size_of(slot->piece, upload.parts.dtype), slot->file->bytes});
+  }
+  const auto use_if_intact = [&](Wanted& wanted, const Buffer& bytes) {
+    wanted.is_intact = checksum(bytes.view()) == wanted.slot.checksum;
+    if (wanted.is_intact) use(PieceRecord::split(bytes, upload.parts).front());
+  };
+  const auto is_in_memory = [](const Wanted& wanted) { return !wanted.kept.empty(); };
+  if (std::ranges::any_of(all, is_in_memory)) {
+    offload(Lane::io, [&] {
+      for (Wanted& wanted : all) {
+        if (is_in_memory(wanted)) use_if_intact(wanted, wanted.kept.slice(wanted.slot.offset, wanted.size));
+      }
+    });
+  }
+  for (Wanted& wanted : all) {
+    if (wanted.is_intact) continue;
+    std::ignore = disk_.scan(wanted.slot.file->path, wanted.slot.offset, wanted.size, wanted.size,
+                             [&](Bytes, const Buffer& bytes) { use_if_intact(wanted, bytes); });
+    if (wanted.is_intact) continue;
+    probe("node.pieces_damaged");
+    forget(upload, {*wanted.header});
+  }
 }
 
 Index StagedPieces::entries_of(const UploadKey& upload, Index index) {

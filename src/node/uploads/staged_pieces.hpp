@@ -45,6 +45,9 @@ class StagedPieces {
   std::vector<PieceRecord> list(const UploadKey& upload, Index part);
   // Shows the record to `use`, off the loop. If it is gone or damaged, it is forgotten instead.
   void read(const UploadKey& upload, const PieceRecord& header, const std::function<void(PieceRecord)>& use);
+  // The same for many, in any order. Those in memory share one trip off the loop.
+  void read_each(const UploadKey& upload, const std::vector<PieceRecord>& headers,
+                 const std::function<void(PieceRecord)>& use);
   // How many entries are here of a part, and of each. Overlaps count twice.
   Index entries_of(const UploadKey& upload, Index part);
   std::map<Index, Index> entries_by_part(const UploadKey& upload);
