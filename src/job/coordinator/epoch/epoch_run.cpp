@@ -168,6 +168,7 @@ template <numeric::Entry E>
 numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history,
                                         Helpers* helpers) {
   const pb::Job& job = job_journal_.job();
+  if (helpers) helpers->share_wide_solves(remote);
   if (borrows()) {
     auto corrected = correct_for_patches(std::move(remote));
     if (const auto* flaw = std::get_if<AttemptFailure>(&corrected)) return {Verdict::singular, flaw->detail};

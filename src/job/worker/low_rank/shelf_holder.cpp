@@ -12,12 +12,13 @@ constexpr Index kGroupsInFlight = 4;
 }  // namespace
 
 ShelfHolder::ShelfHolder(const Services& services, Peers& peers, Factors& factors, TaskHost& host,
-                         Holders holders)
+                         Holders holders, bool expects_helpers)
     : services_(services), peers_(peers), factors_(factors), host_(host), holders_(std::move(holders)) {
   validate(holders_.size() == shelves_.size(), "a team has every shelf");
   for (Index shelf = 0; shelf < std::ssize(shelves_); ++shelf) {
     const auto place = std::ranges::find(holders_[shelf], peers.self());
-    if (place != holders_[shelf].end() && place - holders_[shelf].begin() < kEagerHolders)
+    if (place != holders_[shelf].end() &&
+        (expects_helpers || place - holders_[shelf].begin() < kEagerHolders))
       begin_filling(shelf);
   }
 }
@@ -97,7 +98,7 @@ Buffer ShelfHolder::sweep(const std::vector<const Group*>& groups, const wire::S
   const numeric::Matrix<T> back(back_starts.back(), sent.cols);
   const Index threads = std::min(services_.directory.self().threads, std::ssize(groups));
   for_each_index(threads, threads, [&](Index thread) {
-    offload(Lane::compute, [&] {
+    offload(Lane::step, [&] {
       for (Index i = thread; i < std::ssize(groups); i += threads)
         lu::skeleton::sweep_group<T>(groups[i]->factors, op, sweep,
                                      sent.row_range(sent_starts[i], sent_starts[i + 1]),
