@@ -25,6 +25,7 @@ namespace {
 constexpr int kTriesToClose = 3;  // a touch may come between
 // So that a reply comes well within a client's timeout.
 constexpr Seconds kLongestAssembly{10};
+constexpr Seconds kBetweenLooks{0.2};
 
 Error begun_again(const std::string& id) {
   probe("node.upload_begun_again");
@@ -285,7 +286,14 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   outline.set_n(shape.n);
   *outline.mutable_options() = submission.options;
   const bool may_be_low_rank = scheduler::may_be_low_rank(outline, settings_);
-  check_capacity(shape, members_.workers(), store_, may_be_low_rank).value();
+  // It fitted when it was opened. A refusal is final, and the workers' figures may be a heartbeat old.
+  const auto fits = [&](bool low_rank) {
+    return check_capacity(shape, members_.workers(), store_, low_rank);
+  };
+  const Instant news_due_at = now() + Seconds(settings_.failure_timeout_s);
+  while (!fits(true) && shape.rhs_count <= open_job.rhs_count() && now() < news_due_at)
+    sleep_for(kBetweenLooks);
+  fits(may_be_low_rank).value();
   const pb::Precision first = scheduler::first_attempt(outline, pb::DENSE).precision();
   // A load case factors nothing as a rule. If it has to, its coordinator makes this check.
   if (!may_be_low_rank && !shares)

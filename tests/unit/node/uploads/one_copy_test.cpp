@@ -112,6 +112,19 @@ TEST_F(OneCopy, IdleWorkersSendEachSecondCopyOnceAndEvenlyToTheOtherSites) {
   EXPECT_EQ(passes("store.second_copy_sent"), std::ssize(system.parts));
 }
 
+TEST_F(OneCopy, AJobWhoseRowsStayedInOneSiteIsCoordinatedThere) {
+  cluster.run([&] {
+    const auto holder = cluster.at(
+        via, [](Worker& worker) -> Result<std::string> { return worker.members().quorum().coordinator; });
+    const std::string site = holder->starts_with("b") ? "c" : "b";
+    for (Part& part : system.parts) part.home = site + std::to_string(1 + part.index % 2);
+    start();
+    await_ending();
+    EXPECT_EQ(job().state(), pb::SOLVED);
+    EXPECT_THAT(job().coordinator(), testing::StartsWith(site));
+  });
+}
+
 TEST_F(OneCopy, AHomeThatHasRestartedIsRemindedOfItsSecondCopies) {
   cluster.run([&] {
     send(system.parts);
