@@ -27,6 +27,15 @@ def test_an_upload_from_one_site_over_slow_links_never_fills_their_deep_queues(
     assert 0 < longest_queue_s < 1.5  # a commit has 4.5 s for three round trips
 
 
+def test_an_upload_over_links_of_two_megabits_never_costs_the_quorum(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(workers=4, mbit=2), example("random", 1000)
+    submit = cluster.start("submit", system.a, system.b)
+    while submit.process.poll() is None:
+        cluster.ask("list")
+    submit.wait().checked()
+
+
 def test_a_voter_and_its_etcd_come_before_the_worker_whose_core_they_share(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=3, sites=3, pin=True, voters_share_cores=True)
     voter, worker = (cluster.nodes(role, "site2")[0].pid for role in ("voter", "worker"))

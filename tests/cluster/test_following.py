@@ -99,12 +99,11 @@ def test_wait_says_when_the_cluster_is_down_and_ctrl_c_says_how_to_go_on(
 @pytest.mark.wan
 def test_ctrl_c_during_an_upload_names_the_id_with_which_it_goes_on(
         new_cluster: NewCluster, example: Example) -> None:
-    cluster, system = new_cluster(workers=4, client_mbit=4), example("random", 1000)
+    cluster, system = new_cluster(workers=4, mbit=2), example("random", 1000)
     uploading = cluster.start("submit", system.a, system.b)
     wait_until(lambda: cluster.run("list", json=True).json, "the upload to begin")
     uploading.process.send_signal(signal.SIGINT)
     advice = re.search(r"Repeat the command .*--id ([\w-]+)", uploading.wait().stderr)
-    assert advice
-    cluster.local("shape", client_mbit=0)
-    assert cluster.status(advice[1])["state"] == "uploading"
+    assert advice and cluster.status(advice[1])["state"] == "uploading"
+    cluster.shape(mbit=2000)
     cluster.solve(system, id=advice[1])

@@ -13,7 +13,7 @@ constexpr Seconds kStalledPollEvery{0.02};
 constexpr Seconds kUntilWoken{1};
 // A window is granted in so many pieces, so that it is spread over several connections.
 constexpr Index kGrantsPerWindow = 8;
-constexpr Bytes kLeastGrant = Window::kLeast / kGrantsPerWindow;
+constexpr Bytes kLeastGrant = Window::kLeast / kGrantsPerWindow, kSmallWindow = Window::kLeast / 2;
 
 }  // namespace
 
@@ -61,7 +61,8 @@ Flow::Turn Flow::ask(Bytes wanted, Instant now) {
   const Seconds between_grants = link.round_trip_ / kGrantsPerWindow;
   if (!link.has_room(now)) return {.ask_again_after = std::clamp(between_grants, kPollEvery, kLongestPoll)};
 
-  const Bytes usual = std::max(kLeastGrant, link.window() / kGrantsPerWindow);
+  const Bytes usual = std::max(link.window() < kSmallWindow ? Window::kLeastOnSlowLink : kLeastGrant,
+                               link.window() / kGrantsPerWindow);
   const Bytes size = ceil_div(wanted, ceil_div(wanted, usual));  // so that no scrap is left
   if (grants_.empty()) link.sending_.push_back(this);
   grants_.push_back({granted_ + size, size, now, link.in_flight_ + size});

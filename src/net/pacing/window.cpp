@@ -12,6 +12,8 @@ namespace {
 // The target is two round trips of the empty link, within these. A commit takes three or four round trips,
 // and its caller waits 4.5 s. With less, the scheduling of a busy core would pass for a queue.
 constexpr Seconds kLeastTarget{0.2}, kMostTarget{0.5};
+// Of the rule for slow links. Many routers drop what would wait for a quarter of a second.
+constexpr double kMostStretch = 1.1;
 // Of a window that yields: room for the time that a grant takes to leave, and for the polling.
 constexpr double kYieldingStretch = 1.2;
 constexpr Seconds kYieldingQueue{0.008};
@@ -25,12 +27,23 @@ constexpr Seconds kMostUnfilled{0.07}, kSkew{0.03};
 // Within this distance, the polling hides a queue.
 constexpr Seconds kNear{0.01};
 
+// The α of the rule for slow links. The root lets thin shares grow, and from 10 MB/s on the rule has no
+// effect.
+Bytes alpha_for(double bytes_per_s) {
+  return std::max(Window::kLeastOnSlowLink,
+                  Bytes(std::max(12 * std::sqrt(bytes_per_s), 0.025 * bytes_per_s)));
+}
+
 }  // namespace
 
 Seconds Window::target() const {
   const Seconds distance = distance_.believed();
   if (manner_ == Manner::yields) return std::min(kYieldingStretch * distance + kYieldingQueue, kMostTarget);
-  return std::clamp(2 * distance, kLeastTarget, kMostTarget);
+  return shared_target();
+}
+
+Seconds Window::shared_target() const {
+  return std::clamp(2 * distance_.believed(), kLeastTarget, kMostTarget);
 }
 
 // That is, a longer one than it would if it knew the true distance.
@@ -58,8 +71,16 @@ void Window::note(const Sample& sample, Instant now) {
   distance_.note_at_least(sample.earliest);
   if (distance_.note_at_most(sample.latest) && kept_a_queue) emptying_until_ = now + 2 * aimed_at;
   if (now < emptying_until_) return void(size_ = double(least()));
+  if (sample.earliest > 2 * kMostTarget) best_bytes_per_s_ = 0;  // it may have become slow
+  best_bytes_per_s_ =
+      std::max(best_bytes_per_s_, double(sample.in_flight) / std::max(sample.latest, kNear).count());
+  const auto by_rule = [&](Seconds taken, Seconds target, Bytes more) {
+    return double(sample.in_flight) * (target / std::max(taken, target / kMostGrowth)) + double(more);
+  };
   const auto fitting = [&](Seconds taken) {
-    return double(sample.in_flight) * (target() / std::max(taken, target() / kMostGrowth)) + double(least());
+    return std::min(by_rule(taken, target(), alpha()),
+                    by_rule(taken, kMostStretch * shared_target(),
+                            alpha_for(best_bytes_per_s_ * double(alpha()) / kLeast)));
   };
   size_ = std::max(size_, fitting(sample.latest));
   allowed_ = std::max(allowed_.value_or(0), sample.earliest > target() ? fitting(sample.earliest) : size_);
@@ -71,9 +92,9 @@ void Window::advance(Instant now) {
 
   if (now - round_began_ < target()) return;
   const Seconds round = now - std::exchange(round_began_, now);
-  if (size_ > kFirst) size_ = std::lerp(double(kFirst), size_, std::exp2(-round / kHalfLife));
+  if (size_ > kIdle) size_ = std::lerp(double(kIdle), size_, std::exp2(-round / kHalfLife));
   size_ = std::min(size_, std::exchange(allowed_, {}).value_or(size_));
-  require(Bytes(size_) >= least(), "a window never closes");
+  require(Bytes(size_) >= kLeastOnSlowLink, "a window never closes");
 }
 
 }  // namespace farsolve::net::pacing

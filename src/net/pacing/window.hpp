@@ -15,6 +15,9 @@ namespace farsolve::net::pacing {
 // settle at equal shares of it, and at a round trip of T + N·α/C. This is the rule of FAST TCP, with a fixed
 // target in place of the empty link's round trip, which a sender that joins a busy link cannot know.
 //
+// On a slow link α alone would be seconds, and overflow the queue. So a second rule of that form, with a
+// slightly longer T and an α that grows with the speed, bounds the first.
+//
 // A window that yields aims just above the empty link's round trip. So it adds little to anybody's, and
 // shrinks to α while others keep a queue.
 class Window {
@@ -22,7 +25,8 @@ class Window {
   enum class Manner { shares, yields };
 
   static constexpr Bytes kLeast = 256 * kKiB;  // α
-  static constexpr Bytes kFirst = 2 * kLeast;
+  static constexpr Bytes kIdle = 2 * kLeast;   // what a larger one shrinks to while it is not used
+  static constexpr Bytes kFirst = 32 * kKiB, kLeastOnSlowLink = 2 * kKiB;
 
   // Acknowledgements are polled, so s is known only within bounds. The window grows by the later one and
   // shrinks by the earlier, and so a pause of this process does neither.
@@ -33,7 +37,7 @@ class Window {
 
   explicit Window(Manner manner = Manner::shares) : manner_(manner) {}
 
-  Bytes least() const { return manner_ == Manner::yields ? kLeast / 2 : kLeast; }
+  Bytes least() const { return std::min(alpha(), Bytes(size_)); }
   Bytes size() const { return Bytes(size_ * in_use_); }
   Seconds target() const;
 
@@ -44,13 +48,16 @@ class Window {
   void advance(Instant now);
 
  private:
+  Bytes alpha() const { return manner_ == Manner::yields ? kLeast / 2 : kLeast; }
+  Seconds shared_target() const;
   bool may_keep_a_queue() const;
   bool may_be_starved() const;
   Seconds round_trip_to_fill(Instant now) const;
 
   const Manner manner_;
-  double size_ = kFirst;  // at least least()
-  double in_use_ = 1;     // the part of it, which is less while it holds back
+  double size_ = kFirst;
+  double in_use_ = 1;  // the part of it, which is less while it holds back
+  double best_bytes_per_s_ = 0;
   Distance distance_;
   Instant emptying_until_;
   // The most that any sample of this round allows. A queue delays all connections, and a slow peer only one.

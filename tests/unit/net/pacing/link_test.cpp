@@ -131,9 +131,20 @@ TEST(Pacing, OneConnectionFillsAnyLink) {
     for (const double mbit : {10, 1000, 10000}) {
       Bottleneck link(mbit, Seconds(round_trip_s));
       link.add(1);
-      link.run(0.1 + 15 * round_trip_s);
+      link.run(0.1 + 23 * round_trip_s);
       EXPECT_GT(link.run(5).use, 0.98) << mbit << " Mbit/s, " << round_trip_s << " s";
     }
+  }
+}
+
+TEST(Pacing, ASlowLinkIsFilledAndNeverHasAQueueOfMuchMoreThanAQuarterSecond) {
+  for (const double mbit : {2, 10}) {
+    Bottleneck link(mbit, Seconds(0.03));
+    link.add(4), link.add_background(4);
+    EXPECT_LT(link.run(2).longest_wait.count(), 0.4) << mbit;
+    const auto steady = link.run(20);
+    EXPECT_LT(steady.longest_wait.count(), 0.35) << mbit;
+    EXPECT_GT(steady.use, 0.98) << mbit;
   }
 }
 
