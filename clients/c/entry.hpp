@@ -4,11 +4,12 @@
 
 #include "clients/c/farsolve.h"
 #include "core/error.hpp"
+#include "core/per_thread.hpp"
 
 // What every function of the library does on its way in and out.
 namespace farsolve::c_library {
 
-inline thread_local std::string message;
+inline const PerThread<std::string> message;
 inline thread_local bool lacked_memory = false;  // then there may be none for a message either
 
 struct Singular {
@@ -53,18 +54,18 @@ int as_code(Body body) noexcept try {
     } else {
       warning = body();
     }
-    message = warning;
+    *message = warning;
     return FARSOLVE_OK;
   } catch (const Failure& failure) {
-    message = failure.error.message;
+    *message = failure.error.message;
     return failure.error.code == Code::incomplete ? FARSOLVE_INCOMPLETE : exit_code_of(failure.error.code);
   } catch (const Singular& singular) {
-    message = singular.why;
+    *message = singular.why;
     return FARSOLVE_SINGULAR;
   } catch (const std::bad_alloc&) {
     throw;
   } catch (const std::exception& problem) {
-    message = fmt::format("the call could not be completed: {}", problem.what());
+    *message = fmt::format("the call could not be completed: {}", problem.what());
     return FARSOLVE_UNAVAILABLE;
   }
 } catch (const std::bad_alloc&) {

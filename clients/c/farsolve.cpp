@@ -213,7 +213,9 @@ std::string field_of(OpenJob& job, const std::string& field) {
 using namespace farsolve;
 using namespace farsolve::c_library;
 
-const char* farsolve_message() { return lacked_memory ? kOutOfMemory : message.c_str(); }
+const char* farsolve_message() {
+  return lacked_memory ? kOutOfMemory : message.find() ? message.find()->c_str() : "";
+}
 
 farsolve_array farsolve_row_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld) {
   return {const_cast<void*>(data), rows, cols, std::max<int64_t>(ld, 0), 1, type};

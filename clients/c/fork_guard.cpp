@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <cstdlib>
 #include <thread>
 
 namespace farsolve {
@@ -48,10 +49,22 @@ struct OpenSslThread {
   }
 };
 
+// A key's destructor might run after OpenSSL's, so this needs a thread_local. glibc ends a process that lacks
+// the memory to register that. Then it is left to a later guard.
+void see_to_the_thread_s_end() {
+  thread_local bool is_registered = false;
+  if (is_registered) return;
+  void* const volatile room = std::calloc(1, 4096);
+  if (!room) return;
+  std::free(room);
+  thread_local const OpenSslThread until_the_thread_ends;
+  is_registered = true;
+}
+
 }  // namespace
 
 ForkGuard::ForkGuard() {
-  thread_local const OpenSslThread until_the_thread_ends;
+  see_to_the_thread_s_end();
   if (depth++ == 0) pthread_rwlock_rdlock(&gate);
 }
 

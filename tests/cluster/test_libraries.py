@@ -260,8 +260,7 @@ def test_a_commit_without_memory_fails_and_leaves_no_x_of_another_b() -> None:
     """)
 
 
-@pytest.mark.parametrize("when", ["", pytest.param("first", marks=pytest.mark.xfail(
-    strict=True, reason="glibc ends a process that cannot register a thread's variables (journal/0969)"))])
+@pytest.mark.parametrize("when", ["", "first"])
 def test_a_call_while_every_allocation_fails_returns_a_code(when: str) -> None:
     run(f"cc {CALLERS}/without_memory.c $(pkg-config --cflags --libs farsolve)")
     assert run(f"ulimit -c 0; ./a.out {when}").stdout.endswith("" if when else "out of memory\n")

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/per_thread.hpp"
 #include "core/units.hpp"
 
 namespace farsolve::net::tls {
@@ -20,7 +21,7 @@ class Spool {
 
   // Follow it with fill().
   std::span<char> room() {
-    if (block_.empty()) block_.swap(spare_);
+    if (block_.empty()) block_.swap(*spare_);
     block_.resize(kCapacity);
     return std::span(block_).subspan(end_);
   }
@@ -38,11 +39,11 @@ class Spool {
     if (block_.size() < kCapacity && !empty()) return;
     std::vector<char> block = std::exchange(block_, {block_.data() + begin_, block_.data() + end_});
     end_ -= std::exchange(begin_, 0);
-    if (block.size() == kCapacity) spare_ = std::move(block);
+    if (block.size() == kCapacity) *spare_ = std::move(block);
   }
 
  private:
-  static inline thread_local std::vector<char> spare_;
+  static inline const PerThread<std::vector<char>> spare_;
   std::vector<char> block_;
   std::size_t begin_ = 0, end_ = 0;
 };
