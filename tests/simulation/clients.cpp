@@ -310,7 +310,8 @@ void Clients::note_acknowledgement(const ClientTask& client_task, const pb::Job&
   expect(same_data(*known.acknowledged->system, *client_task.system), "{} was acknowledged for two systems",
          client_task.id);
   known.is_saved |= !job.has_provisional();
-  expect(job.stored_at_sites_size() >= 2, "{} was acknowledged at one site", client_task.id);
+  expect(job.has_provisional() || job.stored_at_sites_size() >= 2, "{} was acknowledged at one site",
+         client_task.id);
 }
 
 void Clients::check_refusal(const ClientTask& client_task, const Error& refusal) {
@@ -328,16 +329,17 @@ void Clients::check_refusal(const ClientTask& client_task, const Error& refusal)
   };
   if (says(Code::invalid, "too large for this cluster") && !fits_what_is_left(*client_task.system)) {
     probe("client.refused_as_too_large");
-    known_[client_task.id].too_large = true;
+    known_[client_task.id].was_refused = true;
     return;
   }
   // An ended job's matrix is only a cache.
   const bool evictable = refusal.code == Code::not_found && scenario_.fault_level == FaultLevel::storm;
   const Known& owner = known_[client_task.matrix_of];
-  const bool never_stored = owner.too_large && !owner.acknowledged && refusal.code == Code::not_found;
+  const bool never_stored = owner.was_refused && !owner.acknowledged && refusal.code == Code::not_found;
   const bool has_no_owner = withdrawn(client_task.matrix_of) || never_stored;
   expect(!client_task.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", client_task.id,
          refusal.message);
+  known_[client_task.id].was_refused = true;
 }
 
 // By the machines, not by the service's list of them: that may be short for no good reason. One that is
@@ -391,6 +393,7 @@ void Clients::follow(const std::string& id) {
     expect(!before.deleted, "the deleted {} is back", id);
     expect(!before.is_saved || view->is_acknowledged(), "the acknowledged {} is unacknowledged again", id);
     known.is_saved |= view->is_acknowledged();
+    expect(!view->is_acknowledged() || job.stored_at_sites_size() >= 2, "{} is acknowledged at one site", id);
     if (scenario_.directed_fault == DirectedFault::lost_input && job.has_pause())
       std::ignore = submit(*known.acknowledged);
     expect(before.ending.value_or(job.state()) == job.state(), "{} had ended, and is now otherwise", id);

@@ -32,7 +32,7 @@ class Clients {
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     bool deleted = false;
-    bool too_large = false;  // and rightly refused
+    bool was_refused = false;  // rightly, for its size or for want of its matrix
     std::optional<pb::JobState> ending;
     Digest result;
     std::string last_heard;

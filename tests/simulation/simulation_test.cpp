@@ -466,7 +466,9 @@ TEST(Simulation, KeepsEveryPromiseOnSeedsThatOnceFailed) {
        {Case(Scenario::draw_transposed, 189), Case(Scenario::draw_rewound_voters, 2000034),
         Case(Scenario::draw_shares, 2000033), Case(Scenario::draw_shares, 3005881),
         Case(Scenario::draw_models, 7100045), Case(Scenario::draw_patches, 7301042),
-        Case(Scenario::draw_patches, 7301098)}) {
+        Case(Scenario::draw_patches, 7301098), Case(Scenario::draw_bad_links, 7302185),
+        Case(Scenario::draw_patches, 7400006), Case(Scenario::draw_models, 7401036),
+        Case(Scenario::draw_directed_fault, 7202041)}) {
     Campaign campaign{.first = seed, .last = seed};
     campaign.draw = draw;
     EXPECT_TRUE(campaign.run().failures.empty()) << seed;

@@ -21,7 +21,6 @@ constexpr Index kLostWithOutages = 10;
 constexpr Index kMostRemembered = 32;
 constexpr Seconds kFirstBackoff{60};
 constexpr Seconds kLongestBackoff{3600};
-constexpr Seconds kWaitForOperator{1800};
 // Jobs share their coordinator. Retried together, the harmless ones would share the blame again.
 constexpr double kJitter = 0.5;
 
@@ -98,8 +97,8 @@ bool may_risk_another_coordinator(const pb::Job& job, const std::vector<Member>&
   return recent.size() < kLostInOnePhase || victims == 0 || 2 * (down + 1) <= std::ssize(workers);
 }
 
-// A harmless job and a deadly one can have the same record. The operator gets time to tell them apart. After
-// that the promise comes first: no covered fault holds a job up for good.
+// A harmless job and a deadly one can have the same record. The promise comes first: no covered fault holds a
+// job up.
 bool may_retry(const pb::Job& job, const std::vector<Member>& workers) {
   if (!retry_is_due(job)) return false;
   if (may_risk_another_coordinator(job, workers)) return true;
@@ -107,10 +106,7 @@ bool may_retry(const pb::Job& job, const std::vector<Member>& workers) {
   for (const Member& worker : workers) {
     if (!worker.live) sites.insert(worker.site);
   }
-  const bool is_covered =
-      2 * std::ranges::count(workers, false, &Member::live) < std::ssize(workers) || sites.size() == 1;
-  return is_covered &&
-         std::abs(this_runtime().cluster_time_s() - job.pause().retry_at_s()) >= kWaitForOperator.count();
+  return 2 * std::ranges::count(workers, false, &Member::live) < std::ssize(workers) || sites.size() == 1;
 }
 
 bool has_outlived_too_many(const pb::Job& job) {
@@ -133,13 +129,13 @@ void hand_to(pb::Job& job, const pb::Incarnation& coordinator) {
     if (recent.size() > kMostRemembered) job.mutable_recent_coordinators()->DeleteSubrange(0, 1);
     return;
   }
-  pause(
-      job, pb::Pause::LOST_COORDINATORS,
-      fmt::format("It was set aside, because it may be what stopped its last {} coordinators ({}). Its "
-                  "input is kept. It is tried again, after a longer wait each time. If the loss of one more "
-                  "would leave most workers down, it waits half an hour longer: then start one, remove one "
-                  "that is gone for good, or cancel the job.",
-                  recent.size(), fmt::join(recent | std::views::transform(&pb::Incarnation::worker), ", ")));
+  pause(job, pb::Pause::LOST_COORDINATORS,
+        fmt::format(
+            "It was set aside, because it may be what stopped its last {} coordinators ({}). Its "
+            "input is kept. It is tried again, after a longer wait each time. If half of the workers are "
+            "down, at several sites, it waits for them: then start one, remove one "
+            "that is gone for good, or cancel the job.",
+            recent.size(), fmt::join(recent | std::views::transform(&pb::Incarnation::worker), ", ")));
 }
 
 void hand_to_delegate(pb::Job& job, const std::string& worker) {

@@ -18,7 +18,7 @@ void resume(pb::Job& job);
 
 // Whether a paused job may be tried again, which could cost one more of these workers.
 bool may_risk_another_coordinator(const pb::Job& job, const std::vector<Member>& workers);
-// Whether the retry is due, and is safe or has been held back for long enough.
+// Whether the retry is due, and is safe or promised.
 bool may_retry(const pb::Job& job, const std::vector<Member>& workers);
 
 bool has_outlived_too_many(const pb::Job& job);

@@ -31,8 +31,10 @@ void Faults::remove_if_too_many(const std::string& site) {
       const Status removed = cluster_.ask(asked, remove);
       if (removed || removed.error().code == Code::not_found) break;
       // The voters have started anew meanwhile, and the rest are too few to found a generation.
-      if (removed.error().message == control::founding_pending().message)
-        std::ignore = cluster_.ask(asked, give_up);
+      spdlog::debug("operator: {}", removed.error().message);
+      if (!removed.error().message.ends_with(control::founding_pending().message)) continue;
+      if (const auto recovered = cluster_.ask(asked, give_up); !recovered)
+        spdlog::debug("operator: {}", recovered.error().message);
     }
   }
 }

@@ -693,7 +693,7 @@ TEST(Blame, ARetryIsMadeWhileAMinorityIsDownUnlessTheJobCouldTakeTheMajority) {
   EXPECT_TRUE(is_retried(12, 1, 5)) << "a large site is lost, with the coordinator";
 }
 
-TEST(Blame, AJobIsRetriedInTheEndUnderEveryCoveredFaultAndNoOther) {
+TEST(Blame, AJobIsRetriedWhenItIsDueUnderEveryCoveredFaultAndNoOther) {
   const auto is_retried = [](Index all, Index down, Index sites_down, double overdue_s) {
     pb::Job job;
     job.set_retries(1);
@@ -707,10 +707,10 @@ TEST(Blame, AJobIsRetriedInTheEndUnderEveryCoveredFaultAndNoOther) {
     return control::may_retry(job, workers);
   };
   world::World(1).run([&] {
-    EXPECT_FALSE(is_retried(9, 4, 2, 1799)) << "the operator gets time to cancel it";
-    EXPECT_TRUE(is_retried(9, 4, 2, 1801));
-    EXPECT_TRUE(is_retried(255, 127, 2, 1801));
-    EXPECT_TRUE(is_retried(8, 4, 1, 1801)) << "a site with half of the workers";
+    EXPECT_FALSE(is_retried(9, 4, 2, -1));
+    EXPECT_TRUE(is_retried(9, 4, 2, 1));
+    EXPECT_TRUE(is_retried(255, 127, 2, 1));
+    EXPECT_TRUE(is_retried(8, 4, 1, 1)) << "a site with half of the workers";
     EXPECT_FALSE(is_retried(8, 4, 2, 1e6));
     EXPECT_FALSE(is_retried(9, 5, 2, 1e6));
     EXPECT_TRUE(is_retried(10, 4, 2, 1));
