@@ -11,7 +11,8 @@ numeric::EntryErrors entry_errors_of(const pb::Job& job) {
   const numeric::EntryErrors least;
   return {
       std::max(least.of_matrix, rounding_of(job.matrix())),
-      std::max(least.of_rhs, job.options().rhs_float32() ? kFloat32Rounding : job.options().rhs_rounding())};
+      std::max(least.of_rhs, job.options().rhs_float32() ? kFloat32Rounding : job.options().rhs_rounding()),
+      job.matrix().looks_rounded()};
 }
 
 std::vector<double> read_scales(store::Store& store, const pb::Job& job) {

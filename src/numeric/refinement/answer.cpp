@@ -7,6 +7,7 @@
 #include "numeric/refinement/null_vector.hpp"
 #include "numeric/refinement/refinement.hpp"
 #include "numeric/refinement/rough_factors.hpp"
+#include "numeric/refinement/rounded_body.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -143,6 +144,7 @@ class Search {
       candidates.push_back({&batch[k].trial(), batch[k].best().errors, system_.rhs_of(columns[k])});
     }
     if (solved()) judge_forward_errors(candidates);
+    if (solved() && first && system_.entry_errors.looks_rounded) judge_last_digits();
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
       if (solved() && candidate.errors.size >= kSuspectSize) warn_of_huge_x(candidate);
@@ -237,6 +239,19 @@ class Search {
                                                           "the entries may be all that holds the model.",
                                                           system_.entry_errors.of_matrix),
                                               null_vector_));
+  }
+
+  void judge_last_digits() {
+    const std::optional<RoundedBody> body = find_rounded_body(tools_, inverse_);
+    if (!body) return;
+    const std::string finding = fmt::format(
+        "x is not determined: the entries seem to have been rounded, by {:.0e} of their size, and that may "
+        "be all "
+        "that holds the model.",
+        body->rounding);
+    refuse(Verdict::undetermined,
+           followed_by(finding, body->moving) +
+               " Look for weak or missing supports. If the entries are exact, set --entry-error 2e-16.");
   }
 
   void judge_rhs(Index column, const Refinement<E>& rhs) {

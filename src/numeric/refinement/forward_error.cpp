@@ -16,7 +16,7 @@ namespace farsolve::numeric {
 namespace {
 
 constexpr double kAmpleAccuracy = 1e-10;
-constexpr Index kMostCorrections = 12, kMostInquiries = 4;
+constexpr Index kMostCorrections = 12, kMostInquiries = 4, kRowsTried = 3;
 // The probe has shown that the factors get a correction right to within a quarter.
 constexpr double kErrorPerCorrection = 2;
 // Of a load. With more, low-precision factors have not solved for it.
@@ -227,14 +227,40 @@ class Inquiry {
         }
       });
     }
-    system_.compute([&] {
-      const Scaling* const weights = norm == kWeighted ? &system_.scaling : nullptr;
-      for (Index k = 0; k < count; ++k) {
-        const Index row = heaviest_rows<E>(moved.col_range(k, k + 1), 1, weights)[0];
-        units(row, k) = 1, picks[k] = {row, by_chance(row, k)};
-      }
-    });
-    return solve(Op::adjoint, units);
+    // Where the verdict on coarse entries may depend on the pick, and so on the factors' noise, the next rows
+    // are tried too.
+    const bool may_decide =
+        coarsest(system_.entry_errors) > kEpsilon &&
+        std::ranges::any_of(open, [&](Doubt* doubt) { return !(doubt->bound[norm] < kUndetermined); });
+    const Scaling* const weights = norm == kWeighted ? &system_.scaling : nullptr;
+    const Matrix<E>& best = loads;
+    std::vector<Wide> felt_most(count);
+    for (Index rank = 1; rank <= std::min(n, may_decide ? kRowsTried : 1); ++rank) {
+      std::vector<Index> tried;
+      system_.compute([&] {
+        for (Index k = 0; k < count; ++k)
+          units(tried.emplace_back(heaviest_rows<E>(moved.col_range(k, k + 1), rank, weights).back()), k) = 1;
+      });
+      const Matrix<E> rows = solve(Op::adjoint, units);
+      system_.compute([&] {
+        for (Index k = 0; k < count; ++k) {
+          const Wide felt = felt_by(rows.column(k), *open[k]) *
+                            wide_power_of_two(weights ? weights->weight_exponent(tried[k]) : 0);
+          if (rank == 1 || felt > felt_most[k]) {
+            felt_most[k] = felt, picks[k] = {tried[k], by_chance(tried[k], k)};
+            std::copy_n(rows.column(k), n, best.column(k));
+          }
+          units(tried[k], k) = 0;
+        }
+      });
+    }
+    return best;
+  }
+
+  Wide felt_by(const E* row, const Doubt& doubt) const {
+    Wide sum = 0;
+    for (const E slack : slack_of(doubt)) sum += Wide(modulus(*row++)) * modulus(slack);
+    return sum;
   }
 
   void ask_for_change(Doubt& doubt, Norm norm, const E* row, Pick pick) {

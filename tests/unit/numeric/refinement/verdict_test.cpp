@@ -1,5 +1,5 @@
 // The verdict beside elimination with 113 bits, and beside LAPACK. FARSOLVE_SYSTEMS=FIRST-LAST chooses the
-// seeds.
+// seeds, and FARSOLVE_ALL_SINGLE rounds every system to float32.
 #include <gmock/gmock.h>
 
 #include <map>
@@ -22,6 +22,7 @@ struct Drawn {
   explicit Drawn(std::uint64_t seed) : random(seed) {
     const auto families = examples::catalogue();
     const std::string_view family = families[random() % families.size()].name;
+    is_singular = family.starts_with("unsupported");
     const Index n = 2 + Index(random() % pick({10, 46}));
     problem = Problem(family, n, seed);
     const double of_equations = pick({0, 0, 10, 40}), of_unknowns = pick({0, 0, 6, 12, 18, 40});
@@ -52,6 +53,7 @@ struct Drawn {
   Problem problem{1};
   std::vector<double> sizes;
   std::string name;
+  bool is_singular = false;
 };
 
 // Unless that changes an entry by more than a rounding.
@@ -90,14 +92,19 @@ class Campaign {
   void check(Drawn& drawn, const ProblemOf<E>& problem) {
     JobOptions options{.transpose = drawn.random() % 2 == 0};
     if (drawn.random() % 4 == 0) options.scales = drawn.sizes;
-    const auto single = drawn.random() % 8 == 0 ? in_single_precision(problem) : std::nullopt;
+    const auto single = drawn.random() % 8 == 0 || std::getenv("FARSOLVE_ALL_SINGLE")
+                            ? in_single_precision(problem)
+                            : std::nullopt;
     if (single) options.entry_errors = {kSingle, kSingle};
-    const bool trusted = !single && options.scales.empty() && problem.is_trusted_by_lapack();
+    // LAPACK trusts some floating bodies, which only the rounding of its own factors holds.
+    const bool trusted =
+        !drawn.is_singular && !single && options.scales.empty() && problem.is_trusted_by_lapack();
     ++counts["systems"], counts["systems that are complex"] += kRealsIn<E> - 1;
     counts["systems that are transposed"] += options.transpose,
         counts["systems that LAPACK trusts"] += trusted;
     std::optional<ExactSolution<E>> exact;
     std::vector<bool> solved;
+    std::string verdicts;
     for (const std::string_view way :
          {"", ", low-rank", ", low-rank with a fine copy", ", low-rank with a six-digit copy"}) {
       options.low_rank = !way.empty(), options.fine_copy = way.ends_with("copy");
@@ -108,11 +115,15 @@ class Campaign {
                       single ? ", single" : "", way);
       const Answer<E> answer = climb_ladder(single.value_or(problem), options);
       solved.push_back(answer.verdict == Verdict::solved);
+      verdicts += fmt::format("{}: condition {:.2e}, error {:.2e}. {:.110}\n", name,
+                              answer.condition_estimate, answer.forward_error_estimate, answer.reason);
       if (solved.back() && !exact) exact.emplace(problem);
       solved.back() ? check_answer(name, answer, exact->error_of(answer.x, options.scales))
                     : check_refusal(name, answer, trusted);
     }
-    counts["systems that not every way solves"] += solved[0] != solved[1] || solved[0] != solved[2];
+    const bool differ = std::ranges::count(solved, true) % std::ssize(solved) != 0;
+    counts["systems that not every way solves"] += differ;
+    if (differ) fmt::print("{}", verdicts);
   }
 
   void check_answer(const std::string& name, const Findings& answer, double error) {
@@ -266,6 +277,24 @@ TEST(Verdict, OfFreeToMoveDependsOnNeitherTheLoadNorTheMethod) {
         }
       }
     }
+  }
+}
+
+// With ones on the diagonal and −t above it, the condition is (1 + (n − 1)·t)·(1 + t)ⁿ⁻¹.
+TEST(Verdict, OfFreeToMoveBeginsWithinAHundredthOfTheThreshold) {
+  constexpr Index n = 50;
+  for (double t = 0.934; t < 0.961; t += 0.0002) {
+    const double share = (1 + (n - 1) * t) * std::pow(1 + t, n - 1) / 0x1p53;
+    if (share < 0.85 || std::abs(share - 1) < 0.01) continue;
+    Problem problem(n);
+    for (Index i = 0; i < n; ++i) {
+      problem.b(i, 0) = i == 0;
+      for (Index j = 0; j < n; ++j) problem.a(i, j) = i == j ? 1 : i < j ? -t : 0;
+    }
+    for (const bool low_rank : {false, true})
+      EXPECT_EQ(climb_ladder(problem, {.low_rank = low_rank}).verdict,
+                share < 1 ? Verdict::solved : Verdict::singular)
+          << share << low_rank;
   }
 }
 
