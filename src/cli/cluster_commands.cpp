@@ -5,6 +5,7 @@
 #include "cli/report.hpp"
 #include "cli/session.hpp"
 #include "client/jobs.hpp"
+#include "control/membership/founding.hpp"
 #include "core/config.hpp"
 #include "node/process.hpp"
 
@@ -48,6 +49,16 @@ void may_stop(Invocation& invocation, const Options& options) {
   }
 }
 
+void change_worker(const Invocation& invocation, const Options& options, const client::Request& request) {
+  if (client::change(*connect(invocation), "worker", options.worker, request)->value("on_record", true))
+    return;
+  throw Failure(
+      error(Code::unavailable,
+            "the change to {} is in force, but too few workers are live to save it, and voters that lose "
+            "their disks could forget it. It is saved once more are back, or the other dead ones are removed",
+            options.worker));
+}
+
 void wait_until_drained(client::Failover& cluster, const std::string& name) {
   for (;; std::this_thread::sleep_for(Seconds(1))) {
     const auto seen = cluster.call({"GET", "/v1/cluster"});
@@ -63,11 +74,8 @@ void wait_until_drained(client::Failover& cluster, const std::string& name) {
 }
 
 void drain(Invocation& invocation, const Options& options) {
-  const auto cluster = connect(invocation);
-  client::change(*cluster, "worker", options.worker,
-                 {options.undo ? "DELETE" : "POST", worker_path(options) + "/drain"})
-      .value();
-  if (options.wait) wait_until_drained(*cluster, options.worker);
+  change_worker(invocation, options, {options.undo ? "DELETE" : "POST", worker_path(options) + "/drain"});
+  if (options.wait) wait_until_drained(*connect(invocation), options.worker);
   print_outcome(invocation, {{"name", options.worker}, {"draining", !options.undo}},
                 options.undo ? fmt::format("{} is back at work\n", options.worker)
                 : options.wait
@@ -77,7 +85,7 @@ void drain(Invocation& invocation, const Options& options) {
 }
 
 void remove(Invocation& invocation, const Options& options) {
-  client::change(*connect(invocation), "worker", options.worker, {"DELETE", worker_path(options)}).value();
+  change_worker(invocation, options, {"DELETE", worker_path(options)});
   print_outcome(invocation, {{"name", options.worker}, {"removed", true}}, options.worker + " is removed\n");
 }
 
@@ -85,7 +93,10 @@ void recover(Invocation& invocation, const Options& options) {
   const std::string path = fmt::format("/v1/recovery?force={}&without={}&import={}", options.force,
                                        client::escape(fmt::to_string(fmt::join(options.without, ","))),
                                        client::escape(fmt::to_string(fmt::join(options.imports, ","))));
-  const Json outcome = connect(invocation)->call({"POST", path}).value();
+  const auto cluster = connect(invocation);
+  auto reply = cluster->call({"POST", path});
+  while (!reply && control::is_passing_refusal(reply.error())) reply = cluster->call({"POST", path});
+  const Json outcome = reply.value();
   std::string report =
       fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size());
   for (const Json& conflict : outcome.at("conflicts")) {

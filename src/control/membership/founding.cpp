@@ -19,6 +19,8 @@ constexpr Seconds kPatienceWithHints{2}, kPatienceWithoutHints{30};
 constexpr Seconds kPulse{1}, kPatienceWithRival{4}, kFirstRest{0.25}, kLongestRest{16};
 constexpr int kItemsPerKey = 64 * 1024;
 
+Error under_way() { return error(Code::unavailable, "the jobs are being restored; try again"); }
+
 Names names_in(const Answers& answers) {
   const auto names = std::views::keys(answers);
   return {names.begin(), names.end()};
@@ -70,6 +72,11 @@ void write_root(KeyValue& etcd, const pb::Root& root) {
 
 }  // namespace
 
+bool is_passing_refusal(const Error& refusal) {
+  return std::ranges::any_of(std::array{under_way(), generation_ended(), founding_pending()},
+                             [&](const Error& passing) { return refusal.message == passing.message; });
+}
+
 bool Inheritance::counts(Ballot written_in, std::uint64_t item) const {
   const Ballot base = last_of(earlier.line());
   return written_in == base || (written_in > base && std::ranges::count(line, written_in) > 0) ||
@@ -116,7 +123,13 @@ Status Founder::attempt(const Orders& given, const Restore& restore) {
       for (FencedEtcd etcd(etcd_, claimed.fence);;)
         sleep_for(kPulse), std::ignore = etcd.commit({.puts = {{kPulseKey, ""}}});
     };
-    const Status founded = race({[&] { found(claimed, heard, plan, orders, restore); }, keep_pulsing});
+    Status founded = race({[&] { found(claimed, heard, plan, orders, restore); }, keep_pulsing});
+    // Workers that have promised a rival seem silent.
+    if (!founded && founded.error().code == Code::unavailable) {
+      const auto fenced = FencedEtcd(etcd_, claimed.fence).peek({});
+      if (!fenced && is_passing_refusal(fenced.error())) founded = under_way();
+    }
+    latest_claim_ = founded;
     damaged_ = !founded && founded.error().code == Code::corrupt ? seen.cluster : 0;
     rest_ = founded ? Seconds(0) : std::clamp(2 * rest_, kFirstRest, kLongestRest);
     rests_until_ = now() + rest_;
@@ -131,8 +144,8 @@ void Founder::give_way(const Outcome& seen) {
   if (std::exchange(rivals_pulse_, pulse) != pulse) rival_heard_at_ = now();
   const bool has_rival = generation.cluster() == seen.cluster && !generation.founded() &&
                          !generation.founder().empty() && generation.founder() != self_;
-  if (now() < rests_until_ || (has_rival && now() - rival_heard_at_ < kPatienceWithRival))
-    throw Failure(error(Code::unavailable, "the jobs are being restored; try again"));
+  if (has_rival && now() - rival_heard_at_ < kPatienceWithRival) throw Failure(under_way());
+  if (now() < rests_until_) latest_claim_.value();
 }
 
 template <class Request>

@@ -20,6 +20,9 @@ struct Inheritance {
   const Line& line;
 };
 
+// Whether an attempt has failed only because it met another founding, which ends by itself.
+bool is_passing_refusal(const Error& refusal);
+
 // Founds generations (generations.hpp). Any number of workers may try at once, and any may freeze at any
 // step.
 //
@@ -65,6 +68,7 @@ class Founder {
   Instant rival_heard_at_;
   Seconds rest_{};  // after a claim that has failed, in which others can try
   Instant rests_until_;
+  Status latest_claim_;
   std::pair<ClusterId, Instant> enough_since_;
   ClusterId damaged_ = 0;  // whose keys cannot serve as hints
 };

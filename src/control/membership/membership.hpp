@@ -59,14 +59,15 @@ class Membership final : public Directory {
   // Also brings workers() up to date.
   Result<MemberSnapshot> member_snapshot();
   // Draining outlasts a restart. `check` may throw Failure, and is called between each read and the write.
-  // `also` is part of that write, which is then made even if nothing changes.
+  // `also` is part of that write, which is then made even if nothing changes. While too few workers are live,
+  // the change is made but not on record, and so must not be reported as done.
   Status set_draining(const std::string& worker, bool draining, const std::function<void()>& check = {},
-                      const std::vector<Transaction::Put>& also = {});
+                      const std::vector<Transaction::Put>& also = {}, bool* is_on_record = nullptr);
   // From now on, this newcomer counts.
   Status end_joining(const std::string& worker);
   // Forgets a worker that is down; fails with conflict while it is live. If it returns, it joins anew.
   Status remove(const std::string& worker, const std::function<void()>& check = {},
-                const std::vector<Transaction::Put>& also = {});
+                const std::vector<Transaction::Put>& also = {}, bool* is_on_record = nullptr);
   // For a graceful stop: gives up the role and shows this worker as down at once. Takes a second at most.
   void leave();
 

@@ -104,6 +104,7 @@ HttpReply Api::discard(const HttpRequest& request) {
 HttpReply Api::drain(const HttpRequest& request) {
   const bool draining = request.method == "POST";
   const std::string key = VersionedChange::of_worker(request.path[2]);
+  bool is_on_record = false;
   VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
     // Only so that no drain waits for ever. The store keeps on whom it needs, whatever gets past this.
     if (draining) {
@@ -113,18 +114,21 @@ HttpReply Api::drain(const HttpRequest& request) {
       check_layout_without(request.path[2], workers);
     }
     const VersionedChange change(worker_.etcd(), request, key);
-    worker_.members().set_draining(request.path[2], draining, change.check(), change.puts()).value();
+    worker_.members()
+        .set_draining(request.path[2], draining, change.check(), change.puts(), &is_on_record)
+        .value();
   });
-  return reply_with();
+  return reply_with({{"on_record", is_on_record}});
 }
 
 HttpReply Api::remove_worker(const HttpRequest& request) {
   const std::string key = VersionedChange::of_worker(request.path[2]);
+  bool is_on_record = false;
   VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
     check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
     // No copy may follow another, since the worker may have come back in between.
     const VersionedChange change(worker_.etcd(), request, key, std::to_string(this_runtime().random()));
-    worker_.members().remove(request.path[2], change.check(), change.puts()).value();
+    worker_.members().remove(request.path[2], change.check(), change.puts(), &is_on_record).value();
   });
   // It may have died before it handed its logs over, and any other worker may have the only copies left.
   scope_.spawn([this] {
@@ -132,7 +136,7 @@ HttpReply Api::remove_worker(const HttpRequest& request) {
       if (other.live) log_.ask_to_hand_over(other, {}, kTimeToHandOver);
     }
   });
-  return reply_with();
+  return reply_with({{"on_record", is_on_record}});
 }
 
 HttpReply Api::recover(const HttpRequest& request) {
