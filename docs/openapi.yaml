@@ -91,13 +91,13 @@ paths:
       summary: Gives the worker no new blocks or tiles, and moves its blocks elsewhere. For admins.
       parameters: [{$ref: "#/components/parameters/version"}]
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/WorkerChanged"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Puts a draining worker back to work. For admins.
       parameters: [{$ref: "#/components/parameters/version"}]
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/WorkerChanged"}
         default: {$ref: "#/components/responses/Error"}
   /v1/workers/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -105,7 +105,7 @@ paths:
       summary: Forgets a worker that has been stopped for good. For admins.
       parameters: [{$ref: "#/components/parameters/version"}]
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/WorkerChanged"}
         default: {$ref: "#/components/responses/Error"}
   /v1/recovery:
     post:
@@ -350,6 +350,34 @@ paths:
             application/json:
               schema: {type: object, required: [missing], properties: {missing: {type: array, items: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/notes:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: A sender of a named run says that it begins with some rows, or gives its receipt for them.
+      description: |
+        Rows that were begun count only after a later receipt, or while a sender that stays has them. A commit is a conflict unless its
+        matrix has the numbers of every receipt. Without an open upload of the run, nothing is noted.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [run, n]
+              properties:
+                run: {$ref: "#/components/schemas/Run"}
+                n: {type: integer, minimum: 1}
+                dtype: {$ref: "#/components/schemas/Dtype"}
+                receipt: {type: boolean}
+                first_row: {type: integer, description: "It is about the rows from here up to end_row, and about those of its parts and pieces."}
+                end_row: {type: integer}
+                parts: {type: array, items: {type: integer}}
+                sha256: {type: string, description: "In a receipt, as for compare."}
+                piece_headers: {type: array, items: {type: string}, description: Likewise.}
+                launch: {type: string, maxLength: 64, description: "SCRIPT/NUMBER, of the batch job that it is part of."}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/compare:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
@@ -381,6 +409,7 @@ paths:
         A commit without matrix_parts does the same, for as long as it takes.
       parameters:
         - {$ref: "#/components/parameters/run"}
+        - {name: launch, in: query, description: "As in a note. Receipts of the same script with another number do not count.", schema: {type: string}}
       responses:
         "200":
           description: Repeat it until no part is left.
@@ -692,6 +721,15 @@ components:
       required: true
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
   responses:
+    WorkerChanged:
+      description: The change is in force.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [on_record]
+            properties:
+              on_record: {type: boolean, description: "False while too few workers are live to save it, so that it would not outlive the voters' disks."}
     Acknowledgement:
       description: Unless it says that the job is acknowledged or has ended, it may be a moment old.
       content:

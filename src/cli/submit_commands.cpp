@@ -12,6 +12,7 @@
 #include "client/rows/generated_rows.hpp"
 #include "client/sweep/sweep.hpp"
 #include "client/upload/model_file.hpp"
+#include "client/upload/notes.hpp"
 #include "client/upload/piped_upload.hpp"
 #include "core/api/parts.hpp"
 #include "core/api/run.hpp"
@@ -178,6 +179,15 @@ void upload_from_pipe(Invocation& invocation, const Options& options, const clie
   report_upload(invocation, *options.id, counts);
 }
 
+// Or a commit would take the rows that an earlier start of the script has sent in its place.
+void note_failed_sender(const Invocation& invocation, const Options& options) {
+  const client::RowRange share = Share::parse(options.share)->rows({options.n});
+  // The middle of a share, since its ends depend on the dtype.
+  const Index row = options.share.empty() ? options.first_row : (share.first + share.end) / 2;
+  client::Notes{*connect(invocation), *options.id, options.run.value_or(""), {options.n}}.begin(
+      {row, row + 1});
+}
+
 void upload(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
   advise_to_repeat(*options.id);
@@ -190,9 +200,13 @@ void upload(Invocation& invocation, const Options& options) {
   if (options.example.empty()) {
     const auto name = client::ArrayName::parse(options.files.front()).value();
     if (client::is_pipe(name.path)) return upload_from_pipe(invocation, options, name);
-    file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
-    upload.rows = file.get();
-    choose_file_rows(options, upload);
+    const Status opened = capture([&] {
+      file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
+      upload.rows = file.get();
+      choose_file_rows(options, upload);
+    });
+    if (!opened) std::ignore = capture([&] { note_failed_sender(invocation, options); });
+    opened.value();
   } else {
     upload.rows =
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
@@ -288,11 +302,10 @@ void add_upload_options(CLI::App& command, Options& options) {
       ->check(CLI::Range(Index(0), kMaxOrder))
       ->excludes(share, example);
   add_user_option(command, options);
-  // Gains: a repeated upload sends only the gaps. The time saved was not measured. Off, since it trusts
-  // whatever was sent under the name of its run (journal/1030). Turn it on to fill gaps in a matrix that has
-  // not changed since.
-  CLI::Option* only_missing =
-      command.add_flag("--only-missing", options.only_missing, "Trust every part that this run has stored");
+  // Gains: even a share of under 1/32 that has not been begun sends only the gaps. Off, since each such
+  // sender then asks every worker (journal/1645). Turn it on to fill gaps with other shares than before.
+  command.add_flag("--only-missing", options.only_missing,
+                   "Ask which parts are stored, however small the share");
   // Gains: the solve starts before the parity is made, which gave x after 83.8 s instead of 97.0 at n =
   // 64,000 on 64 machines (journal/0501). Off, since the command then ends only after somebody else's commit,
   // so a script that uploads and then commits would wait for ever. Turn it on for a large matrix, at all its
@@ -301,8 +314,7 @@ void add_upload_options(CLI::App& command, Options& options) {
                    "Stay until the job is acknowledged, to send again what is lost. If all senders do, a "
                    "large job starts sooner");
   command.add_option("--rhs-out", options.output, "Write these rows' entries of b, and zeros elsewhere")
-      ->needs(example)
-      ->excludes(only_missing);
+      ->needs(example);
 }
 
 }  // namespace

@@ -119,6 +119,10 @@ def test_pieces_are_taken_as_the_specification_says(api: Api) -> None:
     status, refusal = api.call("POST", "/v1/jobs/{id}/assemble", run="r")
     assert status == 400 and "rows 0-69, columns 1, 3, 5" in refusal["message"]
     api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(odd), run="r", n=70)
+    note = {"run": "r", "n": 70, "first_row": 3, "end_row": 5}
+    assert api.call("POST", "/v1/jobs/{id}/notes", note | {"end_row": 71})[0] == 400
+    api.ok("POST", "/v1/jobs/{id}/notes", note)
+    api.ok("POST", "/v1/jobs/{id}/notes", note | {"receipt": True, "piece_headers": [odd[0][:88].hex()]})
     digests: Any = wait_until(lambda: api.ok("POST", "/v1/jobs/{id}/assemble", run="r").get("matrix_parts"),
                               "parts")
     assert digests == [digest(a[row:row + 2].tobytes()) for row in range(0, 70, 2)]

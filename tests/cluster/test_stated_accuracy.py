@@ -127,3 +127,21 @@ def test_the_estimate_covers_what_single_precision_does_to_x(cluster: Cluster, s
         system = System.of(scratch, a.astype("f4"), a.sum(axis=1))
         job = cluster.ask("solve", system.a, system.b, output=system.x)
         assert np.abs(np.load(system.x) - 1).max() <= job["forward_error_estimate"], gap
+
+
+@pytest.mark.parametrize("name", ["A.csv:order=C", "single.npy", "four-decimals.npy"])
+def test_a_rounding_that_only_the_numbers_show_does_not_hold_a_floating_body(
+        cluster: Cluster, system: System, scratch: Path, name: str) -> None:
+    a = np.random.default_rng(3).uniform(-1, 0, (N, N))
+    for support in N, 0:
+        a += np.diag(support - a.sum(axis=1))
+        np.savetxt(scratch / "A.csv", a / N, "%.3f", ",")
+        np.save(scratch / "single.npy", (a / N).astype("f4").astype("f8"))
+        np.save(scratch / "four-decimals.npy", (a / N).round(4))
+        np.save(system.b, a @ np.arange(N) / N)
+        reply = cluster.run("solve", f"{scratch}/{name}", system.b, output=system.x, json=True)
+        if support:
+            assert reply.code == 0 and np.allclose(np.load(system.x), np.arange(N), atol=0.2)
+    assert reply.code == 1 and "seem to have been rounded" in reply.json["reason"]
+    assert cluster.run("solve", system.b, output=system.x, matrix_of=reply.json["id"]).code == 1
+    cluster.ask("solve", system.b, output=system.x, matrix_of=reply.json["id"], entry_error=2e-16)

@@ -70,6 +70,9 @@ def test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id(cluster:
         client.submit(bad.a, bad.b, id=job_id)
     with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
         client.upload(np.load(bad.a)[30:], id=job_id, n=n, rows=range(30, n), run=run)
+    if run == "r":  # its senders have another matrix now
+        assert cluster.run("commit", job_id, system.b, run="r").code == 2
+        assert cluster.ask("upload", system.a, id=job_id, n=80, run="r")["sent"] == 0
     cluster.ask("commit", job_id, system.b, run="r")
     cluster.finish(job_id, system)
 
@@ -311,7 +314,7 @@ def test_files_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) 
 
 def test_rows_count_only_for_a_commit_of_their_run(cluster: Cluster, scratch: Path) -> None:
     job_id, system, old = new_id(), System.of(scratch, A, B), System.of(scratch / "old", 2 * A, B)
-    for words in "", "--stay --only-missing", "--run a/b", "--run ~mine":
+    for words in "", "--only-missing", "--run a/b", "--run ~mine":
         unnamed = cluster.run("upload", old.a, *words.split(), "--id", job_id, "--n", 80)
         assert unnamed.code == 2 and "--run" in unnamed.stderr
     cluster.ask("upload", old.a, id=job_id, n=80, run="monday")

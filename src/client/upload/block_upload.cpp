@@ -7,8 +7,10 @@
 #include "client/rows/parallel.hpp"
 #include "client/rows/viewed_rows.hpp"
 #include "client/upload/draft_memory.hpp"
+#include "client/upload/notes.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
+#include "core/api/share.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -408,9 +410,20 @@ void BlockUpload::flush() {
   if (!is_flushed_) finish();
 }
 
+// For the whole parts that have none yet, since a caller may flush after each.
+void BlockUpload::give_receipt() {
+  const std::string run = shape_.at("run");
+  if (!is_named_run(run)) return;
+  PartDigests fresh;
+  std::ranges::set_difference(digests_, receipted_, std::inserter(fresh, fresh.end()));
+  if (!fresh.empty()) Notes{cluster_, id_, run, cut_}.give_receipt(share_documents(run, cut_, fresh).front());
+  receipted_.merge(fresh);
+}
+
 // Nobody is sending once it has sent everything, so it needs no lock for what the senders note.
 void BlockUpload::finish() {
   send_everything();
+  give_receipt();
   Json job;
   despite_expiry([&] { job = uploader_.finish(); });
   const bool fills_gaps = job.at("takes_parts") == true && !uploader_.closed();

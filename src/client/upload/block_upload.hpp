@@ -101,6 +101,7 @@ class BlockUpload {
   void send_everything();
   void join();
   void refuse_two_contents() const;
+  void give_receipt();
   void finish();
   void hold_to(const Json& committed);
   void open_again();
@@ -129,6 +130,7 @@ class BlockUpload {
 
   mutable std::mutex sending_;
   PartDigests digests_;  // of the parts that were sent whole
+  PartDigests receipted_;
   Fingerprint fingerprint_;
   bool has_replaced_a_part_ = false;
   Bytes done_ = 0;

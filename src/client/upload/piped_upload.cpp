@@ -14,6 +14,7 @@
 #include "client/formats/scratch.hpp"
 #include "client/rows/files.hpp"
 #include "client/upload/block_upload.hpp"
+#include "client/upload/notes.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -46,6 +47,7 @@ class PipeReader {
   }
 
   UploadCounts run() {
+    note_beginning();
     if (upload_.pipe.is_raw()) {
       send(raw_stretch());
       if (!at_end()) withdraw_rows(), refuse("has more than its shape says");
@@ -55,10 +57,15 @@ class PipeReader {
     blocks_->flush();
     check_unchanged();
     blocks_->check_taken();
+    notes().give_receipt(RowRange{upload_.first_row, next_row_});
     return blocks_->counts();
   }
 
  private:
+  Notes notes() const { return {cluster_, upload_.id, upload_.run, {upload_.n}}; }
+  // Before the pipe says anything, which it may never do, and again once there is sure to be an upload.
+  void note_beginning() const { notes().begin({upload_.first_row, upload_.first_row + 1}); }
+
   template <class... Args>
   [[noreturn]] void refuse(fmt::format_string<Args...> sentence, Args&&... args) const {
     throw Failure({Code::invalid, name_ + " " + fmt::format(sentence, std::forward<Args>(args)...)});
@@ -168,7 +175,8 @@ class PipeReader {
   }
 
   void put(Index first_row, Index first_column, const ArrayView& block) {
-    if (!blocks_) {
+    const bool is_first = !blocks_;
+    if (is_first) {
       const Json shape = {{"n", upload_.n},
                           {"dtype", name_of(block.dtype)},
                           {"user", upload_.user},
@@ -183,6 +191,7 @@ class PipeReader {
     if (block.dtype != blocks_->cut().dtype) refuse("has both real and complex arrays");
     blocks_->put(StridedRange::consecutive(first_row, block.rows),
                  StridedRange::consecutive(first_column, block.cols), block);
+    if (is_first) note_beginning();
   }
 
   Failover& cluster_;

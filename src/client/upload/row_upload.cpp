@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "client/jobs.hpp"
+#include "client/upload/notes.hpp"
 #include "client/upload/uploader.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
@@ -46,7 +47,7 @@ class RowSender {
       if (round == kMaxRounds)
         throw Failure(error(Code::unavailable, "the upload of job {} keeps being begun again", upload_.id));
     }
-    return {std::ssize(parts_) - trusted_, std::min(std::ssize(parts_), uploader_.sent())};
+    return {std::ssize(parts_), std::min(std::ssize(parts_), uploader_.sent())};
   }
 
   // Until the job is acknowledged. No outage is a reason to give up.
@@ -94,14 +95,10 @@ class RowSender {
 
   // Returns false if the run has gone on in another upload, which lacks what was sent.
   bool try_to_send(bool again = false) {
+    if (noted_in_ != uploader_.number()) note_beginning();
     learn_what_is_stored(again);
-    const auto is_due = [&](const Part& part) {
-      return !upload_.only_missing || !uploader_.holds_any(part.index);
-    };
-    trusted_ = std::ssize(std::ranges::stable_partition(parts_, is_due));
     const Bytes memory = upload_memory(std::ssize(parts_) * uploader_.cut().size(0));
-    const Status sent =
-        capture([&] { uploader_.send(std::span(parts_).first(parts_.size() - trusted_), memory); });
+    const Status sent = capture([&] { uploader_.send(parts_, memory); });
     // Either way the upload holds rows that no commit may take.
     const Status unchanged = capture([&] { upload_.rows->check_unchanged(); });
     if (uploader_.met_other_numbers() || (!unchanged && uploader_.sent() > 0)) uploader_.abort();
@@ -110,6 +107,7 @@ class RowSender {
     if (!sent && is_unknown(sent.error())) return false;
     sent.value();
 
+    if (!upload_.stay) notes().give_receipt(uploader_.share(digests_of(parts_)).front());
     const Json job = uploader_.finish();
     if (!is_committed(job)) return job.at("upload") == uploader_.number();
     if (again || (job.at("takes_parts") == true && !uploader_.closed())) return true;
@@ -119,8 +117,22 @@ class RowSender {
     return compared.value(), true;
   }
 
+  Notes notes() const { return {cluster_, upload_.id, upload_.run, uploader_.cut()}; }
+
+  // Only a share of consecutive rows has pieces.
+  void note_beginning() {
+    std::vector<Index> whole;
+    RowRange rows{0, 0};
+    for (const Part& part : parts_) {
+      if (part.is_piece) rows = {upload_.first_row, upload_.first_row + upload_.rows->rows()};
+      if (!part.is_piece) whole.push_back(part.index);
+    }
+    notes().begin(rows, whole);
+    noted_in_ = uploader_.number();
+  }
+
   void learn_what_is_stored(bool again) {
-    if (again && !upload_.only_missing && uploader_.learn_what_is_wanted()) return;
+    if (again && uploader_.learn_what_is_wanted()) return;
     const bool always_asks =
         again || upload_.only_missing || kMostSharesThatAsk * std::ssize(parts_) >= uploader_.cut().count();
     const auto first_whole = std::ranges::find(parts_, false, &Part::is_piece);
@@ -134,7 +146,7 @@ class RowSender {
   Uploader uploader_;
   std::vector<Part> parts_;
   Index prompt_replies_ = 0;  // in a row
-  Index trusted_ = 0;         // the last of those, which only_missing has found stored
+  std::string noted_in_;      // the upload that knows of this sender
 };
 
 }  // namespace
@@ -152,8 +164,6 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   const Index n = upload.rows->cols(), end_row = upload.first_row + upload.rows->rows();
   if (end_row > n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, n);
   if (const Status run = check_run_of_share(upload.run, bool(upload.stay)); !run) return run.error();
-  if (upload.only_missing && upload.run.empty())
-    return error(Code::invalid, "--only-missing trusts the rows of its run, and so needs --run NAME");
   const auto since_other_senders_rows_are_at_stake = cluster.ride_out_outages();
   const auto counts = capture([&] {
     RowSender sender(cluster, upload, observer);

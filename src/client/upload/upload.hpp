@@ -79,7 +79,7 @@ struct RowUpload {
   Index first_row = 0;              // of the matrix, at which `rows` begins
   // Which of the parts within `rows` to send.
   std::function<bool(Index part, const Endpoint& home)> wanted = [](Index, const Endpoint&) { return true; };
-  // Takes any part that its run has stored for the right one, without reading the rows to compare.
+  // Asks which parts are stored, even for a small share that has not been begun.
   bool only_missing = false;
   std::string user = {};
   // If set, it is called once all is sent. The upload then stays until the job is acknowledged, and sends

@@ -40,6 +40,7 @@ inline constexpr Folder kRoot{"root/"};             // history.proto's Root, in 
 inline constexpr char kPulseKey[] = "root/pulse";   // empty; modified while a founder is at work
 inline constexpr char kAccountsKey[] = "accounts";  // Accounts
 inline constexpr char kEpochKey[] = "epoch";        // the highest so far, in decimal
+inline constexpr char kTurnKey[] = "turn";          // empty; its revisions order the senders' notes
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's Calibration
 

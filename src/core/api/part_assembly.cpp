@@ -4,13 +4,59 @@
 
 #include <cstring>
 
+#include "core/digest_lanes.hpp"
+
 namespace farsolve {
 namespace {
 
 // Of a piece that comes column after column, so many columns stay in the cache while their rows are copied.
 constexpr Index kColumnsAtOnce = 256;
+constexpr Bytes kHashedAtOnce = 4 * kMiB;
+
+template <Index kWidth>
+void cut_out(const MatrixPiece& piece, const double* rows, Index n, double* to) {
+  const StridedRange& columns = piece.columns;
+  const Index down = piece.by_columns ? 1 : columns.count, across = piece.by_columns ? piece.rows : 1;
+  for (Index j = 0, count; j < columns.count; j += count) {
+    count = std::min({columns.count - j, columns.run - j % columns.run, kColumnsAtOnce});
+    for (Index i = 0; i < piece.rows; ++i) {
+      const double* const from = rows + (i * n + columns[j]) * kWidth;
+      for (Index k = 0; k < count; ++k)
+        std::memcpy(to + (i * down + (j + k) * across) * kWidth, from + k * kWidth, kWidth * kNumberBytes);
+    }
+  }
+}
+
+// What the piece's digest is of.
+Buffer contents_of(const MatrixPiece& piece, const MatrixParts& parts, const Buffer& part) {
+  const Index width = numbers_per_entry(parts.dtype);
+  const Buffer bytes = Buffer::allocate(PieceRecord::size_of(piece, parts.dtype) - PieceRecord::kDigestSize);
+  std::memcpy(bytes.data(), &piece, sizeof piece);
+  const double* const rows =
+      &part.as<const double>()[(piece.first_row - parts.first_row(piece.part(parts))) * parts.n * width];
+  (width == 1 ? cut_out<1> : cut_out<2>)(piece, rows, parts.n,
+                                         &bytes.as<double>()[sizeof piece / kNumberBytes]);
+  return bytes;
+}
 
 }  // namespace
+
+std::vector<PieceRecord> pieces_not_in(const Buffer& part, const MatrixParts& parts,
+                                       const std::vector<PieceRecord>& headers) {
+  std::vector<PieceRecord> others;
+  for (auto next = headers.begin(), header = next; next != headers.end();) {
+    std::vector<Buffer> contents;
+    std::vector<std::string_view> views;
+    for (Bytes size = 0; next != headers.end() && size < kHashedAtOnce && views.size() < kDigestLanes;
+         size += contents.back().size())
+      views.push_back(contents.emplace_back(contents_of(next++->piece(), parts, part)).view());
+    for (const Digest& digest : sha256_of_each(views)) {
+      if (digest != header->digest()) others.push_back(*header);
+      ++header;
+    }
+  }
+  return others;
+}
 
 std::string describe(std::vector<Region> regions) {
   constexpr std::size_t kShown = 8;

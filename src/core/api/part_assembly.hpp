@@ -16,6 +16,11 @@ struct Region {
 // Such as "rows 0-9, columns 5-7; rows 20-29, columns 0-99 (counting from 0)".
 std::string describe(std::vector<Region> regions);
 
+// Those of the headers whose digests the part's numbers do not give. Only senders have made those digests, so
+// this shows any bit that has flipped on the way.
+std::vector<PieceRecord> pieces_not_in(const Buffer& part, const MatrixParts& parts,
+                                       const std::vector<PieceRecord>& headers);
+
 // Puts one part together from pieces, which may overlap where their bits agree.
 class PartAssembly {
  public:

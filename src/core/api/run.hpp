@@ -19,6 +19,12 @@ inline constexpr Index kMostParts = 240'000;
 constexpr bool is_private_run(std::string_view run) { return run.starts_with(kPrivateRunMark); }
 constexpr bool is_named_run(std::string_view run) { return !run.empty() && !is_private_run(run); }
 
+// A *launch* is SCRIPT/NUMBER: one start of a script by a batch system. It is empty outside of one.
+inline constexpr std::size_t kLongestLaunch = 64;
+constexpr bool is_other_launch(std::string_view one, std::string_view other) {
+  return one != other && one.substr(0, one.find('/')) == other.substr(0, other.find('/'));
+}
+
 // Of a name that a user has given.
 inline Status check_run_name(std::string_view name) {
   const auto allowed = [](char c) {

@@ -30,7 +30,8 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   if (!reply && is_refusal(reply.error().code)) return true;
   if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
       pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
-      pattern.ends_with("/compare") || pattern.ends_with("/senders") || pattern == "/v1/discard")
+      pattern.ends_with("/compare") || pattern.ends_with("/notes") || pattern.ends_with("/senders") ||
+      pattern == "/v1/discard")
     return false;
   if (request.method != "GET") return true;
   return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
@@ -105,6 +106,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"PUT", "/v1/jobs/{id}/model/{part}", &Api::put_model_part},
     {"PUT", "/v1/jobs/{id}/pieces", &Api::pieces},
     {"POST", "/v1/jobs/{id}/pieces/missing", &Api::pieces},
+    {"POST", "/v1/jobs/{id}/notes", &Api::put_note},
     {"POST", "/v1/jobs/{id}/compare", &Api::compare},
     {"POST", "/v1/jobs/{id}/abort", &Api::abort},
     {"POST", "/v1/jobs/{id}/assemble", &Api::assemble},

@@ -70,6 +70,7 @@ class Api {
   HttpReply commit(const HttpRequest&);
   HttpReply submit(const HttpRequest&);
   HttpReply acknowledgement(const HttpRequest&);
+  HttpReply put_note(const HttpRequest&);
   HttpReply compare(const HttpRequest&);
   HttpReply abort(const HttpRequest&);
   HttpReply hear_sender(const HttpRequest&);

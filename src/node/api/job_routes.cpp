@@ -250,6 +250,16 @@ HttpReply Api::pieces(const HttpRequest& request) {
   return reply_with();
 }
 
+HttpReply Api::put_note(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  const auto [note, memory] = read_document(request);
+  worker_.uploads()
+      .put_note({id, parse_shape(note).parts(), note.value("run", "")}, parse_note(note),
+                request.check_client_waits)
+      .value();
+  return reply_with();
+}
+
 HttpReply Api::compare(const HttpRequest& request) {
   const std::string id = managed_job(request);
   const auto [share, memory] = read_document(request);
@@ -270,7 +280,9 @@ HttpReply Api::abort(const HttpRequest& request) {
 
 HttpReply Api::assemble(const HttpRequest& request) {
   const Completion completion =
-      worker_.uploads().assemble(managed_job(request), parameter(request, "run")).value();
+      worker_.uploads()
+          .assemble(managed_job(request), parameter(request, "run"), parameter(request, "launch"))
+          .value();
   HttpReply reply;
   offload(Lane::io, [&] {
     Json document = {{"parts_left", completion.parts_left}};

@@ -97,9 +97,10 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       touch_interval_(touch_interval(settings)),
       scope_(runtime),
       assembler_(runtime, rpc, disk, members, table, store, digests_,
-                 [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
+                 [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes,
+                        std::optional<std::uint64_t> sum) {
                    const Shape shape{upload.parts.n, 1, upload.parts.dtype};
-                   store_assembled_part(upload, {upload.job_id, shape, part, digest, bytes, {}, now()});
+                   store_assembled_part(upload, {upload.job_id, shape, part, digest, bytes, {}, now(), sum});
                  }) {}
 
 Error Uploads::taken(const std::string& id) {

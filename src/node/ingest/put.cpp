@@ -10,6 +10,7 @@
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/uploads/homes.hpp"
+#include "numeric/last_digits.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -23,7 +24,7 @@ constexpr Bytes kLeastPartSize = 64 * kKiB;
 constexpr Index kMostSmallParts = 100;
 // Many senders cut a part into many files, and a small matrix's pieces are mostly their headers.
 constexpr Index kFilesPerSmallPart = 32;
-constexpr Bytes kUncountedPieces = 256 * kKiB;
+constexpr Bytes kUncountedPieces = 256 * kKiB, kUncountedNote = kKiB;
 // By then the caches have been evicted for a part that did not fit.
 constexpr Seconds kPatienceWithFullDisks{20};
 constexpr Seconds kRemembered{60};
@@ -199,6 +200,23 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
   return redundancy;
 }
 
+// Numbers with all their digits cost nothing, here or in the verdict.
+void Uploads::note_rounding(const Admitted& to, const Part& part) {
+  const auto is_unmarked = [&](const pb::Upload& upload) {
+    return upload.number() == to.upload.number && !upload.looks_rounded();
+  };
+  if (std::ranges::none_of(to.job.uploads(), is_unmarked) || to.job.state() != pb::UPLOADING ||
+      !numeric::looks_rounded(part.bytes.as<const double>()))
+    return;
+  const auto mark = [&](pb::Job& job) -> Status {
+    for (pb::Upload& upload : *job.mutable_uploads()) {
+      if (job.state() == pb::UPLOADING && is_unmarked(upload)) upload.set_looks_rounded(true);
+    }
+    return {};
+  };
+  table_.update(part.job_id, mark).value();
+}
+
 // Its pieces belong to one upload. If that has been aborted, the run's next must not get the part.
 void Uploads::store_assembled_part(const UploadKey& upload, const Part& part) {
   auto job = hints_.peek(upload.job_id, part.asked_at);
@@ -230,6 +248,7 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
                                   store::Precedence::usual, part.checksum);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(stall(job, to.upload.number));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
+  if (kind != "rhs") note_rounding(to, part);
   hold_to_quota(to, part.bytes.size());
   claims_.resume(job);
   return redundancy;
@@ -351,6 +370,13 @@ void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
     const auto holdings = store_.inventory(bucket);
     if (!holdings) return;
     for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
+  }
+  for (const pb::Upload& upload : job.uploads()) {
+    if (!is_named_run(upload.run())) continue;
+    const auto notes = store_.inventory(bucket_name("mark", job.id(), upload.number()));
+    if (!notes) return;
+    for (const store::Holding& note : notes.value())
+      stored += std::max(note.size - kUncountedNote, least_weight / kFilesPerSmallPart);
   }
   // Apart from the parts, since the pieces that have made one can stay in their files beside it.
   if (job.sent_in_pieces()) {

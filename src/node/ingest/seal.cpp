@@ -11,6 +11,7 @@
 #include "core/validation.hpp"
 #include "matrix/patches/chain.hpp"
 #include "node/ingest/marks.hpp"
+#include "node/ingest/notes.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/promised_room.hpp"
@@ -79,6 +80,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
     matrix.set_rounding(submission.matrix_rounding.value_or(rounding_of(sealed)));
     matrix.set_fingerprint(submission.fingerprint);
   }
+  if (sealed.looks_rounded()) matrix.set_looks_rounded(true);
   if (submission.options.has_entry_error()) matrix.set_entry_error(submission.options.entry_error());
   matrix.set_with_scales(submission.shape.has_scales);
   *job.mutable_rhs() = input.rhs;
@@ -150,29 +152,32 @@ void Uploads::note_other_version(const Admitted& to, const Part& part) {
 }
 
 // Each of the three waits for the workers that pause, so they wait together.
-Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Instant deadline) {
+Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Instant deadline,
+                             const std::string& launch) {
   const UploadKey key{job.id(), parts_of(upload), upload.number()};
   const bool is_open = job.state() == pb::UPLOADING, needs_senders = is_open && upload.run().empty();
   Result<Shares::Heard> heard = Shares::Heard();
   Scope roll_call;
   if (needs_senders) roll_call.spawn([&] { heard = capture([&] { return shares_.call_roll(key); }); });
   Result<Completion> completion = Completion();
-  std::set<Mark> marks;
+  Marks marks;
+  Testimony testimony;
   side_by_side(
       [&] {
         completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline); });
       },
       [&] {
         if (is_open && !needs_senders) marks = find_marks(store_, job.id(), upload.number());
+        if (!marks.aborted) testimony = weigh_notes(store_, key, marks.notes, launch);
       });
-  if (marks.contains(Mark::aborted)) {
+  if (marks.aborted) {
     abort(job.id(), upload.number()).value();
     throw Failure(begun_again(job.id()));
   }
   // A conflict that the look at the parts finds names the rows.
   const bool has_found_none =
       completion ? completion->parts_left == 0 : completion.error().code == Code::invalid;
-  if (is_open && has_found_none && (upload.contradicted() || marks.contains(Mark::contradicted)))
+  if (is_open && has_found_none && (upload.contradicted() || marks.contradicted))
     throw Failure(contradicted(job.id(), upload));
   if (!completion && completion.error().code == Code::invalid) {
     std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
@@ -181,14 +186,15 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
       return {};
     });
   }
-  if (completion->parts_left > 0 || !needs_senders) return completion.value();
+  if (completion->parts_left > 0) return completion.value();
+  if (!needs_senders) return hold_to(testimony, shares_, key, completion->digests), completion.value();
 
   // Senders are heard only once they have sent all, which may have been late in this roll call.
   const bool was_over = roll_call.size() == 0;
   roll_call.join();
   if (was_over && !heard->rows_without_sender.empty()) heard = shares_.call_roll(key);
   if (heard->rows_without_sender.empty())
-    return shares_.hold_to(heard.value(), key, completion->digests), completion.value();
+    return shares_.hold_to(heard->shares, key, completion->digests), completion.value();
   throw Failure(
       error(Code::invalid,
             "rows {} of A (counting from 0) have no sender that stays, and may be left from another "
@@ -196,7 +202,8 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
             as_ranges(heard->rows_without_sender)));
 }
 
-Result<Completion> Uploads::assemble(const std::string& id, const std::string& run) {
+Result<Completion> Uploads::assemble(const std::string& id, const std::string& run,
+                                     const std::string& launch) {
   return capture([&] {
     members_.quorum().check().value();
     const pb::Job job = table_.get(id).value();
@@ -204,7 +211,7 @@ Result<Completion> Uploads::assemble(const std::string& id, const std::string& r
     if (!takes_parts(job) || (!is_open && !job.matrix_of().empty())) return Completion();
     touch_now_and_then(id);
     const pb::Upload upload = upload_for(job, run).value();
-    const auto completion = capture([&] { return complete(job, upload, now() + kLongestAssembly); });
+    const auto completion = capture([&] { return complete(job, upload, now() + kLongestAssembly, launch); });
     // A commit ends the assembly, and drops the other uploads.
     if (!completion && !takes_parts(table_.get(id).value())) return Completion();
     return is_open ? completion.value() : Completion{completion->parts_left};

@@ -1,7 +1,7 @@
 #include "node/ingest/shares.hpp"
 
-#include <cstring>
-
+#include "core/api/part_assembly.hpp"
+#include "core/api/run.hpp"
 #include "core/validation.hpp"
 #include "node/jobs/shape.hpp"
 #include "node/uploads/assembler.hpp"
@@ -19,31 +19,24 @@ std::vector<PieceRecord> headers_in(const Buffer& headers, const MatrixParts& pa
   return PieceRecord::split(headers, parts, PieceRecord::Form::header_only);
 }
 
-// Of the bytes of the whole part in which it lies.
-PieceRecord cut_out(const MatrixPiece& piece, const MatrixParts& parts, const Buffer& part) {
-  const Bytes each = entry_bytes(parts.dtype);
-  const Buffer record = Buffer::allocate(PieceRecord::size_of(piece, parts.dtype));
-  for (Index i = 0; i < piece.rows; ++i) {
-    const Index row = piece.first_row - parts.first_row(piece.part(parts)) + i;
-    for (Index j = 0; j < piece.columns.count; ++j) {
-      const Index to = piece.by_columns ? j * piece.rows + i : i * piece.columns.count + j;
-      std::memcpy(record.data() + PieceRecord::kHeaderSize + to * each,
-                  part.data() + (row * parts.n + piece.columns[j]) * each, each);
-    }
-  }
-  return PieceRecord::seal(piece, record);
+}  // namespace
+
+void check_note(const pb::SenderNote& note, const MatrixParts& parts) {
+  check_share(note.share(), parts);
+  if (note.first_row() < 0 || note.first_row() > note.end_row() || note.end_row() > parts.n)
+    throw Failure(error(Code::invalid, "first_row and end_row are from 0 to {}, in that order", parts.n));
+  if (note.launch().size() > kLongestLaunch)
+    throw Failure(error(Code::invalid, "a launch has at most {} bytes", kLongestLaunch));
 }
 
-void mark_rows(std::vector<bool>& rows, const pb::Share& share, const MatrixParts& parts) {
+void mark_rows(std::vector<bool>& rows, const pb::Share& share, const MatrixParts& parts, bool mark) {
   for (const Index part : share.parts())
-    std::fill_n(rows.begin() + parts.first_row(part), parts.rows(part), true);
+    std::fill_n(rows.begin() + parts.first_row(part), parts.rows(part), mark);
   for (const PieceRecord& header : headers_in(Buffer::copy_of(share.piece_headers()), parts)) {
     const MatrixPiece& piece = header.piece();
-    if (piece.columns.count == parts.n) std::fill_n(rows.begin() + piece.first_row, piece.rows, true);
+    if (piece.columns.count == parts.n) std::fill_n(rows.begin() + piece.first_row, piece.rows, mark);
   }
 }
-
-}  // namespace
 
 Shares::Shares(Rpc& rpc, const Directory& directory, store::Store& store)
     : rpc_(rpc), directory_(directory), store_(store), reading_(kPartsReadAtOnce) {
@@ -93,11 +86,8 @@ bool Shares::part_has_pieces(const pb::ComparePieces& question, const Buffer& he
     validate(header.piece().part(parts) == question.part(), "pieces are of the part that they are held to");
   const auto permit = reading_.acquire();
   const Buffer bytes = store_.get({question.bucket(), question.part(), question.digest()}).value();
-  const auto agrees = [&](const PieceRecord& header) {
-    return cut_out(header.piece(), parts, bytes).digest() == header.digest();
-  };
   bool all = bytes.size() == parts.size(question.part());
-  offload(Lane::io, [&] { all = all && std::ranges::all_of(pieces, agrees); });
+  offload(Lane::io, [&] { all = all && pieces_not_in(bytes, parts, pieces).empty(); });
   return all;
 }
 
@@ -130,10 +120,11 @@ pb::Senders Shares::heard_since_asked(const pb::AskSenders& question) {
   return senders;
 }
 
-Shares::Heard Shares::call_roll(const UploadKey& upload) {
+Shares::Heard Shares::call_roll(const UploadKey& upload, const std::vector<Index>& rows) {
   const std::uint64_t roll_call = this_runtime().random();
   const std::vector<Member> workers = directory_.workers();
-  std::vector<bool> heard(upload.parts.n);
+  std::vector<bool> heard(upload.parts.n, !rows.empty());
+  for (const Index row : rows) heard[row] = false;
   std::map<Digest, pb::Share> shares;  // each once, however often it is heard
   const auto keep_asking = [&](Index i) {
     pb::AskSenders question;
@@ -145,7 +136,7 @@ Shares::Heard Shares::call_roll(const UploadKey& upload) {
       question.set_known(question.known() + reply->message.shares_size());
       for (const pb::Share& share : reply->message.shares()) {
         check_share(share, upload.parts);
-        mark_rows(heard, share, upload.parts);
+        mark_rows(heard, share, upload.parts, true);
         shares.emplace(sha256(share.SerializeAsString()), share);
       }
     }
@@ -165,9 +156,10 @@ Shares::Heard Shares::call_roll(const UploadKey& upload) {
   return outcome;
 }
 
-void Shares::hold_to(const Heard& heard, const UploadKey& upload, const std::vector<Digest>& digests) {
-  for_each_index(std::ssize(heard.shares), kSharesAtOnce, [&](Index i) {
-    if (has({upload.bucket(), upload.parts, digests}, heard.shares[i])) return;
+void Shares::hold_to(const std::vector<pb::Share>& shares, const UploadKey& upload,
+                     const std::vector<Digest>& digests) {
+  for_each_index(std::ssize(shares), kSharesAtOnce, [&](Index i) {
+    if (has({upload.bucket(), upload.parts, digests}, shares[i])) return;
     throw Failure(
         error(Code::conflict,
               "some rows of job {} were uploaded with different numbers than their sender has; give "

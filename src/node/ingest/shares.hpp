@@ -11,6 +11,11 @@
 
 namespace farsolve::node {
 
+// Throws Failure unless it can be about this matrix.
+void check_note(const pb::SenderNote& note, const MatrixParts& parts);
+// Those of which the share has all columns.
+void mark_rows(std::vector<bool>& rows, const pb::Share& share, const MatrixParts& parts, bool mark);
+
 // Holds a matrix to what its senders say that they have sent. Calls wait in a fiber, and throw Failure.
 class Shares {
  public:
@@ -35,10 +40,11 @@ class Shares {
     std::vector<Index> rows_without_sender;
   };
   // It takes a few seconds at most. Only a sender that is heard after the question counts, so one that was
-  // killed a moment ago does not.
-  Heard call_roll(const UploadKey& upload);
+  // killed a moment ago does not. Without `rows`, it asks for all.
+  Heard call_roll(const UploadKey& upload, const std::vector<Index>& rows = {});
   // Fails with conflict if a sender has sent other numbers than these parts.
-  void hold_to(const Heard& heard, const UploadKey& upload, const std::vector<Digest>& digests);
+  void hold_to(const std::vector<pb::Share>& shares, const UploadKey& upload,
+               const std::vector<Digest>& digests);
 
  private:
   struct RollCall {

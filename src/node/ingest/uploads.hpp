@@ -122,6 +122,12 @@ class Uploads {
   // Of the file of the model that the job names.
   Status put_model_part(const std::string& id, Index index, const Digest& digest, const Buffer& bytes);
 
+  // notes.cpp
+
+  // Does nothing unless the run has an open upload. See Sender for `check_waits`.
+  Status put_note(
+      const RunOfJob& of, pb::SenderNote note, const std::function<void()>& check_waits = [] {});
+
   // seal.cpp
 
   // A sender that stays says what it has sent. `job` may be a hint. While the job is uploading, it returns
@@ -129,7 +135,8 @@ class Uploads {
   Status hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share, Seconds wait = {});
   // Does for a few seconds what a commit without digests begins with. It has no digests for a job that has
   // been committed, whose matrix may be another run's.
-  Result<Completion> assemble(const std::string& id, const std::string& run = {});
+  Result<Completion> assemble(const std::string& id, const std::string& run = {},
+                              const std::string& launch = {});
   // Success is the acknowledgement, unless the submission is rereadable and the job comes back provisional.
   // Fails with corrupt if parts that it names must be sent again. `just_opened` is the job as this very
   // submission has opened it, with its claim granted.
@@ -173,6 +180,7 @@ class Uploads {
   Admitted admit_pieces(const RunOfJob& to);
   void note_refused(const RunOfJob& of, const pb::Share& share);
   store::Redundancy store_matrix_part(const Admitted& to, const Part& part, const std::string& home_site);
+  void note_rounding(const Admitted& to, const Part& part);
   void store_assembled_part(const UploadKey& upload, const Part& part);
   store::Redundancy store_part(const Admitted& to, const Part& part, const std::string& kind,
                                const std::string& home_site, const std::string& home_worker);
@@ -188,7 +196,8 @@ class Uploads {
 
   bool has_one_copy(const pb::Job& job, const pb::Upload& upload) const;
   void note_other_version(const Admitted& to, const Part& part);
-  Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max());
+  Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max(),
+                      const std::string& launch = {});
   std::vector<Digest> parts_sent_again(const pb::Job& job, const std::string& run);
   pb::Job seal(const pb::Job& open_job, Submission submission);
   pb::StoredMatrix apply_patch(const pb::Job& open_job, const Submission& submission);

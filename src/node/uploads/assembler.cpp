@@ -188,7 +188,7 @@ void Assembler::store_if_other_version(const UploadKey& upload, Index part,
     version.add(MatrixPiece::whole(upload.parts, part), earlier->as<const double>());
     if (!version.conflicts().empty()) bytes = version.bytes(), digest = sha256(bytes.view());
   });
-  if (!digest.empty()) store_part_(upload, part, digest, bytes);
+  if (!digest.empty()) store_part_(upload, part, digest, bytes, {});
 }
 
 void Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records) {
@@ -239,7 +239,7 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   if (digest.empty()) return gathered.outcome;
 
   if (std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0)
-    store_part_(upload, part, digest, gathered.bytes);
+    store_part_(upload, part, digest, gathered.bytes, gathered.checksum);
   probe(request.holders().empty() ? "node.part_assembled" : "node.part_gathered");
   std::set<std::string> holders = progress_[upload.name()][part].backups;
   holders.insert(request.holders().begin(), request.holders().end());

@@ -38,7 +38,8 @@ Result<With<Reply>> call_while_live(Rpc& rpc, const Directory& directory, const 
 class Assembler {
  public:
   // Puts a part into the store, as if a client had sent it.
-  using StorePart = std::function<void(const UploadKey&, Index part, const Digest&, const Buffer&)>;
+  using StorePart = std::function<void(const UploadKey&, Index part, const Digest&, const Buffer&,
+                                       std::optional<std::uint64_t> checksum)>;
 
   Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, control::JobTable& table,
             store::Store& store, DigestQueue& digests, StorePart store_part);

@@ -1,6 +1,7 @@
 #include "node/uploads/part_gathering.hpp"
 
 #include "core/api/part_assembly.hpp"
+#include "core/probe.hpp"
 #include "core/validation.hpp"
 
 namespace farsolve::node {
@@ -56,13 +57,32 @@ class Gathering {
     offload(Lane::io, [&] {
       write_regions(assembly_->gaps(), *part.outcome.mutable_gaps());
       write_regions(assembly_->conflicts(), *part.outcome.mutable_conflicts());
+      part.checksum = checksum(part.bytes.view());
     });
-    if (part.outcome.gaps().empty() && part.outcome.conflicts().empty())
-      part.outcome.set_digest(sources_.digests.digest_of(part.bytes));
+    if (!part.outcome.gaps().empty() || !part.outcome.conflicts().empty()) return part;
+    part.outcome.set_digest(sources_.digests.digest_of(part.bytes));
+    hold_to_senders(part);
     return part;
   }
 
  private:
+  // After the checksum and the digest were made. So a bit that flips at any moment fails this or the
+  // checksum.
+  void hold_to_senders(const GatheredPart& part) const {
+    std::vector<PieceRecord> others;
+    offload(Lane::io, [&] { others = pieces_not_in(part.bytes, upload_.parts, part.headers); });
+    const auto is_this = [&](const auto& stored) { return stored.digest() == part.outcome.digest(); };
+    if (others.empty() && std::ranges::all_of(request_.stored(), is_this)) return;
+    probe("node.assembly_damaged");
+    for (const PieceRecord& header : others) {
+      bool is_intact = true;
+      sources_.staged.read(upload_, header,
+                           [&](const PieceRecord& record) { is_intact = record.is_intact(); });
+      if (!is_intact) sources_.staged.forget(upload_, {header});
+    }
+    throw Failure(error(Code::unavailable, "part {} was damaged while it was put together", request_.part()));
+  }
+
   template <class Question>
   std::vector<PieceRecord> ask(const std::string& holder, const Question& question, Buffer payload,
                                PieceRecord::Form form) const {

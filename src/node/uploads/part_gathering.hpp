@@ -18,6 +18,7 @@ struct GatheredPart {
   // If the outcome has a digest: the part, and the pieces that are in it.
   Buffer bytes = {};
   std::vector<PieceRecord> headers = {};
+  std::uint64_t checksum = 0;
 };
 
 GatheredPart gather_part(const PartSources& sources, const pb::AssemblePart& request);

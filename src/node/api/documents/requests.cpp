@@ -162,6 +162,20 @@ pb::Share parse_share(const Json& document) {
   return share;
 }
 
+pb::SenderNote parse_note(const Json& document) {
+  pb::SenderNote note;
+  note.set_first_row(integer_in(document, "first_row", 0));
+  note.set_end_row(integer_in(document, "end_row", 0));
+  note.set_is_receipt(document.value("receipt", false));
+  note.set_launch(document.value("launch", ""));
+  if (note.is_receipt()) {
+    *note.mutable_share() = parse_share(document);
+  } else {
+    for (const Index part : integers_in(document, "parts")) note.mutable_share()->add_parts(part);
+  }
+  return note;
+}
+
 Submission parse_submission(const std::string& job_id, const Json& document) {
   Submission submission{.job_id = job_id,
                         .shape = parse_shape(document),

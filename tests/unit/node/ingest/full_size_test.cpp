@@ -59,7 +59,7 @@ TEST_P(SendersThatStay, AnswerForEveryRowAndEveryDigest) {
       return capture([&] {
         Shares& shares = worker.uploads().shares();
         const Shares::Heard heard = shares.call_roll(upload);
-        if (heard.rows_without_sender.empty()) shares.hold_to(heard, upload, digests);
+        if (heard.rows_without_sender.empty()) shares.hold_to(heard.shares, upload, digests);
         return heard.rows_without_sender;
       });
     });

@@ -53,6 +53,30 @@ TEST_F(SpoiledRuns, AreConflictsIfTheSecondVersionComesAfterTheCommitHasLooked) 
   });
 }
 
+// No worker has seen both versions.
+TEST_F(SpoiledRuns, AreConflictsIfOnlyAReceiptIsLeftOfTheSecondVersion) {
+  cluster.run([&] {
+    cluster.upload("a1", first).value();
+    const auto old = cluster.etcd.snapshot();
+    pb::SenderNote receipt;
+    receipt.set_is_receipt(true);
+    receipt.mutable_share()->add_parts(0);
+    receipt.mutable_share()->set_digest(sha256(second.parts[0].digest));
+    cluster
+        .at("b1",
+            [&](Worker& worker) {
+              return worker.uploads().put_note({"job", {160}, "run"}, receipt);
+            })
+        .value();
+    for (const char* name : {"b1", "b2", "c1"}) cluster.world.node(name).crash();
+    cluster.etcd.roll_back(old);
+    sleep_for(Seconds(60));
+    const Result<pb::Job> job = cluster.commit("a1", first);
+    ASSERT_FALSE(job);
+    EXPECT_EQ(job.error().code, Code::conflict) << job.error().message;
+  });
+}
+
 TEST_F(SpoiledRuns, ThatWereAbortedGiveNoRowsThoughTheVotersForgetThat) {
   cluster.run([&] {
     cluster.upload("a1", first).value();
@@ -80,6 +104,14 @@ TEST(Drains, ThatTheWorkersHaveNotConfirmedAreNotReportedAsDone) {
     const Status unconfirmed = cluster.once_at("a1", drain);
     ASSERT_FALSE(unconfirmed);
     EXPECT_EQ(unconfirmed.error().code, Code::unavailable);
+    sleep_for(Seconds(60));
+    for (const std::string name : {"b1", "b1", "b2"}) {
+      bool is_on_record = name == "b1";
+      cluster
+          .once_at("a1", [&](Worker& worker) { return worker.members().remove(name, {}, {}, &is_on_record); })
+          .value();
+      EXPECT_EQ(is_on_record, name == "b2");  // three of six can confirm
+    }
     for (const std::string& name : away) cluster.world.node(name).restart();
     EXPECT_TRUE(world::eventually([&] { return cluster.formed(); }));
     EXPECT_TRUE(cluster.once_at("a1", drain));

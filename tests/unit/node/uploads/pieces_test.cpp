@@ -134,6 +134,27 @@ TEST_P(Pieces, TheBackupsOfOneHomeAreSpreadOverAllOtherSites) {
   });
 }
 
+// It flips after the piece's digest was checked, and before any checksum of it is made.
+TEST_P(Pieces, ABitThatFlipsOnTheWayIntoItsPartIsNotInTheMatrix) {
+  cluster.run([&] {
+    const Buffer piece = PieceRecord::split(columns(0, 30), key.parts).at(3).bytes();
+    Index flips = 0;
+    cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
+      if (packet.payload.view() != piece.view()) return true;
+      packet.payload = Buffer::copy_of(piece.view());
+      packet.payload.as<char>().back() ^= 1, ++flips;
+      return true;
+    });
+    put("a1", piece).value();
+    cluster.world.links().set_filter({});
+    ASSERT_GT(flips, 0);
+    put("a1", columns(0, 30)).value();
+    put("a1", columns(30, 70)).value();
+    if (refusal_at("c1") != "none") put("a1", columns(0, 30)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
 TEST_P(Pieces, TheyOutliveAPowerLossEverywhere) {
   cluster.run([&] {
     put("a1", columns(0, 30)).value();
