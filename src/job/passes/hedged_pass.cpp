@@ -1,6 +1,8 @@
 #include "job/passes/hedged_pass.hpp"
 
 #include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+#include "farsolve/helpers.pb.h"
 
 namespace farsolve::job {
 namespace {
@@ -12,12 +14,15 @@ struct Lateness {
   double factor;
   Seconds margin;
 };
-using Rules = std::array<Lateness, 2>;
-constexpr Rules kAlone{{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}}};
+using Rules = std::span<const Lateness>;
+constexpr Lateness kAlone[]{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}};
 // If all of a company turned to many other copies, the reading from disk would make yet more readers late.
-constexpr Rules kInCompany{{{2, 4, Seconds(0.5)}, {20, 1.15, Seconds(0.2)}}};
-// Few, since the late reader may answer at any moment.
+constexpr Lateness kInCompany[]{{2, 2, Seconds(0.5)}, {8, 1.25, Seconds(0.2)}, {20, 1.05, Seconds(0.2)}};
+// Few, since the late reader may answer at any moment. But a company asks for all at once, so that one
+// read serves many of its members.
 constexpr Index kPartsPerSubstitute = 2, kPartsPerLastOne = 64;
+// Beyond twice the time of half of the parts.
+constexpr Seconds kWorthExplaining{0.5};
 
 class HedgedPass {
  public:
@@ -33,12 +38,14 @@ class HedgedPass {
     first.try_emplace(peers_.self());  // it is the root of the tree
     ask(first, true);
 
+    std::optional<Seconds> for_half;
     for (std::optional<Instant> late_at;; news_ = false) {
       const bool early = late_at && now() < *late_at;
       changed_.wait_for(early ? *late_at - now() : kUntilDone, [this] { return news_; });
       status_.value();
-      if (open_.empty()) return;
-      for (const Lateness& rule : common_.has_company() ? kInCompany : kAlone) {
+      if (!for_half && 2 * open_.size() <= parts_.size()) for_half = now() - began;
+      if (open_.empty()) return dismiss_late_readers(), explain(*for_half, now() - began);
+      for (const Lateness& rule : common_.has_company() ? Rules(kInCompany) : Rules(kAlone)) {
         const Instant due = began + rule.factor * (now() - began) + rule.margin;
         if (std::ssize(open_) * rule.parts_per_open <= std::ssize(parts_))
           late_at = std::min(due, late_at.value_or(due));
@@ -57,6 +64,23 @@ class HedgedPass {
     Index calls = 0;  // under way
     bool has_stand_in = false;
   };
+
+  // Or they would hold up the solves and products that come next.
+  void dismiss_late_readers() {
+    for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+      if (calls_to_[worker] == 0 || is_out(worker)) continue;
+      wire::EndPass message;
+      tree_.address(worker, *message.mutable_shared());
+      message.set_epoch(message.shared().epoch());
+      peers_.tell(worker, message, {}, Priority::urgent);
+    }
+  }
+
+  void explain(Seconds for_half, Seconds for_all) const {
+    if (for_all < 2 * for_half + kWorthExplaining) return;
+    spdlog::info("A pass over A took {:.2f} s, and half of it {:.2f}. The last rows came from {}",
+                 for_all.count(), for_half.count(), peers_[last_reader_].name());
+  }
 
   bool is_out(WorkerId worker) const { return peers_.is_lost(worker) || failed_[worker]; }
 
@@ -81,7 +105,8 @@ class HedgedPass {
       if (part.calls == 0 && part.unasked.empty()) part.unasked = {stand_in_for(number, part)};
       const auto reader = std::ranges::find_if(part.unasked, [&, calls = part.calls](WorkerId worker) {
         return calls_to_[worker] < most_calls &&
-               (calls == 0 || !dealt.contains(worker) || std::ssize(dealt[worker]) < kPartsPerSubstitute);
+               (calls == 0 || common_.has_company() || !dealt.contains(worker) ||
+                std::ssize(dealt[worker]) < kPartsPerSubstitute);
       });
       if (reader == part.unasked.end()) continue;
       if (part.calls++ > 0) probe("solve.asked_other_copy_of_late_part");
@@ -104,15 +129,21 @@ class HedgedPass {
     }
   }
 
-  void read(WorkerId worker, const std::vector<Index>& parts, bool is_first) {
+  void read(WorkerId worker, std::vector<Index> parts, bool is_first) {
     wire::ReadParts request = common_;
     if (!is_first && request.has_company()) request.mutable_company()->clear_size();
-    for (const Index part : parts) *request.add_parts() = parts_[part].block;
+    const auto planned =
+        std::ranges::stable_partition(parts, [&](Index part) { return parts_[part].planned_for != worker; });
+    for (const Index part : std::span(parts.begin(), planned.begin()))
+      *request.add_parts() = parts_[part].block;
+    assign(request.mutable_planned_parts(), planned);
     const Buffer payload = tree_.address(worker, *request.mutable_shared());
     const auto reply = peers_.call_unless_lost<wire::Done>(worker, request, payload);
     if (reply) {
       take_(worker, parts, reply->payload);
-      for (const Index part : parts) open_.erase(part);
+      for (const Index part : parts) {
+        if (open_.erase(part) > 0) last_reader_ = worker;
+      }
       return;
     }
     if (reply.error().code != Code::unavailable && reply.error().code != Code::fenced) reply.value();
@@ -131,6 +162,7 @@ class HedgedPass {
   std::map<Index, OpenPart> open_;
   std::vector<Index> calls_to_ = std::vector<Index>(peers_.size());  // under way
   std::vector<bool> failed_ = std::vector<bool>(peers_.size());
+  WorkerId last_reader_ = 0;
   std::string last_failure_;
   Status status_;
   bool news_ = false;

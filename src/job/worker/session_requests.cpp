@@ -229,7 +229,7 @@ class SessionRequests::Handlers {
     serve_bytes<wire::FillPatch>(
         [](Session& session, const auto& request, const Buffer&) { return session.fill(request), Buffer(); });
     serve_bytes<wire::KeepSlice>([](Session& session, const auto& request, const Buffer& x) {
-      return session.relay().keep(request.slice(), x), Buffer();
+      return session.relay().keep(request, x), Buffer();
     });
     serve_bytes<wire::GetSlice>([](Session& session, const auto& request, const Buffer&) {
       return session.relay().slice(request.slice());
@@ -284,6 +284,10 @@ class SessionRequests::Handlers {
         [](Session& session, const auto& request, const Buffer& rows) {
           return Done{{}, Buffer::copy_of(session.batches().store(request, rows))};
         });
+    serve_in_session<wire::SolveColumns, wire::Numbers, Session>(
+        [](Session& session, const auto& request, const Buffer& loads) {
+          return session.solve(request, loads);
+        });
     serve_in_session<wire::TryPace, wire::TriedPace, Session>([this](Session&, const auto&, const Buffer&) {
       return With{try_pace(std::min(services_.settings.batch_bytes, Settings().batch_bytes))};
     });
@@ -308,7 +312,20 @@ class SessionRequests::Handlers {
         }));
   }
 
+  template <class Message>
+  void listen_as_reader(void (*take)(InputReader&, const Message&)) {
+    registrations_.push_back(
+        services_.rpc.listen<Message>([this, take](const Address&, const Message& message, Buffer) {
+          if (const auto job_entry = working_in(message.epoch()))
+            std::ignore = capture([&] { take(job_entry->session->input(), message); });
+        }));
+  }
+
   void listen() {
+    listen_as_reader<wire::ExpectParts>(
+        [](InputReader& input, const auto& message) { input.expect(decode(message.parts())); });
+    listen_as_reader<wire::EndPass>(
+        [](InputReader& input, const auto& message) { input.broadcast().end(message.shared()); });
     Rpc& rpc = services_.rpc;
     registrations_.push_back(
         rpc.listen<wire::Wants>([this](const Address&, const wire::Wants& wants, Buffer) {

@@ -40,9 +40,9 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
   if (!has_tiles_) spawn([this, fresh] { fetch_tiles(fresh); });
   spawn([this] { fetch_multipliers(); });
   for (Index thread = 0; thread < services.directory.self().threads; ++thread) spawn([this] { compute(); });
-  const bool at_home = peers[peers.self()].site() == plan.home_site();
+  const bool will_be_asked = plan.expects_helpers() || peers[peers.self()].site() == plan.home_site();
   for (Index i = 0; i < std::ssize(team_.slabs); ++i) {
-    if (holds(team_.slabs[i]) || (at_home && team_.slabs[i].is_with(peers.self()))) begin_filling(i);
+    if (holds(team_.slabs[i]) || (will_be_asked && team_.slabs[i].is_with(peers.self()))) begin_filling(i);
   }
 }
 
@@ -243,7 +243,7 @@ Buffer TeamMember::sweep(const Slab& slab, const wire::SweepSlab& request, const
   std::vector<const Panel*> panels;
   for (Index step = slab.first; step < slab.end; ++step) panels.push_back(&factors_.panels.at(step));
   // In one turn, since a whole refinement waits for it.
-  offload(Lane::compute, [&] {
+  offload(Lane::step, [&] {
     for (auto panel = panels.begin(); request.forward() && panel != panels.end(); ++panel)
       substitute<T>(tiling_, **panel, op, Sweep::forward, y, positions.first);
     for (auto panel = panels.rbegin(); request.backward() && panel != panels.rend(); ++panel)
