@@ -13,7 +13,8 @@ LAPACK has no call that frees factors. A sweep of 100 frequencies would pin 17 T
 
 The marks fill n² numbers, so two samples for each column's length find any copy, transposed too. At n = 100,000 that is 200,000 samples for 80 GB.
 The kernel reads them (`process_vm_readv`), since another thread may unmap the memory. `/proc/self/smaps` tells which mappings are worth it: OpenBLAS reserves gigabytes that it never touches.
-The search runs before each factorisation. In any doubt, as without `/proc` or for a tiny matrix, the matrix stays until the program ends.
+The search runs before each factorisation, and took 0.36 CPU-seconds for 3.2 GB, once, on a busy machine.
+In any doubt, as without `/proc` or for a tiny matrix, the matrix stays until the program ends.
 Factors that are only in a file or on a GPU meanwhile are freed, and their next solve fails loudly.
 
 A float has 22 spare bits, and a file of "factors" from another run would match once in some 100,000 tries. So three columns in turn carry 15 bits of the key each.

@@ -9,4 +9,4 @@ Only an admin renews, or a stolen token would renew itself. The dashboard has no
 
 **Slurm** warns a batch script with a signal. The script then runs the runbook's steps: `drain --wait`, stop, `remove`.
 A worker that drains itself would need no admin's token on a batch host. But it cannot remove itself once it is down, and each one that is left would use up some of the minority that may fail.
-The test sends the signal itself. No real Slurm was run.
+The test sends the signal itself. No real Slurm was run. In one more run, a worker came and went twice beside 22 checked solves, and left in 12 and 19 s.

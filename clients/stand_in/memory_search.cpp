@@ -14,7 +14,7 @@
 namespace farsolve::stand_in {
 namespace {
 
-// A third of a second's worth. Only a tiny array takes more, and that is not worth looking for.
+// Only a tiny array takes more, and that is not worth looking for.
 constexpr int64_t kMostSamples = 1 << 20;
 constexpr int kSamplesAtOnce = 256;
 
