@@ -30,7 +30,8 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   if (!reply && is_refusal(reply.error().code)) return true;
   if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
       pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
-      pattern.ends_with("/compare") || pattern.ends_with("/senders") || pattern == "/v1/discard")
+      pattern.ends_with("/compare") || pattern.ends_with("/notes") || pattern.ends_with("/senders") ||
+      pattern == "/v1/discard")
     return false;
   if (request.method != "GET") return true;
   return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
@@ -105,6 +106,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"PUT", "/v1/jobs/{id}/model/{part}", &Api::put_model_part},
     {"PUT", "/v1/jobs/{id}/pieces", &Api::pieces},
     {"POST", "/v1/jobs/{id}/pieces/missing", &Api::pieces},
+    {"POST", "/v1/jobs/{id}/notes", &Api::put_note},
     {"POST", "/v1/jobs/{id}/compare", &Api::compare},
     {"POST", "/v1/jobs/{id}/abort", &Api::abort},
     {"POST", "/v1/jobs/{id}/assemble", &Api::assemble},
@@ -113,6 +115,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/jobs/{id}/acknowledgement", &Api::acknowledgement},
     {"POST", "/v1/jobs/{id}/senders", &Api::hear_sender},
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
+    {"POST", "/v1/jobs/{id}/solve", &Api::solve},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
     {"GET", "/v1/jobs/{id}/scales", &Api::scales},
     {"GET", "/v1/jobs/{id}/timeline", &Api::timeline},
@@ -170,7 +173,8 @@ HttpReply Api::handle(HttpRequest request) {
     // Again, since a worker that was behind learns of new tokens only as it admits the request, if then.
     AuditLog::Event event = event_of(request, without_tokens(asked, worker_, request.token), reply);
     event.detail = remark;
-    event.changes = admitted && request.method != "GET" && (reply || reply.error().code == Code::unavailable);
+    const bool only_reads = request.method == "GET" || (found && route->handle == &Api::solve);
+    event.changes = admitted && !only_reads && (reply || reply.error().code == Code::unavailable);
     audit_.note(event);
   });
   reply = capture([&] {

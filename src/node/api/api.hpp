@@ -70,6 +70,7 @@ class Api {
   HttpReply commit(const HttpRequest&);
   HttpReply submit(const HttpRequest&);
   HttpReply acknowledgement(const HttpRequest&);
+  HttpReply put_note(const HttpRequest&);
   HttpReply compare(const HttpRequest&);
   HttpReply abort(const HttpRequest&);
   HttpReply hear_sender(const HttpRequest&);
@@ -86,6 +87,9 @@ class Api {
   std::string managed_job(const HttpRequest& request);
   std::string readable_job(const HttpRequest& request);
   std::string matrix_to_reuse(const HttpRequest& request, const std::string& name);
+
+  // In held_route.cpp.
+  HttpReply solve(const HttpRequest&);
 
   // In user_routes.cpp.
   HttpReply me(const HttpRequest&);
@@ -127,6 +131,7 @@ class Api {
   FairPool document_memory_{2 * kMaxDocumentBytes, 4 * kMaxDocumentBytes};
   FairPool parsed_memory_{32 * kMiB, 16 * kMiB};
   FairPool result_memory_{64 * kMiB, 64 * kMiB};
+  FairPool held_memory_{64 * kMiB, 32 * kMiB};
   FairPool timelines_{1, 1};
   FairPool estimates_{2, 0};
   FairPool examinations_{1, 0};
@@ -136,6 +141,8 @@ class Api {
     Instant stale_at;
   } cluster_overview_;
   std::map<std::string, Instant> paced_until_;  // by user
+  // By a user and their name for it, as their latest solve has found it. Only a hint.
+  std::map<std::pair<std::string, std::string>, pb::Job> held_jobs_;
   Instant quorum_seen_;
   Scope scope_;
 };
