@@ -18,7 +18,7 @@ CHECKOUT = Path(__file__).resolve().parents[3]
 OWN = ["farsolve", "farsolve-hdf5"]
 HELPERS = ["etcd", "etcdctl", "ip", "tc"]
 FOR_CALLERS = ["lib/libfarsolve*.so*", "lib/libfarsolve[-_]*.a", "lib/pkgconfig/*", "lib/cmake/*/*",
-               "include/*.h", "include/farsolve/*", "share/farsolve/*/*"]
+               "include/*.h", "include/farsolve/*", "share/farsolve/**/*"]
 # glibc must match the machine's loader, and the others a caller's compiler.
 THE_MACHINES_OWN = re.compile(r"lib(c|m|dl|rt|pthread|resolv|mvec|stdc\+\+|gcc_s)\.so")
 # A caller may have loaded it already, and two would mix.
@@ -62,7 +62,8 @@ def _contents() -> dict[str, Path]:
     files |= {f"lib/{name}": path for name, path in shared.items()}
     files |= {f"{FOR_PROGRAMS}/{name}": path for binary in programs
               for name, path in libraries_of(binary).items() if name not in shared}
-    files |= {str(path.relative_to(build)): path for pattern in FOR_CALLERS for path in build.glob(pattern)}
+    files |= {str(path.relative_to(build)): path for pattern in FOR_CALLERS for path in build.glob(pattern)
+              if path.is_file()}
     files |= {f"share/farsolve/{name}": CHECKOUT / "deploy" / name
               for name in ("slurm/worker.sbatch", "systemd/sysctl.conf")}
     return files | {"README.txt": CHECKOUT / "deploy/bundle.txt"}
