@@ -42,3 +42,9 @@ def test_the_layouts_benchmark_uploads_and_solves_in_each_layout() -> None:
 def test_the_upload_benchmark_times_the_interfaces_against_its_sink() -> None:
     report = Running(BENCH, "upload", "-n", 300, "--alone", "--only", "Fortran", "tiles")
     assert report.wait().checked().stdout.count("\n| ") == 2 + 5
+
+
+@pytest.mark.wan
+def test_the_held_benchmark_steps_in_each_way() -> None:
+    report = Running(BENCH, "held", "-n", 200, "--workers", 4, "--steps", 2, "--loads", 5)
+    assert report.wait().checked().stdout.count("\n| 200 ") == 3
