@@ -6,6 +6,7 @@
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
 #include "client/upload/model_file.hpp"
+#include "client/upload/notes.hpp"
 #include "core/api/compact.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
@@ -166,7 +167,7 @@ void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fing
   Index left = count;
   is_ending_ = false;
   in_parallel(count, reader.takers(), [&](Index i) {
-    const Part& part = *reader.parts()[i];
+    Part& part = *reader.parts()[i];
     if (part.is_piece) {
       const Buffer record = record_of(part, reader.take(i).bytes.view());
       send_pieces(record);
@@ -175,6 +176,7 @@ void Uploader::send(std::span<Part> parts, Bytes memory, const Fingerprint* fing
     } else {
       put(part, reader.take(i), nullptr);
     }
+    std::string().swap(part.waypoints);
     const std::lock_guard lock(observer_mutex_);
     is_ending_ = --left < kLastFewParts && is_private_run(run_);
     observer_.on_progress(done += part.size(), total);
@@ -208,7 +210,9 @@ void Uploader::put(const Part& part, Body body, const std::function<Body()>& rea
   // Or the small patches of a chain would all lie on the same few workers.
   if (part.kind == "patch") home = home_of(part.index + Index(checksum(id_) % kMaxOrder));
   Request request{.method = "PUT", .content_type = kNumbers, .lent_size = body.bytes.size()};
-  request.target_at = [&, query = body.query()](const std::string& keeper) {
+  const std::string query =
+      body.query() + (part.waypoints.empty() ? "" : "&waypoints=" + to_hex(part.waypoints));
+  request.target_at = [&](const std::string& keeper) {
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}&scales={:d}", rhs_count_, has_scales_)
                         : part.kind == "patch"
                             ? fmt::format("patch_rows={}&patch_cols={}", patch_rows_, patch_cols_)
@@ -329,7 +333,8 @@ std::vector<std::string> Uploader::matrix_of(const Json& job) {
 
 std::vector<std::string> Uploader::await_assembly() {
   while (!closed_) {
-    const auto reply = call_with_room({"POST", path_ + "/assemble?run=" + escape(run_)});
+    const auto reply =
+        call_with_room({"POST", path_ + "/assemble?run=" + escape(run_) + "&launch=" + escape(own_launch())});
     if (!reply && reply.error().code == Code::invalid)
       throw Failure({Code::incomplete, reply.error().message});
     if (reply->at("parts_left") == 0) return reply->value("matrix_parts", std::vector<std::string>());

@@ -10,6 +10,7 @@
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/uploads/homes.hpp"
+#include "numeric/last_digits.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -23,7 +24,7 @@ constexpr Bytes kLeastPartSize = 64 * kKiB;
 constexpr Index kMostSmallParts = 100;
 // Many senders cut a part into many files, and a small matrix's pieces are mostly their headers.
 constexpr Index kFilesPerSmallPart = 32;
-constexpr Bytes kUncountedPieces = 256 * kKiB;
+constexpr Bytes kUncountedPieces = 256 * kKiB, kUncountedNote = kKiB;
 // By then the caches have been evicted for a part that did not fit.
 constexpr Seconds kPatienceWithFullDisks{20};
 constexpr Seconds kRemembered{60};
@@ -77,15 +78,16 @@ void Uploads::check_part(Part& part, Bytes expected_size, std::string_view array
                         expected_size, part.bytes.size()));
   }
   std::uint64_t sum = 0;
-  bool is_finite = true;
+  bool is_finite = true, is_proven = false;
   offload(Lane::io, [&] {
     for (Bytes at = 0; at < expected_size; at += kCachedStretch) {
       const Buffer stretch = part.bytes.slice(at, std::min(kCachedStretch, expected_size - at));
       sum = checksum(stretch.view(), sum);
       is_finite = is_finite && !first_not_finite(stretch.as<const double>());
     }
+    is_proven = waypoints_prove(part.bytes.view(), {part.digest, part.waypoints});
   });
-  if (digests_.digest_of(part.bytes) != part.digest) {
+  if (!is_proven && digests_.digest_of(part.bytes) != part.digest) {
     throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
                         part.index, array));
   }
@@ -109,6 +111,10 @@ void Uploads::check_rhs_part(Part& part) {
   if (part.shape.has_scales) check_scales_in(part);
 }
 
+void Uploads::expect_part(const std::string& id, Instant asked_at) {
+  if (members_.quorum().check()) scope_.spawn([=, this] { std::ignore = hints_.peek(id, asked_at); });
+}
+
 Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* parity_deferred) {
   return capture([&] {
     check_matrix_part(part);
@@ -129,7 +135,7 @@ Status Uploads::put_matrix_part(Part part, const std::string& home_site, bool* p
 Status Uploads::put_rhs_part(Part part) {
   return capture([&] {
     check_rhs_part(part);
-    store_part(admit(part.job_id, part.run, part.shape.n, {}), part, "rhs", {}, {});
+    store_part(admit(part.job_id, part.run, part.shape.n, {}, part.asked_at), part, "rhs", {}, {});
   });
 }
 
@@ -166,7 +172,9 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
   if (!to || to->job.state() != pb::UPLOADING || !control::holds_room(to->job.claim()))
     to = find(table_.get(id).value());
   if (to->job.state() != pb::UPLOADING) return to.value();
-  touch_now_and_then(id);
+  // Its creation counts as a touch, or all the workers would make one with their first parts.
+  const Seconds age(this_runtime().cluster_time_s() - to->job.timing().created_at_s());
+  if (std::chrono::abs(age) > touch_interval_) touch_now_and_then(id);
   return find(claims_.obtain(to->job));
 }
 
@@ -200,6 +208,23 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
   return redundancy;
 }
 
+// Numbers with all their digits cost nothing, here or in the verdict.
+void Uploads::note_rounding(const Admitted& to, const Part& part) {
+  const auto is_unmarked = [&](const pb::Upload& upload) {
+    return upload.number() == to.upload.number && !upload.looks_rounded();
+  };
+  if (std::ranges::none_of(to.job.uploads(), is_unmarked) || to.job.state() != pb::UPLOADING ||
+      !numeric::looks_rounded(part.bytes.as<const double>()))
+    return;
+  const auto mark = [&](pb::Job& job) -> Status {
+    for (pb::Upload& upload : *job.mutable_uploads()) {
+      if (job.state() == pb::UPLOADING && is_unmarked(upload)) upload.set_looks_rounded(true);
+    }
+    return {};
+  };
+  table_.update(part.job_id, mark).value();
+}
+
 // Its pieces belong to one upload. If that has been aborted, the run's next must not get the part.
 void Uploads::store_assembled_part(const UploadKey& upload, const Part& part) {
   auto job = hints_.peek(upload.job_id, part.asked_at);
@@ -231,6 +256,7 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
                                   store::Precedence::usual, part.checksum);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(stall(job, to.upload.number));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
+  if (kind != "rhs") note_rounding(to, part);
   hold_to_quota(to, part.bytes.size());
   claims_.resume(job);
   return redundancy;
@@ -353,6 +379,13 @@ void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
     if (!holdings) return;
     for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
   }
+  for (const pb::Upload& upload : job.uploads()) {
+    if (!is_named_run(upload.run())) continue;
+    const auto notes = store_.inventory(bucket_name("mark", job.id(), upload.number()));
+    if (!notes) return;
+    for (const store::Holding& note : notes.value())
+      stored += std::max(note.size - kUncountedNote, least_weight / kFilesPerSmallPart);
+  }
   // Apart from the parts, since the pieces that have made one can stay in their files beside it.
   if (job.sent_in_pieces()) {
     Bytes staged = 0;
@@ -396,8 +429,11 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::opti
       }
       return parts;
     };
-    if (job.has_patch()) return StoredParts{{}, safe_parts("rhs"), safe_parts("patch")};
-    return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
+    StoredParts stored;
+    side_by_side(
+        [&] { stored.rhs = safe_parts("rhs"); },
+        [&] { job.has_patch() ? stored.patch = safe_parts("patch") : stored.matrix = safe_parts("matrix"); });
+    return stored;
   });
 }
 
