@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "numeric/refinement/deflation.hpp"
 #include "numeric/refinement/remote_system.hpp"
-#include "numeric/refinement/soft_motions.hpp"
 
 namespace farsolve::numeric {
 
@@ -55,7 +55,7 @@ class Corrector {
     Group(Index n, Index capacity);
 
     Directions<E> directions;
-    SoftMotions<E> soft_motions;
+    Deflation<E> soft_motions;
     bool has_stood_still = false;
   };
   using Groups = std::map<Index, Group>;

@@ -19,7 +19,7 @@ void expect_solved_after_rounds(const ProblemOf<E>& problem) {
   EXPECT_LE(answer.passes, 12);
 }
 
-TEST(SoftMotions, OfSteelOnRubberDoNotStallTheIteration) {
+TEST(Deflation, SolvesSteelOnRubberWithTheFactorsOfRounds) {
   const Problem problem("bearing", 2400, 2);
   expect_solved_after_rounds(problem);
   expect_solved_after_rounds(with_phases(problem));

@@ -8,9 +8,9 @@ namespace farsolve::numeric {
 // residual as large as the load, and another at each solve, so an iteration stands still. This remembers such
 // solutions with their loads. What is left of a load without those has a small solution, and little rounding.
 template <Entry E>
-class SoftMotions {
+class Deflation {
  public:
-  SoftMotions(Index n, Index capacity) : capacity_(capacity), known_(n, capacity) {}
+  Deflation(Index n, Index capacity) : capacity_(capacity), known_(n, capacity) {}
 
   bool empty() const { return known_.size() == 0; }
 
