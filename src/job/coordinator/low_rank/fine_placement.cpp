@@ -9,16 +9,30 @@ namespace {
 // A holder multiplies by so many in a few milliseconds. With fewer, its messages would take longer than that.
 constexpr Bytes kSmallestPatch = 32 * kMiB;
 constexpr Index kFewestPatches = 4;
+// So many can each be sent a whole vector, for less than it costs to move the tiles onto a grid.
+constexpr Index kMostPatchesInPlace = 24;
 
 Index patches_for(FineSize size, Index workers) {
   return std::max<Index>(
       1, std::min(std::max(kFewestPatches, size.bytes / kSmallestPatch), workers / size.copies));
 }
 
+// A patch for each compressor, of its own strips.
+std::optional<FineLayout> in_place(const Holders& strips, FineSize size) {
+  std::map<WorkerId, Index> groups;
+  FineLayout layout{{}, 1, size.tolerance};
+  for (const std::vector<WorkerId>& holders : strips)
+    layout.row_group.push_back(groups.try_emplace(holders[0], std::ssize(groups)).first->second);
+  if (layout.patches() > std::min(kMostPatchesInPlace, size.bytes / kSmallestPatch)) return std::nullopt;
+  layout.holders.resize(layout.patches());
+  return layout;
+}
+
 }  // namespace
 
 FineLayout lay_out_fine_copy(std::span<const lu::WorkerSlot> worker_slots, const Holders& strips,
                              FineSize size) {
+  if (auto layout = in_place(strips, size)) return std::move(*layout);
   const Index blocks = std::ssize(strips);
   std::map<lu::SiteId, std::vector<Index>> by_site;
   for (Index strip = 0; strip < blocks; ++strip)
@@ -56,6 +70,15 @@ void deal_patches(std::span<const lu::WorkerSlot> worker_slots, const Holders& s
     const std::vector<Index> own = layout.strips_of(patch);
     if (!holders.empty() || own.empty()) continue;
     const lu::SiteId site = worker_slots[strips[own[0]][0]].site;
+    const WorkerId maker = strips[own[0]][0];
+    const bool is_in_place = layout.column_groups == 1 &&
+                             std::ranges::all_of(own, [&](Index strip) { return strips[strip][0] == maker; });
+    // Its maker, and the next at that site.
+    for (Index i = 0; is_in_place && i < std::ssize(worker_slots) && std::ssize(holders) < copies; ++i) {
+      const WorkerId worker = (maker + i) % std::ssize(worker_slots);
+      if (worker_slots[worker].site == site && worker_slots[worker].threads > 0)
+        holders.push_back(worker), ++dealt[worker];
+    }
     while (std::ssize(holders) < std::min(copies, std::ssize(takers))) {
       holders.push_back(std::ranges::min(takers, {}, [&](WorkerId worker) {
         return std::tuple(std::ranges::count(holders, worker), worker_slots[worker].site != site,

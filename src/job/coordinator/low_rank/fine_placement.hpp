@@ -15,7 +15,7 @@ struct FineSize {
 };
 
 // The strips of a row group were compressed in one site, so that its patches can be filled without a link
-// between sites. The patches have no holders yet.
+// between sites. Among few workers, it is one compressor's. The patches have no holders yet.
 FineLayout lay_out_fine_copy(std::span<const lu::WorkerSlot> worker_slots, const Holders& strips,
                              FineSize size);
 
