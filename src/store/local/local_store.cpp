@@ -275,8 +275,9 @@ bool LocalStore::scan_some(const BlockId& id, Bytes stride, std::span<const Inde
     return disk_.scan(slot.segment->name.data_path(), slot.offset + first * stride, (end - first) * stride,
                       stride, [&](Bytes offset, const Buffer& stretch) {
                         offset += first * stride;
-                        if (std::ranges::binary_search(wanted, offset / stride)) scanner(offset, stretch);
+                        // First, since it reads in order, and so brings the bytes into the cache far sooner.
                         seen.push_back(checksum(stretch.view(), seen.back()));
+                        if (std::ranges::binary_search(wanted, offset / stride)) scanner(offset, stretch);
                       });
   };
   if (sums.empty()) {
