@@ -15,7 +15,7 @@ constexpr Seconds kRetryInterval{0.2};
 constexpr Patience kPatienceForLink{Seconds(0.08)}, kPatienceForFactors{Seconds(0.3), Seconds(3)};
 // For the nearest host, once its twin has the results: to say that it has them too, and then to send them.
 constexpr Seconds kTimeToAnswer{0.06}, kTimeToSend{0.4};
-// That get a link from one relay, which gets it from the coordinator.
+// That get a link from two relays, which get it from the coordinator.
 constexpr Index kWorkersPerRelay = 16;
 // A survey that waits for its pieces takes some ten megabytes.
 constexpr Index kSurveysAheadPerThread = 8;
@@ -29,12 +29,16 @@ constexpr Seconds kLongestForChain{2};
 
 bool is_of_first_strips(const Need& need) { return need.task.kind == Kind::strip && need.task.level == 0; }
 
-WorkerId relay_of(const Peers& peers) {
-  std::vector<WorkerId> near;
-  for (WorkerId worker = 0; worker <= peers.self(); ++worker) {
-    if (peers.is_near(worker)) near.push_back(worker);
+// Both of its relays at once, since a level's first tasks wait for every worker, and some relay is often
+// paused.
+std::vector<Candidate> sources_of_links(const Peers& peers, WorkerId coordinator) {
+  std::vector<WorkerId> before;
+  for (WorkerId worker = 0; worker < peers.self(); ++worker) {
+    if (peers.is_near(worker)) before.push_back(worker);
   }
-  return near[(near.size() - 1) / kWorkersPerRelay * kWorkersPerRelay];
+  const std::size_t first = before.size() / kWorkersPerRelay * kWorkersPerRelay;
+  if (first + 2 > before.size()) return {{coordinator, kAtOnce}};
+  return {{before[first], kAtOnce}, {before[first + 1], kAtOnce}, {coordinator, kPatienceForLink}};
 }
 
 }  // namespace
@@ -64,15 +68,13 @@ void TaskHost::spawn(std::function<void()> body) {
 }
 
 void TaskHost::follow_links() {
-  std::vector<WorkerId> sources{relay_of(peers_), start_.coordinator()};
-  std::erase(sources, peers_.self());
+  const std::vector<Candidate> sources = sources_of_links(peers_, start_.coordinator());
   wire::GetLink request;
   request.set_epoch(start_.epoch());
   while (!plan().root()) {
     request.set_number(std::ssize(plan().links()));
-    const auto link = peers_.ask_any(sources, kPatienceForLink, [&](WorkerId source) {
-      return peers_.call<wire::Done>(source, request)->payload;
-    });
+    const auto link = peers_.ask_any(
+        sources, [&](WorkerId source) { return peers_.call<wire::Done>(source, request)->payload; });
     link ? add_link(request.number(), link.value()) : sleep_for(kRetryInterval);
   }
 }
@@ -101,6 +103,7 @@ bool TaskHost::is_ready_host(GroupId id) {
 
 bool TaskHost::has_turn_soon() const {
   return !abandoned_ && std::ranges::any_of(running_, [this](TaskId task) {
+    if (task.kind == Kind::remainder || task.kind == Kind::strip) return true;
     if (task.kind != Kind::elimination || task.level == 0 || plan().is_closed(task.level)) return false;
     const auto [level, colour] = urgency_of(plan(), task);
     return colour <= (latest_round_.first == level ? latest_round_.second : -1) + kRoundsOfNotice;
@@ -268,6 +271,7 @@ void TaskHost::keep(TaskId task, Results results) {
   if (!held_.fits(task, results)) stop_for_other_bits();
   held_.results[task] = std::move(results);
   running_.erase(task);
+  if (task.level > 0 && task.kind <= Kind::remainder) chain_passed_at_ = now() + kTimeToSend;
   changed_.notify();
 }
 
@@ -366,7 +370,6 @@ Results TaskHost::eliminate(TaskId task) {
   });
   compute(task, "eliminate", [&] { results = finish(pieces); });
   --surveys_ahead_;
-  if (task.level > 0) chain_passed_at_ = now() + kTimeToSend;
   if (!plan().is_closed(task.level)) begin(task.as(Kind::later_pieces));
   return results;
 }
