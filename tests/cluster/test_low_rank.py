@@ -321,7 +321,7 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
             nonlocal asked_at
             looks.append((asked_at, time.monotonic(), job))
             asked_at = time.monotonic()
-            if job["phase"] == "factoring":
+            if job["phase"] == "factoring" or job["activity"].startswith("compressing"):
                 (scratch / "slow").touch()
             return bool(job["state"] == "solved")
 

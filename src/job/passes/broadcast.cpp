@@ -18,8 +18,10 @@ constexpr Index kCellSize = 16, kMostCuts = 4;
 constexpr Index kChunksUnderWay = 32;
 // With a relay, beyond what the chunks may take at these rates: while it is silent, and while it answers
 // pings.
-constexpr Patience kPatience{Seconds(0.04), Seconds(0.5)};
-constexpr double kUsualBytesPerS = 60e6, kLeastBytesPerS = 10e6;
+constexpr Patience kPatience{Seconds(0.04), Seconds(0.15)};
+constexpr double kUsualBytesPerS = 100e6, kLeastBytesPerS = 20e6;
+// Beyond its cell, a second relay costs another copy between sites, and it may be that link which is slow.
+constexpr double kMorePatienceBeyondCell = 10;
 // A relay that was passed by is asked second for so long, or its queue would only grow.
 constexpr Seconds kTimeToCatchUp{2};
 // A root that does not have the bytes by then has lost its own request, which is not sent again.
@@ -77,7 +79,8 @@ BroadcastTree::BroadcastTree(const Peers& peers, Stream stream, Index pass, Buff
   std::string& relays = *common_.mutable_relays();
   relays.resize(ceil_div(peers.size(), 8));
   for (const WorkerId worker : workers) {
-    if (worker != peers.self() && !peers.is_lost(worker)) relays[worker / 8] |= char(1 << worker % 8);
+    if (worker != peers.self() && !peers.is_lost(worker) && !peers.is_slow(worker))
+      relays[worker / 8] |= char(1 << worker % 8);
   }
 }
 
@@ -141,13 +144,18 @@ class Broadcast::Vector {
     return workers;
   }
 
-  // Helpers' streams queue behind each other.
-  Patience patience() const {
+  // A level is left out only if its relays are silent. Helpers' streams queue behind each other.
+  std::vector<Candidate> with_patience(const std::vector<WorkerId>& sources, Index level) const {
     const Index ahead =
-        shared_.stream() == kCoordinatorsStream ? std::min(chunks(), kChunksUnderWay) : kChunksUnderWay;
+        shared_.stream() == kCoordinatorsStream ? std::min(chunks(), kChunksUnderWay) : 2 * kChunksUnderWay;
     const auto size = double(ahead * shared_.chunk_size());
-    return {kPatience.quiet + Seconds(size / kUsualBytesPerS),
-            kPatience.longest + Seconds(size / kLeastBytesPerS)};
+    const Seconds quiet = kPatience.quiet + Seconds(size / kUsualBytesPerS);
+    const Seconds longest = (kPatience.longest + Seconds(size / kLeastBytesPerS)) *
+                            (level == kOfCell ? 1 : kMorePatienceBeyondCell);
+    std::vector<Candidate> candidates;
+    for (const WorkerId source : sources)
+      candidates.push_back({source, {quiet, source == peers_.self() ? kUntilDone : longest}});
+    return candidates;
   }
 
   void fetch(Index number, Index level) {
@@ -170,7 +178,7 @@ class Broadcast::Vector {
       return bytes;
     };
     const Buffer got =
-        order[0] == peers_.self() ? ask(order[0]) : peers_.ask_any(order, patience(), ask).value();
+        order[0] == peers_.self() ? ask(order[0]) : peers_.ask_any(with_patience(order, level), ask).value();
     if (has(number)) return;
     if (bytes_.empty()) bytes_ = Buffer::allocate(shared_.size());
     validate(got.size() == chunk(number).size(), "a chunk comes whole");

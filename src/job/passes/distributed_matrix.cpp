@@ -75,6 +75,11 @@ void DistributedMatrix::relieve_slow_readers(const std::vector<double>& paces) {
       --excess[readers[0]], std::iter_swap(readers.begin(), other);
   }
   announce(readers());
+  std::set<WorkerId> slow;
+  for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+    if (is_slow(worker) && worker != peers_.self()) slow.insert(worker);
+  }
+  peers_.set_slow(std::move(slow));
 }
 
 void DistributedMatrix::announce(const wire::PlacedParts& parts) {

@@ -22,7 +22,8 @@ class DistributedMatrix {
   // The same for a helper.
   wire::PlacedParts readers() const;
   void set_readers(const wire::PlacedParts& parts);
-  // Readers that were far slower than most, by these paces, leave some of their parts to the other holders.
+  // Readers that were far slower than most, by these paces, leave some of their parts to the other holders,
+  // and relay nothing.
   void relieve_slow_readers(const std::vector<double>& paces);
   // Tells the first readers of the parts that they do not have in their plans.
   void announce(const wire::PlacedParts& parts);

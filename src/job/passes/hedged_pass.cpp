@@ -20,7 +20,7 @@ constexpr Lateness kAlone[]{{2, 1.5, Seconds(0.1)}, {8, 1.1, Seconds(0.06)}};
 constexpr Lateness kInCompany[]{{2, 2, Seconds(0.5)}, {8, 1.25, Seconds(0.2)}, {20, 1.05, Seconds(0.2)}};
 // Few, since the late reader may answer at any moment. But a company asks for all at once, so that one
 // read serves many of its members.
-constexpr Index kPartsPerSubstitute = 2, kPartsPerLastOne = 64;
+constexpr Index kPartsPerSubstitute = 2, kTurnsOfSubstitutes = 4, kPartsPerLastOne = 64;
 // Beyond twice the time of half of the parts.
 constexpr Seconds kWorthExplaining{0.5};
 
@@ -98,6 +98,8 @@ class HedgedPass {
   // The last ones lie with two late readers. Either gives those few sooner than all of its own.
   Deal deal(bool late) {
     const Index most_calls = late && std::ssize(open_) * kPartsPerLastOne <= std::ssize(parts_) ? 2 : 1;
+    const Index most_parts =
+        std::max(kPartsPerSubstitute, std::ssize(open_) / (kTurnsOfSubstitutes * peers_.size()));
     Deal dealt;
     for (auto& [number, part] : open_) {
       if (part.calls > 0 && !late) continue;
@@ -106,7 +108,7 @@ class HedgedPass {
       const auto reader = std::ranges::find_if(part.unasked, [&, calls = part.calls](WorkerId worker) {
         return calls_to_[worker] < most_calls &&
                (calls == 0 || common_.has_company() || !dealt.contains(worker) ||
-                std::ssize(dealt[worker]) < kPartsPerSubstitute);
+                std::ssize(dealt[worker]) < most_parts);
       });
       if (reader == part.unasked.end()) continue;
       if (part.calls++ > 0) probe("solve.asked_other_copy_of_late_part");

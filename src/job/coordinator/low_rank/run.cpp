@@ -327,7 +327,7 @@ void Run::start_team() {
   plain.set_compressed_bytes(job_journal_.attempt().compressed_bytes());
   plain.set_matrix_bytes(ring_bytes());
   plain.set_home_site(worker_group_.peers()[worker_group_.self()].site());
-  plain.set_expects_helpers(!borrows() && Helpers::are_expected(services_.settings, job_journal_.job()));
+  plain.set_expects_helpers(!finished() && Helpers::are_expected(services_.settings, job_journal_.job()));
   if (!rounds_) encode_holders(compression_.holders(), *plain.mutable_strips());
   wire::StartTeam with_checkpoint = plain;
   for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();

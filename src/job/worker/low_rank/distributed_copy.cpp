@@ -112,11 +112,11 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
     wire::KeepSlice keep;
     keep.set_epoch(epoch_);
     *keep.mutable_slice() = request.slice();
-    const auto give_to = [&](WorkerId keeper) {
-      keeping.spawn(
-          [this, keep, keeper, x = slices[in]] { std::ignore = peers_.call<wire::Done>(keeper, keep, x); });
+    const auto give = [this, slice = slices[in]](const wire::KeepSlice& request, WorkerId keeper) {
+      return peers_.call<wire::Done>(keeper, request, slice)->payload;
     };
-    if (relays[in] != peers_.self()) give_to(peers_.self());
+    if (relays[in] != peers_.self())
+      keeping.spawn([=, this] { std::ignore = capture([&] { give(keep, peers_.self()); }); });
     for (Index out = 0; out < outs; ++out) {
       const Index patch = patch_of(in, (out + turn_ / 2) % outs);
       for (const WorkerId holder : layout_.holders[patch]) {
@@ -124,7 +124,9 @@ void DistributedCopy::add_tiled_product(Op op, View<const E> x, View<E> z) {
         if (near_relays.try_emplace({in, site_of(patch)}, holder).second) keep.add_pass_on_to(holder);
       }
     }
-    give_to(relays[in]);
+    keeping.spawn([=, this, keepers = std::array{relays[in], peers_.self()}] {
+      std::ignore = peers_.ask_any(keepers, {patience_for(x.cols).quiet / 2}, std::bind_front(give, keep));
+    });
   }
   const auto add_slice = [&](Index out) {
     const BlockVectors vectors = vectors_of(patch_of(0, out), !plain);

@@ -17,6 +17,9 @@ constexpr Patience kPatience{Seconds(0.04), Seconds(3)}, kPatienceInQueue{Second
 // Of the median shelf's time. The first solves also wait for the shelves to be filled.
 constexpr double kSlowShelf = 1.5;
 constexpr Index kFirstSolves = 2;
+// A twin in this site is asked once a round has taken twice as long as half of its shelves, and this part of
+// the patience with a silent holder.
+constexpr double kMarginForTwin = 0.25;
 // To copy fewer takes less time than to pass the work to a thread.
 constexpr Index kMostEntriesOnLoop = 1 << 19;
 
@@ -167,15 +170,32 @@ void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, Vie
     for (const Index number : groups) visit.groups.push_back(&footprints_[number]);
     entries += rows_in(visit.groups, true) * y.cols;
   }
+  const Instant set_out = now();
+  Index back = 0;
+  std::optional<Instant> late_at;
+  Signal half_are_back;
   for_each_index(std::ssize(visits), std::ssize(visits), [&](Index i) {
     Visit& visit = visits[i];
     Matrix<T> sent;
     run_for_entries(entries, [&] { sent = lu::skeleton::rows_to_send<T>(visit.groups, sweep, y); });
     ShelfPace& pace = paces_[visit.request.shelf()];
     const Instant began = now();
-    visit.back = ask(team_.shelves[visit.request.shelf()], turn_ + pace.changes, visit.request, sent.buffer(),
-                     "rounds.twin_shelf_was_first");
-    pace.waited += now() - began;
+    const std::vector<WorkerId>& holders = team_.shelves[visit.request.shelf()];
+    const Index turn = turn_ + pace.changes;
+    const auto ask_first = [&](Index whom) {
+      visit.back = ask(holders, whom, visit.request, sent.buffer(), "rounds.twin_shelf_was_first");
+    };
+    const auto ask_twin_if_late = [&] {
+      half_are_back.wait([&] { return late_at.has_value(); });
+      sleep_for(*late_at - now());
+      ask_first(turn + 1);
+      pace = {.changes = turn + 1 - turn_};
+    };
+    const bool has_twin = visits.size() > 1 && in_order(holders, turn)[0] != in_order(holders, turn + 1)[0];
+    has_twin ? race({[&] { ask_first(turn); }, ask_twin_if_late}).value() : ask_first(turn);
+    if (++back == ceil_div(std::ssize(visits), 2))
+      late_at = now() + (now() - set_out) + kMarginForTwin * patience_.quiet, half_are_back.notify();
+    if (turn == turn_ + pace.changes) pace.waited += now() - began;
   }).value();
   run_for_entries(entries, [&] {
     for (const Visit& visit : visits) lu::skeleton::take_back<T>(visit.groups, sweep, visit.back, y);
