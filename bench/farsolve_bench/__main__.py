@@ -161,9 +161,11 @@ def add_many_jobs(commands: Commands) -> None:
     small.add_argument("--seed", type=int, default=Case.seed)
 
     played = command(commands, "day", "a day's jobs, among faults", job_options,
-                     lambda asked: day.benchmark(Case.of(asked), Day.of(asked), asked.records))
+                     lambda asked: day.benchmark(Case.of(asked), Day.of(asked), asked.records,
+                                                 asked.estimates))
     Day.add_options(played)
     played.add_argument("--records", type=Path, metavar="FOLDER", help="keep the day's record and the logs")
+    played.add_argument("--estimates", action="store_true", help="ask for one as each matrix arrives")
 
     whole = command(commands, "predict", "the sweep day, from the record of its busiest quarter of an hour",
                     lambda parser: parser.add_argument("record", type=Path, metavar="RECORD.json"),

@@ -25,6 +25,7 @@ from farsolve_machines.day.participant import Participant
 from farsolve_machines.day.schedule import Day
 from farsolve_machines.machine import Machine
 
+from . import estimates
 from .case import Case
 from .table import Table
 
@@ -110,26 +111,32 @@ def _keeping(cluster: Cluster, folder: Path, records: Path) -> Iterator[None]:
             shutil.copy(str(file), records)
 
 
-def _play(case: Case, day: Day, records: Path | None, violations: list[Violation]) -> report.Record:
-    with (case.cluster() as cluster, case.folder() as folder, ThreadPoolExecutor(case.workers) as threads,
+def _play(case: Case, day: Day, records: Path | None, with_estimates: bool,
+          violations: list[Violation]) -> report.Record:
+    with (case.cluster() as cluster, case.folder() as folder,
+          ThreadPoolExecutor(case.workers + 1) as threads,
           _keeping(cluster, folder, records) if records else nullcontext(),
+          nullcontext(with_estimates and cluster.ask("estimate", day.n)),  # only an idle one is measured
           _audited(cluster, day, folder / "audit", violations) if day.sweep else nullcontext()):
         workers = cluster.nodes("worker")
         machines = [LocalMachine(cluster, workers, number, folder) for number in range(len(workers))]
         participants = threads.map(lambda machine: Participant(machine, day).play(), machines)
-        record = DayLeader(machines[0], day).play()
+        leader = DayLeader(machines[0], day)
+        said = threads.submit(estimates.ask_at_arrivals, cluster, day.arrivals(len(workers)) * with_estimates)
+        record = leader.play() | {"estimates": said.result()}
         list(participants)
         if records:
             (records / f"day{day.seed}.json").write_text(json.dumps(record))
     return record
 
 
-def benchmark(case: Case, day: Day, records: Path | None) -> list[Table]:
+def benchmark(case: Case, day: Day, records: Path | None, with_estimates: bool) -> list[Table]:
     violations: list[Violation] = []
-    record = _play(case, day, records, violations)
+    record = _play(case, day, records, with_estimates, violations)
     passed = report.passed(record) and not violations
     figures = report.summary(record) | {"passed": "yes" if passed else "NO"}
     return [Table("Each job, in seconds.", report.job_rows(record)),
+            *([estimates.table(record)] if with_estimates else []),
             Table("Broken promises.", [{"rule": each.rule, "how": each.detail} for each in violations]),
             Table(f"{day}, on {case.workers} workers, {case.rtt_ms} ms and {case.mbit:g} Mbit/s apart.",
                   [{"figure": name, "value": value} for name, value in figures.items()], passed)]
