@@ -23,16 +23,18 @@ constexpr double kRoundTripsToUpload = 20, kRoundTripsToStart = 12;
 // Of A, in each pass, for each right-hand side: the residual, its bound and the triangular solves.
 constexpr double kFlopsPerEntry = 6;
 
-constexpr Index kMostPrecedents = 16;
-constexpr double kSimilarOrder = 0.35;  // as the logarithm of a ratio
+constexpr Index kMostPrecedents = 64;
+constexpr double kSimilarOrder = 0.35, kSimilarSlowdown = 0.5;  // as logarithms of ratios
 constexpr double kWeightOfOtherKind = 0.3, kWeightOfOlder = 0.7, kWeightOfModel = 0.1;
 constexpr double kMostCorrection = 4;
 
 Bytes rhs_bytes(const pb::Job& job) { return job.n() * job.rhs_count() * entry_bytes(job.dtype()); }
 
 // From 0 to 1.
+double similarity(double ratio, double width) { return std::exp(-std::pow(std::log(ratio) / width, 2) / 2); }
+
 double similarity(const pb::Job& one, const pb::Job& other) {
-  return std::exp(-std::pow(std::log(double(one.n()) / double(other.n())) / kSimilarOrder, 2) / 2);
+  return similarity(double(one.n()) / double(other.n()), kSimilarOrder);
 }
 
 bool overlap(const pb::Job& solved, const pb::Job& other) {
@@ -41,25 +43,35 @@ bool overlap(const pb::Job& solved, const pb::Job& other) {
          (two.ended_at_s() == 0 || two.ended_at_s() > one.started_at_s());
 }
 
-bool went_smoothly(const pb::Job& job) {
+bool took_one_attempt(const pb::Job& job) {
   return job.state() == pb::SOLVED && job.attempts_size() == 1 && !job.attempts(0).reused_factors() &&
-         job.recoveries().empty() && scheduler::holders_of(job, 1) > 0;
+         scheduler::holders_of(job, 1) > 0;
 }
 
-// The latest jobs that had a healthy cluster to themselves.
+// What it was expected to lose to pauses and company.
+double slowdown_of(const pb::Job& job) {
+  return job.attempts(0).method() == pb::DENSE
+             ? 1
+             : std::max(1.0, job.low_rank_allocation().expected().slowdown());
+}
+
+// The latest. A dense one must have had a healthy cluster to itself, which on a busy day no job has.
 std::vector<pb::Job> precedents_among(std::span<const pb::Job> jobs) {
-  std::vector<const pb::Job*> smooth;
+  std::vector<const pb::Job*> solved;
   for (const pb::Job& job : jobs) {
-    if (went_smoothly(job)) smooth.push_back(&job);
+    if (took_one_attempt(job)) solved.push_back(&job);
   }
-  std::ranges::stable_sort(smooth, std::greater(), [](auto* job) { return job->timing().ended_at_s(); });
-  std::vector<pb::Job> alone;
-  for (const pb::Job* job : smooth) {
-    if (std::ssize(alone) == kMostPrecedents) break;
-    if (std::ranges::none_of(jobs, [&](const pb::Job& other) { return overlap(*job, other); }))
-      alone.push_back(*job);
+  std::ranges::stable_sort(solved, std::greater(), [](auto* job) { return job->timing().ended_at_s(); });
+  std::vector<pb::Job> precedents;
+  for (const pb::Job* job : solved) {
+    if (std::ssize(precedents) == kMostPrecedents) break;
+    const auto ran_beside = [&](const pb::Job& other) { return overlap(*job, other); };
+    if (job->attempts(0).method() == pb::LOW_RANK
+            ? scheduler::lost_little_to_faults(*job)
+            : job->recoveries().empty() && std::ranges::none_of(jobs, ran_beside))
+      precedents.push_back(*job);
   }
-  return alone;
+  return precedents;
 }
 
 }  // namespace
@@ -86,7 +98,7 @@ Predictor::Predictor(const wire::Calibration& calibration, std::vector<Member> w
   stored_bytes_per_s_ = calibration.stored_bytes_per_s();
 }
 
-Predictor::Run Predictor::run(const pb::Job& job) const {
+Predictor::Run Predictor::run(const pb::Job& job, double slowdown) const {
   const std::vector<control::QueuePlace> queue{{.id = {}, .user = {}, .reason = {}, .outline = job}};
   const scheduler::Team team =
       scheduler::Reservations(queue, workers_, settings_, hardware_).offer(queue[0]).team;
@@ -94,7 +106,7 @@ Predictor::Run Predictor::run(const pb::Job& job) const {
   // As for boundary elements.
   attempt.set_split_products(attempt.method() == pb::DENSE && attempt.precision() == pb::FP32);
   Run run = modelled(job, attempt, team);
-  const double factor = correction(job, attempt);
+  const double factor = slowdown * correction(job, attempt, slowdown);
   run.solve *= factor, run.load_cases *= factor;
   return run;
 }
@@ -123,7 +135,7 @@ Predictor::Run Predictor::modelled(const pb::Job& job, const pb::Attempt& attemp
 }
 
 // A weighted geometric mean of measured ÷ modelled, in which the model itself counts a little, as 1.
-double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt) const {
+double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt, double slowdown) const {
   double sum = 0, weights = kWeightOfModel, youth = 1;
   for (const pb::Job& past : precedents_) {
     const pb::Attempt& made = past.attempts(0);
@@ -132,11 +144,14 @@ double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt) con
         made.method() == pb::DENSE ? std::min(hardware_.sites, past.row_groups()) : hardware_.sites;
     const scheduler::Team team{scheduler::holders_of(past, hardware_.workers), threads_, sites,
                                past.row_groups(), made.panel_width()};
-    const double ratio = Seconds(past.timing().solve_s()) / modelled(past, made, team).solve;
+    const double ratio =
+        Seconds(past.timing().solve_s()) / slowdown_of(past) / modelled(past, made, team).solve;
     const bool same_kind = made.precision() == attempt.precision() &&
                            past.matrix().dtype() == job.matrix().dtype() &&
                            past.matrix().has_computed() == job.matrix().has_computed();
-    const double likeness = similarity(job, past) * (same_kind ? 1 : kWeightOfOtherKind);
+    const double likeness = similarity(job, past) *
+                            similarity(std::max(1.0, slowdown) / slowdown_of(past), kSimilarSlowdown) *
+                            (same_kind ? 1 : kWeightOfOtherKind);
     sum += youth * likeness * std::log(std::clamp(ratio, 1 / kMostCorrection, kMostCorrection));
     weights += youth * likeness;
     youth *= std::pow(kWeightOfOlder, likeness);

@@ -10,8 +10,8 @@
 
 namespace farsolve::diagnostics {
 
-// How long a job would take alone on a healthy cluster: the cost model, at the rates of a calibration, and
-// corrected by how wrong that is for the cluster's recent jobs.
+// How long a job would take: the cost model, at the rates of a calibration, and corrected by how wrong that
+// is for the cluster's recent jobs of a like size, kind and company.
 class Predictor {
  public:
   struct Run {
@@ -25,7 +25,8 @@ class Predictor {
             std::span<const pb::Job> jobs);
 
   // Of `job`, these need only the shape and the options. If it may be compressed, it is taken to compress.
-  Run run(const pb::Job& job) const;
+  // `slowdown` is what a forecast expects of its company.
+  Run run(const pb::Job& job, double slowdown = 1) const;
   // Until it can start, if clients send as fast as the cluster stores, and stay to the end.
   Seconds upload(const pb::Job& job) const;
 
@@ -35,7 +36,7 @@ class Predictor {
  private:
   Run modelled(const pb::Job& job, const pb::Attempt& attempt, const scheduler::Team& team) const;
   Seconds modelled_upload(const pb::Job& job, bool defers_parity) const;
-  double correction(const pb::Job& job, const pb::Attempt& attempt) const;
+  double correction(const pb::Job& job, const pb::Attempt& attempt, double slowdown) const;
 
   const std::vector<Member> workers_;
   const Settings& settings_;

@@ -29,17 +29,13 @@ constexpr double kGainWorthStoring = 1.2;
 
 constexpr Seconds kShortestLesson{3};
 constexpr double kWeightOfOneJob = 0.4;
-// Of a low-rank solve, what recoveries may have taken. Among many workers, few jobs see no fault.
-constexpr double kMostRecovering = 0.25;
 
 bool is_a_lesson(const pb::Job& job, bool was_alone) {
   if (job.state() != pb::SOLVED || job.attempts_size() != 1 || job.attempts(0).reused_factors() ||
       job.rhs_count() > 1 || Seconds(job.timing().factor_s()) < kShortestLesson)
     return false;
   if (job.attempts(0).method() == pb::DENSE) return was_alone && job.recoveries().empty();
-  double recovering_s = 0;
-  for (const pb::Recovery& recovery : job.recoveries()) recovering_s += recovery.recovery_s();
-  return recovering_s <= kMostRecovering * job.timing().solve_s();
+  return lost_little_to_faults(job);
 }
 
 }  // namespace

@@ -183,6 +183,13 @@ Index holders_of(const pb::Job& job, Index workers) {
   return job.row_groups() > 0 && job.progress().workers() >= job.row_groups() ? job.progress().workers() : 0;
 }
 
+bool lost_little_to_faults(const pb::Job& job) {
+  constexpr double kMostRecovering = 0.25;
+  double recovering_s = 0;
+  for (const pb::Recovery& recovery : job.recoveries()) recovering_s += recovery.recovery_s();
+  return recovering_s <= kMostRecovering * job.timing().solve_s();
+}
+
 // Dense tiles count in FP64, since any job may fall back to it, even from its refinement.
 Bytes memory_of(const Problem& problem, Index workers) {
   const Bytes of_model = problem.model ? problem.model->memory : 0;

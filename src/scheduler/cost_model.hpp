@@ -95,6 +95,9 @@ Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware)
 // The size of a solved job's Team, in a cluster of so many workers. Zero if its record does not tell.
 Index holders_of(const pb::Job& job, Index workers);
 
+// Whether a solved job's time is worth learning from. Among many workers, few jobs see no fault.
+bool lost_little_to_faults(const pb::Job& job);
+
 // On its busiest worker, with room for whichever rung of the same method follows.
 Bytes memory_of(const Problem& problem, Index workers);
 

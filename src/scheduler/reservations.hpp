@@ -14,6 +14,10 @@
 
 namespace farsolve::scheduler {
 
+// Of each method. Two more jobs fill the gaps of one, and a fourth would only slow the others. But a low-rank
+// job is over long before a dense one would make way for it.
+inline constexpr Index kMostJobsOnWorker = 3;
+
 // What one job takes of the cluster. Times are from now.
 struct Reservation {
   double utilisation() const;  // of its workers' threads, if it had them to itself

@@ -56,7 +56,7 @@ Json seconds_of(const QueuePlace& newcomer, std::vector<QueuePlace> queue,
       scheduler::forecast(queue, workers, settings, predictor.hardware(), background).at({}).start;
   return {{"upload", upload.count()},
           {"queued", wait.count()},
-          {"solve", slowdown * predictor.run(newcomer.outline).solve.count()}};
+          {"solve", predictor.run(newcomer.outline, slowdown).solve.count()}};
 }
 
 Bytes peak_memory(const Shape& shape, const std::string& precision, Index workers) {
