@@ -24,7 +24,7 @@ struct Folder {
 inline constexpr Folder kJobs{"job/"};                 // JobRecord
 inline constexpr Folder kUploads{"upload/"};           // JobSummary; modified when touched
 inline constexpr Folder kQueue{"queue/"};              // JobSummary; created at the commit
-inline constexpr Folder kProvisional{"provisional/"};  // empty; while a job awaits its acknowledgement
+inline constexpr Folder kProvisional{"provisional/"};  // until its acknowledgement: the parity that it owes
 inline constexpr Folder kUnrecorded{"unrecorded/"};    // empty; while a job needs_record()
 inline constexpr Folder kServed{"served/"};            // empty; modified when the user's matrix gets room
 inline constexpr Folder kEnded{"ended/"};           // JobSummary, at its last epoch; each user's latest runs

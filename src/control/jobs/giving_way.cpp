@@ -46,12 +46,30 @@ bool can_give_way(const pb::Job& job) {
          holds_room(job.claim()) && job.claim().matrix_size() > 0;
 }
 
+void release_shared_matrices(JobTable& table, const std::string& but_bucket) {
+  const auto holds_another = [&](const pb::Claim& claim) {
+    return claim.state() == pb::Claim::WAITING && !has_given_way(claim) && !claim.shared_bucket().empty() &&
+           claim.shared_bucket() != but_bucket;
+  };
+  const auto release = [&](pb::Job& job) -> Status {
+    if (job.state() == pb::UPLOADING && holds_another(job.claim()))
+      job.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s());
+    return {};
+  };
+  const DiskDemand demand = table.disk_demand().value();
+  for (const Upload& upload : demand.uploads) {
+    if (holds_another(upload.claim)) std::ignore = table.update(upload.id, release);
+  }
+}
+
 void RoomShortage::note(JobTable& table, const std::string& job_id) {
   since_ = since_.value_or(now());
   if (now() - *since_ < kTimeForCaches) return;
   since_ = now();
   std::ignore = capture([&] {
-    if (!is_acknowledged(table.peek(job_id).value())) return;
+    const pb::Job job = table.peek(job_id).value();
+    release_shared_matrices(table, job.matrix().bucket());
+    if (!is_acknowledged(job)) return;
     take_back_uploads(table);
     take_back_latest_provisional(table);
   });

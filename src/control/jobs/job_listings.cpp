@@ -14,6 +14,9 @@
 namespace farsolve::control {
 namespace {
 
+// Parity that has not come by then waits for an operator, and holds nobody up.
+constexpr Seconds kLongestOwed{900};
+
 Result<std::vector<std::string>> names_in(KeyValue& etcd, const Folder& folder) {
   return capture([&] {
     const Outcome seen = etcd.peek({{folder.all()}}).value();
@@ -92,7 +95,7 @@ Result<std::vector<Upload>> JobTable::uploads(Freshness freshness) {
 
 Result<DiskDemand> JobTable::disk_demand(Freshness freshness) {
   return capture([&] {
-    Outcome seen = read({{kUploads.all()}, {kQueue.all()}, {kServed.all()}}, freshness);
+    Outcome seen = read({{kUploads.all()}, {kQueue.all()}, {kServed.all()}, {kProvisional.all()}}, freshness);
     DiskDemand disk_demand{.uploads = fair_uploads(std::move(seen.reads[0]), seen.reads[2])};
     for (const Entry& entry : seen.reads[1]) {
       const auto summary = decode<pb::JobSummary>(entry);
@@ -100,6 +103,12 @@ Result<DiskDemand> JobTable::disk_demand(Freshness freshness) {
       if (summary.claim().state() == pb::Claim::LAPSED) continue;
       disk_demand.acknowledged.push_back(summary.claim());
       disk_demand.matrix_sizes.push_back(matrix_size_of(summary.outline()));
+    }
+    for (const Entry& entry : seen.reads[3]) {
+      const auto summary = decode<pb::JobSummary>(entry);
+      if (summary.has_claim() &&
+          Seconds(this_runtime().cluster_time_s() - summary.outline().timing().ended_at_s()) < kLongestOwed)
+        disk_demand.owed_parity[summary.claim().shared_bucket()] = summary.claim().shared_size();
     }
     return disk_demand;
   });

@@ -109,6 +109,18 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   return Transaction::Put{folder.key(job->id()), summary.SerializeAsString()};
 }
 
+// A job that has ended is in no queue, and yet the parity of a pin or a patch is still to take its room.
+std::string owed_parity_of(const pb::Job& job) {
+  if (!has_ended(job.state()) || durability_to_be_saved(job) != pb::PARITY || !holds_room(job.claim()) ||
+      job.takes_parts_again())
+    return "";
+  pb::JobSummary summary;
+  summary.mutable_claim()->set_shared_bucket(job.matrix().bucket());
+  summary.mutable_claim()->set_shared_size(job.claim().matrix_size() + job.claim().shared_size());
+  summary.mutable_outline()->mutable_timing()->set_ended_at_s(job.timing().ended_at_s());
+  return summary.SerializeAsString();
+}
+
 Transaction::Put end_of_run(const pb::Job& job) {
   pb::JobSummary summary;
   summary.set_user(job.user());
@@ -130,7 +142,8 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   const bool awaited = before && awaits_acknowledgement(*before);
   if (awaited && after.state() == pb::UPLOADING)
     transaction.erasures.push_back(KeyRange::under(log_prefix(after.id())));
-  if (awaited < awaits_acknowledgement(after)) transaction.puts.push_back({kProvisional.key(after.id()), ""});
+  if (awaits_acknowledgement(after) && (!awaited || owed_parity_of(*before) != owed_parity_of(after)))
+    transaction.puts.push_back({kProvisional.key(after.id()), owed_parity_of(after)});
   if (awaited > awaits_acknowledgement(after))
     transaction.erasures.push_back(KeyRange::only(kProvisional.key(after.id())));
   const bool lacked_record = before && needs_record(*before);

@@ -64,6 +64,8 @@ struct DiskDemand {
   std::vector<Upload> uploads;  // in the order of their turns for disk space
   std::vector<pb::Claim> acknowledged;
   std::vector<Bytes> matrix_sizes;  // of those, also where the matrix is another job's
+  std::map<std::string, Bytes>
+      owed_parity;  // by bucket, the sizes of ended jobs' matrices that are getting it
 };
 
 // One worker solves such a matrix sooner than several could agree on it. `job` may be an outline.

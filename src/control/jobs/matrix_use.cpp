@@ -18,7 +18,8 @@ namespace {
 constexpr Index kJobsPerPage = 500, kWritesAtOnce = 16;
 
 pb::MatrixUse::Phase phase_of(const pb::Job& job) {
-  if (has_given_up_room(job)) return pb::MatrixUse::WITHOUT_ROOM;
+  if (has_given_up_room(job) || (job.state() == pb::UPLOADING && has_given_way(job.claim())))
+    return pb::MatrixUse::WITHOUT_ROOM;
   if (!has_ended(job.state())) return pb::MatrixUse::ACTIVE;
   if (awaits_acknowledgement(job) || restores_matrix(job)) return pb::MatrixUse::UNACKNOWLEDGED;
   return is_on_record(job) ? pb::MatrixUse::DONE : pb::MatrixUse::UNRECORDED;

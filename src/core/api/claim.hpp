@@ -15,6 +15,11 @@ inline bool holds_room(const pb::Claim& claim) {
   return claim.state() == pb::Claim::GRANTED || claim.state() == pb::Claim::STALLED;
 }
 
+// It waits, and has once had to give way. So the matrix that it shares is only a cache until it is granted.
+inline bool has_given_way(const pb::Claim& claim) {
+  return claim.state() == pb::Claim::WAITING && claim.stalled_at_s() > 0;
+}
+
 // Of its entries, wherever they come from. `job` may be an outline, with any order.
 inline Bytes matrix_size_of(const pb::Job& job) {
   const double size = double(job.n()) * double(job.n()) * double(entry_bytes(job.matrix().dtype()));

@@ -44,6 +44,7 @@ pb::Job Claims::obtain(const pb::Job& job) {
   if (const Status room = finder_.find(job, listed_claim(job), ledger); !room) {
     probe("node.upload_waits_its_turn");
     finder_.lapse_idle(whole_line);
+    if (!job.matrix_of().empty()) end_stalemate(job, whole_line);
     if (job.reason() != room.error().message)
       finder_.move(job.id(), job.claim().state(), pb::Claim::WAITING, room.error().message);
     throw Failure(room.error());
@@ -55,6 +56,16 @@ pb::Job Claims::obtain(const pb::Job& job) {
     return {};
   };
   return table_.update(job.id(), let_in).value();
+}
+
+// If nobody has held room for a while, a load case can only be waiting for the matrices that other waiters
+// keep.
+void Claims::end_stalemate(const pb::Job& job, const store::Line& line) {
+  std::erase_if(stalemates_, [](const auto& entry) { return now() - entry.second > kShortageRemembered; });
+  if (has_given_way(job.claim()) || !line.granted.empty() || std::ranges::any_of(line.committed, holds_room))
+    return void(stalemates_.erase(job.id()));
+  if (now() - stalemates_.try_emplace(job.id(), now()).first->second > 3 * kTimeToEvict)
+    control::release_shared_matrices(table_, job.matrix().bucket());
 }
 
 void Claims::grant_if_slight(pb::Job& job) {

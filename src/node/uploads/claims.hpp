@@ -49,12 +49,14 @@ class Claims {
   RoomFinder& finder() { return finder_; }
 
  private:
+  void end_stalemate(const pb::Job& job, const store::Line& line);
   void take_back_after(const std::string& id);
   void review_stalled(const pb::Job& job);
 
   control::JobTable& table_;
   store::Store& store_;
   RoomFinder finder_;
+  std::map<std::string, Instant> stalemates_;  // since when, by the load case that waits
 };
 
 }  // namespace farsolve::node

@@ -116,6 +116,7 @@ void ProvisionalClaims::make_way(const pb::Job& job, Instant short_since) {
   const Semaphore::Permit so_that_no_grant_comes_between = granting_.acquire();
   if (now() - std::max(short_since, room_moved_at_.value_or(short_since)) < kTimeToEvict) return;
   room_moved_at_ = now();
+  control::release_shared_matrices(table_, job.matrix().bucket());
   const store::Line line = finder_.ledger_for(job.id()).line;
   for (const OpenClaim& upload : line.granted | std::views::reverse) {
     if (upload.claim.matrix_size() > 0) return claims_.take_back(upload);

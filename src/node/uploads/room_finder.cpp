@@ -52,7 +52,9 @@ store::Ledger RoomFinder::ledger_for(const std::string& id, control::Freshness f
   control::DiskDemand demand = table_.disk_demand(freshness).value();
   store::Disks disks = disks_of(directory_.workers());
   if (disks.count() == 0) throw Failure(error(Code::unavailable, "no worker is taking jobs"));
-  return {std::move(disks), settings_, store::Line::of(id, demand.uploads, std::move(demand.acknowledged))};
+  store::Line line = store::Line::of(id, demand.uploads, std::move(demand.acknowledged));
+  line.owed_parity = std::move(demand.owed_parity);
+  return {std::move(disks), settings_, std::move(line)};
 }
 
 Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store::Ledger& ledger) {

@@ -190,7 +190,8 @@ std::vector<pb::Claim> Ledger::others() const {
 
 // Their sizes by bucket, so that each counts once however many uploads share it.
 std::map<std::string, Bytes> Ledger::shared_matrices(const pb::Claim& own) const {
-  std::map<std::string, Bytes> sizes{{own.shared_bucket(), own.shared_size()}};
+  std::map<std::string, Bytes> sizes = line.owed_parity;
+  sizes[own.shared_bucket()] = own.shared_size();
   for (const OpenClaim& upload : line.uploads())
     sizes[upload.claim.shared_bucket()] = upload.claim.shared_size();
   sizes.erase("");

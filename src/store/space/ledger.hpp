@@ -44,6 +44,7 @@ struct Line {
   std::vector<pb::Claim> committed = {};  // of the unfinished jobs
   std::vector<OpenClaim> granted = {};
   std::vector<OpenClaim> waiting_ahead = {};
+  std::map<std::string, Bytes> owed_parity = {};  // by bucket, the matrices that ended jobs are giving it
   bool stalled_ahead = false;
   bool keeps_reserve = true;  // of invariants 3, 6 and 7; false for the claimant that comes for that room
 };

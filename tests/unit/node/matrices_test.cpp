@@ -44,6 +44,7 @@ class Matrices : public testing::Test {
     System system{id, 160, 1, "dam"};
     Submission& submission = system.submission;
     submission.matrix_parts.reset(), submission.matrix_of = base, submission.rereadable = true;
+    submission.options = options_of_patches;
     submission.patch.rows = rows, submission.shape.patch_rows = std::ssize(rows);
     const Buffer entries = Buffer::allocate(std::ssize(rows) * kX);
     for (auto to = entries.as<double>().begin(); const Index row : rows) {
@@ -105,6 +106,7 @@ class Matrices : public testing::Test {
   static constexpr Bytes kX = 160 * kNumberBytes, kA = 160 * kX;
   Cluster cluster{1};
   std::string bucket;
+  pb::JobOptions options_of_patches;
 };
 
 TEST_F(Matrices, ACacheIsShownAsStoredUntilItsTimeIsOver) {
@@ -218,6 +220,50 @@ TEST_F(Matrices, APatchWhoseRootIsLostIsAcknowledgedOnceTheRootsJobIsSubmittedAg
     });
     EXPECT_TRUE(matrix().is_usable());
     EXPECT_FALSE(status("job").job.takes_parts_again());
+  });
+}
+
+TEST_F(Matrices, LoadCasesThatWaitForTheRoomOfEachOthersMatricesDoNotWaitForEver) {
+  cluster.settings.cache_retention_s = 10'000;
+  cluster.run([&] {
+    const auto open = [&](const std::string& on) {
+      return cluster.at("a1", [&](Worker& w) { return w.uploads().create(on + "-case", {640, 100}, on); });
+    };
+    for (const char* id : {"one", "two"}) {
+      const System system(id, 640, 1);
+      cluster.upload("a1", system).value(), cluster.commit("a1", system).value();
+      cluster.result("a1", id).value();
+      open(id).value();
+      const auto take_back = [](pb::Job& job) {
+        return job.mutable_claim()->set_state(pb::Claim::WAITING), Status();
+      };
+      cluster.at("a1", [&](Worker& w) { return w.table().update(id + std::string("-case"), take_back); })
+          .value();
+    }
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_capacity(drive.used() * 21 / 20);
+    }
+    sleep_for(Seconds(70));  // until the workers' listed figures say so
+    ASSERT_FALSE(open("one"));
+    EXPECT_TRUE(eventually([&] { return sleep_for(Seconds(2)), open("one") || open("two"); }, Seconds(100)));
+    EXPECT_NE(matrix("one").stored, matrix("two").stored);
+  });
+}
+
+TEST_F(Matrices, TheParityOfAPatchThatHasEndedKeepsItsRoomUntilItIsStored) {
+  options_of_patches.set_method(pb::LOW_RANK);
+  cluster.run([&] {
+    const std::string root = solve("job").matrix().bucket();
+    const auto owed = [&] {
+      return cluster.at("a1", [](Worker& w) { return w.table().disk_demand(control::Freshness::hint); })
+          ->owed_parity;
+    };
+    patch("patched", "job", {3}, [&](const System&) {
+      ASSERT_TRUE(eventually([&] { return !owed().empty(); }));
+      EXPECT_THAT(owed(), testing::ElementsAre(std::pair(root, kA)));
+    });
+    EXPECT_TRUE(eventually([&] { return owed().empty(); }));
   });
 }
 
