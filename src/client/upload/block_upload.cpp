@@ -7,8 +7,10 @@
 #include "client/rows/parallel.hpp"
 #include "client/rows/viewed_rows.hpp"
 #include "client/upload/draft_memory.hpp"
+#include "client/upload/notes.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
+#include "core/api/share.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -30,6 +32,9 @@ constexpr std::size_t kMostPiecesInBatch = 4096;
 constexpr Bytes kLargestExtended = 16 * kKiB;
 // Among so many of a part's latest drafts, a block looks for one that it continues.
 constexpr std::size_t kDraftsSearched = 64;
+
+// For a handle that has been given so much. Thin panels of columns make pieces in proportion to it.
+Bytes draft_memory_for(Bytes taken) { return std::clamp(taken / 64, kDraftMemory, 3 * kDraftMemory); }
 
 // The range that is `range` and then `next`, if there is one.
 std::optional<StridedRange> joined(StridedRange range, const StridedRange& next) {
@@ -212,8 +217,10 @@ bool BlockUpload::send_in_place(const std::vector<MatrixPiece>& pieces, const Ar
 
 // For a handle that has been given so much.
 void BlockUpload::allow_memory(Bytes taken) {
-  memory_ = std::max(kSendingMemory,
-                     upload_memory(taken, draft_memory_->used() > 0 ? kSendingMemory : kMemoryWithoutDrafts));
+  const Bytes for_drafts = draft_memory_->used() > 0 ? draft_memory_for(taken) - kDraftMemory : 0;
+  memory_ = std::max(
+      kSendingMemory,
+      upload_memory(taken, draft_memory_->used() > 0 ? kSendingMemory : kMemoryWithoutDrafts) - for_drafts);
   queue_.set_memory(memory_);
 }
 
@@ -261,7 +268,9 @@ void BlockUpload::draft(const MatrixPiece& piece, const ArrayView& entries) {
 // Another upload may be holding the memory, so this one may always keep enough for a request.
 void BlockUpload::make_room_for_a_draft() {
   const auto cost_of = [](const auto& home) { return home.second.cost; };
-  while (draft_memory_->used() > kDraftMemory) {
+  // Where memory is short, it stays at the least.
+  const Bytes most = memory_ > kSendingMemory ? draft_memory_for(taken_) : kDraftMemory;
+  while (draft_memory_->used() > most) {
     Bytes cost = 0;
     for (const auto& home : homes_) cost += cost_of(home);
     if (cost <= kBatchSize) return;
@@ -408,9 +417,20 @@ void BlockUpload::flush() {
   if (!is_flushed_) finish();
 }
 
+// For the whole parts that have none yet, since a caller may flush after each.
+void BlockUpload::give_receipt() {
+  const std::string run = shape_.at("run");
+  if (!is_named_run(run)) return;
+  PartDigests fresh;
+  std::ranges::set_difference(digests_, receipted_, std::inserter(fresh, fresh.end()));
+  if (!fresh.empty()) Notes{cluster_, id_, run, cut_}.give_receipt(share_documents(run, cut_, fresh).front());
+  receipted_.merge(fresh);
+}
+
 // Nobody is sending once it has sent everything, so it needs no lock for what the senders note.
 void BlockUpload::finish() {
   send_everything();
+  give_receipt();
   Json job;
   despite_expiry([&] { job = uploader_.finish(); });
   const bool fills_gaps = job.at("takes_parts") == true && !uploader_.closed();
