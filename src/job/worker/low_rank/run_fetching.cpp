@@ -70,6 +70,11 @@ class Fetching {
   }
 
  private:
+  bool is_only_with(WorkerId reader, const Part& part) const {
+    return std::ranges::all_of(part.placed->readers(),
+                               [&](WorkerId other) { return other == reader || peers_.is_lost(other); });
+  }
+
   // Any worker can get a part from the store: from a holder that has restarted since, or from its parity.
   void from_others(const Part& part) {
     const auto& readers = part.placed->readers();
@@ -96,6 +101,7 @@ class Fetching {
     request.set_least_norm(wanted_.order.least_norm);
     std::vector<Index> positions;
     for (const Part& part : parts) {
+      if (is_only_with(reader, part)) request.set_only_here(true);
       wire::ReadRuns::Part& asked = *request.add_parts();
       *asked.mutable_block() = part.placed->block();
       for (const Index position : part.positions) {

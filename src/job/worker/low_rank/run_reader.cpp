@@ -20,7 +20,7 @@ Order order_in(const wire::ReadRuns& request, const Tiling& tiling) {
 }  // namespace
 
 RunReader::RunReader(const matrix::Rows& rows, Index threads, Bytes most_kept)
-    : rows_(rows), most_kept_(most_kept), reading_(threads + 1) {
+    : rows_(rows), most_kept_(most_kept), reading_(threads + 1), reading_only_copies_(threads + 1) {
   for (const matrix::Part& part : rows.parts()) unread_.insert(part.index);
 }
 
@@ -31,7 +31,7 @@ Buffer RunReader::read(const Analysis& analysis, const wire::ReadRuns& request) 
       packer_.emplace(analysis, numbers_per_entry(rows_.shape().dtype));
     });
   }
-  const auto turn = reading_.acquire();
+  const auto turn = (request.only_here() ? reading_only_copies_ : reading_).acquire();
   const RowPacker::Prepared order(order_in(request, analysis.tiling));
   std::vector<Buffer> packed;
   for (const wire::ReadRuns::Part& part : request.parts()) {

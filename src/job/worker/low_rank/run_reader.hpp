@@ -43,6 +43,8 @@ class RunReader {
   std::map<Index, Kept> kept_;  // by position
   Bytes kept_bytes_ = 0;
   Semaphore preparing_{1}, reading_;
+  // A slow reader has a long queue, of requests that others will answer first. These must not wait behind it.
+  Semaphore reading_only_copies_;
 };
 
 }  // namespace farsolve::job::low_rank
