@@ -221,15 +221,29 @@ class InputCheck {
                  as_ranges(parts), array.name);
   }
 
+  // A model's commit has no rival versions to look for, so the workers that answer at once may show enough.
+  // Often more are pausing than a code has slack, so the wait for those begins at the same time.
+  std::vector<store::Holding> find_quickly(const Array& array) {
+    std::vector<store::Holding> holdings;
+    const auto among_the_quick = [&] {
+      store::Glimpse glimpse = store_.glimpse(array.bucket);
+      if (!unprotected(array, glimpse.holdings).empty()) Signal().wait([] { return false; });
+      holdings = std::move(glimpse.holdings);
+    };
+    const auto among_all = [&] {
+      holdings = store_.inventory(array.bucket, store::Redundancy::two_copies).value();
+    };
+    race({among_the_quick, among_all}).value();
+    return holdings;
+  }
+
   void secure(const Array& array) {
     if (only_starts()) return find(array);
     // An inventory need not wait for a pausing worker, but only parity can make up for one.
     const bool has_parity = of_matrix_ == store::Redundancy::full && !wan_bytes_;
     std::vector<store::Holding> holdings;
-    // A model has no rival versions to look for, so those that answer at once may show all that matters.
-    if (has_parity && submission_.model) holdings = store_.glimpse(array.bucket).holdings;
-    if (has_parity && !unprotected(array, holdings).empty())
-      holdings = store_.inventory(array.bucket).value();
+    if (has_parity)
+      holdings = submission_.model ? find_quickly(array) : store_.inventory(array.bucket).value();
     if (!unprotected(array, holdings).empty()) {
       // A worker has failed since the parts arrived, or they have been only a cache for a while.
       if (has_parity) probe("node.input_protected_again");
