@@ -34,3 +34,15 @@ None of these was timed by itself. Each cause was read from a timeline or from t
 | Each of 72 helpers asked for a late reader's parts two at a time, and only once 95% were done | They ask for all at once, so that they share the reads, and from 88% on |
 | A late reader went on after the pass, and delayed its shelves and patches | It is told that the pass is over |
 | A helper that had missed a pass then waited for the others' next one, and so ended a whole cycle after them | It sets out at once |
+
+## On 256 machines, they were not enough
+
+These machines were of an older kind than those of 1564, and a dozen lost 40 to 65% of their core to their hosts. We ran no older code on that matrix, so the times show neither a gain nor a loss. Slow machines still relayed.
+
+| `dam` 250,000, one run each | refining, s | solves | products | three passes |
+|---|---|---|---|---|
+| the first solve, with pauses and a crash | 35 | 16 | 9 | 16 |
+| one load case, after that crash | 31 | 5 | 4 | 23 |
+| fifteen, with pauses | 65 | 8 to 19 | 9 to 12 | 32 to 44 |
+
+One pass took 19 s, and half of it 2.3. Three in a hundred second copies lay on the workers beside the voters, which take no part in a job. So every reader had a few parts with no substitute, and the pass waited for its whole call.

@@ -12,7 +12,11 @@
 | **A late shelf's twin is asked within the round,** and the caller sends a slice on itself if its relay is silent. With pauses, and hosts that stole half of a dozen cores, rounds had taken 25 to 90 ms and products 0.8 s | likewise |
 | **A patch's root is read into the page cache while the patch arrives.** Reading it had taken about 5 of the 16 s of ordering | likewise |
 
-## All changes of 1661 to 1663, on one quiet machine
+**Asking every late shelf's twin lost on a machine with three times as much work as cores.** Fifteen load cases of `dam` 8,000 refined for 5.4 to 8.1 s, against 4.2 to 5.0, in four noisy runs each. So a solve may now waste only about one such request.
+
+## On one quiet machine
+
+These runs have all changes of 1661 to 1663 but the late twins, the silent relays and the slow relays.
 
 `bench/run answer -n 30000 --example dam --pin --mbit 10000 --scratch /dev/shm --set fine_copy=3 --load-cases 1 15 100`, with 16 workers and no AVX-512. Seconds in three alternating runs. Every answer was checked with numpy.
 

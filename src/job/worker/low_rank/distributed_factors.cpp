@@ -20,6 +20,9 @@ constexpr Index kFirstSolves = 2;
 // A twin in this site is asked once a round has taken twice as long as half of its shelves, and this part of
 // the patience with a silent holder.
 constexpr double kMarginForTwin = 0.25;
+// If all holders are busy, that only adds to their work. So each solve earns one such request, up to these,
+// and a twin that was first costs none.
+constexpr Index kMostSpareRequests = 4;
 // To copy fewer takes less time than to pass the work to a thread.
 constexpr Index kMostEntriesOnLoop = 1 << 19;
 
@@ -93,6 +96,7 @@ template <numeric::Entry E>
 Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
   using T = numeric::LowPrecision<E>;
   ++solves_;
+  spare_requests_ = std::min(spare_requests_ + 1, kMostSpareRequests);
   Matrix<T> y;
   side_by_side([this] { learn_footprints(); },
                [&] { offload(Lane::step, [&] { y = analysis_.to_positions<E>(op, b); }); });
@@ -188,7 +192,10 @@ void DistributedFactors::sweep_round(const Round& round, Op op, Sweep sweep, Vie
     const auto ask_twin_if_late = [&] {
       half_are_back.wait([&] { return late_at.has_value(); });
       sleep_for(*late_at - now());
+      half_are_back.wait([this] { return spare_requests_ > 0; });
+      --spare_requests_;
       ask_first(turn + 1);
+      ++spare_requests_;
       pace = {.changes = turn + 1 - turn_};
     };
     const bool has_twin = visits.size() > 1 && in_order(holders, turn)[0] != in_order(holders, turn + 1)[0];

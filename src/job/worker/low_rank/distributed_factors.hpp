@@ -59,6 +59,7 @@ class DistributedFactors {
   Index turn_ = 0;
   Patience patience_;
   Index solves_ = 0;
+  Index spare_requests_ = 0;  // to the twins of late shelves
 };
 
 }  // namespace farsolve::job::low_rank
