@@ -43,7 +43,7 @@ class Crowd:
         self.lenders = [f"{example}-{n}" for example, n in (*HOT, ("random", TINY))]
         with ThreadPoolExecutor() as pool:
             lent = pool.map(self._lend, self.lenders)
-            self.users = [cluster.add_user(f"user{number}") for number in range(users)]
+            self.users = list(pool.map(cluster.add_user, (f"user{number}" for number in range(users))))
             self.matrices = dict(zip(self.lenders, lent))
 
     def _lend(self, name: str) -> System:
