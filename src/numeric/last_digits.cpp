@@ -47,10 +47,12 @@ class Format {
     for (const Places& places : places_) {
       if (places.length() == length_) ++(places.last == finest_ ? longest_at_finest_ : longest_elsewhere_);
     }
+    // With fixed places too, the largest number may end in a zero, and so be no longer than smaller ones.
+    is_fixed_ = longest_elsewhere_ == 0 || !is_filled();
   }
 
   int length() const { return length_; }
-  bool is_fixed() const { return longest_elsewhere_ == 0; }
+  bool is_fixed() const { return is_fixed_; }
   bool is_of_integers() const {
     return finest_ >= 0 && finest_ <= kMostZerosOfIntegers && longest_at_finest_ > 4 * longest_elsewhere_;
   }
@@ -70,6 +72,7 @@ class Format {
   int base_;
   std::vector<Places> places_;
   int length_, finest_;
+  bool is_fixed_ = false;
   std::size_t longest_at_finest_ = 0, longest_elsewhere_ = 0;
 };
 

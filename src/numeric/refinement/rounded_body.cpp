@@ -75,7 +75,9 @@ bool stand_apart(const Scaling& scaling, const SoftMotions<E>& motions) {
     if (motions.compliances[k - 1] >= (is_odd ? kGapAfterOneOddMotion : kGap) * motions.compliances[k])
       return true;
   }
-  return false;
+  // Coarse rounding spreads a solid's six motions out, up to the many that are all alike.
+  const std::vector<double>& all = motions.compliances;
+  return std::ssize(all) == kMotions && all[2] >= kGap * all[6] && all[6] <= 2 * all.back();
 }
 
 // Some of A's own columns, drawn by how far their unknowns move.
