@@ -18,6 +18,7 @@ namespace {
 // A second try, rather than one long one, because the kernel's gaps between SYNs double.
 constexpr int kConnectTries = 2;
 constexpr Seconds kFollowUpEvery{0.025};
+constexpr Bytes kLargestUnpaced = 4 * kKiB;
 
 Instant steady_now() { return std::chrono::steady_clock::now(); }
 
@@ -33,11 +34,12 @@ Bytes size_of(const FrameWriter::Batch& batch) {
 }  // namespace
 
 Outbound::Outbound(asio::io_context& context, tls::Context tls, const TcpOptions& options, Address peer,
-                   std::shared_ptr<pacing::Link> link, OnEnd on_end)
+                   Priority priority, std::shared_ptr<pacing::Link> link, OnEnd on_end)
     : context_(context),
       tls_(std::move(tls)),
       options_(options),
       peer_(std::move(peer)),
+      priority_(priority),
       link_(std::move(link)),
       on_end_(std::move(on_end)),
       resolver_(context),
@@ -98,7 +100,7 @@ void Outbound::shake_hands() {
   meter_.watch(stream_.lowest_layer().native_handle());
   watch_for_silence(stream_, options_.silence_limit);
   if (probed_) probe_when_idle(stream_, options_.silence_limit / 2);
-  tune_for_sending(stream_, link_ ? Priority::bulk : Priority::urgent);
+  tune_for_sending(stream_, priority_);
   after(options_.handshakes.handshake, [this] { give_up("it did not finish the handshake"); });
   stream_.async_handshake_with(split_address(peer_)->host, tls_,
                                guarded([this](ErrorCode problem, std::size_t) {
@@ -109,14 +111,12 @@ void Outbound::shake_hands() {
 
 void Outbound::begin_sending() {
   connected_ = true;
-  if (link_) {
-    const auto wake = [this] {
-      asio::post(context_, guarded([this] {
-                   if (awaits_turn_) write();
-                 }));
-    };
-    flow_.emplace(link_, pacing::connection_of(stream_.lowest_layer().native_handle(), wake));
-  }
+  const auto wake = [this] {
+    asio::post(context_, guarded([this] {
+                 if (awaits_turn_) write();
+               }));
+  };
+  flow_.emplace(link_, pacing::connection_of(stream_.lowest_layer().native_handle(), wake));
   // A peer answers only at the end, so this read is also how a dead connection shows itself.
   stream_.async_read_some(asio::buffer(&answer_, 1), guarded([this](ErrorCode problem, std::size_t) {
                             problem ? fail(problem) : hear_answer();
@@ -188,7 +188,9 @@ void Outbound::write() {
     unwritten_ = writer_.next_batch();
     queued_ -= before - writer_.queued();
   }
-  if (!flow_) return write_some(size_of(unwritten_));
+  // The fragments of a small matrix are urgent by their size, and can overrun a slow link all the same.
+  if (priority_ == Priority::urgent && (size_of(unwritten_) <= kLargestUnpaced || link_->is_fast()))
+    return flow_->give_way(), write_some(size_of(unwritten_));
   const pacing::Flow::Turn turn = flow_->ask(size_of(unwritten_), steady_now());
   turn.granted > 0 ? write_some(turn.granted) : await_turn(turn.ask_again_after);
 }

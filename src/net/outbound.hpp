@@ -19,9 +19,9 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   // Called once, on the context's thread, and never from inside a call to this class.
   using OnEnd = std::function<void(bool lossy)>;
 
-  // It takes its turns at `link`. One for urgent packets has none.
+  // It takes its turns at `link`. Urgent packets need none, once that has proven fast.
   Outbound(asio::io_context& context, tls::Context tls, const TcpOptions& options, Address peer,
-           std::shared_ptr<pacing::Link> link, OnEnd on_end);
+           Priority priority, std::shared_ptr<pacing::Link> link, OnEnd on_end);
 
   // If `probed`, a silent peer is noticed even while there is nothing to send.
   void start(const Address& own_address, Seconds delay, bool probed);
@@ -75,6 +75,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   const tls::Context tls_;
   const TcpOptions options_;
   const Address peer_;
+  const Priority priority_;
   const std::shared_ptr<pacing::Link> link_;
   const OnEnd on_end_;
   Tcp::resolver resolver_;

@@ -95,10 +95,9 @@ class TcpNetwork final : public Network {
   }
 
   std::shared_ptr<pacing::Link> link_to(const Address& peer, Priority priority) {
-    if (priority == Priority::urgent) return nullptr;
     std::shared_ptr<pacing::Link>& link = links_[{options_.site_of(peer), priority}];
     if (link) return link;
-    return link = priority == Priority::bulk
+    return link = priority != Priority::background
                       ? std::make_shared<pacing::Link>()
                       : std::make_shared<pacing::Link>([&loop = loop_] { return loop.is_computing(); });
   }
@@ -115,8 +114,9 @@ class TcpNetwork final : public Network {
                        outbound_.erase(id);
                      }));
     };
-    asio::io_context& context = link && !movers_.empty() ? movers_.next() : loop_.context();
-    const auto connection = std::make_shared<Outbound>(context, tls_, options_, peer, link, on_end);
+    asio::io_context& context =
+        priority != Priority::urgent && !movers_.empty() ? movers_.next() : loop_.context();
+    const auto connection = std::make_shared<Outbound>(context, tls_, options_, peer, priority, link, on_end);
     connection->start(address_, route.not_before - loop_.now(), has_few_connections());
     route.connection = connection.get();
     outbound_.emplace(id, connection);

@@ -29,6 +29,11 @@ void Link::poll(Instant now) {
   polled_at_ = now;
 }
 
+bool Link::is_fast() {
+  const std::lock_guard lock(mutex_);
+  return window_.least() >= kSmallWindow;
+}
+
 // If silent peers hold the whole window, only one more grant can show that the link itself is clear.
 bool Link::has_room(Instant now) const {
   return in_flight_ < window() || now - moved_at_ > 2 * std::max(window_.target(), round_trip_);
@@ -98,7 +103,10 @@ void Flow::poll(Instant now) {
   const Bytes acknowledged = written_ - connection_.unacknowledged();
   for (; !grants_.empty() && grants_.front().end <= acknowledged; grants_.pop_front()) {
     const Grant& grant = grants_.front();
-    if (grant.counted == 0) continue;
+    if (grant.counted == 0) {
+      link.window_.note_overtaken(now);
+      continue;
+    }
     const Seconds earliest = link.polled_at_ - grant.at;
     link.in_flight_ -= grant.counted;
     link.window_.note({grant.in_flight, earliest, now - grant.at}, now);

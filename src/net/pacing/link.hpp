@@ -28,6 +28,8 @@ class Link {
   explicit Link(std::function<bool()> is_held_back)
       : is_held_back_(std::move(is_held_back)), window_(Window::Manner::yields) {}
 
+  bool is_fast();
+
  private:
   friend class Flow;
 

@@ -17,7 +17,9 @@ constexpr double kMostStretch = 1.1;
 // Of a window that yields: room for the time that a grant takes to leave, and for the polling.
 constexpr double kYieldingStretch = 1.2;
 constexpr Seconds kYieldingQueue{0.008};
-constexpr double kMostGrowth = 4;  // in a round trip
+constexpr double kCrawl = 500e3;    // bytes a second
+constexpr double kRecovery = 1.05;  // in a round, after a loss
+constexpr double kMostGrowth = 4;   // in a round trip
 // Of a window that is not used. Others may have taken the link meanwhile.
 constexpr Seconds kHalfLife{3};
 // Holding back leaves so much of the believed distance unfilled, and lasts a little longer for the clocks'
@@ -82,8 +84,15 @@ void Window::note(const Sample& sample, Instant now) {
                     by_rule(taken, kMostStretch * shared_target(),
                             alpha_for(best_bytes_per_s_ * double(alpha()) / kLeast)));
   };
-  size_ = std::max(size_, fitting(sample.latest));
+  size_ = std::min(ceiling_, std::max(size_, fitting(sample.latest)));
   allowed_ = std::max(allowed_.value_or(0), sample.earliest > target() ? fitting(sample.earliest) : size_);
+}
+
+// A router that drops packets keeps the delay short of the target. So a slow sender must heed the losses.
+void Window::note_overtaken(Instant now) {
+  if (best_bytes_per_s_ > kCrawl || now - lost_at_ < shared_target()) return;
+  lost_at_ = now;
+  ceiling_ = size_ = std::max(double(kLeastOnSlowLink), size_ / 2);
 }
 
 void Window::advance(Instant now) {
@@ -92,6 +101,7 @@ void Window::advance(Instant now) {
 
   if (now - round_began_ < target()) return;
   const Seconds round = now - std::exchange(round_began_, now);
+  ceiling_ = ceiling_ > kLeast || best_bytes_per_s_ > kCrawl ? HUGE_VAL : ceiling_ * kRecovery;
   if (size_ > kIdle) size_ = std::lerp(double(kIdle), size_, std::exp2(-round / kHalfLife));
   size_ = std::min(size_, std::exchange(allowed_, {}).value_or(size_));
   require(Bytes(size_) >= kLeastOnSlowLink, "a window never closes");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 
 #include "net/pacing/distance.hpp"
@@ -44,6 +45,8 @@ class Window {
   void note_round_trip(Seconds round_trip) { distance_.note_at_most(round_trip); }
   void forget_round_trip() { distance_.forget(); }  // the route may have changed
   void note(const Sample& sample, Instant now);
+  // Bytes have arrived long after later ones, and so were probably sent again.
+  void note_overtaken(Instant now);
   // Call it after each poll.
   void advance(Instant now);
 
@@ -58,6 +61,8 @@ class Window {
   double size_ = kFirst;
   double in_use_ = 1;  // the part of it, which is less while it holds back
   double best_bytes_per_s_ = 0;
+  double ceiling_ = HUGE_VAL;  // since the latest loss
+  Instant lost_at_;
   Distance distance_;
   Instant emptying_until_;
   // The most that any sample of this round allows. A queue delays all connections, and a slow peer only one.
