@@ -15,6 +15,8 @@ constexpr Index kColumns = 24;
 // Between the k softest motions and the next. A random matrix has a gap of g with a chance of about g^−k².
 constexpr double kGap = 20, kGapAfterOneOddMotion = 1e4;
 constexpr double kDeviations = 4;
+// Rounding would move so many sums all one way with a chance of 2⁻¹⁵.
+constexpr Index kFewestSupports = 16;
 
 // Returns the length that each column has beside those before it.
 template <Entry E>
@@ -95,13 +97,18 @@ class Columns {
     indices_.assign(drawn.begin(), drawn.end());
 
     // A product with a unit vector is exact, and so are the scales.
-    const auto units = Matrix<E>::zeros(n_, count());
+    const auto units = Matrix<E>::zeros(n_, count() + 1);
     for (Index k = 0; k < count(); ++k) units(indices_[k], k) = 1;
+    std::fill_n(units.column(count()), n_, E(1));
     const Matrix<E> scaled = system.multiply(units, Summation::working).signed_sum;
     system.compute([&] {
       for (Index k = 0; k < count(); ++k) {
         for (Index i = 0; i < n_; ++i)
           entries_.push_back(E(widened(scaled(i, k)) * wide_power_of_two(-scaling_.row_exponents[i])));
+      }
+      for (Index i = 0; i < n_; ++i) {
+        const auto sum = widened(scaled(i, count())) * wide_power_of_two(-scaling_.row_exponents[i]);
+        row_sums_.push_back(std::real(sum) + std::imag(sum));
       }
       digits_ = last_digits_of(as_reals(std::span(entries_)));
       for (Index k = 0; !digits_.units.empty() && k < count(); ++k) add(k);
@@ -116,7 +123,7 @@ class Columns {
       });
       return (one.sum == 0 || different_.size() >= 4) && others <= std::ssize(different_) / 12;
     };
-    return different_.empty() || std::ranges::any_of(different_, is_common);
+    return different_.empty() || std::ranges::any_of(different_, is_common) || rows_are_exact();
   }
 
   // The most that rounding may have added to a motion's, in S.
@@ -138,6 +145,17 @@ class Columns {
   };
 
   Index count() const { return std::ssize(indices_); }
+
+  // Rounding scatters the sums of different rows too. In a Markov chain they are all the same, or many are
+  // zero and the others have one sign.
+  bool rows_are_exact() const {
+    if (!digits_.is_fixed || different_.size() < 4) return false;
+    const double noise = 1e-3 * different_.front().least_unit;
+    const auto [least, most] = std::ranges::minmax(row_sums_);
+    const Index zeros = std::ranges::count_if(row_sums_, [&](Wide sum) { return std::abs(sum) < noise; });
+    return most - least < noise ||
+           ((least > -noise || most < noise) && 8 * zeros >= n_ && n_ - zeros >= kFewestSupports);
+  }
 
   void add(Index k) {
     const auto numbers = as_reals(std::span(entries_));
@@ -167,6 +185,7 @@ class Columns {
   const Index n_;
   std::vector<Index> indices_;
   Vector<E> entries_;  // column after column
+  std::vector<Wide> row_sums_;
   LastDigits digits_;
   std::vector<Column> different_;  // in more than their order
 };

@@ -129,5 +129,22 @@ TEST(ShortNumbers, ThatAreExactAreSolvedHoweverSoftTheModelIs) {
   EXPECT_EQ(count_of_others(true, "Hilbert's", hilbert), 0);
 }
 
+// I − P in whole percent. Their condition is about a hundred.
+TEST(ShortNumbers, OfAMarkovChainThatAbsorbsAreSolved) {
+  for (const Index every : {1, 2}) {
+    const auto chain = [&](std::uint64_t seed) {
+      const Index n = 10 + order_for(seed);
+      const Problem problem = network(n, 0, seed);
+      std::mt19937_64 random(seed);
+      for (Index i = 0; i < n; ++i) {
+        problem.a(i, i) = problem.b(i, 0) = 1;
+        for (Index percent = i % every == 0; percent < 100; ++percent) problem.a(i, random() % n) -= 0.01;
+      }
+      return saved_as("{:.2f}", problem);
+    };
+    EXPECT_EQ(count_of_others(true, fmt::format("one state in {} absorbs", every), chain), 0) << every;
+  }
+}
+
 }  // namespace
 }  // namespace farsolve::numeric
