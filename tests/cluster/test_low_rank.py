@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,7 @@ from common import BAD_INPUT, Example, NewCluster, wait_until_it_serves
 from preloading import BUILT
 from scipy.linalg import block_diag, hadamard
 
-from farsolve_lab import Cluster, Json, System, wait_until
+from farsolve_lab import Cluster, Json, System, holds, wait_until
 from farsolve_lab.gallery import Reference, Trial, catalogue
 from farsolve_lab.system import EPSILON, Array
 
@@ -310,6 +311,11 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
     for worker in cluster.workers():
         wait_until_it_serves(cluster, worker)
     cluster.shape(rtt_ms=250)
+    # The job waits at each of these points until a watcher has been told of it.
+    stops: list[tuple[int | str, str]] = [
+        ("ordering", "loading: ordering"), (1, "factoring: step [1-9]"), ("second-pass", "refining: pass [2-9]")]
+    moving_on = threading.Lock()
+    holds.hold("dam", stops[0][0])
     cluster.submit(system, id="dam", method="low-rank", panel_width=64)
     looks: list[tuple[float, float, Json]] = []  # when asked, when answered, and the status
 
@@ -321,11 +327,15 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
             nonlocal asked_at
             looks.append((asked_at, time.monotonic(), job))
             asked_at = time.monotonic()
-            if job["phase"] == "factoring" or job["activity"].startswith("compressing"):
+            if job["phase"] == "factoring":
                 (scratch / "slow").touch()
+            with moving_on:
+                if stops and re.match(stops[0][1], f"{job['phase']}: {job['activity']}"):
+                    del stops[0]
+                    holds.hold("dam", stops[0][0]) if stops else holds.release("dam")
             return bool(job["state"] == "solved")
 
-        return cluster.watch("dam", has_ended)
+        return cluster.watch("dam", has_ended, timeout_s=600)
 
     # One status takes as long as a whole phase, so eight watchers take turns.
     with ThreadPoolExecutor(8) as threads:

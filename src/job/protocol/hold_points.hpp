@@ -17,9 +17,11 @@ Index held_step(const std::string& job_id);
 
 // For a coordinator, which writes its name to the file ID.reached if it has to wait. The points:
 //   loading     the workers have their plan, and no tiles yet
+//   ordering    a low-rank job says that it orders the unknowns
 //   rounds      the first level of skeleton rounds has run, and its skeletons are not yet merged
 //   root        the rounds have ended, and no worker has the root's tiles yet
 //   refining    before each product with A
+//   second-pass the job counts two products with A or more, and the latest has not begun
 //   storing     x is verified, and on no disk
 //   publishing  x is stored, and is not yet the job's result
 void wait_while_held(const std::string& job_id, std::string_view point, const std::string& worker);

@@ -124,6 +124,7 @@ void EpochRun::pass_hold_point(std::string_view point) {
 void EpochRun::count_pass() {
   pass_hold_point("refining");
   job_journal_.attempt().set_passes(job_journal_.attempt().passes() + 1);
+  if (job_journal_.attempt().passes() > 1) pass_hold_point("second-pass");
 }
 
 bool EpochRun::has_special_scales() const {

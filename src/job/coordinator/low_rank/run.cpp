@@ -242,6 +242,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
                        (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
     job_journal_.begin_activity(kOrdering);
+    pass_hold_point("ordering");
     if (auto flaw = job_journal_.job().has_scales() ? find_flaw(matrix_) : std::nullopt) return flaw;
     auto analysis = cross                  ? analyse_model(worker_group_, job_journal_.epoch(), n, width,
                                                            std::bind_front(&Compression::likely_holders, &compression_))
