@@ -180,16 +180,14 @@ void upload_from_pipe(Invocation& invocation, const Options& options, const clie
   report_upload(invocation, *options.id, counts);
 }
 
-// Or a commit would take the rows that an earlier start of the script has sent in its place.
-void note_failed_sender(const Invocation& invocation, const Options& options) {
+void note_failed_sender(const Invocation& invocation, const Options& options, const Error& problem) {
   const client::RowRange share = Share::parse(options.share)->rows({options.n});
   // The middle of a share, since its ends depend on the dtype.
   const Index row = options.share.empty() ? options.first_row : (share.first + share.end) / 2;
-  client::Notes{*connect(invocation), *options.id, options.run.value_or(""), {options.n}}.begin(
-      {row, row + 1});
+  client::Notes{*connect(invocation), *options.id, options.run.value_or(""), {options.n}}.fail(row, problem);
 }
 
-void upload(Invocation& invocation, const Options& options) {
+void send_rows(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
   advise_to_repeat(*options.id);
   client::RowUpload upload{.id = *options.id,
@@ -201,13 +199,9 @@ void upload(Invocation& invocation, const Options& options) {
   if (options.example.empty()) {
     const auto name = client::ArrayName::parse(options.files.front()).value();
     if (client::is_pipe(name.path)) return upload_from_pipe(invocation, options, name);
-    const Status opened = capture([&] {
-      file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
-      upload.rows = file.get();
-      choose_file_rows(options, upload);
-    });
-    if (!opened) std::ignore = capture([&] { note_failed_sender(invocation, options); });
-    opened.value();
+    file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
+    upload.rows = file.get();
+    choose_file_rows(options, upload);
   } else {
     upload.rows =
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
@@ -233,6 +227,13 @@ void upload(Invocation& invocation, const Options& options) {
   }();
   if (!options.stay) write_rhs();
   report_upload(invocation, upload.id, counts);
+}
+
+void upload(Invocation& invocation, const Options& options) {
+  const Status sent = capture([&] { send_rows(invocation, options); });
+  if (!sent && options.run)
+    std::ignore = capture([&] { note_failed_sender(invocation, options, sent.error()); });
+  sent.value();
 }
 
 std::unique_ptr<RowSource> generate_rhs(const Options& options, Index n) {

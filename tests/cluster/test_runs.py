@@ -1,12 +1,17 @@
 """A script with a fixed --run is started again after a crash, and its model has changed."""
 
+import subprocess
+from io import BytesIO
 from pathlib import Path
 
 import numpy as np
 import pytest
 from common import new_id
 
+import farsolve
 from farsolve_lab import Cluster, Running, System, wait_until
+from farsolve_lab.command import flags
+from farsolve_lab.system import Array
 
 N = 80
 OLD = np.random.default_rng(1).standard_normal((N, N)) + N * np.eye(N)
@@ -39,12 +44,43 @@ def script(cluster: Cluster, scratch: Path) -> Script:
     return Script(cluster, scratch)
 
 
-@pytest.mark.parametrize("file", ["was-not-written.npy", "/dev/null"])
+@pytest.mark.parametrize("file", ["was-not-written.npy", "/dev/null", "A.bin:dtype=unknown"])
 def test_a_sender_that_fails_is_not_stood_in_for_by_its_earlier_self(script: Script, file: str) -> None:
     script.send(script.old.a, share="0/2").wait().checked()
     assert script.send(file, first_row=0).wait().code == 2
     script.send(script.new.a, share="1/2").wait().checked()
     assert script.is_refused()
+
+
+def test_nor_is_one_that_is_refused_for_its_numbers(script: Script, scratch: Path) -> None:
+    script.send(script.old.a, share="0/2").wait().checked()
+    script.send(script.new.a, share="1/2").wait().checked()
+    assert script.send(System.of(scratch, 1j * NEW, B).a, share="0/2").wait().code != 0
+    assert script.is_refused()
+
+
+def test_nor_is_one_in_python_whose_rows_have_the_wrong_shape(script: Script) -> None:
+    client = farsolve.Client(script.cluster.config)
+    client.upload(OLD[:40], id=script.id, n=N, rows=range(40), run="nightly")
+    with pytest.raises(farsolve.InvalidInput):
+        client.upload(NEW[:30], id=script.id, n=N, rows=range(40), run="nightly")
+    client.upload(NEW[40:], id=script.id, n=N, rows=range(40, N), run="nightly")
+    assert script.is_refused()
+
+
+def test_a_pipe_that_ends_early_is_not_continued_by_its_earlier_self(script: Script) -> None:
+    def pipe(rows: Array, first_row: int) -> None:
+        np.save(array := BytesIO(), rows)
+        words = flags(config=script.cluster.config, id=script.id, n=N, run="nightly", first_row=first_row)
+        subprocess.run([script.cluster.program, "upload", "-", *words], input=array.getvalue(), check=True)
+
+    pipe(NEW[:40], 0)
+    pipe(NEW[:10], 0)
+    pipe(NEW[40:], 40)
+    assert script.is_refused()
+    pipe(NEW[10:40], 10)
+    script.commit().wait().checked()
+    script.cluster.finish(script.id, script.new)
 
 
 def test_a_commit_waits_for_a_sender_that_stays_although_its_earlier_rows_are_there(script: Script) -> None:

@@ -7,6 +7,7 @@
 #include "client/jobs.hpp"
 #include "client/sweep/sweep.hpp"
 #include "client/upload/model_file.hpp"
+#include "client/upload/notes.hpp"
 #include "client/upload/upload.hpp"
 #include "clients/c/calls/inputs.hpp"
 #include "clients/c/leases.hpp"
@@ -133,7 +134,7 @@ Json group(Call& call, const Json& request) {
   return client::end_group(call.cluster(), name, verb == "delete" ? client::erase : client::cancel);
 }
 
-Json upload(Call& call, const Json& request) {
+void send_rows(Call& call, const Json& request) {
   const Index n = request.at("n"), first_row = request.at("first_row"), count = request.at("rows");
   const auto rows = open_input(call, request, "A", Wanted::matrix, n);
   if (rows->rows() != count || rows->cols() != n) {
@@ -146,7 +147,17 @@ Json upload(Call& call, const Json& request) {
   if (request.at("stay")) share.stay = [] {};
   share.run = text(request, "run");
   client::upload_rows(call.cluster(), share, reporter(call, request)).value();
-  return {};
+}
+
+Json upload(Call& call, const Json& request) {
+  const Status sent = capture([&] { send_rows(call, request); });
+  if (sent) return {};
+  std::ignore = capture([&] {
+    const client::Notes notes{
+        call.cluster(), text(request, "id"), text(request, "run"), {Index(request.at("n"))}};
+    notes.fail(request.at("first_row"), sent.error());
+  });
+  throw Failure(sent.error());
 }
 
 Json describe(Call& call, const Json& request) {

@@ -59,7 +59,13 @@ Testimony weigh_notes(store::Store& store, const UploadKey& upload, const std::v
 
   Testimony testimony;
   std::vector<bool> is_doubtful(upload.parts.n);
-  for (const pb::SenderNote& note : notes) {
+  std::map<Index, Index> ends_of_pipes;  // by their first rows
+  for (pb::SenderNote& note : notes) {
+    if (note.first_row() < note.end_row()) {
+      Index& end = ends_of_pipes[note.first_row()];
+      if (note.is_receipt()) end = note.end_row();
+      note.set_end_row(std::max(note.end_row(), end));
+    }
     const bool doubts = !note.is_receipt() || is_other_launch(note.launch(), launch);
     std::fill(is_doubtful.begin() + note.first_row(), is_doubtful.begin() + note.end_row(), doubts);
     mark_rows(is_doubtful, note.share(), upload.parts, doubts);
@@ -81,7 +87,8 @@ void hold_to(const Testimony& testimony, Shares& shares, const UploadKey& upload
       error(Code::invalid,
             "rows {} of A (counting from 0) may be left from an earlier use of this run's name: their "
             "latest sender has failed or not finished, or belongs to an earlier start of this batch job; "
-            "repeat its upload, which sends only what is missing",
+            "repeat its upload, which sends only what is missing. A commit in a batch job of its own needs "
+            "another job name than its senders",
             as_ranges(heard.rows_without_sender)));
 }
 

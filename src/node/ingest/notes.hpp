@@ -7,10 +7,9 @@
 // *receipt* for its share if it leaves with success.
 //
 //   1. The matrix that a commit takes has the numbers of every receipt.
-//   2. Any other note puts its rows in doubt. So does the receipt of another launch of the commit's own
-//   script.
-//   3. A later receipt for those rows lifts the doubt. Otherwise they count only if a sender that stays has
-//   them.
+//   2. Any other note puts its rows in doubt. So does the receipt of another launch of the commit's script.
+//      A pipe may end early, so its rows are all that the last pipe from its first row has brought.
+//   3. A later receipt for those rows lifts the doubt. Otherwise only a sender that stays makes them count.
 //
 // Notes lie beside the marks, and are as safe. Calls wait in a fiber, and throw Failure.
 namespace farsolve::node {
