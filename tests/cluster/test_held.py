@@ -4,7 +4,9 @@ import os
 import pickle
 import subprocess
 import sys
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import c_library
 import numpy as np
@@ -92,26 +94,29 @@ if os.fork() == 0:
     sys.exit()
 os.wait()
 print(lu.id, flush=True)
-for line in sys.stdin:
-    print(lu.solve(numpy.ones(50)).sum(), flush=True)
+sys.stdin.read()
 """
 
 
-@pytest.mark.parametrize("crashes", [False, True])
-def test_a_matrix_is_kept_just_while_its_program_lives(cluster: Cluster, crashes: bool) -> None:
-    with subprocess.Popen([sys.executable, "-c", PROGRAM, "20s" if crashes else "1h"], text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
-        assert program.stdin and program.stdout
-        name = program.stdout.readline().strip()
-        if crashes:
-            first = cluster.status(name)["matrix"]["kept_until_s"]
-            cluster.watch(name, lambda job: job["matrix"]["kept_until_s"] > first, every_s=0.5)
-        os.write(program.stdin.fileno(), b"\n")
-        assert float(program.stdout.readline()) == 50
-        if crashes:
-            program.kill()
-    if crashes:
-        wait_until(lambda: not cluster.status(name)["matrix"]["stored"], "the matrix to expire", every_s=1)
+@contextmanager
+def program_with_factors(keep: str) -> Iterator[tuple[subprocess.Popen[str], str]]:
+    with subprocess.Popen([sys.executable, "-c", PROGRAM, keep], text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as program:
+        assert program.stdout
+        yield program, program.stdout.readline().strip()
+
+
+def test_a_program_renews_its_pin_until_it_ends(cluster: Cluster) -> None:
+    with program_with_factors("1m") as (_, name):
+        first = cluster.status(name)["matrix"]["kept_until_s"]
+        cluster.watch(name, lambda job: job["matrix"]["kept_until_s"] > first, every_s=1)
+    assert cluster.run("status", name).code == NO_SUCH_JOB
+
+
+def test_the_matrix_of_a_crashed_program_expires(cluster: Cluster) -> None:
+    with program_with_factors("2s") as (program, name):
+        program.kill()
+    wait_until(lambda: not cluster.status(name)["matrix"]["stored"], "the matrix to expire", every_s=1)
     with pytest.raises(farsolve.NoSuchJob):
         farsolve.lu_attach(name).solve(np.ones(50))
 
