@@ -46,5 +46,6 @@ def test_the_upload_benchmark_times_the_interfaces_against_its_sink() -> None:
 
 @pytest.mark.wan
 def test_the_held_benchmark_steps_in_each_way() -> None:
-    report = Running(BENCH, "held", "-n", 200, "--workers", 4, "--steps", 2, "--loads", 5)
+    report = Running(BENCH, "held", "-n", 200, "--workers", 4, "--steps", 2, "--loads", 5,
+                     "--ways", "lu_solve", "load-cases", "scipy")
     assert report.wait().checked().stdout.count("\n| 200 ") == 3

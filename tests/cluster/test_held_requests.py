@@ -89,7 +89,7 @@ def test_solves_stay_right_through_faults(new_cluster: NewCluster, example: Exam
     base = client.lu_factor(a, id="base", method="low-rank", panel_width=WIDTH)
     assert solve_in_each_form(cluster, "base", a)["resident"] == resident
     a[7] *= 2
-    base.job.solve(b, id="patched", rows=([7], a[7:8]), method="dense", panel_width=WIDTH)
+    base.job.submit(b, id="patched", rows=([7], a[7:8]), method="dense", panel_width=WIDTH, keep="1h")
     lu, hosts = client.lu_attach("patched"), solve_in_each_form(cluster, "patched", a)["hosts"]
     assert_as_scipy(lu.solve(b), a, b)
 
