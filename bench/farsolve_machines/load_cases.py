@@ -41,7 +41,6 @@ def _reverse_signs(file: Path, cases: LoadCases, count: int) -> None:
 def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     """On every machine. The leader is the client, and returns the record."""
     b_file, x_file = machine.folder / "loads.b.npy", machine.folder / "loads.x.npy"
-    write_loads(b_file, cases.id, cases.n, cases.count)
     phase_s = random.Random(f"{cases.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
     pauses = cases.pause_all and machine.host in machine.workers
     disturbed = pausing(machine.worker_pid, phase_s) if pauses else nullcontext()
@@ -58,9 +57,11 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
         leader.receive()
         with disturbed:
             checkers = leader.receive()
+        write_loads(b_file, cases.id, cases.n, cases.count)  # any sooner, it would push A out of the cache
         leader.send(check(checkers))
         return None
 
+    write_loads(b_file, cases.id, cases.n, cases.count)
     participants = Leader(machine.host, len(set(machine.workers) - {machine.host}))
     is_patched = cases.rows + cases.cols > 0
     if is_patched:

@@ -21,13 +21,14 @@ def write_npy(file: Path, dtype: str, shape: tuple[int, ...], numbers: bytes) ->
 
 def write_loads(file: Path, name: str, n: int, count: int) -> Path:
     """The same for a name on every machine: random signs, and sizes from 0.5 to 2."""
-    numbers = bytearray()
     dice = random.Random(name)
-    for _ in range(count):
-        numbers += dice.randbytes(8 * n)
-    numbers[6::8] = numbers[6::8].translate(bytes(byte | 0xE0 for byte in range(256)))
-    numbers[7::8] = numbers[7::8].translate(bytes(byte & 0x80 | 0x3F for byte in range(256)))
-    return write_npy(file, "<f8", (n, count), numbers)
+    with open(write_npy(file, "<f8", (n, count), b""), "ab") as out:
+        for _ in range(count):
+            numbers = bytearray(dice.randbytes(8 * n))
+            numbers[6::8] = numbers[6::8].translate(bytes(byte | 0xE0 for byte in range(256)))
+            numbers[7::8] = numbers[7::8].translate(bytes(byte & 0x80 | 0x3F for byte in range(256)))
+            out.write(numbers)
+    return file
 
 
 @contextmanager

@@ -25,11 +25,17 @@ double ratio(long double error, long double size) { return error == 0 ? 0 : doub
 // Column after column.
 template <class Entry>
 std::vector<std::vector<Entry>> read_columns(const RowSource& array, Index first, Index count) {
-  std::vector<Entry> entries(count * array.cols());
-  array.read(first,
-             {reinterpret_cast<double*>(entries.data()), std::size_t(count * array.numbers_per_row())});
+  constexpr Index kRowsAtOnce = 4096;
   std::vector<std::vector<Entry>> columns(array.cols(), std::vector<Entry>(count));
-  for (Index i = 0; i < std::ssize(entries); ++i) columns[i % array.cols()][i / array.cols()] = entries[i];
+  std::vector<Entry> entries;
+  for (Index done = 0; done < count; done += kRowsAtOnce) {
+    const Index rows = std::min(kRowsAtOnce, count - done);
+    entries.resize(rows * array.cols());
+    array.read(first + done,
+               {reinterpret_cast<double*>(entries.data()), std::size_t(rows * array.numbers_per_row())});
+    for (Index i = 0; i < std::ssize(entries); ++i)
+      columns[i % array.cols()][done + i / array.cols()] = entries[i];
+  }
   return columns;
 }
 
