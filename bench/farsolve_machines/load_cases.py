@@ -82,13 +82,8 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
 
 def _time_as_client(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:
     began_s = time.monotonic()
-    machine.ask("submit", "--matrix-of", cases.matrix_of, b_file, "--id", cases.id)
-    acknowledged_s = time.monotonic() - began_s
-    job = machine.ask("wait", cases.id)
-    answered_s = time.monotonic() - began_s
-    machine.ask("result", cases.id, "-o", x_file)
-    return {"count": cases.count, "acknowledged_s": acknowledged_s, "answered_s": answered_s,
-            "downloaded_s": time.monotonic() - began_s,
+    job = machine.ask("solve", "--matrix-of", cases.matrix_of, b_file, "--id", cases.id, "-o", x_file)
+    return {"count": cases.count, "downloaded_s": time.monotonic() - began_s,
             **{name: job[name] for name in ("seconds", "attempts", "refinement_steps", "recoveries")}}
 
 
