@@ -120,6 +120,14 @@ bool Store::has_piece_of(const std::string& bucket, Index index) const {
   return next && next->index == index;
 }
 
+Bytes Store::size_at_home(const std::string& bucket) const {
+  Bytes size = 0;
+  parts_->local_store.for_each(bucket, [&](const LocalStore::Key& key, const Label& label) {
+    if (key.shape.whole() && label.home) size += label.block_size;
+  });
+  return size;
+}
+
 std::optional<BlockId> Store::whole_copy_of(const std::string& bucket, Index index) const {
   std::optional key = LocalStore::Key{index};
   while ((key = parts_->local_store.key_after(bucket, key)) && key->index == index) {

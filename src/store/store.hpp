@@ -62,6 +62,8 @@ class Store {
   bool has_other_version(const BlockId& id) const;
   // Some block with this index, of which this worker has a whole copy.
   std::optional<BlockId> whole_copy_of(const std::string& bucket, Index index) const;
+  // Of the bucket's blocks whose home copy is on this disk. Never waits.
+  Bytes size_at_home(const std::string& bucket) const;
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
   // Silent workers get the whole failure timeout unless the blocks have parity to spare for them.
   Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full,

@@ -23,8 +23,12 @@ constexpr std::uint32_t kGoldenRatio = 0x9e3779b9;
 
 }  // namespace
 
-bool HomeChooser::Site::is_too_slow() const {
-  return dealt >= kLeastDealt && kDealtPerStored * (stored + 1) < dealt && late_share > kLateShareOfSlowSite;
+// A site that gets nothing can never show that it has recovered. So the nearest, which a bad spell of its
+// workers can make look like any other, stays open.
+bool HomeChooser::is_too_slow(const Site& site) const {
+  return site.dealt >= kLeastDealt && kDealtPerStored * (site.stored + 1) < site.dealt &&
+         site.late_share > kLateShareOfSlowSite &&
+         site.quickest > std::ranges::min_element(sites_, {}, &Site::quickest)->quickest;
 }
 
 bool HomeChooser::Site::is_being_rated(Instant now) const {
@@ -61,10 +65,10 @@ std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) 
   Index home = homes_[part % std::ssize(homes_)];
   Site* const dealt = &sites_[site_of_[home]];
   Site* site = dealt;
-  if (may_divert_ && (dealt->is_full() || dealt->is_too_slow())) {
+  if (may_divert_ && (dealt->is_full() || is_too_slow(*dealt))) {
     if (!dealt->slow_since) return std::nullopt;
     const auto is_no_choice = [this](const Site& other) {
-      return other.homes.empty() || other.is_too_slow() ||
+      return other.homes.empty() || is_too_slow(other) ||
              double(other.taken) >= other.most_share * double(taken_);
     };
     site = &*std::ranges::min_element(sites_, {}, [&](const Site& other) {
@@ -111,6 +115,7 @@ void HomeChooser::give_back(const Ticket& ticket, bool stored, Instant now) {
   const Seconds took = now - flight->since, usual = site.usual.value_or(took);
   if (stored) {
     site.usual = usual + kWeightOfLatest * (took - usual);
+    site.quickest = std::min(site.quickest, took);
     site.stored += site.is_being_rated(now);
     note_overtaking(ticket.number, kLateFactor * std::max(took, *site.usual) + kLateMargin);
   }

@@ -44,7 +44,6 @@ class HomeChooser {
   };
   struct Site {
     bool is_full() const { return std::ssize(flights) >= window; }
-    bool is_too_slow() const;
     bool is_being_rated(Instant now) const;
 
     std::vector<Index> homes;  // its share of the plan's
@@ -53,12 +52,14 @@ class HomeChooser {
     Index taken = 0, diverted_here = 0;
     Index dealt = 0, stored = 0;  // once the parts that had waited for it have gone elsewhere
     std::list<Flight> flights;
-    std::optional<Seconds> usual;       // for a part to be stored
+    std::optional<Seconds> usual;  // for a part to be stored
+    Seconds quickest = Seconds::max();
     double late_share = 0;              // of late
     std::optional<Instant> slow_since;  // for good: if that is wrong, its window grows, and is never full
   };
 
   std::optional<Ticket> choose(Index part, Instant now);
+  bool is_too_slow(const Site& site) const;
   void find_late_parts(Instant now);
   void note_overtaking(Index number, Seconds late_after);
 

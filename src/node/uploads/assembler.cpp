@@ -289,13 +289,14 @@ pb::Arrivals Assembler::arrivals(const UploadKey& upload) {
   const std::vector<Index> homes = deal_homes(directory_.workers(), upload.parts);
   const std::string bucket = upload.bucket();
   pb::Arrivals reply;
+  reply.set_arrived(store_.size_at_home(bucket) / entry_bytes(upload.parts.dtype));
   for (Index slot = 0; slot < std::ssize(homes); ++slot) {
     if (workers[homes[slot]].name != directory_.self().name) continue;
     for (Index part = slot; part < upload.parts.count(); part += std::ssize(homes)) {
       const Index due = upload.parts.rows(part) * upload.parts.n;
       reply.set_due(reply.due() + due);
-      reply.set_arrived(reply.arrived() +
-                        (store_.has_piece_of(bucket, part) ? due : std::min(due, staged[part])));
+      if (!store_.has_piece_of(bucket, part))
+        reply.set_arrived(reply.arrived() + std::min(due, staged[part]));
     }
   }
   return reply;

@@ -36,6 +36,8 @@ struct Upload {
         const Index site = ticket->home % 4;
         free_at[4] = std::max(seconds, free_at[4]) + double(kPartSize) / own_link;
         free_at[site] = std::max(free_at[4], free_at[site] + double(kPartSize) / links[site]);
+        if (site == 0 && free_at[0] >= stall_at_home.first)
+          free_at[0] = std::max(free_at[0], stall_at_home.second);
         const double in_cycle = std::fmod(free_at[site] + 30.0 * double(ticket->home) / kWorkers, 30);
         flights.emplace(free_at[site] + std::max(0.0, 2 - in_cycle) + (site == 0 ? 0.15 : 0.25), *ticket);
         ++of_worker[ticket->home], ++part;
@@ -53,6 +55,7 @@ struct Upload {
   std::array<double, 4> links;  // bytes a second
   double own_link = 1.25e9;
   Index room_at_home = kParts;
+  std::pair<double, double> stall_at_home{};  // from and until, in seconds
   double seconds = 0;
   std::array<Index, kWorkers> of_worker{};
 };
@@ -80,6 +83,13 @@ TEST(HomeChooser, LetsAMiddlingLinkCarryWhatItCanAndSharesOutTheRest) {
   EXPECT_GT(upload.share_of(3), 0.7 * 1.9e8 / upload.own_link);  // pauses hold some of its window
   for (const Index site : {0, 1, 2}) EXPECT_NEAR(upload.share_of(site), (1 - upload.share_of(3)) / 3, 0.02);
   EXPECT_LT(upload.seconds, 1.1 * upload.least_seconds());
+}
+
+TEST(HomeChooser, ComesBackToTheNearSiteAfterItsWorkersHaveStalled) {
+  Upload upload{.links = {1e10, 1.9e8, 1.9e8, 1.9e8}, .stall_at_home = {1, 20}};
+  upload.run();
+  EXPECT_GT(upload.share_of(0), 0.4);
+  EXPECT_LT(upload.seconds, 20 + upload.least_seconds());
 }
 
 TEST(HomeChooser, WaitsForSlowLinksRatherThanFillTheNearDisks) {
