@@ -985,6 +985,7 @@ components:
         upload: {type: string, description: The number of the run's upload.}
         share_homes: {type: array, items: {type: string}, description: "With `by_homes`: part p is in the share of the worker share_homes[p mod their number]. It never changes for a run."}
         rereadable: {type: boolean, description: Every sender so far has said so.}
+        whole_part_homes: {type: array, items: {type: integer}, description: "Like `homes`, and better for parts that are sent whole, unless it is empty. A large cluster solves a matrix sooner if fewer workers hold it."}
         room_of_sites: {type: object, additionalProperties: {type: integer}, description: "How many parts a sender with slow links may keep at each site, by naming other homes. It is empty if parts get their second copies at once anyway."}
         takes_parts: {type: boolean, description: "The job is uploading, or is committed and has lost some of its input."}
         job: {$ref: "#/components/schemas/Job"}

@@ -43,6 +43,7 @@ def parse() -> argparse.Namespace:
     loads.add_argument("--count", type=int, default=100)
     loads.add_argument("--rows", type=int, default=0, help="send a patch of so many rows with them")
     loads.add_argument("--cols", type=int, default=0, help="and columns, for which the client generates A")
+    loads.add_argument("--held", action="store_true", help="one after another on held factors, with no job")
     for command in run, send, loads:
         command.add_argument("id")
         command.add_argument("example")

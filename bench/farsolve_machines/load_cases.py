@@ -1,14 +1,17 @@
 """New right-hand sides for a matrix that `run` has solved, and an independent check of every answer."""
 
+import json
 import random
+import shutil
 import time
 from contextlib import nullcontext
 from dataclasses import dataclass
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
 from .machine import Machine
-from .npy import MAGIC, write_loads
+from .npy import MAGIC, mapped, write_loads
 from .relay import pass_down
 from .rendezvous import Leader, join
 from .pauses import PAUSE_PERIOD_S, pausing
@@ -25,6 +28,7 @@ class LoadCases:
     pause_all: bool
     rows: int  # whose signs a patch reverses first
     cols: int
+    held: bool
 
 
 def _reverse_signs(file: Path, cases: LoadCases, count: int) -> None:
@@ -69,13 +73,15 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
                     "--patch", cases.rows, cases.cols)
     participants.announce("begin")
     with disturbed:
-        record = (_time_patch if is_patched else _time_as_client)(machine, cases, b_file, x_file)
+        timed = _time_held if cases.held else _time_patch if is_patched else _time_as_client
+        record = timed(machine, cases, b_file, x_file)
     print(f"{cases.id}: {record}", flush=True)  # the check takes a while
     live = machine.live_nodes()
     checkers = [host for host, worker in machine.workers.items() if worker in live]
     participants.keep_only(checkers)
     participants.announce(checkers)
-    machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
+    if not cases.held:
+        machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
     shares = participants.gather(check(checkers))
     return record | {"check": _verdict([share for share in shares if share], cases.n)}
 
@@ -85,6 +91,21 @@ def _time_as_client(machine: Machine, cases: LoadCases, b_file: Path, x_file: Pa
     job = machine.ask("solve", "--matrix-of", cases.matrix_of, b_file, "--id", cases.id, "-o", x_file)
     return {"count": cases.count, "downloaded_s": time.monotonic() - began_s,
             **{name: job[name] for name in ("seconds", "attempts", "refinement_steps", "recoveries")}}
+
+
+def _time_held(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:
+    """A request for each, to the host that the last reply has named."""
+    each_s, address = [], None
+    shutil.copy(b_file, x_file)
+    with mapped(x_file) as entries:
+        for column in range(cases.count):
+            b = entries[column::cases.count].tobytes()
+            began_s = time.monotonic()
+            reply = machine.post(f"jobs/{cases.matrix_of}/solve?sha256={sha256(b).hexdigest()}", b, address)
+            each_s.append(time.monotonic() - began_s)
+            entries[column::cases.count] = memoryview(reply[:len(b)]).cast("d")
+            address = next((host["address"] for host in json.loads(reply[len(b):])["hosts"]), None)
+    return {"each_s": each_s}
 
 
 def _time_patch(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:

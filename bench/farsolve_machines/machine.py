@@ -19,7 +19,7 @@ from typing import Any
 
 TRIES = 20
 UNAVAILABLE = 3
-TIMEOUT_S = 10
+TIMEOUT_S, SOLVE_TIMEOUT_S = 10, 300
 
 _commands: set[subprocess.Popen[str]] = set()
 _ending = threading.Event()
@@ -81,6 +81,14 @@ class Machine:
         """From this machine's worker, if any, by HTTP: a process for each poll would slow that worker."""
         opener, origin = self._api
         return json.load(opener.open(f"{origin}/v1/jobs/{job_id}", timeout=TIMEOUT_S))
+
+    def post(self, path: str, body: bytes, address: str | None) -> bytes:
+        opener, origin = self._api
+        if address:
+            origin = f"{origin.partition('//')[0]}//{address}"
+        headers = {"Content-Type": "application/octet-stream"}
+        request = urllib.request.Request(f"{origin}/v1/{path}", body, headers)
+        return bytes(opener.open(request, timeout=SOLVE_TIMEOUT_S).read())
 
     def is_uploading(self, job_id: str) -> bool:
         """Or may be. The status of an upload would ask every worker."""

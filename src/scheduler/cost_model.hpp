@@ -58,6 +58,7 @@ struct Problem {
   Dtype dtype = pb::FLOAT64;  // of the matrix
   pb::Method method = pb::DENSE;
   std::optional<ModelCost> model = {};  // if the matrix is computed
+  bool is_kept_at_one_site = false;     // nearly all of its rows
 };
 
 // The workers that hold the tiles or compress them, and how the matrix is cut among them.

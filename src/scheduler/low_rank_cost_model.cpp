@@ -48,6 +48,8 @@ constexpr double kFineMemoryShare = 0.15, kFineMemoryShareOfModel = 0.4;
 constexpr double kWays = 2;
 // Rows are read from the page cache while they take less than this part of a worker's memory.
 constexpr double kCachedShare = 0.6;
+// Of a matrix that is kept at one site, what each other site has of its even share.
+constexpr double kFarShareOfKeptRows = 0.2;
 constexpr double kRoundTripsToStart = 12, kRoundTripsPerPass = 3, kRoundTripsToPublish = 6;
 // Fitted to one run on 256 machines, in journal/1281.
 constexpr double kFewWorkers = 16, kWaitPerDoubling = 0.3;
@@ -133,9 +135,13 @@ class Model {
     return Seconds((cross_ ? kBisectionFlopsPerRow : kOrderingFlopsPerRow) * n_ / hardware_.speed.fp32);
   }
 
+  double readers() const {
+    return double(hardware_.workers) / double(problem_.is_kept_at_one_site ? hardware_.sites : 1);
+  }
+
   Seconds input_pass() const {
     if (problem_.model) return computed_pass(problem_, team_);
-    const double share = n_ * n_ * entry_bytes(problem_.dtype) / hardware_.workers;
+    const double share = n_ * n_ * entry_bytes(problem_.dtype) / readers();
     const bool cached = share < kCachedShare * double(hardware_.memory);
     return Seconds(share / (cached ? kScannedBytesPerS * team_.threads : kDiskBytesPerS));
   }
@@ -173,7 +179,7 @@ class Model {
 
   // Every worker gets all of x.
   Seconds exact_product(double columns) const {
-    const double flops = 2 * n_ * n_ * columns / double(hardware_.workers) / team_.threads;
+    const double flops = 2 * n_ * n_ * columns / readers() / team_.threads;
     return input_pass() + arithmetic(flops) * hardware_.speed.fp32 / hardware_.speed.fp64 +
            transfer(n_ * columns * entry_bytes(problem_.dtype)) + hardware_.round_trip;
   }
@@ -192,6 +198,7 @@ class Model {
 
   // Bytes that come from all sites alike, and go to the team's.
   Seconds over_links(double bytes) const {
+    if (problem_.is_kept_at_one_site && team_.sites == 1) bytes *= kFarShareOfKeptRows;
     return Seconds(hardware_.sites > 1 ? bytes / (hardware_.sites * team_.sites) / hardware_.link_bytes_per_s
                                        : 0);
   }

@@ -116,7 +116,8 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
     used[site_of_[worker]] = true;
   }
   const pb::Attempt attempt = first_attempt(job, method);
-  const Problem problem{job.n(), attempt.precision(), attempt.dtype(), method, model_cost_of(job)};
+  const Problem problem{job.n(), attempt.precision(), attempt.dtype(),
+                        method,  model_cost_of(job),  !job.matrix().kept_at_site().empty()};
   const bool has_width = place.running || job.options().panel_width() > 0 || method == pb::LOW_RANK;
   const Team team = arrange(problem,
                             {.workers = std::ssize(workers),
@@ -455,9 +456,10 @@ pb::LowRankAllocation Reservations::low_rank_allocation_of(const Reservation& re
   assign(allocation.mutable_workers(), names_of(reservation.workers));
   assign(allocation.mutable_team(), names_of(reservation.ring_holders));
   const pb::Job& job = reservation.place->outline;
-  allocation.set_fine_tolerance(low_rank::fine_tolerance_for(
-      {job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK, model_cost_of(job)}, job.rhs_count(),
-      reservation.team, hardware_));
+  allocation.set_fine_tolerance(
+      low_rank::fine_tolerance_for({job.n(), pb::FP32, job.matrix().dtype(), pb::LOW_RANK, model_cost_of(job),
+                                    !job.matrix().kept_at_site().empty()},
+                                   job.rhs_count(), reservation.team, hardware_));
   allocation.mutable_expected()->set_slowdown(slowdown);
   allocation.mutable_expected()->set_load_s(slowdown * reservation.cost.loading.count());
   allocation.mutable_expected()->set_factor_s(slowdown * reservation.cost.factoring.count());

@@ -65,6 +65,8 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     assert sorted(machine["host"] for machine in record["machines"]) == HOSTS
     loads = on_every_machine("loads", "more", "dam", 900, "--matrix-of", "job", "--count", 7)
     assert "'verified': True" in loads
+    held = on_every_machine("loads", "held", "dam", 900, "--matrix-of", "job", "--count", 3, "--held")
+    assert "'verified': True" in held
     patched = on_every_machine("loads", "changed", "dam", 900, "--matrix-of", "job", "--count", 2,
                                "--rows", 5, "--cols", 8)
     assert "'verified': True" in patched

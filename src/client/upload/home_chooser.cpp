@@ -35,7 +35,9 @@ bool HomeChooser::Site::is_being_rated(Instant now) const {
   return slow_since && now - *slow_since > kLateMargin;
 }
 
-HomeChooser::HomeChooser(const Json& plan, Index parts, Bytes part_size) : homes_(plan.at("homes")) {
+HomeChooser::HomeChooser(const Json& plan, Index parts, Bytes part_size)
+    : homes_(plan.value("whole_part_homes", std::vector<Index>())) {
+  if (homes_.empty()) plan.at("homes").get_to(homes_);
   const Json room = plan.value("room_of_sites", Json::object());
   may_divert_ = room.size() > 1;
   std::map<std::string, Index> numbers;
@@ -62,7 +64,7 @@ HomeChooser::Ticket HomeChooser::take(Index part) {
 
 std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) {
   find_late_parts(now);
-  Index home = homes_[part % std::ssize(homes_)];
+  Index home = usual_home(part);
   Site* const dealt = &sites_[site_of_[home]];
   Site* site = dealt;
   if (may_divert_ && (dealt->is_full() || is_too_slow(*dealt))) {

@@ -25,6 +25,8 @@ class HomeChooser {
   // `plan` is the reply to the opening of an upload of `parts` parts.
   HomeChooser(const Json& plan, Index parts, Bytes part_size);
 
+  Index usual_home(Index part) const { return homes_[part % std::ssize(homes_)]; }
+
   struct Ticket {
     Index home;  // among the plan's endpoints
     Index number;

@@ -86,8 +86,8 @@ void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   stored_.clear();
   if (closed_ || !resumed_) return;
   const std::string query = "?run=" + escape(run_) + (if_begun ? fmt::format("&if_begun={}", *if_begun) : "");
-  const Json stored =
-      cluster_.call({"GET", path_ + "/parts" + query}, if_begun ? home_of(*if_begun) : Endpoint{}).value();
+  const Endpoint asked = if_begun ? endpoint(homes_->usual_home(*if_begun)) : Endpoint{};
+  const Json stored = cluster_.call({"GET", path_ + "/parts" + query}, asked).value();
   for (const std::string kind : {"matrix", "rhs", "patch"}) {
     for (const Json& part : stored.value(kind, Json::array()))
       stored_[{kind, part.at("part")}].insert(part.at("sha256"));

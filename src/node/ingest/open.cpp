@@ -156,8 +156,12 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     // The homes are indices of the endpoints, so nothing may wait between the two.
     plan.endpoints = takers(members_);
     plan.homes = deal_homes(members_.workers(), parts);
-    if (has_one_copy(plan.job, plan.upload) && plan.upload.homes().empty())
-      plan.room_of_sites = room_of_sites(plan.endpoints, parts);
+    if (has_one_copy(plan.job, plan.upload) && plan.upload.homes().empty()) {
+      const std::vector<Index> few = few_takers(plan.endpoints, parts, id);
+      if (few.size() < plan.endpoints.size())
+        plan.whole_part_homes = deal_homes_among(few, plan.endpoints, parts);
+      plan.room_of_sites = room_of_sites(few, plan.endpoints, parts);
+    }
     return plan;
   });
   if (!outcome && outcome.error().code == Code::not_found && was_open) return withdrawn(id);

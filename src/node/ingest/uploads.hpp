@@ -32,6 +32,7 @@ struct UploadPlan {
   bool resumed = false;  // some parts may be stored already
   std::vector<Member> endpoints;
   std::vector<Index> homes;                    // see deal_homes()
+  std::vector<Index> whole_part_homes;         // if a part that is sent whole has a better one
   std::map<std::string, Index> room_of_sites;  // none if the sender must keep to those homes
   std::vector<Index> missing_model_parts;
 };

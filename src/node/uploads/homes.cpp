@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "core/digest.hpp"
 #include "core/error.hpp"
 
 namespace farsolve::node {
@@ -16,6 +17,12 @@ constexpr Index kRoundsWithStandIns = 16;
 constexpr Index kMostWeight = 8;
 // A home copy lies beside second copies, parity and other matrices on the disk, and beside factors in memory.
 constexpr Index kDiskPerShare = 4, kMemoryPerShare = 2;
+
+// A worker reads so much in a third of a second. See journal/1706.
+constexpr Bytes kWorthAWorker = 512 * kMiB;
+constexpr Index kFewestTakers = 64;
+// The ledger counts on even disks, so an uneven share must be a small part of one.
+constexpr Index kDiskPerUnevenShare = 32;
 
 // How many parts each worker gets in a round.
 std::vector<Index> weights_of(const std::vector<Member>& workers, Bytes matrix_size) {
@@ -78,10 +85,46 @@ std::vector<Index> deal_homes(std::vector<Member> workers, const MatrixParts& pa
   return homes;
 }
 
+std::vector<Index> few_takers(const std::vector<Member>& takers, const MatrixParts& parts,
+                              const std::string& job_id) {
+  Bytes share = kWorthAWorker;
+  std::map<std::string_view, Index> on_host;
+  std::map<std::string_view, std::vector<std::tuple<Index, std::uint64_t, Index>>> sites;
+  for (Index i = 0; i < std::ssize(takers); ++i) {
+    share = std::min({share, takers[i].memory / kMemoryPerShare, takers[i].disk_free / kDiskPerUnevenShare});
+    sites[takers[i].site].emplace_back(0, checksum(sha256(job_id + " " + takers[i].name)), i);
+  }
+  const Index wanted =
+      std::max(kFewestTakers, ceil_div(parts.n * parts.row_size(), std::max<Bytes>(1, share)));
+  std::vector<Index> few;
+  for (auto& [site, draws] : sites) {
+    std::ranges::sort(draws);
+    for (auto& [before_it, lot, taker] : draws) {
+      const std::string_view address = takers[taker].address;
+      before_it = on_host[address.substr(0, address.rfind(':'))]++;
+    }
+    std::ranges::sort(draws);
+    draws.resize(ceil_div(std::min(wanted, std::ssize(takers)) * std::ssize(draws), std::ssize(takers)));
+    for (const auto& [before_it, lot, taker] : draws) few.push_back(taker);
+  }
+  std::ranges::sort(few);
+  return few;
+}
+
+std::vector<Index> deal_homes_among(const std::vector<Index>& few, const std::vector<Member>& takers,
+                                    const MatrixParts& parts) {
+  std::vector<Member> workers;
+  for (const Index taker : few) workers.push_back(takers[taker]);
+  std::vector<Index> homes = round_the_sites(workers, weights_of(workers, parts.n * parts.row_size()));
+  for (Index& home : homes) home = few[home];
+  return homes;
+}
+
 // Half of what is free, since the parity and the other uploads' claims count on even disks.
-std::map<std::string, Index> room_of_sites(const std::vector<Member>& takers, const MatrixParts& parts) {
+std::map<std::string, Index> room_of_sites(const std::vector<Index>& few, const std::vector<Member>& takers,
+                                           const MatrixParts& parts) {
   std::map<std::string, Index> room;
-  for (const Member& worker : takers) room[worker.site] += worker.disk_free / 2 / parts.size(0);
+  for (const Index taker : few) room[takers[taker].site] += takers[taker].disk_free / 2 / parts.size(0);
   return room;
 }
 

@@ -18,7 +18,18 @@ std::vector<Member> takers(const Directory& directory);
 // A worker with more threads has more parts, as far as its page cache and its disk hold them.
 std::vector<Index> deal_homes(std::vector<Member> workers, const MatrixParts& parts);
 
+// Of many takers, the few that a matrix gains from: every pass over it waits for the slowest of its homes,
+// and every strip calls them all. Each job draws its own, from all sites in proportion and on different
+// hosts. Returns their places among `takers`, in order.
+std::vector<Index> few_takers(const std::vector<Member>& takers, const MatrixParts& parts,
+                              const std::string& job_id);
+
+// As deal_homes(), among those few.
+std::vector<Index> deal_homes_among(const std::vector<Index>& few, const std::vector<Member>& takers,
+                                    const MatrixParts& parts);
+
 // For each site, the most parts that a sender may keep there because its links to the others are slow.
-std::map<std::string, Index> room_of_sites(const std::vector<Member>& takers, const MatrixParts& parts);
+std::map<std::string, Index> room_of_sites(const std::vector<Index>& few, const std::vector<Member>& takers,
+                                           const MatrixParts& parts);
 
 }  // namespace farsolve::node

@@ -87,5 +87,16 @@ TEST(CostModel, AFineCopyIsKeptOnlyWhereItPays) {
   EXPECT_LT(tolerance_for(250'000, 500, usual), tolerance_for(250'000, 1, usual));
 }
 
+TEST(CostModel, KeepsAFineCopyOfRowsThatOneSiteMustReadFromItsDisks) {
+  const Hardware hardware{.speed = {65e9, 130e9},
+                          .worker_bytes_per_s = 120e6,
+                          .link_bytes_per_s = 125e6,
+                          .workers = 248,
+                          .sites = 4,
+                          .memory = 4 * kGiB * 3 / 4};
+  const Problem problem{250'000, pb::FP32, pb::FLOAT64, pb::LOW_RANK, {}, true};
+  EXPECT_GT(low_rank::fine_tolerance_for(problem, 1, {.workers = 62, .panel_width = 1024}, hardware), 0);
+}
+
 }  // namespace
 }  // namespace farsolve::scheduler

@@ -275,6 +275,7 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
           {"model_parts_missing", plan.missing_model_parts},
           {"endpoints", endpoints},
           {"homes", plan.homes},
+          {"whole_part_homes", plan.whole_part_homes},
           {"room_of_sites", plan.room_of_sites},
           {"share_homes", share_homes}};
 }

@@ -153,6 +153,34 @@ TEST(Homes, FollowTheThreadsAsFarAsThePageCacheHoldsTheShare) {
   EXPECT_EQ(weight_at(250'000), 1);
 }
 
+TEST(Homes, AreFewOfAThousandOnDifferentHostsAndEachJobHasItsOwn) {
+  std::vector<Member> workers;
+  for (Index i = 0; i < 1000; ++i) {
+    workers.push_back({.name = fmt::format("worker{}", i),
+                       .site = {char('a' + i / 250)},
+                       .address = fmt::format("host{}:{}", i / 5, i % 5),
+                       .memory = 3 * kGiB,
+                       .disk_free = 24 * kGiB});
+  }
+  const std::vector<Index> few = few_takers(workers, {64'000}, "job");
+  std::map<std::string, std::set<Index>> hosts;
+  for (const Index home : deal_homes_among(few, workers, {64'000}))
+    hosts[workers[home].site].insert(home / 5);
+  for (const char* site : {"a", "b", "c", "d"}) EXPECT_EQ(hosts[site].size(), 16u);
+  EXPECT_EQ(few.size(), 64u);
+
+  std::map<Index, Index> matrices;
+  for (Index job = 0; job < 100; ++job) {
+    for (const Index taker : few_takers(workers, {64'000}, fmt::format("job{}", job))) ++matrices[taker];
+  }
+  EXPECT_GT(matrices.size(), 990u);
+  for (const auto& [taker, count] : matrices) EXPECT_LT(count, 20);
+
+  EXPECT_EQ(few_takers(workers, {300'000}, "job").size(), 1000u);
+  workers[7].disk_free = kGiB / 2;
+  EXPECT_EQ(few_takers(workers, {64'000}, "job").size(), 1000u);
+}
+
 TEST(Homes, AreNotOnAVotersOnlyCoreUnlessManyWorkersAre) {
   std::vector<Member> workers(34);
   for (Index i = 0; i < 34; ++i)
