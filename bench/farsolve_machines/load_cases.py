@@ -76,8 +76,7 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
         timed = _time_held if cases.held else _time_patch if is_patched else _time_as_client
         record = timed(machine, cases, b_file, x_file)
     print(f"{cases.id}: {record}", flush=True)  # the check takes a while
-    live = machine.live_nodes()
-    checkers = [host for host, worker in machine.workers.items() if worker in live]
+    checkers = machine.with_live_workers([machine.host, *participants.hosts()])
     participants.keep_only(checkers)
     participants.announce(checkers)
     if not cases.held:

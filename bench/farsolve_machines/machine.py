@@ -136,6 +136,10 @@ class Machine:
         cluster = self.ask("cluster")
         return {node["name"] for node in cluster["nodes"] if node["live"] and cluster["quorum"]}
 
+    def with_live_workers(self, hosts: Sequence[str]) -> list[str]:
+        live = self.live_nodes()
+        return [host for host, worker in self.workers.items() if worker in live and host in hosts]
+
     @cached_property
     def nodes(self) -> list[dict[str, str]]:
         return json.loads((self.folder / "nodes.json").read_text())

@@ -6,14 +6,16 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import repeat
 from pathlib import Path
 from typing import Any
 
 from .machine import Machine
 from .pauses import PAUSE_PERIOD_S, pausing
-from .rendezvous import Leader, join
+from .rendezvous import Leader, Line, join
 
 ROOT = Path(__file__).parents[2]
 COMPILE = ["cc", "-static", "-s", "-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math",
@@ -64,9 +66,9 @@ class Part:
             stack.callback(crash.join)
         return stack
 
-    def check(self, job_ids: list[str]) -> list[tuple[int, int, float]]:
+    def check(self, job_ids: list[str], hosts: list[str]) -> list[tuple[int, int, float]]:
         """For each share that falls to this machine: the job's number, its rows, and their error."""
-        hosts, x_file, found = sorted(self.machine.workers), self.folder / "checked.npy", []
+        x_file, found = self.folder / "checked.npy", []
         shares = max(1, len(hosts) // len(job_ids))
         for task in range(len(job_ids) * shares):
             number, share = divmod(task, shares)
@@ -98,8 +100,8 @@ def play(machine: Machine, run: ModelRun) -> dict[str, Any] | None:
         leader = join(machine.leader, machine.host)
         leader.receive()
         with part.disturbed():
-            job_ids = leader.receive()
-        leader.send(part.check(job_ids))
+            job_ids, checkers = leader.receive()
+        leader.send(part.check(job_ids, checkers))
         return None
 
     program = run.build("clients/model/main.c", part.folder / run.model)
@@ -112,8 +114,10 @@ def play(machine: Machine, run: ModelRun) -> dict[str, Any] | None:
     print(f"{run.id}: {record['total_s']:.1f} s from the client's start", flush=True)
     (machine.folder / f"{run.id}.json").write_text(json.dumps(record))
     job_ids = [job["id"] for job in jobs]
-    participants.announce(job_ids)
-    shares = [share for shares in participants.gather(part.check(job_ids)) for share in shares]
+    checkers = machine.with_live_workers([machine.host, *participants.hosts()])
+    with ThreadPoolExecutor(1 + len(participants.lines())) as threads:
+        answers = threads.map(Line.ask, participants.lines(), repeat([job_ids, checkers]))
+        shares = part.check(job_ids, checkers) + [share for answer in answers for share in answer or []]
     error = max(error for _, _, error in shares)
     is_whole = sum(rows for _, rows, _ in shares) == run.n * len(run.parameters())
     verified = is_whole and error <= 100 * run.n * sys.float_info.epsilon

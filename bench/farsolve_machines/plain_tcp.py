@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .machine import Machine
-from .rendezvous import PORT, TIMEOUT_S, connect
+from .rendezvous import accept_all, connect
 
 CHUNK = bytes(1 << 20)
 
@@ -32,10 +32,8 @@ def bytes_per_s(machine: Machine, length_s: float) -> float | None:
     if machine.host != machine.leader:
         _receive(machine.leader)
         return None
-    others = len(set(machine.workers) - {machine.host})
-    with socket.create_server((machine.host, PORT), backlog=others) as server:
-        server.settimeout(TIMEOUT_S)
-        connections = [server.accept()[0] for _ in range(others)]
+    connections = accept_all(machine.host, len(set(machine.workers) - {machine.host}))
+    others = len(connections)
     began_s = time.monotonic()
     with ThreadPoolExecutor(others) as threads:
         total = sum(threads.map(_send, connections, [began_s + length_s] * others))

@@ -10,6 +10,7 @@ from typing import Any
 PORT = 10999
 TIMEOUT_S = 7200
 PROBE_PERIOD_S, LOST_AFTER_S = 5, 60
+MACHINES_PER_LOST = 32
 TCP_USER_TIMEOUT = getattr(socket, "TCP_USER_TIMEOUT")  # unknown to Debian's mypy
 
 
@@ -41,12 +42,27 @@ class Line:
             self.send(None)
 
 
+def accept_all(host: str, count: int) -> list[socket.socket]:
+    """Of many machines a few may have vanished, so the last are awaited only for a while."""
+    connections: list[socket.socket] = []
+    with socket.create_server((host, PORT), backlog=count) as server:
+        server.settimeout(TIMEOUT_S)
+        while len(connections) < count - count // MACHINES_PER_LOST:
+            connections.append(server.accept()[0])
+        server.settimeout(LOST_AFTER_S / 2)
+        with suppress(TimeoutError):
+            while len(connections) < count:
+                connections.append(server.accept()[0])
+    return connections
+
+
 class Leader:
     def __init__(self, host: str, participants: int) -> None:
-        with socket.create_server((host, PORT), backlog=participants) as server:
-            server.settimeout(TIMEOUT_S)
-            lines = [Line(server.accept()[0]) for _ in range(participants)]
+        lines = map(Line, accept_all(host, participants))
         self._participants: dict[str, Line] = {line.receive(): line for line in lines}
+
+    def hosts(self) -> list[str]:
+        return list(self._participants)
 
     def keep_only(self, hosts: Iterable[str]) -> None:
         self._participants = {host: self._participants[host] for host in hosts if host in self._participants}

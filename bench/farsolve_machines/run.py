@@ -115,8 +115,7 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
     record_file = machine.folder / f"{job.id}.json"
     record_file.write_text(json.dumps(record))  # already, in case a machine is lost during the check
 
-    live = machine.live_nodes()
-    survivors = [host for host, worker in machine.workers.items() if worker in live]
+    survivors = machine.with_live_workers([machine.host, *participants.hosts()])
     checkers = survivors if document["state"] == "solved" else []
     participants.keep_only(survivors)
     participants.announce(checkers)

@@ -15,6 +15,8 @@ constexpr double kGoodForS = 600, kLongestCalibrationS = 40;
 // Of the workers, that may come or go before a calibration is out of date.
 constexpr double kMostChange = 0.1;
 constexpr Index kMostPerSite = 64, kPeersInSite = 3;
+// Whoever stores a block calls every worker, so in a larger cluster fewer do.
+constexpr Index kMostConnections = 256 * 256;
 constexpr Seconds kTimeout{12};
 constexpr double kKernelS = 0.2, kTransferS = 1;
 constexpr Bytes kMostTransferred = 512 * kMiB, kBlockBytes = 8 * kMiB, kWarmingBytes = 256 * kKiB;
@@ -146,7 +148,17 @@ class Calibrator {
     });
   }
 
+  void thin_sample_to(Index count) {
+    if (count >= std::ssize(sample_)) return;
+    for (Index i = 0; i < count; ++i) {
+      const Index from = i * std::ssize(sample_) / count;
+      sample_[i] = sample_[from], places_[i] = places_[from];
+    }
+    sample_.resize(count), places_.resize(count);
+  }
+
   double storing_rate() {
+    thin_sample_to(ceil_div(kMostConnections, std::ssize(services_.directory.workers())));
     wire::TimePuts request;
     request.set_bucket(std::to_string(services_.runtime.random()));
     const auto store = [&](Index first, Index blocks, Bytes size) {

@@ -50,7 +50,7 @@ class DayLeader:
         """Returns the day's record."""
         lines = self._participants.lines()
         with ThreadPoolExecutor(len(lines) + 2 * len(self._arrivals)) as threads:
-            listening = threads.map(self._listen, [*self._machine.workers, *self._machine.other_senders])
+            listening = threads.map(self._listen, self._participants.hosts())
             sightings = threads.map(self._watch, self._arrivals)
             jobs = list(threads.map(self._see_through, self._arrivals))
             jobs = [job | seen for job, seen in zip(jobs, sightings)]
@@ -127,7 +127,7 @@ class DayLeader:
     def _commit(self, job: Arrival) -> None:
         machine = self._machine
         load = write_loads(machine.folder / f"{job.id}.b.npy", job.id, job.n, job.loads)
-        self._await_senders(job, len(machine.workers))
+        self._await_senders(job, len(machine.workers.keys() & self._participants.hosts()))
         self._last_byte_s[job.id] = self._clock_s()
         machine.ask("commit", job.id, load, "--user", job.user, "--run", job.id, *keep_option(job))
         self._submitted[job.id].set()

@@ -26,6 +26,15 @@ Status check_run(std::string_view run) {
   return run.empty() ? Status() : check_run_name(run.substr(is_private_run(run)));
 }
 
+// Senders that share a matrix start together, and each races to make its job and to be granted room. The
+// voters bear some hundreds of them. A thousand cost them their quorum (journal/1706), so those come in turn.
+Seconds spread_of_openings(Bytes matrix_size, Index workers) {
+  constexpr Index kBorneAtOnce = 256;
+  constexpr Bytes kLeastShare = 16 * kMiB;
+  constexpr Seconds kEach{0.02};
+  return kEach * double(std::max<Index>(0, std::min(workers, matrix_size / kLeastShare) - kBorneAtOnce));
+}
+
 Status check_part_count(const MatrixParts& parts) {
   if (parts.count() <= kMostParts) return {};
   return error(Code::invalid, "the job is too large: n = {} makes {} parts, and an upload may have {}",
@@ -127,6 +136,10 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     check_user(user).value();
     check_shape(shape).value();
     if (shape.has_patch() && matrix_of.empty()) throw Failure({Code::invalid, "a patch needs matrix_of"});
+    if (!is_private_run(sender.run) && matrix_of.empty() && !sender.model) {
+      const Seconds spread = spread_of_openings(shape.matrix_size(), std::ssize(members_.workers()));
+      if (spread > Seconds(0) && !touched_.contains(id)) sleep_for(this_runtime().random_fraction() * spread);
+    }
     members_.quorum().check().value();
     // One round serves for both, and the lists are recalled below.
     Result<pb::Job> earlier = pb::Job();

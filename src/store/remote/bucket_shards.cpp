@@ -11,8 +11,12 @@ constexpr Index kScanners = 8;
 
 std::vector<Member> repair_scanners(const ClusterMap& cluster_map) {
   std::vector<Member> first;
-  for (const Member* worker : cluster_map.ring()) {
-    if (std::ssize(first) < kScanners) first.push_back(*worker);
+  // A scanner calls every worker, and a thousand handshakes must not take a voter's core.
+  for (const bool shares_core : {false, true}) {
+    for (const Member* worker : cluster_map.ring()) {
+      if (std::ssize(first) < kScanners && worker->shares_core_with_voter == shares_core)
+        first.push_back(*worker);
+    }
   }
   return first;
 }
