@@ -16,6 +16,8 @@ from .relay import pass_down
 from .rendezvous import Leader, join
 from .pauses import PAUSE_PERIOD_S, pausing
 
+SHARES_OF_EACH = 4  # so that a slow machine checks fewer
+
 
 @dataclass(frozen=True)
 class LoadCases:
@@ -49,12 +51,8 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     pauses = cases.pause_all and machine.host in machine.workers
     disturbed = pausing(machine.worker_pid, phase_s) if pauses else nullcontext()
 
-    def check(checkers: list[str]) -> Any:
-        pass_down(x_file, machine.host, [machine.leader, *sorted(set(checkers) - {machine.leader})])
-        if machine.host not in checkers:
-            return None
-        return machine.ask("example", cases.example, cases.n, "--seed", cases.seed, "--check", x_file,
-                           "--rhs", b_file, "--share", f"{checkers.index(machine.host)}/{len(checkers)}")
+    def relay(checkers: list[str]) -> None:
+        pass_down(x_file, machine.host, [machine.leader, *checkers])
 
     if machine.host != machine.leader:
         leader = join(machine.leader, machine.host)
@@ -62,7 +60,12 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
         with disturbed:
             checkers = leader.receive()
         write_loads(b_file, cases.id, cases.n, cases.count)  # any sooner, it would push A out of the cache
-        leader.send(check(checkers))
+        relay(checkers)
+        while share := leader.receive():
+            leader.send(machine.ask("example", cases.example, cases.n, "--seed", cases.seed,
+                                    "--check", x_file, "--rhs", b_file, "--share", share))
+        for file in b_file, x_file:
+            file.unlink()
         return None
 
     write_loads(b_file, cases.id, cases.n, cases.count)
@@ -76,13 +79,15 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
         timed = _time_held if cases.held else _time_patch if is_patched else _time_as_client
         record = timed(machine, cases, b_file, x_file)
     print(f"{cases.id}: {record}", flush=True)  # the check takes a while
-    checkers = machine.with_live_workers([machine.host, *participants.hosts()])
+    checkers = machine.with_live_workers(participants.hosts())
     participants.keep_only(checkers)
     participants.announce(checkers)
     if not cases.held:
         machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
-    shares = participants.gather(check(checkers))
-    return record | {"check": _verdict([share for share in shares if share], cases.n)}
+    relay(checkers)
+    count = SHARES_OF_EACH * len(checkers)
+    shares = participants.share_out([f"{number}/{count}" for number in range(count)])
+    return record | {"check": _verdict(shares, cases.n)}
 
 
 def _time_as_client(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:

@@ -3,8 +3,11 @@
 import json
 import socket
 import time
+from collections import deque
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import compress
 from typing import Any
 
 PORT = 10999
@@ -76,6 +79,25 @@ class Leader:
     def announce(self, document: Any) -> None:
         for line in self._participants.values():
             line.send(document)
+
+    def share_out(self, tasks: list[Any]) -> list[Any]:
+        """Each takes a task whenever it is free, and is dismissed at the end. A lost one's goes to another."""
+        left, answers, lines = deque(tasks), [], self.lines()
+
+        def keep_busy(line: Line) -> bool:
+            with suppress(IndexError):
+                while answer := line.ask(task := left.popleft()):
+                    answers.append(answer)
+                left.append(task)
+                return False
+            return True
+
+        while left and lines:
+            with ThreadPoolExecutor(len(lines)) as threads:
+                lines = list(compress(lines, threads.map(keep_busy, lines)))
+        for line in lines:
+            line.dismiss()
+        return answers
 
     def gather(self, own: Any) -> list[Any]:
         return [own, *(line.receive() for line in self._participants.values())]

@@ -65,6 +65,7 @@ class RowSender {
         return confirmed.value();
       }
       if (job->at("state") == "cancelled") throw Failure(cancelled_early(upload_.id));
+      if (is_complete && is_request_to_others(job.value())) requested_at_s = job->at("parts_requested_at_s");
       if (job->at("parts_requested_at_s") != requested_at_s || job->at("upload") != uploader_.number())
         is_complete = false;
       const Instant began = std::chrono::steady_clock::now();
@@ -84,6 +85,13 @@ class RowSender {
   }
 
  private:
+  // Or hundreds would open the upload again, and keep the voters from the one that has the lost parts.
+  bool is_request_to_others(const Json& job) {
+    const auto wanted = job.value("wanted_parts", std::set<Index>());
+    return std::ranges::none_of(parts_, [&](const Part& part) { return wanted.contains(part.index); }) &&
+           uploader_.note_wanted(job);
+  }
+
   Result<Json> report_presence(const std::string& share) {
     if (prompt_replies_ > 1) std::this_thread::sleep_for(kSendersPoll / 2), prompt_replies_ = 0;
     const Instant asked = std::chrono::steady_clock::now();

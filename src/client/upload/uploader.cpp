@@ -95,9 +95,11 @@ void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   }
 }
 
-bool Uploader::learn_what_is_wanted() {
-  const auto wanted = job().value("wanted_parts", std::set<Index>());
-  return sends_only_wanted_ = !wanted.empty() && std::exchange(wanted_, wanted) != wanted;
+bool Uploader::learn_what_is_wanted() { return sends_only_wanted_ = note_wanted(job()); }
+
+bool Uploader::note_wanted(const Json& job) {
+  const auto wanted = job.value("wanted_parts", std::set<Index>());
+  return !wanted.empty() && std::exchange(wanted_, wanted) != wanted;
 }
 
 bool Uploader::needed(const Part& part) const {

@@ -39,6 +39,8 @@ class Uploader {
   // In place of that, if the job named the parts that it has lost when it was opened: only those are sent. It
   // returns false if it named none, or the same as the last time.
   bool learn_what_is_wanted();
+  // Whether the job names parts, and other ones than the last time.
+  bool note_wanted(const Json& job);
   // Makes sending fail at a part of A that is stored with other numbers, and so shows that the upload is
   // another run's.
   void stop_at_other_numbers(bool stop) { stops_at_other_numbers_ = stop; }

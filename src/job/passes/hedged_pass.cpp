@@ -21,6 +21,8 @@ constexpr Lateness kInCompany[]{{2, 2, Seconds(0.5)}, {8, 1.25, Seconds(0.2)}, {
 // Few, since the late reader may answer at any moment. But a company asks for all at once, so that one
 // read serves many of its members.
 constexpr Index kPartsPerSubstitute = 2, kPartsPerLastOne = 64;
+// Of a late reader's parts, so many for each that is open, and it is asked for those again.
+constexpr Index kPartsPerAskedAgain = 4;
 // Beyond twice the time of half of the parts.
 constexpr Seconds kWorthExplaining{0.5};
 
@@ -35,6 +37,10 @@ class HedgedPass {
   void run() {
     const Instant began = now();
     Deal first = deal(false);
+    for (const auto& [worker, parts] : first) {
+      first_dealt_[worker] = std::ssize(parts);
+      for (const Index part : parts) open_[part].first_reader = worker;
+    }
     first.try_emplace(peers_.self());  // it is the root of the tree
     ask(first, true);
 
@@ -63,6 +69,7 @@ class HedgedPass {
     std::vector<WorkerId> unasked;
     Index calls = 0;  // under way
     bool has_stand_in = false;
+    std::optional<WorkerId> first_reader;  // until it has been asked again
   };
 
   // Or they would hold up the solves and products that come next.
@@ -94,10 +101,26 @@ class HedgedPass {
     throw Failure(error(Code::unavailable, "no holder of part {} answers{}", number, last_failure_));
   }
 
+  // A reply has all of a call's parts. So one part whose other holders are gone would keep the pass
+  // waiting for all that the substitutes have long since given.
+  void turn_back_to_first_readers() {
+    std::map<WorkerId, Index> still_open;
+    for (const auto& [number, part] : open_) {
+      if (part.first_reader) ++still_open[*part.first_reader];
+    }
+    for (auto& [number, part] : open_) {
+      std::erase_if(part.unasked, [this](WorkerId worker) { return is_out(worker); });
+      if (!part.first_reader || !part.unasked.empty() || part.calls != 1) continue;
+      if (still_open[*part.first_reader] * kPartsPerAskedAgain <= first_dealt_[*part.first_reader])
+        part.unasked = {*std::exchange(part.first_reader, std::nullopt)};
+    }
+  }
+
   // To workers that are free: the parts that nobody is working on and, if it is `late`, a few of the others.
   // The last ones lie with two late readers. Either gives those few sooner than all of its own.
   Deal deal(bool late) {
     const Index most_calls = late && std::ssize(open_) * kPartsPerLastOne <= std::ssize(parts_) ? 2 : 1;
+    if (most_calls > 1) turn_back_to_first_readers();
     Deal dealt;
     for (auto& [number, part] : open_) {
       if (part.calls > 0 && !late) continue;
@@ -161,6 +184,7 @@ class HedgedPass {
   const TakeResults& take_;
   std::map<Index, OpenPart> open_;
   std::vector<Index> calls_to_ = std::vector<Index>(peers_.size());  // under way
+  std::vector<Index> first_dealt_ = std::vector<Index>(peers_.size());
   std::vector<bool> failed_ = std::vector<bool>(peers_.size());
   WorkerId last_reader_ = 0;
   std::string last_failure_;

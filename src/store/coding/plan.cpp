@@ -85,6 +85,17 @@ class Planner {
     return std::ranges::any_of(holders_, [&](const Member* w) { return w->site != holders_.front()->site; });
   }
 
+  // A worker that is spared for a voter's sake is in no job, so its copies could not stand in for a late
+  // reader's.
+  Workers those_that_read(const Workers& workers) const {
+    if (std::ranges::none_of(workers, &Member::shares_core_with_voter)) return workers;
+    std::set<std::string> spared;
+    for (const Member& worker : sparing_voters(cluster_map_.workers())) {
+      if (worker.draining && worker.shares_core_with_voter) spared.insert(worker.name);
+    }
+    return select(workers, [&](const Member& worker) { return !spared.contains(worker.name); });
+  }
+
   bool add_copies() {
     bool has_home =
         std::ranges::any_of(holders_, [&](const Member* w) { return held_.copies.at(w->name).home; });
@@ -99,7 +110,9 @@ class Planner {
           at_home, [&](const Member& w) { return w.name == request_.home_worker && request_.usable(w); });
       const Member* worker =
           has_home ? nullptr : choose(request_, preferred.empty() ? at_home : preferred, kGoldenRatio);
-      if (!worker) worker = choose(request_, candidates, has_home ? kRootOfTwo : kGoldenRatio);
+      const std::uint64_t irrational = has_home ? kRootOfTwo : kGoldenRatio;
+      if (!worker) worker = choose(request_, those_that_read(candidates), irrational);
+      if (!worker) worker = choose(request_, candidates, irrational);
       if (!worker) return false;
       assignments_.push_back({worker, Shape{}, !std::exchange(has_home, true)});
       holders_.push_back(worker);

@@ -39,6 +39,19 @@ TEST(Plan, SpreadsCopiesEvenlyThoughASiteSeesOnlyEveryFewIndices) {
   }
 }
 
+TEST(Plan, GivesNoSecondCopyToAWorkerThatIsSparedUnlessNoOtherTakesIt) {
+  std::vector<Member> all = workers(128, 4);
+  for (Index i = 0; i < 8; ++i) all[i].shares_core_with_voter = true;
+  const ClusterMap cluster_map(all);
+  for (Index index = 0; index < 300; ++index) {
+    PlanRequest copies = request(index, 4);
+    copies.purpose = Purpose::copies;
+    EXPECT_FALSE(plan(copies, {}, cluster_map).value().at(1).worker->shares_core_with_voter);
+    copies.usable = [](const Member& worker) { return worker.shares_core_with_voter; };
+    EXPECT_EQ(plan(copies, {}, cluster_map).value().size(), 2u);
+  }
+}
+
 Placement planned(const PlanRequest& request, Placement held, const ClusterMap& cluster_map) {
   const auto assignments = plan(request, held, cluster_map).value();
   for (const Assignment& a : assignments) held.add(a.worker->name, a.shape, {.home = a.home});
