@@ -81,7 +81,7 @@ class Leader:
             line.send(document)
 
     def share_out(self, tasks: list[Any]) -> list[Any]:
-        """Each takes a task whenever it is free, and is dismissed at the end. A lost one's goes to another."""
+        """Each takes a task when it is free, and is dismissed at the end. A lost one's goes to another."""
         left, answers, lines = deque(tasks), [], self.lines()
 
         def keep_busy(line: Line) -> bool:
