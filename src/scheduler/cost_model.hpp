@@ -58,6 +58,7 @@ struct Problem {
   Dtype dtype = pb::FLOAT64;  // of the matrix
   pb::Method method = pb::DENSE;
   std::optional<ModelCost> model = {};  // if the matrix is computed
+  bool is_kept_at_one_site = false;     // nearly all of its rows
 };
 
 // The workers that hold the tiles or compress them, and how the matrix is cut among them.
@@ -94,6 +95,9 @@ Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware)
 
 // The size of a solved job's Team, in a cluster of so many workers. Zero if its record does not tell.
 Index holders_of(const pb::Job& job, Index workers);
+
+// Whether a solved job's time is worth learning from. Among many workers, few jobs see no fault.
+bool lost_little_to_faults(const pb::Job& job);
 
 // On its busiest worker, with room for whichever rung of the same method follows.
 Bytes memory_of(const Problem& problem, Index workers);
