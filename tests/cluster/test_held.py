@@ -1,6 +1,5 @@
 """Factor now and solve later, on a healthy cluster, through each interface."""
 
-import os
 import pickle
 import subprocess
 import sys
