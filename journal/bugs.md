@@ -284,3 +284,10 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0997 [`may-stop` took a failed look for a yes](0997-may-stop-took-a-failed-look-for-a-yes.md)
 - 0998 [A large matrix by columns could not be repeated](0998-a-repeat-by-columns-was-a-conflict.md)
 - 0999 [A decimal point of two bytes ended the calling program](0999-a-decimal-point-of-two-bytes.md)
+
+## Of the last changes
+
+- 1645 [Senders leave notes and receipts](1645-senders-leave-notes.md)
+- 1646 [Rounding that only the numbers show](1646-rounding-that-only-the-numbers-show.md)
+- 1647 [The least window was a second of a slow link](1647-the-least-window-was-a-second.md)
+- 1648 [The smaller known issues, and four seeds](1648-the-smaller-known-issues.md)

@@ -294,6 +294,29 @@
 
 ## Held factors, the day, and the last figures
 
+- 1600 [A solve on held factors is one request](1600-solves-on-held-factors.md)
+- 1601 [The life of a held matrix](1601-the-life-of-a-held-matrix.md)
+- 1615 [When a program is done with its factors](1615-when-a-program-is-done-with-its-factors.md)
+- 1616 [From which order the stand-ins use the cluster](1616-from-which-order.md)
+- 1617 [A bundle for glibc 2.34](1617-a-bundle-for-glibc-2-34.md)
+- 1618 [Tokens that expire, and workers under Slurm](1618-expiry-and-batch-systems.md)
+- 1619 [Files and groups, tried as a user](1619-files-and-groups-as-a-user.md)
+- 1630 [Room to run, by the banker's algorithm](1630-room-to-run-by-the-bankers-algorithm.md)
+- 1631 [Turns of uploads, and packing a sweep](1631-turns-of-uploads-and-packing-a-sweep.md)
+- 1632 [A lost matrix is sent again by its own job](1632-a-lost-matrix-is-sent-again-by-its-own-job.md)
+- 1633 [Estimates under load, and the day predicted again](1633-estimates-under-load-and-the-day-predicted-again.md)
+- 1660 [Where refinement's time goes](1660-where-refinement-s-time-goes.md)
+- 1661 [Passes among slow and paused machines](1661-passes-among-slow-and-paused-machines.md)
+- 1662 [b and x, column after column](1662-b-and-x-column-after-column.md)
+- 1663 [Shorter steps](1663-shorter-steps.md)
+- 1675 [A model of 250,000 on one machine did not hang: its spare hosts were busy](1675-spare-hosts-ran-every-task.md)
+- 1676 [Accepting a model, and one that spins](1676-accepting-a-model-and-one-that-spins.md)
+- 1677 [Wider groups for short waves](1677-wider-groups-for-short-waves.md)
+- 1678 [Rounding, not rough factors, lost the attempts of soft models](1678-rounding-hid-the-soft-motions.md)
+- 1690 [One digest in sixteen legs, and what else a byte costs](1690-one-digest-in-sixteen-legs.md)
+- 1691 [The rounds between a job's steps](1691-the-rounds-between-a-job-s-steps.md)
+- 1705 [What had never been run on separate machines](1705-what-had-never-been-run.md)
+- 1707 [The new refinement and ledger on 256 machines](1707-the-merged-changes-on-256-machines.md)
 - 1725 [A manual a third as long](1725-a-manual-a-third-as-long.md)
 - 1726 [Past runs on 64 machines](1726-past-runs-on-64-machines.md)
 - 1727 [Past runs at the full size](1727-past-runs-at-the-full-size.md)
@@ -301,3 +324,4 @@
 - 1729 [The gallery of hard matrices at 1e1ba22](1729-the-gallery.md)
 - 1730 [Past runs on one machine](1730-past-runs-on-one-machine.md)
 - 1731 [The ten minutes at n = 250,000, by calculation](1731-the-ten-minutes-by-calculation.md)
+- 1732 [A broken connection ended a dense epoch](1732-a-broken-connection-ended-a-dense-epoch.md)

@@ -49,7 +49,8 @@ int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) 
 // Every process gets the same answer.
 bool is_marked(const Submatrix& a) {
   const Grid grid(a.layout.context);
-  return grid.row >= 0 && grid.largest(a.rows > 0 && a.bad_argument(grid, 1) == 0 && Marks::begin(a.share(grid)));
+  return grid.row >= 0 &&
+         grid.largest(a.rows > 0 && a.bad_argument(grid, 1) == 0 && Marks::begin(a.share(grid)));
 }
 
 // Those whose marks, all of them and unchanged, are `a`. Every process gets them, or none does.
@@ -74,7 +75,8 @@ int getrs(const char* name, char trans, const Submatrix& a, const Submatrix& b) 
   if (!is_one_of(trans, "NTCntc")) return refuse(name, a, 1, "argument 1 has an illegal value");
   if (const int info = check_arguments(name, grid, a, b, 2); info != 0 || b.cols == 0) return info;
   const auto factors = factors_in(grid, a);
-  const int info = factors ? CollectiveSolve(grid, a, b, name).solve_on(*factors, trans) : refuse(name, a, 4, kUnknownFactors);
+  const int info = factors ? CollectiveSolve(grid, a, b, name).solve_on(*factors, trans)
+                           : refuse(name, a, 4, kUnknownFactors);
   // ScaLAPACK's own cannot fail, so few programs look at its INFO.
   if (info != 0) fill_with_nans(b.share(grid));
   return info;
@@ -95,16 +97,17 @@ void pass_on(const char* name, Arguments... arguments) {
 #define FARSOLVE_ROUTINES(p)                                                                             \
   void p##gesv_(In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv, double* b, In ib,   \
                 In jb, const int* descb, int& info) {                                                    \
-    if (n >= 0 && n < stated_from_n().value_or(0)) \
-      return pass_on(#p "gesv", &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info); \
+    if (n >= 0 && n < stated_from_n().value_or(0))                                                       \
+      return pass_on(#p "gesv", &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info);         \
     info = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                  \
                 submatrix(#p, b, ib, jb, n, nrhs, descb));                                               \
   }                                                                                                      \
-  void p##getrf_(In m, In n, double* a, In ia, In ja, const int* desca, int* ipiv, int& info) { \
-    if (m != n || n < stated_from_n().value_or(kDefaultFromN)) \
-      return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info); \
-    info = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv, submatrix(#p, a, ia, ja, n, 0, desca)); \
-  } \
+  void p##getrf_(In m, In n, double* a, In ia, In ja, const int* desca, int* ipiv, int& info) {          \
+    if (m != n || n < stated_from_n().value_or(kDefaultFromN))                                           \
+      return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info);                               \
+    info = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                 \
+                submatrix(#p, a, ia, ja, n, 0, desca));                                                  \
+  }                                                                                                      \
   void p##getrs_(const char* trans, In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv, \
                  double* b, In ib, In jb, const int* descb, int& info) {                                 \
     const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                          \
@@ -118,7 +121,7 @@ void pass_on(const char* name, Arguments... arguments) {
     const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                          \
     if (lwork == kQuery || lmore == kQuery || !is_marked(lu))                                            \
       return pass_on(#p "getri", &n, a, &ia, &ja, desca, ipiv, work, &lwork, more, &lmore, &info);       \
-    info = refuse(#p "getri", lu, 2, kNoFactors);                                                   \
+    info = refuse(#p "getri", lu, 2, kNoFactors);                                                        \
   }                                                                                                      \
   void p##gecon_(const char* norm, In n, double* a, In ia, In ja, const int* desca, double* anorm,       \
                  double* rcond, void* work, In lwork, void* more, In lmore, int& info) {                 \
@@ -126,7 +129,7 @@ void pass_on(const char* name, Arguments... arguments) {
     if (lwork == kQuery || lmore == kQuery || !is_marked(lu))                                            \
       return pass_on(#p "gecon", norm, &n, a, &ia, &ja, desca, anorm, rcond, work, &lwork, more, &lmore, \
                      &info, sizeof *norm);                                                               \
-    info = refuse(#p "gecon", lu, 3, kNoFactors);                                                   \
+    info = refuse(#p "gecon", lu, 3, kNoFactors);                                                        \
     *rcond = std::numeric_limits<double>::quiet_NaN();                                                   \
   }
 
