@@ -26,7 +26,9 @@ These were timed only together. On 256 machines with pauses, level 2 of the stor
 
 ## The aim of half of hmat-oss is missed
 
-Of the 1,110 CPU-seconds, 275 are before the rounds, 126 in the rounds and the root, and 709 in refining, mostly its three passes.
+hmat-oss took 415 CPU-seconds and five passes to reach 1.5e-15, and 369 to reach 2.5e-12. That is one run on a loaded machine with AVX-512, so not the same processor as ours.
+
+Of our 1,110 CPU-seconds, 275 are before the rounds, 126 in the rounds and the root, and 709 in refining, mostly its three passes.
 In the first profile the kernel had 248 s, the products 127, and the checksum with its copy 111. GCC made three multiplications of each 32-bit product. One loop with intrinsics now copies and sums, and its gain was lost in the noise of the second machine.
 Nine digits would spare a pass, and double a copy of 10.6 GB. We did not try that at this size.
 

@@ -21,5 +21,15 @@ The root keeps blocks of 512 for up to 64 steps, since a panel's cost grows as t
 
 One strip that gave up its last digit had also cost that run its whole fine copy, after all had paid for it. The last digit now goes only if it adds 60% of a strip's entries.
 
+**On 256 machines no gain is shown.** One run each, and the second's machines take about twice as long for `dam`.
+
+| seconds | ordering | compressing | rounds | root | refining | all | root's unknowns | passes |
+|---|---|---|---|---|---|---|---|---|
+| groups of 512, quick machines | 2.8 | 7.5 | 6.1 | 40.8 | 22.3 | 80 | 34,746 | 13 |
+| groups of 1,024, slow machines | 7.4 | 28.3 | 16.6 | 51.2 | 29.1 | 134 | 26,639 | 3 |
+
+The root and the refinement fell in proportion. But only 103 workers compress, each makes a third fetch for the fine copy, and its 15.5 GB are moved beside the root's first twenty steps.
+`--panel-width 512` gives the old groups, for a comparison on one set of machines.
+
 **Not built.** The aim of 25 s needs the columns split by rows, or their tiles streamed from holder to holder. By calculation that would leave 12 to 18 s of the root's 41.
 Either confines the pivots to a band of rows, or adds a hop to every tournament, and replaces the engine's recovery. Playing the tournament only for unsound pivots would save a tenth.
