@@ -23,15 +23,21 @@ constexpr std::uint32_t kGoldenRatio = 0x9e3779b9;
 
 }  // namespace
 
-bool HomeChooser::Site::is_too_slow() const {
-  return dealt >= kLeastDealt && kDealtPerStored * (stored + 1) < dealt && late_share > kLateShareOfSlowSite;
+// A site that gets nothing can never show that it has recovered. So the nearest, which a bad spell of its
+// workers can make look like any other, stays open.
+bool HomeChooser::is_too_slow(const Site& site) const {
+  return site.dealt >= kLeastDealt && kDealtPerStored * (site.stored + 1) < site.dealt &&
+         site.late_share > kLateShareOfSlowSite &&
+         site.quickest > std::ranges::min_element(sites_, {}, &Site::quickest)->quickest;
 }
 
 bool HomeChooser::Site::is_being_rated(Instant now) const {
   return slow_since && now - *slow_since > kLateMargin;
 }
 
-HomeChooser::HomeChooser(const Json& plan, Index parts, Bytes part_size) : homes_(plan.at("homes")) {
+HomeChooser::HomeChooser(const Json& plan, Index parts, Bytes part_size)
+    : homes_(plan.value("whole_part_homes", std::vector<Index>())) {
+  if (homes_.empty()) plan.at("homes").get_to(homes_);
   const Json room = plan.value("room_of_sites", Json::object());
   may_divert_ = room.size() > 1;
   std::map<std::string, Index> numbers;
@@ -58,13 +64,13 @@ HomeChooser::Ticket HomeChooser::take(Index part) {
 
 std::optional<HomeChooser::Ticket> HomeChooser::choose(Index part, Instant now) {
   find_late_parts(now);
-  Index home = homes_[part % std::ssize(homes_)];
+  Index home = usual_home(part);
   Site* const dealt = &sites_[site_of_[home]];
   Site* site = dealt;
-  if (may_divert_ && (dealt->is_full() || dealt->is_too_slow())) {
+  if (may_divert_ && (dealt->is_full() || is_too_slow(*dealt))) {
     if (!dealt->slow_since) return std::nullopt;
     const auto is_no_choice = [this](const Site& other) {
-      return other.homes.empty() || other.is_too_slow() ||
+      return other.homes.empty() || is_too_slow(other) ||
              double(other.taken) >= other.most_share * double(taken_);
     };
     site = &*std::ranges::min_element(sites_, {}, [&](const Site& other) {
@@ -111,6 +117,7 @@ void HomeChooser::give_back(const Ticket& ticket, bool stored, Instant now) {
   const Seconds took = now - flight->since, usual = site.usual.value_or(took);
   if (stored) {
     site.usual = usual + kWeightOfLatest * (took - usual);
+    site.quickest = std::min(site.quickest, took);
     site.stored += site.is_being_rated(now);
     note_overtaking(ticket.number, kLateFactor * std::max(took, *site.usual) + kLateMargin);
   }
