@@ -180,11 +180,13 @@ void upload_from_pipe(Invocation& invocation, const Options& options, const clie
   report_upload(invocation, *options.id, counts);
 }
 
-void note_failed_sender(const Invocation& invocation, const Options& options, const Error& problem) {
+// Or a commit would take the rows that an earlier start of the script has sent in its place.
+void note_failed_sender(const Invocation& invocation, const Options& options) {
   const client::RowRange share = Share::parse(options.share)->rows({options.n});
   // The middle of a share, since its ends depend on the dtype.
   const Index row = options.share.empty() ? options.first_row : (share.first + share.end) / 2;
-  client::Notes{*connect(invocation), *options.id, options.run.value_or(""), {options.n}}.fail(row, problem);
+  client::Notes{*connect(invocation), *options.id, options.run.value_or(""), {options.n}}.begin(
+      {row, row + 1});
 }
 
 void send_rows(Invocation& invocation, const Options& options) {
@@ -231,8 +233,8 @@ void send_rows(Invocation& invocation, const Options& options) {
 
 void upload(Invocation& invocation, const Options& options) {
   const Status sent = capture([&] { send_rows(invocation, options); });
-  if (!sent && options.run)
-    std::ignore = capture([&] { note_failed_sender(invocation, options, sent.error()); });
+  if (!sent && options.run && sent.error().code != Code::unavailable)
+    std::ignore = capture([&] { note_failed_sender(invocation, options); });
   sent.value();
 }
 

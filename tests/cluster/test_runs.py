@@ -68,10 +68,11 @@ def test_nor_is_one_in_python_whose_rows_have_the_wrong_shape(script: Script) ->
     assert script.is_refused()
 
 
+@pytest.mark.usefixtures("configured")
 def test_a_pipe_that_ends_early_is_not_continued_by_its_earlier_self(script: Script) -> None:
     def pipe(rows: Array, first_row: int) -> None:
         np.save(array := BytesIO(), rows)
-        words = flags(config=script.cluster.config, id=script.id, n=N, run="nightly", first_row=first_row)
+        words = flags(id=script.id, n=N, run="nightly", first_row=first_row)
         subprocess.run([script.cluster.program, "upload", "-", *words], input=array.getvalue(), check=True)
 
     pipe(NEW[:40], 0)

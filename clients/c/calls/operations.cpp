@@ -134,7 +134,7 @@ Json group(Call& call, const Json& request) {
   return client::end_group(call.cluster(), name, verb == "delete" ? client::erase : client::cancel);
 }
 
-void send_rows(Call& call, const Json& request) {
+Json upload(Call& call, const Json& request) {
   const Index n = request.at("n"), first_row = request.at("first_row"), count = request.at("rows");
   const auto rows = open_input(call, request, "A", Wanted::matrix, n);
   if (rows->rows() != count || rows->cols() != n) {
@@ -147,17 +147,13 @@ void send_rows(Call& call, const Json& request) {
   if (request.at("stay")) share.stay = [] {};
   share.run = text(request, "run");
   client::upload_rows(call.cluster(), share, reporter(call, request)).value();
+  return {};
 }
 
-Json upload(Call& call, const Json& request) {
-  const Status sent = capture([&] { send_rows(call, request); });
-  if (sent) return {};
-  std::ignore = capture([&] {
-    const client::Notes notes{
-        call.cluster(), text(request, "id"), text(request, "run"), {Index(request.at("n"))}};
-    notes.fail(request.at("first_row"), sent.error());
-  });
-  throw Failure(sent.error());
+Json note_failed_sender(Call& call, const Json& request) {
+  const Index n = request.at("n"), row = request.at("first_row");
+  client::Notes{call.cluster(), text(request, "id"), text(request, "run"), {n}}.begin({row, row + 1});
+  return {};
 }
 
 Json describe(Call& call, const Json& request) {
@@ -273,11 +269,27 @@ Json share(Call& call, const Json& request) {
 }
 
 constexpr std::pair<std::string_view, Json (*)(Call&, const Json&)> kOperations[] = {
-    {"submit", submit}, {"upload", upload}, {"describe", describe}, {"rows_per_part", rows_per_part},
-    {"new_id", new_id}, {"caller", caller}, {"close", close},       {"get", get},
-    {"status", status}, {"wait", wait},     {"result", result},     {"cancel", cancel},
-    {"delete", erase},  {"share", share},   {"sweep", sweep},       {"list", list},
-    {"group", group},   {"factor", factor}, {"lu_solve", lu_solve}, {"end_lease", free_own}};
+    {"submit", submit},
+    {"upload", upload},
+    {"note_failed_sender", note_failed_sender},
+    {"describe", describe},
+    {"rows_per_part", rows_per_part},
+    {"new_id", new_id},
+    {"caller", caller},
+    {"close", close},
+    {"get", get},
+    {"status", status},
+    {"wait", wait},
+    {"result", result},
+    {"cancel", cancel},
+    {"delete", erase},
+    {"share", share},
+    {"sweep", sweep},
+    {"list", list},
+    {"group", group},
+    {"factor", factor},
+    {"lu_solve", lu_solve},
+    {"end_lease", free_own}};
 
 }  // namespace
 

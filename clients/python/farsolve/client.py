@@ -5,7 +5,7 @@ from __future__ import annotations  # or help() would spell out every alias
 import os
 import secrets
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from datetime import datetime
 from typing import Any
 from urllib.parse import urlencode
@@ -16,7 +16,7 @@ from numpy.typing import DTypeLike
 from . import library
 from .arrays import Array, travels_as
 from .deadline import Deadline
-from .errors import IdTaken, InvalidInput, concerning
+from .errors import Error, IdTaken, InvalidInput, Unavailable, concerning
 from .factors import Factors, factor, factors_of
 from .group import Group
 from .inputs import Matrix, Numbers, open_columns, open_loads, open_matrix
@@ -183,9 +183,16 @@ class Client:
         elif not run:
             self._own_runs.pop(id, None)
         with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
-            self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows), run=run or "",
-                               sources={"A": open_matrix(a_rows, open_files, (len(rows), n))},
-                               stay=bool(stay), deadline=deadline, progress=self._session.progress)
+            share: Json = dict(id=id, n=int(n), first_row=rows.start, run=run or "", deadline=deadline)
+            try:
+                self._session.call("upload", rows=len(rows), stay=bool(stay), progress=self._session.progress,
+                                   sources={"A": open_matrix(a_rows, open_files, (len(rows), n))}, **share)
+            except Unavailable:
+                raise
+            except Exception:
+                with suppress(Error):  # or a commit would take an earlier sender's rows for these
+                    self._session.call("note_failed_sender", **share)
+                raise
         owed.difference_update(rows)
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",

@@ -50,11 +50,6 @@ void Notes::begin(RowRange rows, const std::vector<Index>& parts) const {
   send(*this, document_of(*this, rows, parts), false);
 }
 
-// It does not wait through an outage twice.
-void Notes::fail(Index row, const Error& problem) const {
-  if (problem.code != Code::unavailable) begin({row, row + 1});
-}
-
 void Notes::give_receipt(RowRange rows) const { send(*this, document_of(*this, rows, {}), true); }
 
 void Notes::give_receipt(std::string share_document) const { send(*this, std::move(share_document), true); }

@@ -14,8 +14,6 @@ std::string own_launch();
 // Its calls throw Failure, and do nothing unless a user has named the run.
 struct Notes {
   void begin(RowRange rows, const std::vector<Index>& parts = {}) const;
-  // A sender that fails may not have begun. The row is any of its own.
-  void fail(Index row, const Error& problem) const;
   void give_receipt(RowRange rows) const;
   void give_receipt(std::string share_document) const;
 
