@@ -61,11 +61,15 @@ pb::Job Claims::obtain(const pb::Job& job) {
 // If nobody has held room for a while, a load case can only be waiting for the matrices that other waiters
 // keep.
 void Claims::end_stalemate(const pb::Job& job, const store::Line& line) {
-  std::erase_if(stalemates_, [](const auto& entry) { return now() - entry.second > kShortageRemembered; });
-  if (has_given_way(job.claim()) || !line.granted.empty() || std::ranges::any_of(line.committed, holds_room))
-    return void(stalemates_.erase(job.id()));
-  if (now() - stalemates_.try_emplace(job.id(), now()).first->second > 3 * kTimeToEvict)
+  const bool none_holds_room = line.granted.empty() && std::ranges::none_of(line.committed, holds_room);
+  if (has_lasted(job.id(), none_holds_room && !has_given_way(job.claim())))
     control::release_shared_matrices(table_, job.matrix().bucket());
+}
+
+bool Claims::has_lasted(const std::string& id, bool is_stalemate) {
+  std::erase_if(stalemates_, [](const auto& entry) { return now() - entry.second > kShortageRemembered; });
+  if (!is_stalemate) return stalemates_.erase(id), false;
+  return now() - stalemates_.try_emplace(id, now()).first->second > 3 * kTimeToEvict;
 }
 
 void Claims::grant_if_slight(pb::Job& job) {
@@ -92,6 +96,12 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   ledger.line.keeps_reserve = !takes_parity;
   const Status room = finder_.find(job, wanted, ledger);
   if (!room) finder_.lapse_idle(ledger.line);
+  // If all the jobs wait for room to run, they wait for this upload.
+  std::vector<pb::Claim> jobs = ledger.line.committed;
+  std::erase_if(jobs, std::not_fn(holds_room));
+  const auto waits = [&](const pb::Claim& claim) { return ledger.waits_to_run(claim); };
+  if (has_lasted(job.id(), !room && !jobs.empty() && std::ranges::all_of(jobs, waits)))
+    take_back({.id = job.id(), .claim = job.claim()});
   room.value();
 }
 

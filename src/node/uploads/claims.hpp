@@ -50,6 +50,7 @@ class Claims {
 
  private:
   void end_stalemate(const pb::Job& job, const store::Line& line);
+  bool has_lasted(const std::string& id, bool is_stalemate);
   void take_back_after(const std::string& id);
   void review_stalled(const pb::Job& job);
 

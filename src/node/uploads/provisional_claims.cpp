@@ -65,15 +65,16 @@ bool ProvisionalClaims::may_store_parity(const pb::Job& job) {
   if (!fits) finder_.lapse_idle(line);
   if (!has_room && !finder_.could_fit_alone(job, ledger)) return stand_aside_in_time(job), false;
   unfit_since_.erase(job.id());
-  const auto has_parity = [&](const pb::Claim& other) { return ledger.holds_room_for_parity(other); };
-  const auto may_get_room_to_run = [&] {
-    return ledger.lacks_room_to_run(listed_claim(job)) &&
-           (!ledger.is_stuck(listed_claim(job)) || job_to_give_way(true));
+  // A pin has room for its parity from its commit on, and may be this very job.
+  const auto is_ahead = [&](const pb::Claim& other) {
+    return ledger.holds_room_for_parity(other) && !ledger.waits_to_run(other);
   };
-  const bool some_ahead = std::ranges::any_of(line.committed, has_parity) ||
-                          std::ranges::any_of(line.granted, has_parity, &OpenClaim::claim) ||
-                          (!fits && may_get_room_to_run());
+  const bool some_ahead = std::ranges::any_of(line.committed, is_ahead) ||
+                          std::ranges::any_of(line.granted, is_ahead, &OpenClaim::claim);
   if (fits || some_ahead) return none_ahead_since_.reset(), fits;
+  // The clock runs on, for the job that this one waits for.
+  const pb::Claim own = listed_claim(job);
+  if (ledger.lacks_room_to_run(own) && (!ledger.is_stuck(own) || job_to_give_way(true))) return false;
   none_ahead_since_ = none_ahead_since_.value_or(now());
   if (now() - *none_ahead_since_ < kTimeToEvict) return false;
   none_ahead_since_.reset();

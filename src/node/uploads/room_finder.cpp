@@ -93,6 +93,10 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
 Status RoomFinder::find_in_reserve(const pb::Job& job, store::Ledger ledger) {
   ledger.line.pass_those_that_wait();
   ledger.line.keeps_reserve = false;
+  // The claimant's parity is counted, so that of a pin's listing must not be.
+  const auto listing = std::ranges::find(ledger.line.committed, listed_claim(job).SerializeAsString(),
+                                         [](const pb::Claim& claim) { return claim.SerializeAsString(); });
+  if (listing != ledger.line.committed.end()) listing->clear_parity_granted();
   return find(job, job.claim(), ledger);
 }
 

@@ -175,10 +175,11 @@ bool Ledger::lacks_room_to_run(const pb::Claim& claim) const {
   return store::lacks_room_to_run(claim, disks.takers(), settings);
 }
 
+bool Ledger::waits_to_run(const pb::Claim& claim) const { return claim.paused() && lacks_room_to_run(claim); }
+
 bool Ledger::is_stuck(const pb::Claim& own) const {
-  const auto waits = [this](const pb::Claim& claim) { return claim.paused() && lacks_room_to_run(claim); };
-  return waits(own) && std::ranges::all_of(others(), [&](const pb::Claim& other) {
-           return !holds_room(other) || (waits(other) && other.matrix_size() >= own.matrix_size());
+  return waits_to_run(own) && std::ranges::all_of(others(), [&](const pb::Claim& other) {
+           return !holds_room(other) || (waits_to_run(other) && other.matrix_size() >= own.matrix_size());
          });
 }
 

@@ -13,13 +13,11 @@
 //  3. After every grant, each x still fits, and the parity of any one matrix for which it is deferred.
 //  4. Another claim in the line never lessens what is needed.
 //  5. The jobs that have room to run can be factored densely, side by side as far as memory allows, with
-//  their
-//     snapshots and with what leaves the memory after the loss of a minority. Only such a job may begin a
-//     dense attempt on its own matrix, or be acknowledged before its end.
+//     their snapshots and with what leaves the memory after the loss of a minority. Only such a job may begin
+//     a dense attempt on its own matrix, or be acknowledged before its end.
 //  6. The others are promised nothing, and nearly all end in low rank. Should all go dense, they still get
-//  that
-//     room one after another, the smallest first, each from what those before it have given back. This is the
-//     banker's algorithm. So no matrix is sent twice, unless disks have shrunk or been taken by pins.
+//     that room one after another, the smallest first, each from what those before it have given back. This
+//     is the banker's algorithm. So no matrix is sent twice, unless disks have shrunk or been taken by pins.
 //  7. No upload is granted room that a job which waits to go dense would then lack.
 // A job that is alone goes ahead with the room that there is.
 namespace farsolve::store {
@@ -76,6 +74,8 @@ struct Ledger {
   bool is_full(const pb::Claim& own, const Room& room) const;
   bool holds_room_for_parity(const pb::Claim& claim) const;
   bool lacks_room_to_run(const pb::Claim& claim) const;
+  // Such a job waits for all the others that hold room, so none of those may wait for it.
+  bool waits_to_run(const pb::Claim& claim) const;
   // Of a job that waits for room to run: whether all that hold room wait for that too, and none for less.
   bool is_stuck(const pb::Claim& own) const;
 

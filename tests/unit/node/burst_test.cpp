@@ -404,6 +404,27 @@ class LongBurst : public ShrunkenBurst {
         ASSERT_TRUE(claim.run_granted() || (claim.parity_deferred() && claim.factored_size() == 0));
     }
   }
+
+  void add(Index n, const std::string& example = "random", std::optional<double> keep_s = {}) {
+    const Index i = std::ssize(systems);
+    Submission& job = systems.emplace_back(fmt::format("job{}", i), n, i, example).submission;
+    job.user = fmt::format("user{}", i), job.rereadable = true;
+    if (keep_s) job.options.set_keep_s(*keep_s);
+  }
+
+  // It strikes when those that have room are sent, and not yet committed.
+  void expect_all_to_end_after(const std::function<void()>& fault) {
+    resize_disks(cluster, 2, kDiskSize);
+    cluster.run([&] {
+      for (const System& system : systems) {
+        if (open(system)) send(system).value();
+      }
+      sleep_for(Seconds(5));
+      fault();
+      see_all_through();
+      EXPECT_TRUE(all_are_done());
+    });
+  }
 };
 
 TEST_P(LongBurst, JobsThatCompressGetInWithoutRoomForEachOnesSnapshots) {
@@ -449,6 +470,23 @@ TEST_P(LongBurst, AllEndWhenTheLargestMinorityIsLost) {
     see_all_through();
     EXPECT_TRUE(all_are_done());
   });
+}
+
+TEST_P(LongBurst, APinDoesNotWaitForThoseThatGaveWayToIt) {
+  add(760, "random", 60), add(720, "random", 60), add(760);
+  expect_all_to_end_after([&] {
+    for (const char* name : {"d1", "d2"}) cluster.world.node(name).lose_power();
+  });
+}
+
+TEST_P(LongBurst, AShortJobAndLongOnesDoNotWaitForEachOther) {
+  add(800, "dam"), add(400), add(560), add(800), add(760);
+  expect_all_to_end_after([&] { resize_disks(cluster, 2, kDiskSize * 3 / 5); });
+}
+
+TEST_P(LongBurst, JobsAndTheCommitOfAPinDoNotWaitForEachOther) {
+  add(720, "random", 60), add(800), add(760), add(760), add(800);
+  expect_all_to_end_after([&] { resize_disks(cluster, 2, kDiskSize * 3 / 5); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LongBurst, testing::Values(1));
