@@ -100,7 +100,13 @@ def forgeries(run: Run) -> Iterator[tuple[str, str, list[Json]]]:
     yield "matrix_rights", "M4", [call("submit", job="guest/forged", user="guest", base=solve["job"])]
     held: Json = dict(job=None, base=solve["job"])
     yield "right", "R4", [answer("held", x[::-1])[0] | dict(op=HELD, **held)]
+    yield "right", "R", [answer("held-nudged", nudged)[0] | dict(op=HELD, **held)]
     yield "private", "I1", [call(HELD, user="guest", **held)]
+    yield "private", "I1", [call("share", words=["guest"]), call("unshare", at=LATE + 5, words=["guest"]),
+                            call(HELD, at=LATE + 10, user="guest", **held)]
+    yield "pinned", "M1", [call("submit", job=new, words=["--keep", "7d"]),
+                           call(HELD, at=LATE + 5, job=None, base=new, code=5)]
+    yield "confirmed", "H3", [call("delete"), call(HELD, at=LATE + 5, **held)]
     yield "confirmed", "H3", [split, call(HELD, **held)]
     yield "falls_back", "H4", [call(HELD, code=1, **held)]
     yield "commands", "E2", [call(no_json=True)]
