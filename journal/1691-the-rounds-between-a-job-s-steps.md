@@ -19,6 +19,8 @@
 
 **Tried and dropped.** Letting light jobs pass any job that waits for its matrix. They take nothing that it needs, but the test of fairness counted three of a busy user's jobs ahead of a light user's, where two are promised.
 
+**The crowd's gain is not shown.** Three runs on a quiet machine were cut off by our own limit of 62 s, set-up included, before they printed anything. One on a machine with a load of 50 to 116 gave 268 jobs a minute, all right, which says nothing of speed.
+
 **Found on the way.** A quicker commit met figures of the disks that were a heartbeat old, and refused as too large an upload that had been admitted. It now waits for fresh ones.
 
 **Not built.**
@@ -31,7 +33,7 @@
 ## Slow links
 
 With the rows kept in the sender's site ([1241](1241-rows-stay-near-a-slow-link.md)), one run in three had taken 65 s for 42. The factors' shelves gather in the coordinator's site, which could be any.
-`dam` of 22,000 over 200 Mbit/s, on a crowded machine: 13.5 s with the coordinator near, and 21.8 and 22.3 with it far, where eleven triangular solves took 10 s for 0.4. A worker of the rows' site now coordinates.
+`dam` of 22,000 over 200 Mbit/s, on a crowded machine: 13.5 s with the coordinator near, and 21.8 and 22.3 with it far, where eleven triangular solves took 10 s for 0.4. A worker of the rows' site now coordinates. Refining then took 4.0 s for 10.1, in one run at twice the load.
 
 ## Many cores
 
