@@ -26,3 +26,8 @@ The half hour only postponed what a deadly job does to an odd number of workers 
 
 **Weaker tests that stay so.** Fairness follows a promise that was changed on purpose, so that idle room is used. systemd's exposure rose with the namespaces that the sandbox needs, and the signatures with their options.
 Nothing promises a number of attempts, or that borrowed factors, a cache, are kept.
+
+## One more seed
+
+Seed 42 of `*OnOneCopy*` stalled a solved job that had lost parts before its acknowledgement. It took parts again only if every live worker answered, and one was listed as live but cut off from the others for good.
+Most live workers are enough now. To reopen in vain costs nothing, since the job takes only the parts that it is bound to.

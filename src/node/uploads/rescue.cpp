@@ -28,11 +28,9 @@ bool needs_input(const pb::Job& job) {
 
 // To a worker that is cut off, or whose peers are mostly down, every input seems to be missing.
 bool hears_most_workers(store::Store& store, const Directory& directory, const pb::Job& job) {
-  std::vector<std::string> live;
-  for (const Member& worker : directory.workers()) {
-    if (worker.live) live.push_back(worker.name);
-  }
-  return 2 * live.size() > directory.workers().size() && store.quorum_inventory(job.rhs().bucket(), live);
+  const std::vector<Member> workers = directory.workers();
+  return 2 * std::ranges::count(workers, true, &Member::live) > std::ssize(workers) &&
+         store.quorum_inventory(job.rhs().bucket(), {});
 }
 
 bool is_held_without(const pb::Job& job, control::Matrix matrix, const Settings& settings) {
