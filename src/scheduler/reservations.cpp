@@ -75,7 +75,8 @@ Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
     used[site_of_[worker]] = true;
   }
   const pb::Attempt attempt = first_attempt(job, method);
-  const Problem problem{job.n(), attempt.precision(), attempt.dtype(), method, model_cost_of(job)};
+  const Problem problem{job.n(), attempt.precision(), attempt.dtype(),
+                        method,  model_cost_of(job),  !job.matrix().kept_at_site().empty()};
   const bool has_width = place.running || job.options().panel_width() > 0 || method == pb::LOW_RANK;
   const Team team = arrange(problem,
                             {.workers = std::ssize(workers),

@@ -87,17 +87,19 @@ void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   stored_.clear();
   if (closed_ || !resumed_) return;
   const std::string query = "?run=" + escape(run_) + (if_begun ? fmt::format("&if_begun={}", *if_begun) : "");
-  const Json stored =
-      cluster_.call({"GET", path_ + "/parts" + query}, if_begun ? home_of(*if_begun) : Endpoint{}).value();
+  const Endpoint asked = if_begun ? endpoint(homes_->usual_home(*if_begun)) : Endpoint{};
+  const Json stored = cluster_.call({"GET", path_ + "/parts" + query}, asked).value();
   for (const std::string kind : {"matrix", "rhs", "patch"}) {
     for (const Json& part : stored.value(kind, Json::array()))
       stored_[{kind, part.at("part")}].insert(part.at("sha256"));
   }
 }
 
-bool Uploader::learn_what_is_wanted() {
-  const auto wanted = job().value("wanted_parts", std::set<Index>());
-  return sends_only_wanted_ = !wanted.empty() && std::exchange(wanted_, wanted) != wanted;
+bool Uploader::learn_what_is_wanted() { return sends_only_wanted_ = note_wanted(job()); }
+
+bool Uploader::note_wanted(const Json& job) {
+  const auto wanted = job.value("wanted_parts", std::set<Index>());
+  return !wanted.empty() && std::exchange(wanted_, wanted) != wanted;
 }
 
 bool Uploader::needed(const Part& part) const {
