@@ -189,7 +189,7 @@ void note_failed_sender(const Invocation& invocation, const Options& options) {
       {row, row + 1});
 }
 
-void send_rows(Invocation& invocation, const Options& options) {
+void send_rows(Invocation& invocation, const Options& options, bool& names_its_rows) {
   if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
   advise_to_repeat(*options.id);
   client::RowUpload upload{.id = *options.id,
@@ -204,6 +204,7 @@ void send_rows(Invocation& invocation, const Options& options) {
     file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
     upload.rows = file.get();
     choose_file_rows(options, upload);
+    names_its_rows = upload.first_row + file->rows() <= options.n;
   } else {
     upload.rows =
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
@@ -232,8 +233,9 @@ void send_rows(Invocation& invocation, const Options& options) {
 }
 
 void upload(Invocation& invocation, const Options& options) {
-  const Status sent = capture([&] { send_rows(invocation, options); });
-  if (!sent && options.run && sent.error().code != Code::unavailable)
+  bool names_its_rows = options.example.empty();  // an example's share is dealt, and a first row may be wrong
+  const Status sent = capture([&] { send_rows(invocation, options, names_its_rows); });
+  if (!sent && options.run && names_its_rows && sent.error().code != Code::unavailable)
     std::ignore = capture([&] { note_failed_sender(invocation, options); });
   sent.value();
 }
