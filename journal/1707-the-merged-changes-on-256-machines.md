@@ -6,3 +6,4 @@
 2. Do 1, 15 and 100 load cases, and a patch of 100 rows, still wait for slow readers and for the coordinator?
 3. What does the model of 250,000 take, and does a sweep of models now run many jobs side by side?
 4. Does the new ledger admit a burst of six at once, and is a fourth running job worth having?
+5. On the same machines as before, do fewer homes and staggered openings cure the 1,000 workers?

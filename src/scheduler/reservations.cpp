@@ -180,7 +180,9 @@ void Reservations::count_loads() {
   }
   for (auto& site : sites_) {
     std::ranges::sort(site, {}, [&](Index i) {
-      return std::tuple(loads_[i].busy, loads_[i].jobs, loads_[i].memory - workers_[i].memory, i);
+      // Jobs that are overdue seem to have no work left, but they keep their places.
+      const bool is_full = loads_[i].jobs_by_method[pb::LOW_RANK] >= kMostJobsOnWorker;
+      return std::tuple(is_full, loads_[i].busy, loads_[i].jobs, loads_[i].memory - workers_[i].memory, i);
     });
   }
 }

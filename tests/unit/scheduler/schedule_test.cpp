@@ -112,6 +112,21 @@ TEST_F(ScheduleOfModels, ASweepRunsSideBySideOnPartsOfTheCluster) {
   }
 }
 
+TEST_F(ScheduleOfModels, ASweepPassesByWorkersThatAreFullOfOverdueJobs) {
+  for (int i = 0; i < 100; ++i) {
+    add_model(std::to_string(i), 105'000, pb::COMPLEX128, 5);
+    queue[i].outline.set_reserved_for(pb::LOW_RANK);
+  }
+  for (int i = 0; i < 4; ++i) {
+    const bool is_overdue = i < 3;
+    queue[i].running = true;
+    for (std::size_t worker = is_overdue; worker < workers.size(); worker += 2)
+      queue[i].outline.add_allocation(workers[worker].name);
+    if (is_overdue) bring_to_step(queue[i], 100);
+  }
+  EXPECT_EQ(start_next(), "4");
+}
+
 TEST_F(ScheduleOfModels, AShortSweepRunsAllAtOnceEvenWhileAnotherUserUploads) {
   for (const bool in_company : {false, true}) {
     queue.clear();

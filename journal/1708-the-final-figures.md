@@ -1,0 +1,7 @@
+# The final figures on 256 machines
+
+**Questions that one machine cannot answer.**
+
+1. From one host, with faults: how long after plain TCP, and after the last byte, does `dam` of 250,000 have its answer?
+2. Now that substitutes can end a pass, what do the solve, load cases and patches take?
+3. With the new ledger, does the sweep day's busiest quarter of an hour give every answer within 15 minutes?
