@@ -60,7 +60,8 @@ def parse() -> argparse.Namespace:
     model.add_argument("--seed", type=int, default=1)
     model.add_argument("--frequencies", type=int, default=0, help="sweep over so many, in equal steps")
     model.add_argument("--highest-hz", type=float, default=25)
-    model.add_argument("--crash-after-s", type=float, help="one worker is killed then")
+    for command in loads, model:
+        command.add_argument("--crash-after-s", type=float, help="one worker is killed then")
     for command in run, loads, model:
         command.add_argument("--pause-all", action="store_true",
                              help="each worker stops for 2 s in every 30, at its own phase")

@@ -1,20 +1,19 @@
 """New right-hand sides for a matrix that `run` has solved, and an independent check of every answer."""
 
 import json
-import random
 import shutil
 import time
-from contextlib import nullcontext
 from dataclasses import dataclass
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
+from .faults import disturbed
 from .machine import Machine
 from .npy import MAGIC, mapped, write_loads
 from .relay import pass_down
 from .rendezvous import Leader, join
-from .pauses import PAUSE_PERIOD_S, pausing
 
 SHARES_OF_EACH = 4  # so that a slow machine checks fewer
 
@@ -28,6 +27,7 @@ class LoadCases:
     matrix_of: str
     count: int
     pause_all: bool
+    crash_after_s: float | None
     rows: int  # whose signs a patch reverses first
     cols: int
     held: bool
@@ -47,9 +47,7 @@ def _reverse_signs(file: Path, cases: LoadCases, count: int) -> None:
 def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     """On every machine. The leader is the client, and returns the record."""
     b_file, x_file = machine.folder / "loads.b.npy", machine.folder / "loads.x.npy"
-    phase_s = random.Random(f"{cases.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
-    pauses = cases.pause_all and machine.host in machine.workers
-    disturbed = pausing(machine.worker_pid, phase_s) if pauses else nullcontext()
+    faults = partial(disturbed, machine, cases.id, cases.pause_all, cases.crash_after_s)
 
     def relay(checkers: list[str]) -> None:
         pass_down(x_file, machine.host, [machine.leader, *checkers])
@@ -57,7 +55,7 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     if machine.host != machine.leader:
         leader = join(machine.leader, machine.host)
         leader.receive()
-        with disturbed:
+        with faults():
             checkers = leader.receive()
         write_loads(b_file, cases.id, cases.n, cases.count)  # any sooner, it would push A out of the cache
         relay(checkers)
@@ -75,7 +73,7 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
         machine.ask("example", cases.example, cases.n, machine.folder, "--seed", cases.seed,
                     "--patch", cases.rows, cases.cols)
     participants.announce("begin")
-    with disturbed:
+    with faults():
         timed = _time_held if cases.held else _time_patch if is_patched else _time_as_client
         record = timed(machine, cases, b_file, x_file)
     print(f"{cases.id}: {record}", flush=True)  # the check takes a while

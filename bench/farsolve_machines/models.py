@@ -1,10 +1,8 @@
 """An example model, solved once or swept over frequencies, and an independent check of every answer."""
 
 import json
-import random
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -13,8 +11,8 @@ from itertools import repeat
 from pathlib import Path
 from typing import Any
 
+from .faults import disturbed
 from .machine import Machine
-from .pauses import PAUSE_PERIOD_S, pausing
 from .rendezvous import Leader, Line, join
 
 ROOT = Path(__file__).parents[2]
@@ -54,17 +52,7 @@ class Part:
         self.checker = run.build("bench/models/residual.c", self.folder / "residual")
 
     def disturbed(self) -> ExitStack:
-        machine, run, stack = self.machine, self.run, ExitStack()
-        if run.pause_all and machine.host in machine.workers:
-            phase_s = random.Random(f"{run.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
-            stack.enter_context(pausing(machine.worker_pid, phase_s))
-        victim = random.Random(run.id).choice(sorted(machine.workers))
-        if run.crash_after_s is not None and machine.host == victim:
-            crash = threading.Timer(run.crash_after_s, machine.kill_worker)
-            crash.start()
-            stack.callback(machine.restart_worker)
-            stack.callback(crash.join)
-        return stack
+        return disturbed(self.machine, self.run.id, self.run.pause_all, self.run.crash_after_s)
 
     def check(self, job_ids: list[str], hosts: list[str]) -> list[tuple[int, int, float]]:
         """For each share that falls to this machine: the job's number, its rows, and their error."""
