@@ -12,6 +12,10 @@ namespace {
 
 // Of the budget for lost work, how long the saving of a root may be put off.
 constexpr double kMostUnsaved = 0.02;
+// Each saver first connects to every worker. Among a thousand, that holds up the triangular solves for longer
+// than a short job would need to factor again, so such a job ends before it saves. See journal/1706.
+constexpr Index kManyWorkers = 320;
+constexpr double kMostUnsavedAmongMany = 0.05;
 // In which a worker whose call has failed may turn out to be lost.
 constexpr Seconds kTimeToBlame{0.5};
 constexpr const char* kOrdering = "ordering the unknowns";
@@ -166,6 +170,8 @@ EpochRun::Ending Run::factor_on_team() {
   const auto keep_checkpoint = [&] {
     // Reused factors have served, and a job that loses them makes its own.
     if (first_step() == ring_tiling().blocks() && job_journal_.attempt().reused_factors()) return;
+    if (rounds_ && std::ssize(services_.directory.workers()) > kManyWorkers)
+      sleep_for(Seconds(kMostUnsavedAmongMany * services_.settings.max_lost_work_s));
     // A root's first steps are its longest, and the shelves are filled beside them.
     if (rounds_)
       changed_.wait_for(Seconds(kMostUnsaved * services_.settings.max_lost_work_s),
