@@ -70,10 +70,16 @@ Integers integers_beside(const void* routine) {
 RealRoutine RealRoutine::find(const char* name, const void* caller) {
   const bool is_fortran = !std::string_view(name).starts_with("LAPACKE_");
   void* const address = hidden_by_us(std::string(name) + (is_fortran ? "_" : ""), caller);
-  const char* const library = library_with(caller).dli_fname;
+  const Dl_info from = library_with(caller);
+  const std::string_view routine = from.dli_sname ? from.dli_sname : "";
   const Integers integers = integers_beside(address);
   ::dlerror();  // the program may look for an error of its own
-  return {name, caller, address, integers, library && std::strstr(library, "/_umath_linalg.")};
+  return {name,
+          caller,
+          address,
+          integers,
+          from.dli_fname && std::strstr(from.dli_fname, "/_umath_linalg."),
+          routine == "dsgesv_" || routine == "zcgesv_"};
 }
 
 void RealRoutine::report_missing() const {

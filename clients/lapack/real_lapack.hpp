@@ -37,6 +37,7 @@ struct RealRoutine {
   void* address = nullptr;
   Integers integers;
   bool is_for_numpy = false;
+  bool is_for_mixed_precision = false;  // the caller is LAPACK's dsgesv or zcgesv
 };
 
 // One thread's latest finds for one name. A search takes longer than a small factorisation.

@@ -76,16 +76,24 @@ struct Routines {
     const farsolve_array matrix = array(a, n, n, lda), loads = array(b, n, nrhs, ldb);
     if (!is_large(matrix) || !is_legal(loads)) return real(n, nrhs, a, lda, pivots, b, ldb, info);
     int64_t outcome = factor(real, matrix, pivots);
-    if (outcome != 0 && outcome != matrix.rows) fill_with_nans(loads);  // a singular A leaves B, as in LAPACK
+    // LAPACK solves nearly all that we call singular, so a program that ignores INFO would take B for x.
+    if (outcome != 0) fill_with_nans(loads);
     if (outcome == 0 && loads.cols > 0) outcome = solve(real.name, 'N', matrix, 3, loads);
+    // numpy throws the factors away. Its process may end by _exit, as in a pool, which frees nothing.
+    if (real.is_for_numpy) fill_with_nans(matrix), Factors::release_superseded();
     real.integers.write(info, outcome);
   }
 
   void getrf(In m, In n, T* a, In lda, Out pivots, Out info) const {
     const farsolve_array matrix = array(a, m, n, lda);
-    // numpy wants only a determinant, and would take any failure for one of 0.
-    if (!is_large(matrix) || real.is_for_numpy) return real(m, n, a, lda, pivots, info);
-    real.integers.write(info, factor(real, matrix, pivots));
+    // numpy wants only a determinant, and would take any failure for one of 0. dsgesv wants solves that the
+    // verdict may refuse as too rough, and would take their NaNs for convergence.
+    if (!is_large(matrix) || real.is_for_numpy || real.is_for_mixed_precision)
+      return real(m, n, a, lda, pivots, info);
+    // Callers take a positive INFO for a pivot of zero: SciPy's determinant is then 0, and ?gesvx reads that
+    // column. From ?gesvx, N + 1 even says that there is an x.
+    const int64_t outcome = factor(real, matrix, pivots);
+    real.integers.write(info, outcome > matrix.rows ? -3 : outcome);
   }
 
   void getrs(const char* trans, In n, In nrhs, T* a, In lda, In pivots, T* b, In ldb, Out info) const {

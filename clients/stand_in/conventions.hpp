@@ -25,7 +25,7 @@ inline constexpr char kNoFactors[] =
     "order";
 inline constexpr char kUnknownFactors[] =
     "A stands for no factors in the cluster. Those serve only after a factorisation that has succeeded, in "
-    "the same run, and with all of A as it was left";
+    "the same run, and with all of A as it was left. A must stay in memory during later factorisations";
 
 inline bool is_one_of(char letter, std::string_view letters) { return letters.find(letter) != letters.npos; }
 

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cinttypes>
 #include <cstdio>
@@ -43,13 +44,13 @@ std::vector<Mapping> own_mappings() {
   return file.eof() ? mappings : std::vector<Mapping>();
 }
 
-// Whether two samples in a row are parts. The kernel reads them, since the memory may be unmapped meanwhile.
-bool may_be_within(uintptr_t begin, uintptr_t end, int64_t stride,
+// Counts the samples that are parts off those that are `lacking`, and returns whether none is. The kernel
+// reads them, since the memory may be unmapped meanwhile.
+bool may_be_within(uintptr_t begin, uintptr_t end, int64_t stride, int64_t& lacking,
                    const std::function<bool(uint64_t)>& is_part) {
   uint64_t samples[kSamplesAtOnce];
   iovec places[kSamplesAtOnce];
-  int in_a_row = 0;
-  for (uintptr_t next = begin; next < end && in_a_row < 2;) {
+  for (uintptr_t next = begin; next < end && lacking > 0;) {
     int asked = 0;
     for (uintptr_t at = next; at < end && asked < kSamplesAtOnce; at += stride)
       places[asked++] = {reinterpret_cast<void*>(at), sizeof *samples};
@@ -57,14 +58,15 @@ bool may_be_within(uintptr_t begin, uintptr_t end, int64_t stride,
     const ssize_t bytes = ::process_vm_readv(::gettid(), &into, 1, places, asked, 0);
     if (bytes < 0 && errno != EFAULT) return true;
     const int got = bytes < 0 ? 0 : int(bytes / sizeof *samples);
-    for (int i = 0; i < got && in_a_row < 2; ++i) in_a_row = is_part(samples[i]) ? in_a_row + 1 : 0;
+    lacking -= std::count_if(samples, samples + got, std::cref(is_part));
     next += (got + (got < asked)) * stride;
   }
   ::explicit_bzero(samples, sizeof samples);  // or the next search would find these
-  return in_a_row == 2;
+  return lacking <= 0;
 }
 
-bool may_be_anywhere(const Footprint& array, int64_t stride, const std::function<bool(uint64_t)>& is_part) {
+bool may_be_anywhere(const Footprint& array, int64_t stride, int64_t lacking,
+                     const std::function<bool(uint64_t)>& is_part) {
   std::vector<Mapping> mappings = own_mappings();
   // One mapping has much of a copy, or the copy fills several.
   std::erase_if(mappings, [&](const Mapping& each) {
@@ -74,7 +76,7 @@ bool may_be_anywhere(const Footprint& array, int64_t stride, const std::function
   for (const Mapping& each : mappings) samples += each.size() / stride;
   if (mappings.empty() || samples > kMostSamples) return true;
   for (const Mapping& each : mappings) {
-    if (may_be_within(each.begin, each.end + stride, stride, is_part)) return true;
+    if (may_be_within(each.begin, each.end, stride, lacking, is_part)) return true;
   }
   return false;
 }
@@ -85,9 +87,12 @@ bool may_be_in_memory(const Footprint& array, const std::function<bool(uint64_t)
   const int64_t stride = array.line_bytes / 2 / sizeof(uint64_t) * sizeof(uint64_t);
   if (stride == 0 || array.bytes == 0) return true;
   const auto origin = reinterpret_cast<uintptr_t>(array.origin);
-  if (may_be_within(origin, origin + 2 * stride, stride, is_part)) return true;
+  // Less than a quarter is a remnant, as around a smaller matrix in the same workspace.
+  const int64_t enough = std::max<int64_t>(1, array.bytes / stride / 4);
+  if (int64_t lacking = enough; may_be_within(origin, origin + array.bytes, stride, lacking, is_part))
+    return true;
   // Twice, since another thread may move it to where the first search has been.
-  return may_be_anywhere(array, stride, is_part) || may_be_anywhere(array, stride, is_part);
+  return may_be_anywhere(array, stride, enough, is_part) || may_be_anywhere(array, stride, enough, is_part);
 }
 
 }  // namespace farsolve::stand_in

@@ -28,11 +28,13 @@ def run(folder: Path, script: str, code: int = 0, **environment: object) -> subp
 def run_python(folder: Path, script: str, config: object) -> str:
     """Returns its standard error."""
     (folder / "script.py").write_text(textwrap.dedent(f"""
-        import json, os, subprocess, numpy as np, pytest, scipy.linalg as sl
+        import ctypes, json, os, subprocess, numpy as np, pytest, scipy.linalg as sl
         def farsolve(*words):
             return subprocess.run(["{program()}", *words], check=True, stdout=subprocess.PIPE).stdout
         def jobs():
             return [job for job in json.loads(farsolve("list", "--json")) if "/" not in job["id"]]
+        def fortran(routine, *arguments):
+            routine(*(np.asarray(each, "i4" if type(each) is int else None).ctypes for each in arguments))
         random = np.random.default_rng(1)
         a, x = random.standard_normal((300, 300)) + 40 * np.eye(300), random.standard_normal(300)
         """) + textwrap.dedent(script))
@@ -89,6 +91,17 @@ def test_scipy_keeps_the_factors_that_it_has_and_frees_the_others(cluster: Clust
         """, user.config)
 
 
+def test_neither_a_remnant_in_a_workspace_nor_numpy_keeps_a_matrix(cluster: Cluster, scratch: Path) -> None:
+    run_python(scratch, """
+        workspace = np.zeros((300, 300), order="F")
+        for n in 300, 280:
+            workspace[:n, :n] = a[:n, :n]
+            fortran(ctypes.CDLL(None).dgetrf_, n, n, workspace, 300, np.zeros(n, "i4"), 0)
+        assert np.allclose(np.linalg.solve(a, a @ x), x)
+        assert [job["n"] for job in jobs()] == [280]
+        """, cluster.add_user(f"u{uuid.uuid4().hex[:8]}").config)
+
+
 def test_without_a_cluster_small_orders_work_and_no_large_one_seems_to(scratch: Path) -> None:
     assert "set FARSOLVE_CONFIG" in run_python(scratch, """
         small = a[:19, :19]
@@ -98,6 +111,13 @@ def test_without_a_cluster_small_orders_work_and_no_large_one_seems_to(scratch: 
         assert info == 301 and np.isnan(found).all() and np.isnan(lu).all()
         found, info = sl.lapack.dgetrs(lu, pivots, x)
         assert info == -4 and np.isnan(found).all() and np.linalg.det(np.eye(300)) == 1
+        *_, found, _, _, _, info = sl.lapack.dgesvx(a, x)
+        assert info < 0 and np.isnan(found).all()
+        with pytest.raises(ValueError):
+            sl.det(a)
+        fortran(ctypes.CDLL("liblapack.so.3").dsgesv_, 300, 1, a.copy("F"), 300, pivots, a @ x, 300, found,
+                300, np.zeros(300), np.zeros((301, 300), "f4"), 0, 0)
+        assert np.allclose(found.ravel(), x)
         """, "")
 
 

@@ -59,7 +59,8 @@ program lapack
 
   a(:n, :) = 1
   call GESV(n, 2, a, lda, pivots, b, ldb, info)
-  call expect(info == n .and. .not. is_nan(b(1, 1)), "a singular matrix")
+  call expect(info == n .and. is_nan(b(1, 1)), "a singular matrix")
+  b = 7
   call GETRS("N", n, 2, a, lda, pivots, b, ldb, info)
   call expect(info == -4 .and. is_nan(b(1, 1)), "a solve after that")
   print "(a)", "all is well"
