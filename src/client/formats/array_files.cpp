@@ -82,6 +82,12 @@ void check_is_an_array(const InputFile& file) {
 bool is_in_hdf5(Format format) { return format == Format::hdf5 || format == Format::matlab; }
 
 // Its dataset is x unless another is named.
+// As x.dat:order=F does, where no ending tells them from the file's name.
+bool ends_in_options(const std::string& file) {
+  const std::size_t colon = file.rfind(':');
+  return file.find('=', colon) != file.npos && ArrayName::parse_items(file.substr(colon + 1));
+}
+
 ArrayName name_to_write(const std::string& text) {
   ArrayName name = ArrayName::parse(text).value();
   const Format format = format_by_ending(name.path);
@@ -90,12 +96,13 @@ ArrayName name_to_write(const std::string& text) {
                         "cannot write {}: choose .npy, .npz, .csv, .txt, .h5, .mat, .mtx or .bin", text));
   }
   const bool has_datasets = is_in_hdf5(format) || format == Format::npz;
-  if (!name.dtype.empty() || !name.shape.empty() || name.offset || (!has_datasets && !name.dataset.empty()) ||
+  if (ends_in_options(name.path.filename()) || !name.dtype.empty() || !name.shape.empty() || name.offset ||
+      (!has_datasets && !name.dataset.empty()) ||
       (name.records && (format != Format::raw || name.records->last != 1)) ||
       (name.by_columns && format != Format::raw && format != Format::hdf5)) {
     throw Failure(error(Code::invalid,
                         "cannot write {}: only .h5, .mat and .npz files take a dataset's name, only .h5 "
-                        "and raw files an order, and only raw files records=1",
+                        "and raw files an order, and only .bin and .raw files records=1",
                         text));
   }
   if (name.dataset.empty()) name.dataset = "x";

@@ -138,6 +138,15 @@ class Reading {
         heading_or_row_.line);
   }
 
+  // Empty cells at the end of a line are dropped, and no length shows that a load case is missing.
+  void check_each_heading_has_numbers() const {
+    if (!has_empty_column_) return;
+    refuse(*file_,
+           "has a heading for column {0}, and no numbers under it; write 0 in its cells, or leave it out, as "
+           "in {1}:columns={2}-{3}",
+           cols + 1, file_->name(), 1 + (first_is_unnamed_ && cols > 1), cols);
+  }
+
   // Above too few values, such a line would make up for the one that is missing.
   void check_first_line_is_no_count() const {
     if (columns_ || cols != 1 || rows < kFewestToTell || first_row_[0].real != double(rows) ||
@@ -171,6 +180,7 @@ class Reading {
 
   void begin_with(std::string_view line, const std::vector<std::string_view>& cells) {
     cols = std::ssize(cells);
+    has_empty_column_ = headings_ > cols && delimiter_.sign != ' ' && line.find(delimiter_.sign) != line.npos;
     first_is_integer_ = cols > 0 && cells[0].find_first_not_of("0123456789") == cells[0].npos;
     first_line = fmt::format("{:?} on line {}", line.substr(0, kMostQuoted), line_);
     if (doubtful_heading_.line == 0 && cols >= kFewestToTell && are_positions(cells))
@@ -192,6 +202,7 @@ class Reading {
     };
     doubtful_heading_ = {line_, std::ranges::any_of(cells, is_fraction) ? cells.size() : 0};
     numbers_ += doubtful_heading_.cells > 0;
+    headings_ = std::ssize(cells);
     first_is_unnamed_ = !cells.empty() && cells[0].empty();
     const auto is_number = [&](std::string_view cell) { return parse_cell(cell, decimal_.sign).has_value(); };
     heading_or_row_ = {line_, std::ranges::any_of(cells, is_number) ? cells.size() : 0};
@@ -228,6 +239,8 @@ class Reading {
   std::optional<Counted> columns_;
   Mark delimiter_, decimal_;
   Index line_ = 0, numbers_ = 0;
+  Index headings_ = 0;  // in the last line above the numbers
+  bool has_empty_column_ = false;
   std::size_t hash_ = 0;
   struct {
     Index line = 0;
@@ -277,6 +290,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
                                                                         : table.rows);
   if (wanted == Wanted::rhs && labels == 0 && name.by_columns.value_or(table.rows == 1))
     table.check_first_line_is_certain();
+  if (wanted == Wanted::rhs) table.check_each_heading_has_numbers();
   table.check_first_line_is_no_count();
   const bool is_complex = table.is_complex;
   FlatArray array{Encoding::named(is_complex ? "complex128" : "float64").value(),

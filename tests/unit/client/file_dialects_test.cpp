@@ -86,6 +86,17 @@ TEST(Tables, NoCellIsPassedOver) {
     EXPECT_THAT(read("dead,wind\n"s + first + ",2.5\n3.5,4.5\n"), HasSubstr("on line 2")) << first;
 }
 
+TEST(Tables, ALastColumnWithAHeadingAndNoNumbersIsRefused) {
+  for (const char* text :
+       {"dead,wind,ice\n0.5,2.5,\n", "dead;wind;ice\n0,5;2,5\n", "dead\twind\tice\n0.5\t2.5\t\n"}) {
+    EXPECT_THAT(read(text), HasSubstr("heading for column 3")) << text;
+    EXPECT_EQ(read(text, "columns=1-2,decimal="s + (text[4] == ';' ? "comma" : "point")), "0.5; 2.5") << text;
+  }
+  EXPECT_THAT(read("dead,wind\n7,\n5,\n"), HasSubstr("heading for column 2"));
+  EXPECT_EQ(read("Load, in kN\n0.5\n2.5\n"), "0.5; 2.5");
+  EXPECT_EQ(read("dead load  wind load\n0.5 2.5\n"), "0.5; 2.5");
+}
+
 TEST(Tables, TheNumbersOfRowsAreNeverALoadCase) {
   for (const char* text : {"1.0e+00 0.5\n2.0e+00 2\n3.0e+00 3\n", "node,f\n101.0,0.5\n105.0,2\n106.0,3\n",
                            "node,f\n3,0.5\n1,2\n2,3\n", ",0\n4,0.5\n9,2\n7,3\n"}) {
