@@ -118,8 +118,9 @@ int farsolve_flush(farsolve_job job);
  *   group        a name that it shares with other jobs
  *   stays        yes if the program keeps its blocks, and hands them over again whenever the commit is
  *                FARSOLVE_INCOMPLETE. If all its processes say so before their first block, a large job
- * starts sooner. A single crash can then cause that until        acknowledged, or ended: a commit then also
- * returns once the job has ended, unless it keeps A */
+ *                starts sooner, but a single crash can make its commit incomplete
+ *   until        acknowledged, or ended: a commit then also returns once the job has ended, unless it
+ *                keeps A */
 int farsolve_set(farsolve_job job, const char* option, const char* value);
 /* States each unknown's typical size, if a refusal blames the units: n real numbers above 0. They are copied.
  */

@@ -184,6 +184,7 @@ def test_x_never_replaces_a_file_that_holds_other_datasets(cluster: Cluster) -> 
     assert "holds 'model/K'" in refusal(cluster, "m.h5:order=C", x_name="m.h5:x")
     assert "order=C" in refusal(cluster, "A.npy", x_name="x.bin")
     assert "choose .npy" in refusal(cluster, "A.npy", x_name="x.json")
+    assert ".bin and .raw" in refusal(cluster, "A.npy", x_name="x.dat:order=F,records=1")
     np.savez("both.npz", x=B, K=REAL)
     assert "holds 'K'" in refusal(cluster, "A.npy", x_name="both.npz")
     for name in ["x.h5", "x.npz"] * 2:
