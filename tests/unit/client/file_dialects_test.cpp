@@ -90,7 +90,7 @@ TEST(Tables, ALastColumnWithAHeadingAndNoNumbersIsRefused) {
   for (const char* text :
        {"dead,wind,ice\n0.5,2.5,\n", "dead;wind;ice\n0,5;2,5\n", "dead\twind\tice\n0.5\t2.5\t\n"}) {
     EXPECT_THAT(read(text), HasSubstr("heading for column 3")) << text;
-    EXPECT_EQ(read(text, "columns=1-2,decimal="s + (text[4] == ';' ? "comma" : "point")), "0.5; 2.5") << text;
+    EXPECT_EQ(read(text, "columns=1-2"), "0.5; 2.5") << text;
   }
   EXPECT_THAT(read("dead,wind\n7,\n5,\n"), HasSubstr("heading for column 2"));
   EXPECT_EQ(read("Load, in kN\n0.5\n2.5\n"), "0.5; 2.5");
