@@ -1,17 +1,22 @@
 """New right-hand sides for a matrix that `run` has solved, and an independent check of every answer."""
 
+import json
 import random
+import shutil
 import time
 from contextlib import nullcontext
 from dataclasses import dataclass
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
 from .machine import Machine
-from .npy import MAGIC, write_loads
+from .npy import MAGIC, mapped, write_loads
 from .relay import pass_down
 from .rendezvous import Leader, join
 from .pauses import PAUSE_PERIOD_S, pausing
+
+SHARES_OF_EACH = 4  # so that a slow machine checks fewer
 
 
 @dataclass(frozen=True)
@@ -25,6 +30,7 @@ class LoadCases:
     pause_all: bool
     rows: int  # whose signs a patch reverses first
     cols: int
+    held: bool
 
 
 def _reverse_signs(file: Path, cases: LoadCases, count: int) -> None:
@@ -41,26 +47,28 @@ def _reverse_signs(file: Path, cases: LoadCases, count: int) -> None:
 def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
     """On every machine. The leader is the client, and returns the record."""
     b_file, x_file = machine.folder / "loads.b.npy", machine.folder / "loads.x.npy"
-    write_loads(b_file, cases.id, cases.n, cases.count)
     phase_s = random.Random(f"{cases.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
     pauses = cases.pause_all and machine.host in machine.workers
     disturbed = pausing(machine.worker_pid, phase_s) if pauses else nullcontext()
 
-    def check(checkers: list[str]) -> Any:
-        pass_down(x_file, machine.host, [machine.leader, *sorted(set(checkers) - {machine.leader})])
-        if machine.host not in checkers:
-            return None
-        return machine.ask("example", cases.example, cases.n, "--seed", cases.seed, "--check", x_file,
-                           "--rhs", b_file, "--share", f"{checkers.index(machine.host)}/{len(checkers)}")
+    def relay(checkers: list[str]) -> None:
+        pass_down(x_file, machine.host, [machine.leader, *checkers])
 
     if machine.host != machine.leader:
         leader = join(machine.leader, machine.host)
         leader.receive()
         with disturbed:
             checkers = leader.receive()
-        leader.send(check(checkers))
+        write_loads(b_file, cases.id, cases.n, cases.count)  # any sooner, it would push A out of the cache
+        relay(checkers)
+        while share := leader.receive():
+            leader.send(machine.ask("example", cases.example, cases.n, "--seed", cases.seed,
+                                    "--check", x_file, "--rhs", b_file, "--share", share))
+        for file in b_file, x_file:
+            file.unlink()
         return None
 
+    write_loads(b_file, cases.id, cases.n, cases.count)
     participants = Leader(machine.host, len(set(machine.workers) - {machine.host}))
     is_patched = cases.rows + cases.cols > 0
     if is_patched:
@@ -68,27 +76,40 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
                     "--patch", cases.rows, cases.cols)
     participants.announce("begin")
     with disturbed:
-        record = (_time_patch if is_patched else _time_as_client)(machine, cases, b_file, x_file)
+        timed = _time_held if cases.held else _time_patch if is_patched else _time_as_client
+        record = timed(machine, cases, b_file, x_file)
     print(f"{cases.id}: {record}", flush=True)  # the check takes a while
-    live = machine.live_nodes()
-    checkers = [host for host, worker in machine.workers.items() if worker in live]
+    checkers = machine.with_live_workers(participants.hosts())
     participants.keep_only(checkers)
     participants.announce(checkers)
-    machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
-    shares = participants.gather(check(checkers))
-    return record | {"check": _verdict([share for share in shares if share], cases.n)}
+    if not cases.held:
+        machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
+    relay(checkers)
+    count = SHARES_OF_EACH * len(checkers)
+    shares = participants.share_out([f"{number}/{count}" for number in range(count)])
+    return record | {"check": _verdict(shares, cases.n)}
 
 
 def _time_as_client(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:
     began_s = time.monotonic()
-    machine.ask("submit", "--matrix-of", cases.matrix_of, b_file, "--id", cases.id)
-    acknowledged_s = time.monotonic() - began_s
-    job = machine.ask("wait", cases.id)
-    answered_s = time.monotonic() - began_s
-    machine.ask("result", cases.id, "-o", x_file)
-    return {"count": cases.count, "acknowledged_s": acknowledged_s, "answered_s": answered_s,
-            "downloaded_s": time.monotonic() - began_s,
+    job = machine.ask("solve", "--matrix-of", cases.matrix_of, b_file, "--id", cases.id, "-o", x_file)
+    return {"count": cases.count, "downloaded_s": time.monotonic() - began_s,
             **{name: job[name] for name in ("seconds", "attempts", "refinement_steps", "recoveries")}}
+
+
+def _time_held(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:
+    """A request for each, to the host that the last reply has named."""
+    each_s, address = [], None
+    shutil.copy(b_file, x_file)
+    with mapped(x_file) as entries:
+        for column in range(cases.count):
+            b = entries[column::cases.count].tobytes()
+            began_s = time.monotonic()
+            reply = machine.post(f"jobs/{cases.matrix_of}/solve?sha256={sha256(b).hexdigest()}", b, address)
+            each_s.append(time.monotonic() - began_s)
+            entries[column::cases.count] = memoryview(reply[:len(b)]).cast("d")
+            address = next((host["address"] for host in json.loads(reply[len(b):])["hosts"]), None)
+    return {"each_s": each_s}
 
 
 def _time_patch(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:
