@@ -1,6 +1,8 @@
 // ?gesv, ?getrf, ?getrs and ?gecon with LAPACK's arguments, on factors that the cluster holds. ?getri refuses
 // those. All else goes to the real LAPACK: small orders, its own factors, and bad arguments.
 
+#include <unistd.h>
+
 #include <cmath>
 #include <complex>
 #include <limits>
@@ -21,12 +23,12 @@ constexpr std::size_t kOneLetter = 1;  // Fortran passes a text's length after a
 
 int send_and_factor(const char* name, const farsolve_array& a, farsolve_job& job) {
   const bool is_real = a.type == FARSOLVE_REAL || a.type == FARSOLVE_REAL_SINGLE;
-  for (int round = 1;; ++round) {
+  for (int round = 1;; ++round, ::sleep(1)) {
     int code =
         job ? FARSOLVE_OK : farsolve_open(nullptr, a.rows, is_real ? FARSOLVE_REAL : FARSOLVE_COMPLEX, &job);
     if (code == FARSOLVE_OK) code = farsolve_set(job, "label", name);
     if (code == FARSOLVE_OK) code = farsolve_lu_factor(job, a);
-    if (round == kRounds || !is_outage(code)) return code;
+    if (!is_outage(code) || (round >= kRounds && !Factors::were_ever_held())) return code;
     say(name, (std::string("trying again: ") + farsolve_message()).c_str());
   }
 }

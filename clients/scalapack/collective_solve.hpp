@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <string>
@@ -57,15 +59,21 @@ class CollectiveSolve {
 
   int send() {
     Factors::release_superseded();
-    int code = FARSOLVE_UNAVAILABLE;
-    for (int round = 0; round < kRounds && (code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE);
-         ++round) {
-      if (round > 0 && grid_.is_root()) say("trying again, and sending whatever is missing");
+    int code = submit();
+    for (int round = 1; is_worth_repeating(code, round); ++round) {
+      if (grid_.is_root()) say("trying again, and sending whatever is missing");
+      if (code == FARSOLVE_UNAVAILABLE) ::sleep(1);
       code = submit();
     }
     if (code != FARSOLVE_OK && grid_.is_root() && !commit_in_doubt_) farsolve_delete(job_);
     is_saved_ = code == FARSOLVE_OK;
     return code;
+  }
+
+  // A p?gesv that gives up leaves A to the program. A p?getrf does not.
+  bool is_worth_repeating(int code, int round) const {
+    if (round < kRounds) return code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE;
+    return b_.cols == 0 && !grid_.largest(!stand_in::is_outage(code) || !Factors::were_ever_held());
   }
 
   int info_for(int code) const {

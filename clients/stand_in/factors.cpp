@@ -9,6 +9,7 @@
 namespace farsolve::stand_in {
 namespace {
 
+std::atomic<bool> has_held_any = false;
 std::mutex table_mutex;
 // By key. It is never destroyed: other threads may outlive main(), and libfarsolve frees what is left.
 auto& table = *new std::map<uint64_t, std::shared_ptr<Factors>>;
@@ -28,6 +29,7 @@ Factors::~Factors() {
 }
 
 void Factors::hold(const farsolve_array& a, int64_t n, const char* id, farsolve_job handle) {
+  has_held_any = true;
   const Marks marks = Marks::of_job(id);
   marks.put_in(a);  // first, or another thread could find them gone
   try {
@@ -59,6 +61,8 @@ void Factors::release_superseded() try {
   }
 } catch (const std::bad_alloc&) {  // they stay until the next time
 }
+
+bool Factors::were_ever_held() { return has_held_any; }
 
 int Factors::solve(const char* routine, char trans, const farsolve_array& b, Warn warn) {
   int code;

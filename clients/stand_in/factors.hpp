@@ -26,6 +26,8 @@ class Factors {
   static std::shared_ptr<Factors> find(Marks marks, int64_t n, int type);
   // Closes the handles of those whose marks are gone.
   static void release_superseded();
+  // Then the program is set up rightly and well under way, and its factorisations wait through any outage.
+  static bool were_ever_held();
 
   Factors(const farsolve_array& a, int64_t n, const char* id, farsolve_job handle);
   ~Factors();

@@ -135,3 +135,20 @@ def test_a_program_gets_its_x_after_the_cluster_has_lost_its_power_and_a_disk(ne
         found, info = sl.lapack.dgetrs(*lu, x)
         assert info == 301 and np.isnan(found).all()
         """, cluster.config)
+
+
+def test_a_sweep_that_is_under_way_waits_for_the_quorum(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers=4)
+    run_python(scratch, f"""
+        from concurrent.futures import ThreadPoolExecutor
+        np.linalg.solve(a, x)
+        farsolve("local", "kill", "{cluster.folder}", *{cluster.voters()})
+        (said, pipe), terminal = os.pipe(), os.dup(2)
+        os.dup2(pipe, 2)
+        found = ThreadPoolExecutor().submit(lambda: sl.lu_solve(sl.lu_factor(a), a @ x))
+        lines = open(said)
+        tries = [next(lines) for _ in range(8)]
+        os.dup2(terminal, 2)
+        farsolve("local", "restart", "{cluster.folder}", *{cluster.voters()})
+        assert all("trying again" in line for line in tries) and np.allclose(found.result(), x)
+        """, cluster.config)
