@@ -31,14 +31,13 @@ class Lease {
     };
     for (double share = kUntilRenewal; !is_over(share * time_);)
       share = succeeds([this] { renew(); }) ? kUntilRenewal : kUntilRetry;
-    succeeds([this] {
-      const auto cluster = connect_();
-      std::ignore = client::erase(*cluster, id_);
-      for (const std::string& id : renewals_) std::ignore = client::erase(*cluster, id);
-    });
-    const std::lock_guard lock(mutex_);
+    bool is_done = try_to_delete();
+    std::unique_lock lock(mutex_);
     has_ended_ = true;
+    lock.unlock();
     changed_.notify_all();
+    for (Seconds left = time_; !is_done && left > Seconds(0); left -= kTimeToDelete)
+      std::this_thread::sleep_for(kTimeToDelete), is_done = try_to_delete();
   }
 
   void end() {
@@ -56,6 +55,18 @@ class Lease {
  private:
   static bool succeeds(const auto& step) try { return step(), true; } catch (const std::exception&) {
     return false;
+  }
+
+  // Returns false if that is worth repeating.
+  bool try_to_delete() {
+    return succeeds([this] {
+      const auto erase = [cluster = connect_()](const std::string& id) {
+        const auto erased = client::erase(*cluster, id);
+        if (!erased && erased.error().code == Code::unavailable) throw Failure(erased.error());
+      };
+      erase(id_);
+      for (const std::string& id : renewals_) erase(id);
+    });
   }
 
   // A matrix stays for the longest time that any job asks for, and one that waits in the queue holds it too.

@@ -141,7 +141,8 @@ def test_a_sweep_that_is_under_way_waits_for_the_quorum(new_cluster: NewCluster,
     cluster = new_cluster(workers=4)
     run_python(scratch, f"""
         from concurrent.futures import ThreadPoolExecutor
-        np.linalg.solve(a, x)
+        from time import sleep
+        sl.lu_factor(a)
         farsolve("local", "kill", "{cluster.folder}", *{cluster.voters()})
         (said, pipe), terminal = os.pipe(), os.dup(2)
         os.dup2(pipe, 2)
@@ -151,4 +152,6 @@ def test_a_sweep_that_is_under_way_waits_for_the_quorum(new_cluster: NewCluster,
         os.dup2(terminal, 2)
         farsolve("local", "restart", "{cluster.folder}", *{cluster.voters()})
         assert all("trying again" in line for line in tries) and np.allclose(found.result(), x)
+        while len(jobs()) > 1:  # the first was let go during the outage
+            sleep(0.5)
         """, cluster.config)
