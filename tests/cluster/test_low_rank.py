@@ -313,7 +313,8 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
     cluster.shape(rtt_ms=250)
     # The job waits at each of these points until a watcher has been told of it.
     stops: list[tuple[int | str, str]] = [
-        ("ordering", "loading: ordering"), (1, "factoring: step [1-9]"), ("second-pass", "refining: pass [2-9]")]
+        ("ordering", "loading: ordering"), (1, "factoring: step [1-9]"),
+        ("second-pass", "refining: pass [2-9]")]
     moving_on = threading.Lock()
     holds.hold("dam", stops[0][0])
     cluster.submit(system, id="dam", method="low-rank", panel_width=64)
