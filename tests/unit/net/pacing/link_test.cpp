@@ -131,7 +131,8 @@ TEST(Pacing, OneConnectionFillsAnyLink) {
     for (const double mbit : {10, 1000, 10000}) {
       Bottleneck link(mbit, Seconds(round_trip_s));
       link.add(1);
-      link.run(0.1 + 23 * round_trip_s);
+      const bool is_fullest = mbit * round_trip_s > 2000;  // its window must grow ten thousand times
+      link.run(0.1 + (is_fullest ? 21 : 15) * round_trip_s);
       EXPECT_GT(link.run(5).use, 0.98) << mbit << " Mbit/s, " << round_trip_s << " s";
     }
   }
