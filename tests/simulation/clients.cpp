@@ -138,11 +138,17 @@ void Clients::run_client_task(const ClientTask& client_task) {
       later_client_tasks_.back().patch = {};
       return run_client_task(later_client_tasks_.back());
     }
-    // A chain of patches begins with its root. Once that is deleted, only a new id is left.
+    // The advice names the root of the chain. Once that is deleted, only a new id is left.
     if (!job && scenario_.defers_parity && scenario_.fault_level == FaultLevel::storm &&
         advises_sending_root(job.error())) {
       probe("client.sent_root_again");
-      const ClientTask& root = scenario_.client_tasks.front();
+      const auto is_named = [&](const auto& entry) {
+        return job.error().message.find("submit job " + entry.first + " again") != std::string::npos;
+      };
+      const auto named = std::ranges::find_if(known_, is_named);
+      expect(named != known_.end() && named->second.acknowledged, "no client can follow this: {}",
+             job.error().message);
+      const ClientTask& root = *named->second.acknowledged;
       const auto again = submit(root);
       if (!again && again.error().code == Code::conflict) return check_refusal(root, again.error());
       sleep_for(kRetryPause);
