@@ -53,7 +53,11 @@ void as_a_command(const std::function<void()>& command) {
 void run_a_job(const Address& address, const Json& document) {
   Failover cluster({{"worker", "site", address}}, Login(), Failover::Reach::only_these);
   const Ones ones;
-  as_a_command([&] { submit(cluster, {.id = "job", .matrix = &ones, .rhs = &ones}, {}).value(); });
+  // The impostor never changes its mind, and only --timeout ends the wait for an acknowledgement.
+  const UploadObserver impatient{.on_provisional = [polls = 0](const Json&) mutable {
+    if (++polls > 1) throw Failure(error(Code::failed, "timed out"));
+  }};
+  as_a_command([&] { submit(cluster, {.id = "job", .matrix = &ones, .rhs = &ones}, impatient).value(); });
   as_a_command([&] { upload_rows(cluster, {.id = "job", .rows = &ones, .run = "run"}, {}).value(); });
   as_a_command([&] {
     ArrayWriter file(std::filesystem::temp_directory_path() / "farsolve-fuzz.mtx");
