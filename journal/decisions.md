@@ -317,6 +317,7 @@
 - 1691 [The rounds between a job's steps](1691-the-rounds-between-a-job-s-steps.md)
 - 1705 [What had never been run on separate machines](1705-what-had-never-been-run.md)
 - 1707 [The new refinement and ledger on 256 machines](1707-the-merged-changes-on-256-machines.md)
+- 1708 [The final figures on 256 machines](1708-the-final-figures.md)
 - 1725 [A manual a third as long](1725-a-manual-a-third-as-long.md)
 - 1726 [Past runs on 64 machines](1726-past-runs-on-64-machines.md)
 - 1727 [Past runs at the full size](1727-past-runs-at-the-full-size.md)
@@ -325,3 +326,4 @@
 - 1730 [Past runs on one machine](1730-past-runs-on-one-machine.md)
 - 1731 [The ten minutes at n = 250,000, by calculation](1731-the-ten-minutes-by-calculation.md)
 - 1732 [A broken connection ended a dense epoch](1732-a-broken-connection-ended-a-dense-epoch.md)
+- 1733 [Small tiles are restored many at a time](1733-small-tiles-are-restored-many-at-a-time.md)

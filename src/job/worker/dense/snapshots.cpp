@@ -11,6 +11,8 @@ namespace {
 constexpr Index kMostAttempts = 16;
 constexpr Index kStatesOfStep = lu::Tile::kMostRetired + 1;
 constexpr Index kBlocksInFlight = 2;
+// Small tiles are restored many at a time, since each waits for round trips.
+constexpr Index kMostRestoredAtOnce = 16, kElementsRestoredAtOnce = 1 << 18;
 // Saving starts at this part of the limit, and the arithmetic waits for it only at the limit itself.
 constexpr double kEagerness = 0.7;
 // If the store is too slow for a short budget, that gives way once the worker has waited for all of it and
@@ -111,7 +113,10 @@ SnapshotName SnapshotName::of(Index index, const lu::Layout& layout) {
 wire::Prepared restore_tiles(const Services& services, Factors& factors, const wire::Prepare& plan,
                              std::span<const lu::TileId> missing, SavedTiles& saved) {
   const lu::Layout& layout = factors.shard.layout;
-  for_each_index(plan.snapshots_size(), kBlocksInFlight, [&](Index i) {
+  const Index elements_each = ceil_div(layout.n(), layout.groups()) * layout.panel_width();
+  const Index at_once =
+      std::clamp(kElementsRestoredAtOnce / elements_each, kBlocksInFlight, kMostRestoredAtOnce);
+  for_each_index(plan.snapshots_size(), at_once, [&](Index i) {
     const wire::StoredBlock& block = plan.snapshots(i);
     const store::BlockId id{snapshot_bucket(plan.job_id()), block.index(), block.digest()};
     const lu::TileId tile = layout.tile(SnapshotName::of(block.index(), layout).tile);
