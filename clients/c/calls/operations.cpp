@@ -7,6 +7,7 @@
 #include "client/jobs.hpp"
 #include "client/sweep/sweep.hpp"
 #include "client/upload/model_file.hpp"
+#include "client/upload/notes.hpp"
 #include "client/upload/upload.hpp"
 #include "clients/c/calls/inputs.hpp"
 #include "clients/c/leases.hpp"
@@ -149,6 +150,12 @@ Json upload(Call& call, const Json& request) {
   return {};
 }
 
+Json note_failed_sender(Call& call, const Json& request) {
+  const Index n = request.at("n"), row = request.at("first_row");
+  client::Notes{call.cluster(), text(request, "id"), text(request, "run"), {n}}.begin({row, row + 1});
+  return {};
+}
+
 Json describe(Call& call, const Json& request) {
   const auto a = open_input(call, request, "A", Wanted::matrix);
   return {{"shape", {a->rows(), a->cols()}}, {"dtype", name_of(a->dtype())}};
@@ -262,11 +269,27 @@ Json share(Call& call, const Json& request) {
 }
 
 constexpr std::pair<std::string_view, Json (*)(Call&, const Json&)> kOperations[] = {
-    {"submit", submit}, {"upload", upload}, {"describe", describe}, {"rows_per_part", rows_per_part},
-    {"new_id", new_id}, {"caller", caller}, {"close", close},       {"get", get},
-    {"status", status}, {"wait", wait},     {"result", result},     {"cancel", cancel},
-    {"delete", erase},  {"share", share},   {"sweep", sweep},       {"list", list},
-    {"group", group},   {"factor", factor}, {"lu_solve", lu_solve}, {"end_lease", free_own}};
+    {"submit", submit},
+    {"upload", upload},
+    {"note_failed_sender", note_failed_sender},
+    {"describe", describe},
+    {"rows_per_part", rows_per_part},
+    {"new_id", new_id},
+    {"caller", caller},
+    {"close", close},
+    {"get", get},
+    {"status", status},
+    {"wait", wait},
+    {"result", result},
+    {"cancel", cancel},
+    {"delete", erase},
+    {"share", share},
+    {"sweep", sweep},
+    {"list", list},
+    {"group", group},
+    {"factor", factor},
+    {"lu_solve", lu_solve},
+    {"end_lease", free_own}};
 
 }  // namespace
 
