@@ -54,7 +54,7 @@ class Request(BaseHTTPRequestHandler):
             while left and (got := self.rfile.readinto(piece[:left])):
                 left -= got
         body = json.dumps(reply).encode()
-        self.send_response_only(403 if path.endswith("/commit") else 200)
+        self.send_response_only(403 if path.endswith(("/commit", "/submit")) else 200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
