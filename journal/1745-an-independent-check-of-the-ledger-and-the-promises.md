@@ -58,4 +58,4 @@ One, 17567051 of `*Patched*`, was its client's mistake: that sent the chain's fi
 | the simulation's two sites, refused bases and operator | As strict |
 | the cluster tests' turns | At least as many run at once as before |
 
-**Not run:** `grind`; the groups `generations`, `voters` and `links`; eight of the 23 ordinary faults in the soak; separate machines. The soak has no expiring tokens, stand-ins or rounded numbers, and its jobs are too short to wait for room to run.
+**Not run:** `grind`; the groups `generations`, `voters` and `links`; all but 14 of the ordinary faults in the soak; separate machines. The soak has no expiring tokens, stand-ins or rounded numbers, and its jobs are too short to wait for room to run.
