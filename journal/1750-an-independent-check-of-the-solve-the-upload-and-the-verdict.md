@@ -44,3 +44,4 @@ Waypoints, the checksums of pieces and models, the compute lane and the repeated
 ## A test that raced
 
 The test of a running job's activities saw a phase only if that outlasted a report. The job now waits at `ordering`, at step 1 and at `second-pass` until it has been seen there. The assertions are as they were written.
+Its disks are no longer made slow, which had only served to stretch the passes. On the overloaded machine one worker once stopped answering, and at a second a read, each new compression then counted as a hang.
