@@ -291,3 +291,6 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1646 [Rounding that only the numbers show](1646-rounding-that-only-the-numbers-show.md)
 - 1647 [The least window was a second of a slow link](1647-the-least-window-was-a-second.md)
 - 1648 [The smaller known issues, and four seeds](1648-the-smaller-known-issues.md)
+- 1740 [An independent check of the stand-ins, held factors and the manual](1740-an-independent-check-of-the-stand-ins-and-held-factors.md)
+- 1745 [An independent check of the ledger and the promises](1745-an-independent-check-of-the-ledger-and-the-promises.md)
+- 1750 [An independent check of the solve, the upload and the verdict](1750-an-independent-check-of-the-solve-the-upload-and-the-verdict.md)

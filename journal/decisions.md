@@ -316,6 +316,7 @@
 - 1690 [One digest in sixteen legs, and what else a byte costs](1690-one-digest-in-sixteen-legs.md)
 - 1691 [The rounds between a job's steps](1691-the-rounds-between-a-job-s-steps.md)
 - 1705 [What had never been run on separate machines](1705-what-had-never-been-run.md)
+- 1706 [A thousand workers again](1706-a-thousand-workers-again.md)
 - 1707 [The new refinement and ledger on 256 machines](1707-the-merged-changes-on-256-machines.md)
 - 1708 [The final figures on 256 machines](1708-the-final-figures.md)
 - 1725 [A manual a third as long](1725-a-manual-a-third-as-long.md)
