@@ -189,7 +189,7 @@ void note_failed_sender(const Invocation& invocation, const Options& options) {
       {row, row + 1});
 }
 
-void upload(Invocation& invocation, const Options& options) {
+void send_rows(Invocation& invocation, const Options& options, bool& names_its_rows) {
   if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
   advise_to_repeat(*options.id);
   client::RowUpload upload{.id = *options.id,
@@ -201,13 +201,10 @@ void upload(Invocation& invocation, const Options& options) {
   if (options.example.empty()) {
     const auto name = client::ArrayName::parse(options.files.front()).value();
     if (client::is_pipe(name.path)) return upload_from_pipe(invocation, options, name);
-    const Status opened = capture([&] {
-      file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
-      upload.rows = file.get();
-      choose_file_rows(options, upload);
-    });
-    if (!opened) std::ignore = capture([&] { note_failed_sender(invocation, options); });
-    opened.value();
+    file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
+    upload.rows = file.get();
+    choose_file_rows(options, upload);
+    names_its_rows = upload.first_row + file->rows() <= options.n;
   } else {
     upload.rows =
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
@@ -233,6 +230,14 @@ void upload(Invocation& invocation, const Options& options) {
   }();
   if (!options.stay) write_rhs();
   report_upload(invocation, upload.id, counts);
+}
+
+void upload(Invocation& invocation, const Options& options) {
+  bool names_its_rows = options.example.empty();  // an example's share is dealt, and a first row may be wrong
+  const Status sent = capture([&] { send_rows(invocation, options, names_its_rows); });
+  if (!sent && options.run && names_its_rows && sent.error().code != Code::unavailable)
+    std::ignore = capture([&] { note_failed_sender(invocation, options); });
+  sent.value();
 }
 
 std::unique_ptr<RowSource> generate_rhs(const Options& options, Index n) {
