@@ -13,7 +13,8 @@ namespace {
 constexpr int kMostDecimals = 15, kMostBits = 48, kBitsOfSingle = 24, kDecimalsOfSingle = 8;
 constexpr int kMostZerosOfIntegers = 2;
 constexpr std::ptrdiff_t kFewestNumbers = 4;
-constexpr std::size_t kSampled = 8, kMostSearched = 1 << 20;
+// Up to one exact number in five is short by chance, and one of a matrix's many thousand parts is enough.
+constexpr std::size_t kSampled = 32, kMostNonzero = 4096, kMostSearched = 1 << 20;
 
 // The powers of the base that a number's first and last digit stand for, zeros apart.
 struct Places {
@@ -90,7 +91,7 @@ bool looks_rounded(std::span<const double> numbers) {
   std::size_t short_ones = 0, nonzero = 0;
   for (const double number : numbers.first(std::min(numbers.size(), kMostSearched))) {
     if (number == 0) continue;
-    if (++nonzero > 512 * kSampled || seen.size() == kSampled) break;
+    if (++nonzero > kMostNonzero || seen.size() == kSampled) break;
     const double magnitude = std::abs(number);
     if (!std::isfinite(magnitude) || std::ranges::count(seen, magnitude) > 0) continue;
     seen.push_back(magnitude);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <random>
 
 #include "numeric/last_digits.hpp"
 #include "tests/unit/numeric/refinement/ladder.hpp"
@@ -60,6 +61,15 @@ Index count_of_others(bool is_solved, std::string_view name,
 }
 
 Index order_for(std::uint64_t seed) { return 30 + Index(seed * 37 % 170); }
+
+TEST(LastDigits, NoneOfALargeMatrixsExactPartsLooksRounded) {
+  std::mt19937_64 random(1);
+  std::vector<double> row(64);
+  for (Index part = 0; part < 31'250; ++part) {
+    for (double& entry : row) entry = std::uniform_real_distribution(8., 10.)(random);
+    ASSERT_FALSE(looks_rounded(row)) << part;
+  }
+}
 
 TEST(RoundedNumbers, DoNotHoldAFloatingBody) {
   for (const char* form :
