@@ -28,6 +28,7 @@ function [x, job] = farsolve(A, b, varargin)
   check_input(A, b);
   find_gateway();
   is_single = isa(b, 'single');
+  loads = as_numbers(b, ~isreal(b));  % before a job is opened, which a refusal would leave behind
   if ischar(A)
     handle = call('open_on', id, A);
   else
@@ -44,7 +45,7 @@ function [x, job] = farsolve(A, b, varargin)
   for k = 1:2:numel(options)
     set_option(handle, options{k:k + 1});
   end
-  commit = {'commit', handle, as_numbers(b, ~isreal(b)), type_of(~isreal(b))};
+  commit = {'commit', handle, loads, type_of(~isreal(b))};
   if ischar(A)
     call(commit{:});
   else
