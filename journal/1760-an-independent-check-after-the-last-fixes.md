@@ -38,3 +38,7 @@ The 50 tests of bursts and stored matrices passed. So did 24 of the simulation's
 | the benchmark's sink | As strict. It refuses the new route as it does a commit |
 
 **Not run:** the power cut, `grind`, the groups `generations`, `repair`, `voters`, `members` and `links`, and separate machines.
+
+## Afterwards
+
+A holder of the role that cannot run a model now stands aside once five delegates in a row have failed. Seed 17601001 is among the tests. That change came after this check; the other two findings are in the README.

@@ -294,3 +294,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1740 [An independent check of the stand-ins, held factors and the manual](1740-an-independent-check-of-the-stand-ins-and-held-factors.md)
 - 1745 [An independent check of the ledger and the promises](1745-an-independent-check-of-the-ledger-and-the-promises.md)
 - 1750 [An independent check of the solve, the upload and the verdict](1750-an-independent-check-of-the-solve-the-upload-and-the-verdict.md)
+- 1760 [An independent check after the last fixes](1760-an-independent-check-after-the-last-fixes.md)

@@ -468,7 +468,7 @@ TEST(Simulation, KeepsEveryPromiseOnSeedsThatOnceFailed) {
         Case(Scenario::draw_models, 7100045), Case(Scenario::draw_patches, 7301042),
         Case(Scenario::draw_patches, 7301098), Case(Scenario::draw_bad_links, 7302185),
         Case(Scenario::draw_patches, 7400006), Case(Scenario::draw_models, 7401036),
-        Case(Scenario::draw_directed_fault, 7202041)}) {
+        Case(Scenario::draw_directed_fault, 7202041), Case(Scenario::draw_models, 17601001)}) {
     Campaign campaign{.first = seed, .last = seed};
     campaign.draw = draw;
     EXPECT_TRUE(campaign.run().failures.empty()) << seed;

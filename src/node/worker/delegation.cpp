@@ -16,6 +16,7 @@ constexpr Seconds kLongestWithoutVoters{15};
 // A delegate is busy. Taking its job back costs an epoch, as its death would.
 constexpr double kTimeoutsOfSilence = 1.5;
 constexpr Seconds kFailureRemembered{60};
+constexpr Index kMostSilentDelegates = 5;
 
 bool is_able(const Member& worker, const pb::Job& job) {
   return !job.matrix().has_computed() || matrix::may_run(worker, job.matrix().computed());
@@ -71,6 +72,11 @@ Status Delegation::coordinate(const control::Admission& admission) {
     request.set_epoch(job->first_epoch());
     request.set_only_asks(true);
     return capture([&] { await_ending(request, worker); });
+  }
+  // A job that this worker cannot take back would never show it that the others are out of its reach.
+  if (!is_able(members_.self(), job.value()) && silent_delegates_ >= kMostSilentDelegates) {
+    silent_delegates_ = 0;
+    members_.stand_aside();
   }
   if (worker.name != members_.self().name) return capture([&] { see_through(admission, worker); });
   supersede(id);
@@ -151,6 +157,7 @@ void Delegation::await_ending(pb::Coordinate request, const Member& delegate) {
       kReportInterval + Seconds(kTimeoutsOfSilence * services_.settings.failure_timeout_s);
   for (;; request.clear_job()) {
     const auto reply = services_.rpc.call<pb::Coordinating>(delegate.address, request, timeout);
+    silent_delegates_ = reply ? 0 : silent_delegates_ + 1;
     if (reply && reply->message.done()) return;
     if (reply) continue;
     probe("node.delegate_failed");

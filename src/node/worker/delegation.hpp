@@ -58,6 +58,7 @@ class Delegation {
   std::map<std::string, Host> hosts_;  // by matrix
   Signal host_left_;
   std::map<std::string, Instant> failed_at_;  // by job, for those whose delegate has lately failed
+  Index silent_delegates_ = 0;                // in a row
   std::map<std::string, Index> jobs_;         // that this holder has given to each worker, itself too
   std::map<std::string, std::shared_ptr<Task>> tasks_;  // by job
   Scope scope_;
