@@ -9,14 +9,13 @@ import signal
 import subprocess
 import tempfile
 from collections.abc import Generator, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 import pytest
 from common import ROOT, Example, NewCluster, NewTrial
 from threadpoolctl import threadpool_limits
-from turns import turn
 
 from farsolve_audit.trial import Trial
 from farsolve_lab import Cluster, System, holds
@@ -59,13 +58,6 @@ def _missing_privileges() -> bool:
     """Root in a container may lack them too. Asking the lab instead would let its bugs skip tests."""
     probe = ["unshare", "--net", "ip", "tuntap", "add", "mode", "tun"]
     return subprocess.run(probe, capture_output=True).returncode != 0
-
-
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
-    is_one_of_many = hasattr(item.config, "workerinput")
-    with turn(Path(item.config.option.basetemp).parent) if is_one_of_many else nullcontext():
-        yield
 
 
 def pytest_runtest_setup(item: pytest.Function) -> None:
