@@ -39,3 +39,4 @@ About 27,000 requests to open the upload failed, and 670 succeeded.
 | Workers beside voters called all the others, on the voters' cores. They were among the repair scanners, being first by name | Other workers scan |
 
 The three causes are read from logs and code, and we did not separate them.
+**Neither these changes nor the later saving have been run on a thousand workers.**
