@@ -328,4 +328,5 @@
 - 1731 [The ten minutes at n = 250,000, by calculation](1731-the-ten-minutes-by-calculation.md)
 - 1732 [A broken connection ended a dense epoch](1732-a-broken-connection-ended-a-dense-epoch.md)
 - 1733 [Small tiles are restored many at a time](1733-small-tiles-are-restored-many-at-a-time.md)
+- 1734 [More tests at once gained little](1734-more-tests-at-once.md)
 - 1755 [The last figures on one machine](1755-the-last-figures-on-one-machine.md)
