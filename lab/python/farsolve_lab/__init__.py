@@ -3,10 +3,11 @@
 from .api import Response
 from .cluster import Cluster, Node
 from .command import CommandFailed, Json, Reply, Running, farsolve, program
+from .runs import issued
 from .system import Errors, System
 from .waiting import wait_until
 
 __all__ = [
     "Cluster", "CommandFailed", "Errors", "Json", "Node", "Reply", "Response", "Running", "System",
-    "farsolve", "program", "wait_until",
+    "farsolve", "issued", "program", "wait_until",
 ]
