@@ -141,7 +141,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
-      summary: The jobs that the caller may read, oldest first. Without a quorum, the unfinished ones as last known.
+      summary: The jobs that the caller may read, oldest first. It needs a quorum.
       parameters:
         - {name: limit, in: query, description: "At most so many, in pages that go by id. Each page is sorted by itself.", schema: {type: integer}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
@@ -202,6 +202,8 @@ paths:
                 run: {$ref: "#/components/schemas/Run"}
                 by_homes: {type: boolean, default: false, description: "This sender chooses its share by `share_homes`."}
                 admit_only: {type: boolean, default: false, description: "Creates the job and opens no upload, for a sender that does not know its run yet. The reply is no plan."}
+                admitted: {type: boolean, default: false, description: "This sender has created the job with admit_only, and takes the shares that were made since."}
+                origin: {$ref: "#/components/schemas/Origin"}
                 dense: {type: boolean, default: false, description: "The commit will rule out the low-rank method, so a job that fits only compressed is refused now."}
                 label: {$ref: "#/components/schemas/Label"}
                 group: {$ref: "#/components/schemas/Group"}
@@ -360,33 +362,16 @@ paths:
             application/json:
               schema: {type: object, required: [missing], properties: {missing: {type: array, items: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/jobs/{id}/notes:
+  /v1/jobs/{id}/runs:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
-      summary: A sender of a named run says that it begins with some rows, or gives its receipt for them.
-      description: |
-        Rows that were begun count only after a later receipt, or while a sender that stays has them. A commit is a conflict unless its
-        matrix has the numbers of every receipt. Without an open upload of the run, nothing is noted.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [run, n]
-              properties:
-                run: {$ref: "#/components/schemas/Run"}
-                n: {type: integer, minimum: 1}
-                dtype: {$ref: "#/components/schemas/Dtype"}
-                receipt: {type: boolean}
-                first_row: {type: integer, description: "It is about the rows from here up to end_row, and about those of its parts and pieces."}
-                end_row: {type: integer}
-                parts: {type: array, items: {type: integer}}
-                sha256: {type: string, description: "In a receipt, as for compare."}
-                piece_headers: {type: array, items: {type: string}, description: Likewise.}
-                launch: {type: string, maxLength: 64, description: "SCRIPT/NUMBER, of the batch job that it is part of."}
+      summary: Issues a new run for this id, which all senders of one matrix and their commit carry.
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200":
+          description: The run. It does not expire, and the job is created by its first sender.
+          content:
+            application/json:
+              schema: {type: object, required: [id, run], properties: {id: {type: string}, run: {$ref: "#/components/schemas/Run"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/compare:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -728,6 +713,7 @@ components:
       description: |
         From `GET /v1/version`. If another request has set these shares, this user or this worker since,
         or has been refused, nothing is changed, with conflict: ask again. Give it, and a request that is carried out late undoes nothing.
+        Without it, a share, admin or models is refused, with conflict, once one of that job or user has been ended.
       schema: {type: string}
     run: {name: run, in: query, schema: {$ref: "#/components/schemas/Run"}}
     input: {name: input, in: query, description: The `input_sha256` that you mean. A job with another is a conflict., schema: {$ref: "#/components/schemas/Digest"}}
@@ -1020,7 +1006,12 @@ components:
     Run:
       type: string
       pattern: "^(~?[A-Za-z0-9._:+-]{1,64})?$"
-      description: Each run has an upload of its own. Names that begin with ~ are made up by clients that send everything themselves. All that give none share one upload.
+      description: >
+        Each run has an upload of its own. Unless the service has issued it, its rows count only if the commit names their digests, or a
+        sender that stays does. Names that begin with ~ are reserved for farsolve's clients. All that give none share one upload.
+    Origin:
+      type: string
+      description: Any text that is equal only for the same numbers. A share that is made during an upload passes only to a commit of the same origin.
     UploadPlan:
       type: object
       required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]
@@ -1065,6 +1056,7 @@ components:
           description: Without it or matrix_of, every part must be stored in the run's upload with exactly one digest.
           items: {$ref: "#/components/schemas/Digest"}
         run: {$ref: "#/components/schemas/Run"}
+        origin: {$ref: "#/components/schemas/Origin"}
         assembled: {type: boolean, default: false, description: "matrix_parts are from `assemble`. It lets the run repeat the commit without digests."}
         fingerprint: {type: string, description: "64 hexadecimal digits that stand for the whole matrix. A later commit without digests that gives the same means the job's matrix."}
         matrix_of: {type: string}

@@ -10,20 +10,21 @@ program circle
   real(dp), allocatable :: rows(:, :)
   real(dp) :: potential(n) = 1, density(n)
   type(farsolve_job) :: job
-  character(100) :: id
+  character(100) :: id, run
   integer :: rank, ranks, first, last, i, j, error
 
   call mpi_init(error)
   call mpi_comm_rank(MPI_COMM_WORLD, rank, error)
   call mpi_comm_size(MPI_COMM_WORLD, ranks, error)
 
-  ! All ranks open the same id, and name the same run. With an id of your own, name a new run
-  ! whenever the matrix changes: the number of the batch job will do.
+  ! All ranks open the same id, and set the run that the service has issued to one of them.
   if (rank == 0) call farsolve_open(job, "", n, FARSOLVE_REAL)
   if (rank == 0) call farsolve_get(job, "id", id)
+  if (rank == 0) call farsolve_get(job, "run", run)
   call mpi_bcast(id, len(id), MPI_CHARACTER, 0, MPI_COMM_WORLD, error)
+  call mpi_bcast(run, len(run), MPI_CHARACTER, 0, MPI_COMM_WORLD, error)
   if (rank /= 0) call farsolve_open(job, id, n, FARSOLVE_REAL)
-  call farsolve_set(job, "run", "first")
+  call farsolve_set(job, "run", run)
 
   first = n*rank/ranks + 1
   last = n*(rank + 1)/ranks

@@ -295,3 +295,14 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1745 [An independent check of the ledger and the promises](1745-an-independent-check-of-the-ledger-and-the-promises.md)
 - 1750 [An independent check of the solve, the upload and the verdict](1750-an-independent-check-of-the-solve-the-upload-and-the-verdict.md)
 - 1760 [An independent check after the last fixes](1760-an-independent-check-after-the-last-fixes.md)
+- 1900 [Rivals for one id crashed workers](1900-rivals-for-one-id-crashed-workers.md)
+- 1901 [What belongs to an upload goes with it](1901-what-belongs-to-an-upload-goes-with-it.md)
+- 1902 [The service issues the run](1902-the-service-issues-the-run.md)
+- 1903 [A repetition left the job out of its group](1903-a-repetition-left-the-job-out-of-its-group.md)
+- 1904 [Ended access came back](1904-ended-access-came-back.md)
+- 1905 [A reader could pin another user's patch](1905-a-reader-could-pin-another-users-patch.md)
+- 1906 [Open load cases kept patches outside the quota](1906-open-load-cases-kept-patches-outside-the-quota.md)
+- 1907 [A refused model stayed open](1907-a-refused-model-stayed-open.md)
+- 1908 [The audit log left fetched results out](1908-the-audit-log-left-fetched-results-out.md)
+- 1909 [A reader's third chained load case was refused](1909-a-readers-third-chained-load-case-was-refused.md)
+- 1910 [Without a quorum the list was partial](1910-without-a-quorum-the-list-was-partial.md)

@@ -7,6 +7,7 @@ import socket
 import ssl
 import subprocess
 import sys
+from hashlib import sha256
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from socketserver import ForkingTCPServer
@@ -53,6 +54,9 @@ class Request(BaseHTTPRequestHandler):
             piece = memoryview(bytearray(1 << 18))
             while left and (got := self.rfile.readinto(piece[:left])):
                 left -= got
+        if path.endswith("/runs"):  # see src/core/api/run.hpp
+            drawn = "0" * 24
+            reply["run"] = "run-" + drawn + sha256(f"{path.split('/')[3]} {drawn}".encode()).hexdigest()[:8]
         body = json.dumps(reply).encode()
         self.send_response_only(403 if path.endswith(("/commit", "/submit")) else 200)
         self.send_header("Content-Length", str(len(body)))

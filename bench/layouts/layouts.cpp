@@ -25,6 +25,7 @@ namespace {
 constexpr int64_t kTile = 64;
 
 struct Shared {
+  char run[65];
   pthread_barrier_t assembled;
   std::atomic<long> most_kb = 0, ticks = 0;
 };
@@ -88,7 +89,7 @@ struct Run {
     farsolve_job job;
     check(farsolve_open(id, n, FARSOLVE_REAL, &job));
     check(farsolve_set(job, "stays", "yes"));
-    check(farsolve_set(job, "run", "benchmark"));
+    check(farsolve_set(job, "run", shared.run));
     if (!cyclic) check(farsolve_put(job, rows[0], cols[0], block(0, 0, n)));
     if (layout == "cyclic")
       check(farsolve_put_cyclic(job, rows[0], cols[0], kTile, kTile, grid_rows, grid_cols, block(0, 0, n)));
@@ -120,12 +121,12 @@ int main(int count, char** words) {
   }
   std::vector<double> b(run.n);  // so that x is all ones
   for (int64_t at = 0; at < run.n * run.n; ++at) b[at / run.n] += entry(at / run.n, at % run.n);
+  farsolve_job job;
+  check(farsolve_open(run.id, run.n, FARSOLVE_REAL, &job));
+  check(farsolve_get(job, "run", shared.run, sizeof shared.run));
   pthread_barrier_wait(&shared.assembled);
 
   const auto began = std::chrono::steady_clock::now();
-  farsolve_job job;
-  check(farsolve_open(run.id, run.n, FARSOLVE_REAL, &job));
-  check(farsolve_set(job, "run", "benchmark"));
   for (int status; wait(&status) > 0;) {
     if (status != 0) return 1;
   }

@@ -397,7 +397,8 @@ int farsolve_get(farsolve_job job, const char* field, char* text, size_t capacit
   return as_code([&] {
     check(text && capacity > 0, "there is no place for the text");
     text[0] = '\0';
-    const std::string value = field_of(*handles()[job], text_or_empty(field));
+    const std::string name = text_or_empty(field);
+    const std::string value = name == "run" ? handles()[job]->run() : field_of(*handles()[job], name);
     if (value.size() >= capacity)
       throw Failure(
           error(Code::invalid, "the text needs {} bytes, and has room for {}", value.size() + 1, capacity));

@@ -105,9 +105,9 @@ int farsolve_fill(farsolve_job job, int64_t first_row, int64_t first_col, int64_
 int farsolve_flush(farsolve_job job);
 
 /* Sets an option:
- *   run          a name for this attempt to hand over A, the same in all its processes, and new whenever A
- *                changes. Set it before the first block. A commit takes only the blocks of its own run, and
- *                without a name, only those of its own handle
+ *   run          what farsolve_get() has given one process for this attempt to hand over A. Set it in the
+ *                others before their first block. A commit takes only the blocks of its own run, and without
+ *                one, or under a name of your own, only those of its own handle
  *   method       auto, low-rank or dense
  *   precision    auto or fp64
  *   panel_width  columns per step; by default the service chooses
@@ -153,7 +153,8 @@ int farsolve_factor(farsolve_job job);
 int farsolve_lu_solve(farsolve_job job, int trans, farsolve_array b, farsolve_array x);
 
 /* Copies a field of the job's status, such as id, state or backward_error, as text. Without a field (NULL or
- * ""), it is the whole status in JSON. */
+ * ""), it is the whole status in JSON. The field "run" is the handle's run. If it has none, the service
+ * issues one, so ask before the first block. */
 int farsolve_get(farsolve_job job, const char* field, char* text, size_t capacity);
 int farsolve_cancel(farsolve_job job);
 /* Drops the job's data and result. Its id stays taken. */

@@ -34,10 +34,12 @@ template <class... Args>
 
 const char* kind_of(Dtype dtype) { return dtype == pb::COMPLEX128 ? "complex" : "real"; }
 
-Error with_advice(Error refusal, const std::string& run) {
-  if (refusal.code == Code::incomplete && is_private_run(run))
+Error with_advice(Error refusal, const client::Submission& submission) {
+  if (refusal.code == Code::incomplete && is_private_run(submission.run)) {
     refusal.message +=
-        ". Another handle's blocks count only if both have set the same run, with farsolve_set";
+        ". Another handle's blocks count only if both have set the same issued run, with farsolve_set: " +
+        how_to_get_a_run(submission.id);
+  }
   return refusal;
 }
 
@@ -181,20 +183,31 @@ void OpenJob::fill_again() {
   }
 }
 
+std::string OpenJob::run() {
+  std::string run = (std::lock_guard(mutex_), submission_.run);
+  if (!is_issued_run(run)) set("run", run = client::begin_run(cluster_, id_).value());
+  return run;
+}
+
 void OpenJob::flush() {
-  if (takes_blocks_) blocks_->flush();
+  if (!takes_blocks_) return;
+  // Its caller takes it that another process can now commit the blocks.
+  if (const std::string run = (std::lock_guard(mutex_), submission_.run); !run.empty())
+    client::check_run_of_share(id_, run, false).value();
+  blocks_->flush();
 }
 
 void OpenJob::close() {
   if (id_is_made_up_ && end_lease(id_)) return;
-  flush();
-  if (!takes_blocks_ || !blocks_->has_blocks() || broken_off_ || commit_failed_) return;
-  if (!(std::lock_guard(mutex_), submission_.run.empty()) || status().at("state") != "uploading") return;
+  if (!takes_blocks_) return;
+  blocks_->flush();
+  if (!blocks_->has_blocks() || broken_off_ || commit_failed_) return;
+  if ((std::lock_guard(mutex_), is_issued_run(submission_.run)) || status().at("state") != "uploading")
+    return;
   refuse(
-      "no commit can take the blocks of this handle, since it has named no run; if several processes hand "
-      "over "
-      "one matrix, each must call farsolve_set(job, \"run\", NAME) with the same name before its first "
-      "block");
+      "no commit can take the blocks of this handle, since it has no run that the service has issued; if "
+      "several processes hand over one matrix, one calls farsolve_get(job, \"run\", RUN, ...), and each of "
+      "the others farsolve_set(job, \"run\", RUN), before its first block");
 }
 
 void OpenJob::set(std::string_view option, const std::string& value) {
@@ -240,8 +253,8 @@ void OpenJob::set(std::string_view option, const std::string& value) {
       refuse("until is acknowledged or ended, and not '{}'", value);
     submission_.only_needs_result = value == "ended";
   } else if (option == "run") {
-    check_run_name(value).value();
-    if (blocks_) blocks_->name_run(value);
+    check_run_of(id_, value).value();
+    if (blocks_ && value != submission_.run) blocks_->name_run(value);
     submission_.run = value;
   } else {
     refuse(
@@ -307,6 +320,7 @@ void OpenJob::try_to_commit(const std::optional<ArrayView>& b, const client::Row
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   const auto scales = (std::lock_guard(mutex_), scales_);
   submission.rhs = rhs.get(), submission.scales = scales.get();
+  submission.was_admitted = blocks_.has_value();
   const auto [rows, cols] = (std::lock_guard(mutex_), patch_);
   if (!rows || !cols) refuse("the latest patch of this handle was refused, and must be given again");
   const auto r = rows->entries, c = cols->entries;
@@ -340,7 +354,7 @@ void OpenJob::try_to_commit(const std::optional<ArrayView>& b, const client::Row
     const bool worth_asking = job.error().code == Code::incomplete && refills < kMostRefills &&
                               std::exchange(missing, job.error().message) != job.error().message &&
                               (std::lock_guard(mutex_), !fills_.empty());
-    if (!worth_asking) throw Failure(with_advice(job.error(), submission.run));
+    if (!worth_asking) throw Failure(with_advice(job.error(), submission));
   }
   takes_blocks_ = false;
 }

@@ -50,6 +50,8 @@ class OpenJob {
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
   void fill(const Fill& fill);
   // Does nothing if the job takes no blocks.
+  // Has one issued, unless it has one.
+  std::string run();
   void flush();
   // Flushes, and fails if that leaves blocks which no commit can take.
   void close();

@@ -10,7 +10,7 @@ function [x, job] = farsolve(A, b, varargin)
 %
 %   FARSOLVE(A, B, NAME, VALUE, ...) takes these options:
 %     id           names the job. Repeating a call with the same id and numbers is safe.
-%     run          names this attempt to hand over A. With the same id and run, a call sends only what is missing.
+%     run          what `farsolve begin ID` has printed. With the same id and run, a call sends only what is missing.
 %     method       'auto', 'low-rank' or 'dense'
 %     precision    'auto' or 'fp64'
 %     panel_width  columns per step

@@ -140,8 +140,16 @@ class CollectiveSolve {
 
   int commit() const { return b_.cols == 0 ? farsolve_factor(job_) : farsolve_commit(job_, whole_b()); }
 
-  // The root makes up the id.
+  void broadcast(std::array<char, kLongestId>& text) const {
+    std::array<double, kLongestId> letters;
+    std::ranges::copy(text, letters.begin());
+    grid_.broadcast(letters.data(), kLongestId);
+    std::ranges::transform(letters, text.begin(), [](double letter) { return char(letter); });
+  }
+
+  // The root makes up the id, and gets the run.
   int open() {
+    std::array<char, kLongestId> run{};
     const auto open_once = [&](const char* id) {
       int code = job_ ? FARSOLVE_OK : farsolve_open(id, a_.rows, a_.type, &job_);
       // With a pin, a p?getrs after p?gesv never finds A gone. It is off, since the job outlives the program,
@@ -152,15 +160,13 @@ class CollectiveSolve {
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "stays", "yes");
       // Otherwise a p?getrs may follow, so A may be overwritten only once the cluster has saved it.
       if (code == FARSOLVE_OK && keep == "none") code = farsolve_set(job_, "until", "ended");
-      return code == FARSOLVE_OK ? farsolve_set(job_, "run", name_) : code;  // a new id has only this run
+      if (code != FARSOLVE_OK) return code;
+      return id ? farsolve_set(job_, "run", run.data()) : farsolve_get(job_, "run", run.data(), run.size());
     };
     if (const int code = agree(grid_.is_root() ? open_once(nullptr) : FARSOLVE_OK); code != FARSOLVE_OK)
       return code;
     if (grid_.is_root()) farsolve_get(job_, "id", id_.data(), id_.size()), farsolve_set(job_, "label", name_);
-    std::array<double, kLongestId> letters;
-    std::ranges::copy(id_, letters.begin());
-    grid_.broadcast(letters.data(), kLongestId);
-    std::ranges::transform(letters, id_.begin(), [](double letter) { return char(letter); });
+    broadcast(id_), broadcast(run);
     return agree(open_once(id_.data()));
   }
 

@@ -1,4 +1,4 @@
-// solve, submit, sweep, and for a matrix that several machines put together: rows, upload and commit.
+// solve, submit, sweep, and for a matrix that several machines put together: rows, begin, upload and commit.
 
 #include <optional>
 
@@ -12,7 +12,6 @@
 #include "client/rows/generated_rows.hpp"
 #include "client/sweep/sweep.hpp"
 #include "client/upload/model_file.hpp"
-#include "client/upload/notes.hpp"
 #include "client/upload/piped_upload.hpp"
 #include "core/api/parts.hpp"
 #include "core/api/run.hpp"
@@ -180,22 +179,19 @@ void upload_from_pipe(Invocation& invocation, const Options& options, const clie
   report_upload(invocation, *options.id, counts);
 }
 
-// Or a commit would take the rows that an earlier start of the script has sent in its place.
-void note_failed_sender(const Invocation& invocation, const Options& options) {
-  const client::RowRange share = Share::parse(options.share)->rows({options.n});
-  // The middle of a share, since its ends depend on the dtype.
-  const Index row = options.share.empty() ? options.first_row : (share.first + share.end) / 2;
-  client::Notes{*connect(invocation), *options.id, options.run.value_or(""), {options.n}}.begin(
-      {row, row + 1});
+void begin(Invocation& invocation, const Options& options) {
+  const std::string run = client::begin_run(*connect(invocation), *options.id).value();
+  print_outcome(invocation, {{"id", *options.id}, {"run", run}}, run + "\n");
 }
 
-void send_rows(Invocation& invocation, const Options& options, bool& names_its_rows) {
+void upload(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
   advise_to_repeat(*options.id);
   client::RowUpload upload{.id = *options.id,
                            .only_missing = options.only_missing,
                            .user = options.user,
-                           .run = options.run.value_or("")};
+                           .run = options.run.value_or(""),
+                           .origin = origin_of(options)};
   std::unique_ptr<RowSource> file;
   std::optional<client::GeneratedRows> generated;
   if (options.example.empty()) {
@@ -204,7 +200,6 @@ void send_rows(Invocation& invocation, const Options& options, bool& names_its_r
     file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
     upload.rows = file.get();
     choose_file_rows(options, upload);
-    names_its_rows = upload.first_row + file->rows() <= options.n;
   } else {
     upload.rows =
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
@@ -230,14 +225,6 @@ void send_rows(Invocation& invocation, const Options& options, bool& names_its_r
   }();
   if (!options.stay) write_rhs();
   report_upload(invocation, upload.id, counts);
-}
-
-void upload(Invocation& invocation, const Options& options) {
-  bool names_its_rows = options.example.empty();  // an example's share is dealt, and a first row may be wrong
-  const Status sent = capture([&] { send_rows(invocation, options, names_its_rows); });
-  if (!sent && options.run && names_its_rows && sent.error().code != Code::unavailable)
-    std::ignore = capture([&] { note_failed_sender(invocation, options); });
-  sent.value();
 }
 
 std::unique_ptr<RowSource> generate_rhs(const Options& options, Index n) {
@@ -352,6 +339,10 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
       ->check(CLI::Range(Index(1), kMaxOrder));
   rows.add_option("--share", options->share, "I/N: machine I of N, from 0")->required();
   rows.add_option("--dtype", options->dtype, "The matrix's: float64 or complex128");
+
+  add("begin", "Print a new run, for the uploads of one matrix and their commit", begin)
+      .add_option("id", options->id, "The job")
+      ->required();
 
   add_upload_options(add("upload", "Upload this machine's rows of a matrix; commit follows", upload),
                      *options);

@@ -1,5 +1,7 @@
 #include "cli/submit_options.hpp"
 
+#include <sys/stat.h>
+
 #include "client/jobs.hpp"
 #include "core/api/keep.hpp"
 #include "core/api/run.hpp"
@@ -36,6 +38,23 @@ std::unique_ptr<RowSource> open_scales(const SubmitOptions& options) {
   return options.scales ? client::open_array(*options.scales, Wanted::rhs).value() : nullptr;
 }
 
+std::string origin_of(const SubmitOptions& options) {
+  std::string facts = fmt::format("{} {} {} {} {}", options.example, options.n, options.seed,
+                                  options.transpose, options.conjugate);
+  const std::vector<std::string> scales(options.scales.has_value(), options.scales.value_or(""));
+  for (const auto& names : {options.files, options.patch.rows, options.patch.cols, scales}) {
+    for (const std::string& name : names) {
+      const auto array = client::ArrayName::parse(name);
+      struct stat file;
+      if (!array || ::stat(array->path.c_str(), &file) != 0 || !S_ISREG(file.st_mode))
+        return client::unique_name();
+      facts += fmt::format(" {} {} {} {}.{}", name, file.st_ino, file.st_size, file.st_ctim.tv_sec,
+                           file.st_ctim.tv_nsec);
+    }
+  }
+  return to_hex(sha256(facts));
+}
+
 client::Submission submission_of(const SubmitOptions& options) {
   return {.matrix_of = options.matrix_of,
           .run = options.run.value_or(""),
@@ -68,6 +87,7 @@ Json acknowledge(client::Failover& cluster, const SubmitOptions& options, const 
   submission.rhs_comes_with_rows = a && options.files.empty();
   submission.looks_dense = a && options.method == "auto" && looks_dense(*a);
   submission.patch = patch_files.patch();
+  submission.origin = origin_of(options);
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
@@ -79,10 +99,9 @@ void add_user_option(CLI::App& command, SubmitOptions& options) {
 
 void add_run_option(CLI::App& command, SubmitOptions& options) {
   command
-      .add_option(
-          "--run", options.run,
-          "A name for this attempt, the same for all its uploads and its commit, and new whenever the "
-          "matrix changes. Rows count only for a commit of the same run. Senders that --stay need none")
+      .add_option("--run", options.run,
+                  "What `farsolve begin` has printed for this attempt, the same for all its uploads and its "
+                  "commit. Senders that --stay need none")
       ->check([](const std::string& name) {
         const Status valid = check_run_name(name);
         return valid ? "" : valid.error().message;

@@ -46,6 +46,8 @@ struct SubmitOptions {
 [[noreturn]] void misuse(const std::string& message);
 
 std::unique_ptr<client::RowSource> open_scales(const SubmitOptions& options);
+// See client::Submission. It is the same while the command names the same files, and nobody has written them.
+std::string origin_of(const SubmitOptions& options);
 // Without its id and its numbers.
 client::Submission submission_of(const SubmitOptions& options);
 Json acknowledge(client::Failover& cluster, const SubmitOptions& options, const client::RowSource* a,

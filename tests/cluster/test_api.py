@@ -105,30 +105,27 @@ def test_a_system_is_solved_as_the_specification_says(api: Api) -> None:
 
 def test_pieces_are_taken_as_the_specification_says(api: Api) -> None:
     a, b = np.random.default_rng(0).standard_normal((70, 70)), np.ones(70)
-    assert not api.ok("PUT", "/v1/jobs/{id}", {"run": "r", "n": 70})["rereadable"]
+    run = api.ok("POST", "/v1/jobs/{id}/runs")["run"]
+    assert not api.ok("PUT", "/v1/jobs/{id}", {"run": run, "n": 70})["rereadable"]
 
     def record(row: int, first: int) -> bytes:
         rest = struct.pack("<7q", row, 2, first, 35, 1, 2, 1) + a[row:row + 2, first::2].tobytes("F")
         return hashlib.sha256(rest).digest() + rest
 
     even, odd = ([record(row, first) for row in range(0, 70, 2)] for first in (0, 1))
-    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(even), run="r", n=70)
-    assert api.ok("POST", "/v1/jobs/{id}/pieces/missing", odd[0][:88], run="r", n=70) == {"missing": [0]}
-    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], run="r", n=71)[0] == 400
-    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], run="r", n=0)[0] == 400
-    status, refusal = api.call("POST", "/v1/jobs/{id}/assemble", run="r")
+    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(even), run=run, n=70)
+    assert api.ok("POST", "/v1/jobs/{id}/pieces/missing", odd[0][:88], run=run, n=70) == {"missing": [0]}
+    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], run=run, n=71)[0] == 400
+    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], run=run, n=0)[0] == 400
+    status, refusal = api.call("POST", "/v1/jobs/{id}/assemble", run=run)
     assert status == 400 and "rows 0-69, columns 1, 3, 5" in refusal["message"]
-    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(odd), run="r", n=70)
-    note = {"run": "r", "n": 70, "first_row": 3, "end_row": 5}
-    assert api.call("POST", "/v1/jobs/{id}/notes", note | {"end_row": 71})[0] == 400
-    api.ok("POST", "/v1/jobs/{id}/notes", note)
-    api.ok("POST", "/v1/jobs/{id}/notes", note | {"receipt": True, "piece_headers": [odd[0][:88].hex()]})
-    digests: Any = wait_until(lambda: api.ok("POST", "/v1/jobs/{id}/assemble", run="r").get("matrix_parts"),
+    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(odd), run=run, n=70)
+    digests: Any = wait_until(lambda: api.ok("POST", "/v1/jobs/{id}/assemble", run=run).get("matrix_parts"),
                               "parts")
     assert digests == [digest(a[row:row + 2].tobytes()) for row in range(0, 70, 2)]
-    api.ok("PUT", "/v1/jobs/{id}/rhs/{part}", b.tobytes(), part=0, run="r", n=70, sha256=digest(b.tobytes()))
-    api.ok("POST", "/v1/jobs/{id}/commit", {"run": "r", "n": 70, "rhs_parts": [digest(b.tobytes())]})
-    share = {"run": "r", "n": 70, "piece_headers": [odd[0][:88].hex()]}
+    api.ok("PUT", "/v1/jobs/{id}/rhs/{part}", b.tobytes(), part=0, run=run, n=70, sha256=digest(b.tobytes()))
+    api.ok("POST", "/v1/jobs/{id}/commit", {"run": run, "n": 70, "rhs_parts": [digest(b.tobytes())]})
+    share = {"run": run, "n": 70, "piece_headers": [odd[0][:88].hex()]}
     assert api.ok("POST", "/v1/jobs/{id}/compare", share)["assembled"]
     assert api.ok("POST", "/v1/jobs/{id}/senders", share)["acknowledged"]
     assert api.call("POST", "/v1/jobs/{id}/compare", share | {"parts": [0], "sha256": digests[0]})[0] == 409

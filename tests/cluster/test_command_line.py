@@ -7,7 +7,7 @@ import pytest
 from common import BAD_INPUT
 
 import farsolve as package
-from farsolve_lab import Cluster, program
+from farsolve_lab import Cluster, issued, program
 from farsolve_lab.command import farsolve
 from farsolve_lab.manual import manual_of
 
@@ -72,5 +72,5 @@ def test_the_list_can_be_kept_to_some_states(cluster: Cluster, scratch: Path) ->
     np.save(scratch / "A.npy", np.eye(3))
     np.save(scratch / "b.npy", np.ones(3))
     user.ask("solve", scratch / "A.npy", scratch / "b.npy", id="done", output=scratch / "x.npy")
-    user.ask("upload", scratch / "A.npy", id="begun", n=3, run="r")
+    user.ask("upload", scratch / "A.npy", id="begun", n=3, run=issued("begun"))
     assert (listed("solved"), listed("queued,uploading"), listed("failed")) == (["done"], ["begun"], [])

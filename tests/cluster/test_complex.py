@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from common import Example, NewTrial
 
-from farsolve_lab import Cluster, Json, System, holds
+from farsolve_lab import Cluster, Json, System, holds, issued
 from farsolve_lab.system import Array
 
 N = 211
@@ -100,8 +100,9 @@ def test_several_machines_generate_a_helmholtz_model_and_check_its_answer(
         cluster: Cluster, example: Example) -> None:
     n, system = 700, example("helmholtz", 700)
     for share in ("0/2", "1/2"):
-        cluster.ask("upload", id="helmholtz-in-shares", n=n, example="helmholtz", share=share, run="r")
-    cluster.ask("commit", "helmholtz-in-shares", system.b, run="r")
+        cluster.ask("upload", id="helmholtz-in-shares", n=n, example="helmholtz", share=share,
+                    run=issued("helmholtz-in-shares"))
+    cluster.ask("commit", "helmholtz-in-shares", system.b, run=issued("helmholtz-in-shares"))
     cluster.finish("helmholtz-in-shares", system)
     check_beside_numpy(system)
     assert cluster.ask("example", "helmholtz", n, check=system.x)["passed"]

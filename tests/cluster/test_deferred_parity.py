@@ -12,7 +12,7 @@ import pytest
 from common import ROOT, TAKEN, Example, NewCluster
 
 import farsolve
-from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab import Cluster, System, issued, wait_until
 from farsolve_lab.command import Json, Running
 from farsolve_lab.holds import await_coordinator, hold, release, release_all
 
@@ -89,7 +89,7 @@ def by_a_callback(cluster: Cluster, system: System, job_id: str) -> None:
 
 def by_columns_that_stay(cluster: Cluster, system: System, job_id: str) -> None:
     """As pdgesv does it."""
-    a, jobs = np.load(system.a), [c.Job(job_id, N, c.REAL, run="r") for _ in range(2)]
+    a, jobs = np.load(system.a), [c.Job(job_id, N, c.REAL, run=issued(job_id)) for _ in range(2)]
 
     def hand_over_and_commit() -> None:
         for first, job in zip((0, N // 2), jobs):
@@ -305,16 +305,16 @@ def test_a_commit_whose_sender_is_held_up_during_a_fault_may_be_repeated(new_clu
     cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
 
     def send(share: str) -> Running:
-        sender = cluster.start("upload", system.a, id="job", n=N, share=share, stay=True, run="r")
+        sender = cluster.start("upload", system.a, id="job", n=N, share=share, stay=True, run=issued("job"))
         wait_until(lambda: "staying" in sender.said(), "its rows to be sent")
         return sender
 
     cluster.kill("worker4")
     senders = [send("0/2")]
-    refusal = cluster.start("commit", "job", system.b, run="r").wait(300)
+    refusal = cluster.start("commit", "job", system.b, run=issued("job")).wait(300)
     assert refusal.code == 3 and "missing rows" in refusal.stderr
     senders.append(send("1/2"))
-    cluster.ask("commit", "job", system.b, run="r")
+    cluster.ask("commit", "job", system.b, run=issued("job"))
     assert [sender.wait().code for sender in senders] == [0, 0]
     cluster.finish("job", system)
 

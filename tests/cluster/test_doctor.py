@@ -9,7 +9,7 @@ import pytest
 from common import Example, NewCluster, wait_until_it_serves
 from preloading import BUILT, FAKETIME, preload
 
-from farsolve_lab import Cluster, Json, holds, wait_until
+from farsolve_lab import Cluster, Json, holds, issued, wait_until
 
 DAY_S = 86400
 SPEEDS = {"kernels", "disks", "network", "latency", "bandwidth"}
@@ -101,10 +101,10 @@ def test_a_running_job_is_spared_unless_forced_and_survives_even_that(
 def test_an_abandoned_upload_does_not_keep_speeds_from_being_measured_but_a_live_one_does(
         new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=2, sites=2)
-    cluster.ask("upload", example("random", 100).a, id="abandoned", n=100, run="r")
+    cluster.ask("upload", example("random", 100).a, id="abandoned", n=100, run=issued("abandoned"))
     assert examine(cluster)["thorough"]
 
     doctor = cluster.start("doctor", json=True)
     for seed in itertools.takewhile(lambda _: not doctor.done, itertools.count()):
-        cluster.ask("upload", example="random", seed=seed, id="live", n=100, run="r")
+        cluster.ask("upload", example="random", seed=seed, id="live", n=100, run=issued("live"))
     assert not doctor.wait().json["thorough"]

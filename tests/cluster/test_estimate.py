@@ -4,7 +4,7 @@ from pathlib import Path
 
 from common import Example, NewCluster
 
-from farsolve_lab import Cluster, program, wait_until
+from farsolve_lab import Cluster, issued, program, wait_until
 
 
 def stored_bytes(cluster: Cluster) -> int:
@@ -54,8 +54,8 @@ def test_a_job_that_fits_only_compressed_is_solved_if_it_compresses_and_else_fai
         refusal = cluster.run("submit", system.a, system.b, id="refused", method=method)
         assert refusal.code == 2 and "too large" in refusal.stderr
         assert cluster.run("status", "refused").code == 5
-    cluster.ask("upload", random.a, id="rows", n=n, run="r")
-    cluster.ask("commit", "rows", random.b, run="r")
+    cluster.ask("upload", random.a, id="rows", n=n, run=issued("rows"))
+    cluster.ask("commit", "rows", random.b, run=issued("rows"))
     failure = cluster.run("wait", "rows", json=True)
     assert failure.code == 1 and "does not compress" in failure.json["reason"]
     assert cluster.solve(dam)["attempts"][-1]["method"] == "low-rank"

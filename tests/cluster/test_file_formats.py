@@ -17,7 +17,7 @@ import scipy.sparse
 from test_files import (COMPLEX, REAL, Array, B, N, assert_solves, in_scratch, job_for,  # noqa: F401
                         refusal, save_hdf5, two_arrays)
 
-from farsolve_lab import Cluster, program
+from farsolve_lab import Cluster, issued, program
 
 ARCHIVES: dict[str, Callable[[str, dict[str, Array]], object]] = {
     "v6.mat": scipy.io.savemat, "v7.mat": partial(scipy.io.savemat, do_compression=True),
@@ -157,7 +157,8 @@ def test_sparse_loads_are_the_same_job_from_scipys_archives_and_mat_files(cluste
 
 
 def test_text_in_a_pipe_is_not_taken_for_raw_numbers(cluster: Cluster) -> None:
-    words = "upload /dev/stdin:dtype=float64,order=C --id files-piped-text --run one --n 2".split()
+    words = "upload /dev/stdin:dtype=float64,order=C --id files-piped-text --n 2".split()
+    words += ["--run", issued("files-piped-text")]
     ended = subprocess.run([program(), *words], input="1250.25 -310.75\n4400.50 1875.00\n", text=True,
                            capture_output=True, env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)})
     assert ended.returncode == 2 and "is text" in ended.stderr

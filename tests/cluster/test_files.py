@@ -25,7 +25,7 @@ import scipy.sparse
 from numpy.typing import NDArray
 
 import farsolve
-from farsolve_lab import Cluster, Running, program, wait_until
+from farsolve_lab import Cluster, Running, issued, program, wait_until
 from farsolve_lab.processes import peak_resident_bytes
 
 Array = NDArray[Any]
@@ -436,14 +436,14 @@ def test_both_clients_upload_the_only_dataset_with_n_columns_or_none(cluster: Cl
 
     client, name, job_id = farsolve.Client(cluster.config), f"rank.h5:order={order}", f"files-rank-{order}"
     write(K_rows=REAL[:32], M=FORMULA)
-    assert "several datasets" in cluster.run("upload", name, id=job_id, n=N, run="r").stderr
+    assert "several datasets" in cluster.run("upload", name, id=job_id, n=N, run=issued(job_id)).stderr
     with pytest.raises(farsolve.InvalidInput, match="name one after a colon"):
-        client.upload(name, id=job_id, n=N, rows=range(32), run="r")
+        client.upload(name, id=job_id, n=N, rows=range(32), run=issued(job_id))
     write(K=REAL, f=B[:, 0], loads=B)
-    cluster.run("upload", name, id=job_id, n=N, run="r")
-    client.upload(name, id=f"{job_id}-python", n=N, rows=range(N), run="r")
+    cluster.run("upload", name, id=job_id, n=N, run=issued(job_id))
+    client.upload(name, id=f"{job_id}-python", n=N, rows=range(N), run=issued(f"{job_id}-python"))
     for each in job_id, f"{job_id}-python":
-        assert np.allclose(REAL @ client.commit(each, B, run="r").result(), B)
+        assert np.allclose(REAL @ client.commit(each, B, run=issued(each)).result(), B)
 
 
 # Holds the command after the call, until the thread of its timeout has slept and has had its turn.
@@ -589,7 +589,8 @@ def test_a_pause_in_a_pipe_that_does_not_block_is_not_its_end(cluster: Cluster) 
     (theirs, ours), job_id = os.pipe(), "files-paused-pipe"
     os.set_blocking(theirs, False)
     write(REAL[:30])
-    command = subprocess.Popen([program(), "upload", "-", "--id", job_id, "--n", str(N), "--run", "r"],
+    command = subprocess.Popen([program(), "upload", "-", "--id", job_id, "--n", str(N), "--run",
+                                issued(job_id)],
                                stdin=theirs,
                                env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)})
     with suppress(subprocess.TimeoutExpired):
@@ -598,7 +599,7 @@ def test_a_pause_in_a_pipe_that_does_not_block_is_not_its_end(cluster: Cluster) 
     os.close(ours)
     os.close(theirs)
     assert command.wait() == 0
-    cluster.ask("commit", job_id, "b.npy", run="r")
+    cluster.ask("commit", job_id, "b.npy", run=issued(job_id))
     np.testing.assert_allclose(REAL @ farsolve.Client(cluster.config).attach(job_id).result(), B, atol=1e-9)
 
 
@@ -644,15 +645,15 @@ def test_no_rows_are_guessed_beside_those_that_another_order_would_give(cluster:
     client, job_id = farsolve.Client(cluster.config), "files-forgotten-order"
     save_hdf5("rank.h5", REAL[:32].T, name="K_rows")
     save_hdf5("rank.h5", np.arange(3), name="steps")
-    assert cluster.run("upload", "rank.h5", id=job_id, n=N, run="r").code == 2
+    assert cluster.run("upload", "rank.h5", id=job_id, n=N, run=issued(job_id)).code == 2
     save_hdf5("rank.h5", FORMULA, name="M")
-    assert "several datasets" in cluster.run("upload", "rank.h5", id=job_id, n=N, run="r").stderr
+    assert "several datasets" in cluster.run("upload", "rank.h5", id=job_id, n=N, run=issued(job_id)).stderr
     with pytest.raises(farsolve.InvalidInput, match="name one after a colon"):
-        client.upload("rank.h5", id=job_id, n=N, rows=range(N), run="r")
+        client.upload("rank.h5", id=job_id, n=N, rows=range(N), run=issued(job_id))
     hdf5storage.savemat("m.mat", {"K": REAL, "f": B})  # whose order is known
-    assert cluster.run("upload", "m.mat", id=job_id, n=N, run="r").code == 0
-    client.upload("m.mat", id=job_id, n=N, rows=range(N), run="r")
-    np.testing.assert_allclose(REAL @ client.commit(job_id, B, run="r").result(), B, atol=1e-9)
+    assert cluster.run("upload", "m.mat", id=job_id, n=N, run=issued(job_id)).code == 0
+    client.upload("m.mat", id=job_id, n=N, rows=range(N), run=issued(job_id))
+    np.testing.assert_allclose(REAL @ client.commit(job_id, B, run=issued(job_id)).result(), B, atol=1e-9)
 
 
 def test_a_looping_link_elsewhere_in_a_file_hinders_no_named_dataset(cluster: Cluster) -> None:

@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from common import NewCluster
 
-from farsolve_lab import Cluster
+from farsolve_lab import Cluster, issued
 from farsolve_lab.api import TIMEOUT_S
 from farsolve_lab.command import Json
 
@@ -52,7 +52,8 @@ class Relay(socketserver.ThreadingTCPServer):
         config = cluster.config.read_text()
         cluster.config.write_text(
             config.replace(":".join(self._worker), f"127.0.0.1:{self.server_address[1]}"))
-        upload = cluster.ask("upload", example="random", id="heavy", run="r", via="worker1", **options)
+        upload = cluster.ask("upload", example="random", id="heavy", run=issued("heavy"), via="worker1",
+                             **options)
         cluster.config.write_text(config)
         self.shutdown()
         return upload

@@ -14,7 +14,7 @@ import scipy.linalg
 from common import BAD_INPUT, NO_SUCH_JOB, Example, new_id
 
 import farsolve
-from farsolve_lab import Cluster, wait_until
+from farsolve_lab import Cluster, issued, wait_until
 from farsolve_lab.system import Array
 
 N = 150
@@ -139,7 +139,7 @@ def test_c_solves_in_place_with_leading_dimensions(cluster: Cluster, dtype: type
 
 def test_c_factors_the_shares_of_several_senders_and_then_a_patch() -> None:
     a, b, x, name = numbers(N, N), numbers(N), np.empty(N), new_id()
-    first, second = (c_library.Job(name, N, c_library.REAL, run="r") for _ in range(2))
+    first, second = (c_library.Job(name, N, c_library.REAL, run=issued(name)) for _ in range(2))
     first.put(0, 0, a[:, :70])
     second.put(0, 70, a[:, 70:])
     second.close()

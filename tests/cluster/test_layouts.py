@@ -19,7 +19,7 @@ import pytest
 from common import TAKEN, NewCluster, new_id, wait_until_it_serves
 
 import farsolve
-from farsolve_lab import Cluster, System, program, wait_until
+from farsolve_lab import Cluster, System, issued, program, wait_until
 from farsolve_lab.system import Array
 
 N, RANKS = 333, 6
@@ -77,7 +77,7 @@ Layout = Callable[[c.Job, Array, int], None]
 
 def upload(job_id: str, a: Array, layout: Layout, ranks: range = range(RANKS)) -> None:
     def process(rank: int) -> None:
-        job = c.Job(job_id, N, c.COMPLEX if a.dtype == complex else c.REAL, run="r")
+        job = c.Job(job_id, N, c.COMPLEX if a.dtype == complex else c.REAL, run=issued(job_id))
         layout(job, a, rank)
         job.close()
 
@@ -92,7 +92,7 @@ def test_a_matrix_in_any_layout_is_the_same_job_as_its_file(cluster: Cluster, sc
                                                             dtype: type) -> None:
     (a, b), job_id = random_system(dtype), new_id()
     upload(job_id, a, layout)
-    assert_solves(c.Job(job_id, how="attach", run="r").solve(b, dtype), a, b)
+    assert_solves(c.Job(job_id, how="attach", run=issued(job_id)).solve(b, dtype), a, b)
     assert cluster.submit(System.of(scratch, a, b), id=job_id)["state"] == "solved"
 
 
@@ -102,7 +102,7 @@ def test_a_matrix_in_any_layout_is_the_same_job_as_its_file(cluster: Cluster, sc
 def test_a_gap_is_named_and_can_be_filled(cluster: Cluster, layout: Layout, gap: str) -> None:
     (a, b), job_id = random_system(), new_id()
     upload(job_id, a, layout, range(RANKS - 1))
-    job = c.Job(job_id, N, c.REAL, run="r")
+    job = c.Job(job_id, N, c.REAL, run=issued(job_id))
     with refused(c.INCOMPLETE, gap):
         job.commit(b)
     assert cluster.status(job_id)["fraction"] == pytest.approx(5 / 6, abs=0.03)
@@ -117,7 +117,7 @@ def test_an_overlap_with_different_numbers_is_named(layout: Layout, late: bool) 
     (a, b), job_id = random_system(), new_id()
     other = a[95:125, 40:80].copy()
     other[3:22, 10:13] += 1
-    job = c.Job(job_id, N, c.REAL, run="r")
+    job = c.Job(job_id, N, c.REAL, run=issued(job_id))
     job.put(95, 40, other)
     if not late:
         job.flush()
@@ -130,8 +130,8 @@ def test_also_if_both_holders_of_the_later_piece_are_down(new_cluster: NewCluste
                                                           monkeypatch: pytest.MonkeyPatch) -> None:
     cluster, (a, b) = new_cluster(), random_system()
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
-    cluster.ask("upload", System.of(scratch, a, b).a, id="job", n=N, run="r")
-    job = c.Job("job", N, c.REAL, run="r")
+    cluster.ask("upload", System.of(scratch, a, b).a, id="job", n=N, run=issued("job"))
+    job = c.Job("job", N, c.REAL, run=issued("job"))
     job.put(100, 200, a[100:101, 200:201] + 1)
     job.flush()
     holders = [node.name for node in cluster.nodes("worker") if any(Path(node.data_dir).glob("pieces/*"))]
@@ -250,8 +250,8 @@ def hand_over(cluster: Cluster, scratch: Path, caller: str, job_id: str, a: Arra
     """The rows from `first_row` on. Returns a commit, which says whether it succeeded."""
     def put(path: str, numbers: Array) -> str:
         digest = hashlib.sha256(numbers.tobytes()).hexdigest()
-        assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}?run=r&n={N}&rhs_count=2&sha256={digest}",
-                               numbers.tobytes()).status == 200
+        query = f"run={issued(job_id)}&n={N}&rhs_count=2&sha256={digest}"
+        assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}?{query}", numbers.tobytes()).status == 200
         return digest
 
     def succeeds(commit: Callable[[], object]) -> bool:
@@ -263,19 +263,20 @@ def hand_over(cluster: Cluster, scratch: Path, caller: str, job_id: str, a: Arra
     if caller == "command line":
         np.save(rows := scratch / "rows.npy", a[first_row:])
         np.save(scratch / "load.npy", b)
-        cluster.ask("upload", rows, id=job_id, n=N, first_row=first_row, run="r")
-        return lambda: cluster.run("commit", job_id, scratch / "load.npy", run="r").code == 0
+        cluster.ask("upload", rows, id=job_id, n=N, first_row=first_row, run=issued(job_id))
+        return lambda: cluster.run("commit", job_id, scratch / "load.npy", run=issued(job_id)).code == 0
     if caller == "Python":
         client = farsolve.Client()
-        client.upload(a[first_row:], id=job_id, n=N, rows=range(first_row, N), run="r")
-        return lambda: succeeds(lambda: client.commit(job_id, b, run="r"))
+        client.upload(a[first_row:], id=job_id, n=N, rows=range(first_row, N), run=issued(job_id))
+        return lambda: succeeds(lambda: client.commit(job_id, b, run=issued(job_id)))
     if caller == "HTTP":
-        height = cluster.request("PUT", f"/v1/jobs/{job_id}", {"run": "r", "n": N}).json["rows_per_part"]
+        height = cluster.request("PUT", f"/v1/jobs/{job_id}", {"run": issued(job_id),
+                                                               "n": N}).json["rows_per_part"]
         for row in range(first_row, N, height):
             put(f"matrix/{row // height}", a[row:row + height])
-        document = {"run": "r", "n": N, "rhs_count": b.shape[1], "rhs_parts": [put("rhs/0", b)]}
+        document = {"run": issued(job_id), "n": N, "rhs_count": b.shape[1], "rhs_parts": [put("rhs/0", b)]}
         return lambda: cluster.request("POST", f"/v1/jobs/{job_id}/commit", document).status == 200
-    job = c.Job(job_id, N, c.REAL, run="r")
+    job = c.Job(job_id, N, c.REAL, run=issued(job_id))
     for columns in [slice(0, N)] if caller == "C by rows" else [slice(0, 100), slice(100, N)]:
         job.put(first_row, columns.start, a[first_row:, columns])
         job.flush()
@@ -293,7 +294,7 @@ def abandon(cluster: Cluster, job_id: str, a: Array, b: Array, whole: bool = Tru
     client = farsolve.Client()
     with pytest.raises(OSError):
         client.submit(rows, b, id=job_id) if whole else client.upload(rows, id=job_id, n=N, rows=range(N),
-                                                                      run="0")
+                                                                      run=issued(job_id, "0"))
 
 
 @pytest.mark.parametrize("caller", CALLERS)
@@ -316,20 +317,22 @@ def test_a_commit_after_a_refused_upload_is_a_repetition_only_if_the_numbers_are
     def upload_in_vain(matrix: Array) -> None:
         np.save(scratch / "late.npy", rows := matrix[first_row:])
         if caller == "command line":
-            late = cluster.run("upload", scratch / "late.npy", id=job_id, n=N, first_row=first_row, run="r")
+            late = cluster.run("upload", scratch / "late.npy", id=job_id, n=N, first_row=first_row,
+                               run=issued(job_id))
             assert late.code == TAKEN
         elif caller == "Python":
             with pytest.raises(farsolve.IdTaken):
-                farsolve.Client().upload(rows, id=job_id, n=N, rows=range(first_row, N), run="r")
+                farsolve.Client().upload(rows, id=job_id, n=N, rows=range(first_row, N), run=issued(job_id))
         elif caller == "HTTP":
             piece = np.array([first_row, 1, 0, N, N, N, 0], "<i8").tobytes() + rows[0].tobytes()
             part = rows[:10].tobytes()
-            path, body = ((f"pieces?run=r&n={N}", hashlib.sha256(piece).digest() + piece) if first_row
-                          else (f"matrix/0?run=r&n={N}&sha256={hashlib.sha256(part).hexdigest()}", part))
+            query = f"run={issued(job_id)}&n={N}"
+            path, body = ((f"pieces?{query}", hashlib.sha256(piece).digest() + piece) if first_row
+                          else (f"matrix/0?{query}&sha256={hashlib.sha256(part).hexdigest()}", part))
             assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}", body).status == 409
         else:
             with refused(c.CONFLICT, "takes no more"):
-                job = c.Job(job_id, N, c.REAL, run="r")
+                job = c.Job(job_id, N, c.REAL, run=issued(job_id))
                 job.put(first_row, 0, rows[:-1] if caller == "C by rows" else rows[:, :100])
                 job.flush()
 
@@ -345,7 +348,7 @@ def test_nor_is_a_commit_after_a_refused_upload_of_a_complex_matrix(cluster: Clu
     commit = hand_over(cluster, scratch, "command line", job_id, a, b)
     assert commit()
     with pytest.raises(farsolve.IdTaken):
-        farsolve.Client().upload(1j * a, id=job_id, n=N, rows=range(N), run="r")
+        farsolve.Client().upload(1j * a, id=job_id, n=N, rows=range(N), run=issued(job_id))
     assert not commit()
 
 
@@ -356,14 +359,14 @@ def test_a_caller_whose_upload_has_expired_does_not_commit_a_later_run_s_rows(
     (a, b), client, job = random_system(), farsolve.Client(), c.Job("c", N, c.REAL)
     job.put(0, 0, a[:, :100])
     job.flush()
-    client.upload(a[:5], id="python", n=N, rows=range(5), run="r")
+    client.upload(a[:5], id="python", n=N, rows=range(5), run=issued("python"))
     wait_until(lambda: not client.jobs(), "both uploads to expire")
-    farsolve.Client().upload(2 * a, id="c", n=N, rows=range(N), run="later")
+    farsolve.Client().upload(2 * a, id="c", n=N, rows=range(N), run=issued("c", "later"))
     with refused(c.INCOMPLETE, "rows 0-332, columns 0-332 "):
         job.commit(b)
-    farsolve.Client().upload(2 * a, id="python", n=N, rows=range(N), run="later")
+    farsolve.Client().upload(2 * a, id="python", n=N, rows=range(N), run=issued("python", "later"))
     with pytest.raises(farsolve.InvalidInput, match="all rows of A are missing"):
-        client.commit("python", b, run="r")
+        client.commit("python", b, run=issued("python"))
 
 
 def test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_the_matrix(
@@ -371,25 +374,26 @@ def test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_th
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
     (a, b), client = random_system(), farsolve.Client(cluster.config)
     for rows in (slice(0, 105), slice(105, N)):
-        client.upload(a[rows], id="job", n=N, rows=rows, run="r")
-    farsolve.Client(cluster.config).commit("job", b, run="r").result()
+        client.upload(a[rows], id="job", n=N, rows=rows, run=issued("job"))
+    farsolve.Client(cluster.config).commit("job", b, run=issued("job")).result()
 
     def is_dropped() -> bool:
         return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
 
     wait_until(is_dropped, "the cache to drop the matrix", 180, 1)
-    assert_solves(client.commit("job", b, run="r").result(), a, b)
+    assert_solves(client.commit("job", b, run=issued("job")).result(), a, b)
 
 
 def test_rows_that_come_after_the_cache_is_gone_cost_only_their_own_sender_its_x(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
-    (a, b), honest, late = random_system(), c.Job("job", N, c.REAL, run="r"), c.Job("job", N, c.REAL, run="r")
+    a, b = random_system()
+    honest, late = (c.Job("job", N, c.REAL, run=issued("job")) for _ in range(2))
     for columns in (slice(0, 100), slice(100, N)):
         honest.put(0, columns.start, a[:, columns])
         honest.flush()
-    farsolve.Client().commit("job", b, run="r").result()
+    farsolve.Client().commit("job", b, run=issued("job")).result()
 
     def is_dropped() -> bool:
         return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
@@ -412,11 +416,11 @@ def test_a_caller_can_begin_again_after_its_upload_has_expired(
     (a, b), client, job = random_system(), farsolve.Client(), c.Job("c", N, c.REAL)
     job.fill_from(a)
     job.flush()
-    client.upload(2 * a[100:105], id="python", n=N, rows=range(100, 105), run="r")
+    client.upload(2 * a[100:105], id="python", n=N, rows=range(100, 105), run=issued("python"))
     wait_until(lambda: not client.jobs(), "both uploads to expire")
     for rows in (slice(0, 55), slice(55, N)):
-        client.upload(a[rows], id="python", n=N, rows=rows, run="r")
-    assert_solves(client.commit("python", b, run="r").result(), a, b)
+        client.upload(a[rows], id="python", n=N, rows=rows, run=issued("python"))
+    assert_solves(client.commit("python", b, run=issued("python")).result(), a, b)
     assert_solves(job.solve(b), a, b)
 
 
@@ -460,7 +464,7 @@ def test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put(layout: 
     (a, b), x = random_system(), np.empty((N, 2))
     for is_rivals in (False, True):
         job_id = new_id()
-        job = c.Job(job_id, N, c.REAL, run="r")
+        job = c.Job(job_id, N, c.REAL, run=issued(job_id))
         layout(job, a, 0)
         job.flush()
         if is_rivals:
@@ -469,7 +473,7 @@ def test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put(layout: 
                 job.result(x)
         else:
             upload(job_id, a, layout, range(1, RANKS))
-            c.Job(job_id, how="attach", run="r").commit(b)
+            c.Job(job_id, how="attach", run=issued(job_id)).commit(b)
             job.result(x)
             assert_solves(x, a, b)
 
@@ -489,12 +493,12 @@ def test_a_handle_that_has_put_two_contents_in_the_same_rows_gets_no_x(factors: 
 
 def test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks() -> None:
     (a, b), job_id = random_system(), new_id()
-    first, other = c.Job(job_id, N, c.REAL, run="r"), c.Job(job_id, N, c.REAL, run="r")
+    first, other = c.Job(job_id, N, c.REAL, run=issued(job_id)), c.Job(job_id, N, c.REAL, run=issued(job_id))
     for job, columns in ((other, slice(100, N)), (first, slice(0, 100))):
         job.put(0, columns.start, a[:, columns])
         job.flush()
     x = first.solve(b)
-    again = c.Job(job_id, N, c.REAL, run="r")
+    again = c.Job(job_id, N, c.REAL, run=issued(job_id))
     again.put(0, 0, 2 * a[:, :100])
     again.cancel()
     with refused(c.CONFLICT, ""):
@@ -507,7 +511,7 @@ def test_cancelling_a_solved_job_does_not_make_a_caller_forget_its_blocks() -> N
 
 def test_a_caller_that_has_cancelled_a_job_cannot_commit_without_its_blocks() -> None:
     (a, b), job_id = random_system(), new_id()
-    first, other, again = (c.Job(job_id, N, c.REAL, run="r") for _ in range(3))
+    first, other, again = (c.Job(job_id, N, c.REAL, run=issued(job_id)) for _ in range(3))
     for job, columns in ((other, slice(100, N)), (first, slice(0, 100))):
         job.put(0, columns.start, a[:, columns])
         job.flush()
@@ -603,7 +607,7 @@ def test_handles_that_name_no_run_share_nothing_and_are_told_so() -> None:
     top.put(0, 0, 2 * a[:100])
     with refused(c.INVALID, "before the first block"):
         top.set("run", "late")
-    with refused(c.INVALID, "named no run.*farsolve_set"):
+    with refused(c.INVALID, "no run that the service has issued.*farsolve_set"):
         top.close()
     bottom.put(100, 0, a[100:])
     with refused(c.INCOMPLETE, "rows 0-99, .*the same run"):
@@ -615,7 +619,7 @@ def test_handles_that_name_no_run_share_nothing_and_are_told_so() -> None:
 @pytest.mark.parametrize("rival", [np.eye(N), np.ones((N, N))], ids=["solved", "singular"])
 def test_a_handle_is_not_told_the_ending_of_another_matrix(rival: Array) -> None:
     (a, b), job_id = random_system(), new_id()
-    committing, flushing, idle = (c.Job(job_id, N, c.REAL, run="r") for _ in range(3))
+    committing, flushing, idle = (c.Job(job_id, N, c.REAL, run=issued(job_id)) for _ in range(3))
     committing.put(0, 0, a[:100])
     flushing.put(100, 0, a[100:])
     flushing.flush()
@@ -674,13 +678,14 @@ def test_so_does_one_whose_pieces_have_met_those_of_the_abandoned_upload(cluster
     assert cluster.submit(System.of(scratch, a, b), id=job_id)["state"] == "solved"
     with refused(c.CONFLICT, "other rows"):
         earlier.result(np.zeros_like(b))
-    assert cluster.run("commit", job_id, System.of(scratch, a, b).b, run="other").code == TAKEN
+    assert cluster.run("commit", job_id, System.of(scratch, a, b).b,
+                       run=issued(job_id, "other")).code == TAKEN
 
 
 @pytest.mark.parametrize("last", [slice(100, N - 1), slice(99, N)], ids=["a gap", "disagrees with itself"])
 def test_but_not_one_that_lacks_a_column_or_has_it_twice(cluster: Cluster, last: slice) -> None:
     (a, b), job_id = random_system(), new_id()
-    farsolve.Client().upload(3 * a, id=job_id, n=N, rows=range(N), run="r")
+    farsolve.Client().upload(3 * a, id=job_id, n=N, rows=range(N), run=issued(job_id))
     job = c.Job(job_id, N, c.REAL)
     for columns, numbers in ((slice(0, 100), a), (last, 2 * a)):
         job.put(0, columns.start, numbers[:, columns])
@@ -694,8 +699,8 @@ def test_only_missing_does_not_trust_what_was_broken_off(cluster: Cluster, scrat
     (a, b), job_id = random_system(), new_id()
     abandon(cluster, job_id, 2 * a, b)
     system = System.of(scratch, a, b)
-    cluster.ask("upload", system.a, id=job_id, n=N, only_missing=True, run="r")
-    cluster.ask("commit", job_id, system.b, run="r")
+    cluster.ask("upload", system.a, id=job_id, n=N, only_missing=True, run=issued(job_id))
+    cluster.ask("commit", job_id, system.b, run=issued(job_id))
     cluster.finish(job_id, system)
 
 
@@ -764,11 +769,11 @@ def test_misuse_is_explained_and_harms_nothing_that_was_handed_over() -> None:
 
 def test_processes_that_disagree_on_the_size_are_told_so_and_nothing_is_lost() -> None:
     (a, b), job_id = random_system(), new_id()
-    job = c.Job(job_id, N, c.REAL, run="r")
+    job = c.Job(job_id, N, c.REAL, run=issued(job_id))
     job.put(0, 0, a[:, :100])
     job.flush()
     with refused(c.INVALID, "n = 334, .* n = 333"):
-        c.Job(job_id, N + 1, c.REAL, run="r").put(0, 100, a[:, 100:])
+        c.Job(job_id, N + 1, c.REAL, run=issued(job_id)).put(0, 100, a[:, 100:])
     job.put(0, 100, a[:, 100:])
     assert_solves(job.solve(b), a, b)
 
@@ -784,7 +789,8 @@ def test_a_singular_matrix_and_a_cancelled_job_have_their_codes() -> None:
 
 
 def run_caller(script: str, *arguments: object) -> subprocess.CompletedProcess[str]:
-    command = [sys.executable, "-c", f"import os, sys, numpy as np, c_library as c\n{script}"]
+    imports = "import os, sys, numpy as np, c_library as c\nfrom farsolve_lab import issued\n"
+    command = [sys.executable, "-c", imports + script]
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join([str(Path(__file__).parent), *sys.path])}
     return subprocess.run([*command, *map(str, arguments)], env=environment, stdout=subprocess.PIPE,
                           text=True, timeout=600)
@@ -795,12 +801,12 @@ def test_a_caller_that_dies_half_way_leaves_an_upload_that_can_be_finished(
         scratch: Path, ending: str, code: int) -> None:
     (a, b), job_id = random_system(), new_id()
     assert run_caller(f"""
-a, job = np.load(sys.argv[1]), c.Job(sys.argv[2], {N}, c.REAL, run="r")
+a, job = np.load(sys.argv[1]), c.Job(sys.argv[2], {N}, c.REAL, run=issued(sys.argv[2]))
 job.put(0, 0, a[:, :100])
 job.flush()
 job.put(0, 0, a[:200])
 {ending}""", System.of(scratch, a, b).a, job_id).returncode == code
-    job = c.Job(job_id, N, c.REAL, run="r")
+    job = c.Job(job_id, N, c.REAL, run=issued(job_id))
     with refused(c.INCOMPLETE, "-332, columns 100-332 "):
         job.commit(b)
     upload(job_id, a, block_cyclic)
@@ -809,14 +815,14 @@ job.put(0, 0, a[:200])
 
 def test_a_forked_child_is_refused_its_parents_handle_and_can_open_the_job_itself() -> None:
     outcome = run_caller("""
-a, job = np.eye(200) + 1, c.Job(sys.argv[1], 200, c.REAL, run="r")
+a, job = np.eye(200) + 1, c.Job(sys.argv[1], 200, c.REAL, run=issued(sys.argv[1]))
 job.put(0, 0, a[:100])
 if os.fork() == 0:
     try:
         job.flush()
     except c.Refusal as refusal:
         print(refusal)
-    own = c.Job(sys.argv[1], 200, c.REAL, run="r")
+    own = c.Job(sys.argv[1], 200, c.REAL, run=issued(sys.argv[1]))
     own.put(100, 0, a[100:])
     sys.exit(own.close())
 assert os.wait()[1] == 0 and np.allclose(job.solve(a.sum(axis=1)), 1)""", new_id())
@@ -860,7 +866,7 @@ def fork_to_send(job_id, first_row):
         return child
     try:
         signal.alarm(120)
-        own = c.Job(job_id, 200, c.REAL, run="r")
+        own = c.Job(job_id, 200, c.REAL, run=issued(job_id))
         own.put(first_row, 0, a[first_row:first_row + 10])
         own.close()
         os._exit(0)
@@ -868,7 +874,8 @@ def fork_to_send(job_id, first_row):
         os._exit(1)
 
 for _ in range(4):
-    job, children = c.Job(None, 200, c.REAL, run="r"), []
+    job, children = c.Job(None, 200, c.REAL), []
+    job.set("run", issued(job.get("id")))
     for row in range(0, 100, 10):
         job.put(row, 0, a[row:row + 10])
         children.append(fork_to_send(job.get("id"), 100 + row))
@@ -921,7 +928,8 @@ def test_the_library_holds_at_most_256_mb_for_many_threads_and_two_jobs(
 from concurrent.futures import ThreadPoolExecutor
 from farsolve_lab.processes import peak_resident_bytes
 tile = np.ones((100, 100))
-before, jobs = peak_resident_bytes(os.getpid()), [c.Job(name, 6000, c.REAL, run="r") for name in "ab"]
+before = peak_resident_bytes(os.getpid())
+jobs = [c.Job(name, 6000, c.REAL, run=issued(name)) for name in "ab"]
 with ThreadPoolExecutor(32) as threads:
     places = [divmod(int(k), 60) for k in np.random.default_rng(0).permutation(3000)]
     list(threads.map(lambda at: [job.put(100 * at[1], 100 * at[0], tile) for job in jobs], places))
@@ -937,7 +945,7 @@ def test_the_library_holds_at_most_256_mb_of_a_larger_matrix(new_cluster: NewClu
     outcome = run_caller("""
 from farsolve_lab.processes import peak_resident_bytes
 block = np.ones((8000, 500))
-before, job = peak_resident_bytes(os.getpid()), c.Job("big", 8000, c.REAL, run="r")
+before, job = peak_resident_bytes(os.getpid()), c.Job("big", 8000, c.REAL, run=issued("big"))
 for first in range(0, 4000, 500):
     job.put(0, first, block)
     job.put(first, 0, block.T)
@@ -951,7 +959,7 @@ def test_blocks_outlive_a_lost_worker_and_an_outage_and_a_callback_makes_up_for_
     cluster = new_cluster(workers=4)
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
     a, b = random_system()
-    by_blocks, by_callback = c.Job("blocks", N, c.REAL, run="r"), c.Job("callback", N, c.REAL)
+    by_blocks, by_callback = c.Job("blocks", N, c.REAL, run=issued("blocks")), c.Job("callback", N, c.REAL)
     upload("blocks", a, column_ranges, range(RANKS - 1))
     cluster.wipe("worker2")
     column_ranges(by_blocks, a, RANKS - 1)
@@ -976,7 +984,7 @@ def npy(array: Array) -> bytes:
 
 
 def from_pipe(name: str, data: bytes, job_id: str, first_row: int) -> subprocess.CompletedProcess[bytes]:
-    options = ["--id", job_id, "--run", "r", "--n", str(N), "--first-row", str(first_row)]
+    options = ["--id", job_id, "--run", issued(job_id), "--n", str(N), "--first-row", str(first_row)]
     return subprocess.run([program(), "upload", name, *options], input=data, capture_output=True, timeout=120)
 
 
@@ -984,20 +992,24 @@ def test_any_runs_of_rows_come_from_files_pipes_and_python(cluster: Cluster, scr
     (a, b), job_id = random_system(), new_id()
     system, client = System.of(scratch, a, b), farsolve.Client()
     np.save(scratch / "rows.npy", a[3:47])
-    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3, run="r")["sent"] == 5
-    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3, run="r")["sent"] == 0
+    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3,
+                       run=issued(job_id))["sent"] == 5
+    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3,
+                       run=issued(job_id))["sent"] == 0
     (scratch / "rows.bin").write_bytes(a[47:88].tobytes("F"))
-    cluster.ask("upload", f"{scratch}/rows.bin:dtype=float64,order=F", id=job_id, n=N, first_row=47, run="r")
+    cluster.ask("upload", f"{scratch}/rows.bin:dtype=float64,order=F", id=job_id, n=N, first_row=47,
+                run=issued(job_id))
     (scratch / "rows.bin").write_bytes(a[88:105].tobytes())
-    client.upload(f"{scratch}/rows.bin:dtype=float64,order=C", id=job_id, n=N, rows=slice(88, 105), run="r")
-    client.upload(iter(a[105:151]), id=job_id, n=N, rows=range(105, 151), run="r")
-    client.upload(a[:3], id=job_id, n=N, rows=slice(3), run="r")
+    client.upload(f"{scratch}/rows.bin:dtype=float64,order=C", id=job_id, n=N, rows=slice(88, 105),
+                  run=issued(job_id))
+    client.upload(iter(a[105:151]), id=job_id, n=N, rows=range(105, 151), run=issued(job_id))
+    client.upload(a[:3], id=job_id, n=N, rows=slice(3), run=issued(job_id))
     arrays = npy(a[151:170]) + npy(a[170]) + npy(np.asfortranarray(a[171:222]))
     from_pipe("-", arrays, job_id, 151).check_returncode()
-    early = cluster.run("commit", job_id, system.b, run="r")
+    early = cluster.run("commit", job_id, system.b, run=issued(job_id))
     assert early.code == 2 and "rows 222-332, columns 0-332 " in early.stderr
     from_pipe("/dev/stdin:dtype=float64,order=C", a[222:].tobytes(), job_id, 222).check_returncode()
-    cluster.ask("commit", job_id, system.b, run="r")
+    cluster.ask("commit", job_id, system.b, run=issued(job_id))
     cluster.finish(job_id, system)
 
 
@@ -1012,16 +1024,16 @@ def test_a_pipe_that_is_repeated_outlasts_the_expiry_of_its_upload(new_cluster: 
     cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
     a, b = random_system()
     system = System.of(scratch, a, b)
-    cluster.ask("upload", system.a, id="job", n=N, run="r")
+    cluster.ask("upload", system.a, id="job", n=N, run=issued("job"))
     os.mkfifo(pipe := scratch / "pipe")
-    sender = cluster.start("upload", pipe, id="job", n=N, run="r")
+    sender = cluster.start("upload", pipe, id="job", n=N, run=issued("job"))
     with pipe.open("wb") as rows:
         rows.write(npy(a[:3]))
         rows.flush()
         wait_until(lambda: cluster.run("status", "job").code == 5, "the upload to expire")
         rows.write(npy(a[3:]))
     sender.wait().checked()
-    cluster.ask("commit", "job", system.b, run="r")
+    cluster.ask("commit", "job", system.b, run=issued("job"))
     cluster.finish("job", system)
 
 
@@ -1043,15 +1055,16 @@ def test_a_pipe_that_turns_out_too_long_leaves_no_rows_to_commit(cluster: Cluste
     (a, b), job_id = random_system(), new_id()
     misread = from_pipe("/dev/stdin:dtype=float64,order=C", a.astype(complex).tobytes(), job_id, 0)
     assert misread.returncode == 2
-    assert "missing rows 0-332" in cluster.run("commit", job_id, System.of(scratch, a, b).b, run="r").stderr
+    assert "missing rows 0-332" in cluster.run("commit", job_id, System.of(scratch, a, b).b,
+                                               run=issued(job_id)).stderr
 
 
 def put_own(caller: str, job_id: str, a: Array, rows: int) -> Callable[[Array], object]:
     """Sends the first rows, and returns the same caller's commit."""
     if caller == "Python":
         client = farsolve.Client()
-        client.upload(a[:rows], id=job_id, n=N, rows=range(rows), run="r")
-        return lambda b: client.commit(job_id, b, run="r")
+        client.upload(a[:rows], id=job_id, n=N, rows=range(rows), run=issued(job_id))
+        return lambda b: client.commit(job_id, b, run=issued(job_id))
     job = c.Job(job_id, N, c.COMPLEX if a.dtype == complex else c.REAL)
     for columns in (slice(0, 100), slice(100, N)) if caller == "C in pieces" else (slice(0, N),):
         job.put(0, columns.start, a[:rows, columns])

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 from common import BUILD_EXAMPLE, MPI_IN_MEMORY, ROOT, new_id
 
-from farsolve_lab import Cluster, program
+from farsolve_lab import Cluster, issued, program
 from farsolve_lab.system import Array
 
 CALLERS = Path(__file__).with_name("callers")
@@ -109,8 +109,8 @@ def test_the_rows_of_a_call_that_broke_off_in_octave_fill_no_gap(cluster: Cluste
     assert run("octave-cli broken.m").stdout == "7\n"
     np.save("bottom.npy", 2 * np.eye(n)[1398:])
     np.save("b.npy", np.ones(n))
-    cluster.ask("upload", Path("bottom.npy").resolve(), id=job_id, n=n, first_row=1398, run="r")
-    reply = cluster.run("commit", job_id, Path("b.npy").resolve(), run="r")
+    cluster.ask("upload", Path("bottom.npy").resolve(), id=job_id, n=n, first_row=1398, run=issued(job_id))
+    reply = cluster.run("commit", job_id, Path("b.npy").resolve(), run=issued(job_id))
     assert reply.code == 2 and "missing rows 0-1397" in reply.stderr
 
 

@@ -11,7 +11,7 @@ import pytest
 from common import new_id
 
 import farsolve
-from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab import Cluster, System, issued, wait_until
 
 pytestmark = pytest.mark.usefixtures("configured")
 
@@ -82,8 +82,8 @@ def test_a_commit_takes_only_the_rows_of_its_run_or_of_its_own_client() -> None:
     with pytest.raises(farsolve.InvalidInput, match="must name the same run"):
         farsolve.Client().commit(job_id, B)
     for rows in range(25), range(25, N):
-        farsolve.Client().upload(A[rows], id=job_id, n=N, rows=rows, run="monday")
-    assert np.allclose(A @ farsolve.Client().commit(job_id, B, run="monday").result(), B)
+        farsolve.Client().upload(A[rows], id=job_id, n=N, rows=rows, run=issued(job_id, "monday"))
+    assert np.allclose(A @ farsolve.Client().commit(job_id, B, run=issued(job_id, "monday")).result(), B)
     for _ in range(2):
         with pytest.raises(farsolve.IdTaken):
             unnamed.commit(job_id, B)

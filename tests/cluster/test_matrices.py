@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from common import NOT_ALLOWED, Example
 
-from farsolve_lab import Cluster
+from farsolve_lab import Cluster, issued
 
 DAY_S = 86400
 
@@ -40,7 +40,7 @@ def test_a_load_case_on_an_upload_that_broke_off_is_told_to_send_the_matrix(
         cluster: Cluster, example: Example) -> None:
     (_, user), = new_users(cluster, 1)
     system = example("random", 100)
-    user.ask("upload", system.a, id="broken", n=100, share="0/2", run="first")
+    user.ask("upload", system.a, id="broken", n=100, share="0/2", run=issued("broken", "first"))
     for command in "status", "cancel":
         assert not (user.ask(command, "broken")["matrix"] or {}).get("stored")
         refusal = user.run("submit", system.b, matrix_of="broken", id="case")

@@ -21,7 +21,7 @@ from tap import Tap
 
 import farsolve
 from farsolve.progress import ProgressBar
-from farsolve_lab import Cluster
+from farsolve_lab import Cluster, issued
 from farsolve_lab.system import Array
 
 N = 130
@@ -160,9 +160,9 @@ def test_rows_that_change_unseen_by_the_files_times_are_never_sent(cluster: Clus
     mapped[-1] += 1  # only the first write to a page is noticed
     with client_under(lambda: mapped[-1].fill(7), cluster, scratch) as client:
         with pytest.raises(farsolve.InvalidInput, match="changed while"):
-            client.upload(scratch / "a", id=job_id, n=63, rows=range(63), run="r")
+            client.upload(scratch / "a", id=job_id, n=63, rows=range(63), run=issued(job_id))
         with pytest.raises(farsolve.InvalidInput, match="missing"):
-            client.commit(job_id, SMALL_B, run="r")
+            client.commit(job_id, SMALL_B, run=issued(job_id))
 
 
 def model(file: Path, factor: int, libver: str | None = None) -> Path:

@@ -1,17 +1,15 @@
-"""A script with a fixed --run is started again after a crash, and its model has changed."""
+"""A script is started again after a crash, and its model has changed."""
 
-import subprocess
-from io import BytesIO
 from pathlib import Path
 
+import c_library as c
 import numpy as np
 import pytest
-from common import new_id
+from by_hand import ByHand
+from common import BAD_INPUT, TAKEN, new_id
 
 import farsolve
 from farsolve_lab import Cluster, Running, System, wait_until
-from farsolve_lab.command import flags
-from farsolve_lab.system import Array
 
 N = 80
 OLD = np.random.default_rng(1).standard_normal((N, N)) + N * np.eye(N)
@@ -22,9 +20,13 @@ class Script:
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         self.cluster, self.id = cluster, new_id()
         self.old, self.new = System.of(folder / "old", OLD, B), System.of(folder / "new", NEW, B)
+        self.start()
+
+    def start(self) -> None:
+        self.run = self.cluster.run("begin", self.id).checked().stdout.strip()
 
     def send(self, file: object, **options: object) -> Running:
-        return self.cluster.start("upload", file, id=self.id, n=N, run="nightly", **options)
+        return self.cluster.start("upload", file, id=self.id, n=N, run=self.run, **options)
 
     def stay(self, file: Path, share: str) -> Running:
         sender = self.send(file, share=share, stay=True)
@@ -32,11 +34,7 @@ class Script:
         return sender
 
     def commit(self) -> Running:
-        return self.cluster.start("commit", self.id, self.new.b, run="nightly")
-
-    def is_refused(self) -> bool:
-        reply = self.commit().wait()
-        return reply.code == 2 and "earlier use of this run's name" in reply.stderr
+        return self.cluster.start("commit", self.id, self.new.b, run=self.run)
 
 
 @pytest.fixture
@@ -44,54 +42,90 @@ def script(cluster: Cluster, scratch: Path) -> Script:
     return Script(cluster, scratch)
 
 
-@pytest.mark.parametrize("file", ["was-not-written.npy", "/dev/null", "A.bin:dtype=unknown"])
-def test_a_sender_that_fails_is_not_stood_in_for_by_its_earlier_self(script: Script, file: str) -> None:
+@pytest.mark.parametrize("fault", ["was-not-written.npy", "/dev/null", "A.bin:dtype=unknown", "complex",
+                                   "rows past n", "never started"])
+def test_a_sender_that_fails_is_not_stood_in_for_by_its_earlier_self(script: Script, scratch: Path,
+                                                                     fault: str) -> None:
     script.send(script.old.a, share="0/2").wait().checked()
-    assert script.send(file, first_row=0).wait().code == 2
+    script.start()
     script.send(script.new.a, share="1/2").wait().checked()
-    assert script.is_refused()
-
-
-def test_nor_is_one_that_is_refused_for_its_numbers(script: Script, scratch: Path) -> None:
-    script.send(script.old.a, share="0/2").wait().checked()
-    script.send(script.new.a, share="1/2").wait().checked()
-    assert script.send(System.of(scratch, 1j * NEW, B).a, share="0/2").wait().code != 0
-    assert script.is_refused()
-
-
-def test_nor_is_one_in_python_whose_rows_have_the_wrong_shape(script: Script) -> None:
-    client = farsolve.Client(script.cluster.config)
-    client.upload(OLD[:40], id=script.id, n=N, rows=range(40), run="nightly")
-    with pytest.raises(farsolve.InvalidInput):
-        client.upload(NEW[:30], id=script.id, n=N, rows=range(40), run="nightly")
-    client.upload(NEW[40:], id=script.id, n=N, rows=range(40, N), run="nightly")
-    assert script.is_refused()
-
-
-@pytest.mark.usefixtures("configured")
-def test_a_pipe_that_ends_early_is_not_continued_by_its_earlier_self(script: Script) -> None:
-    def pipe(rows: Array, first_row: int) -> None:
-        np.save(array := BytesIO(), rows)
-        words = flags(id=script.id, n=N, run="nightly", first_row=first_row)
-        subprocess.run([script.cluster.program, "upload", "-", *words], input=array.getvalue(), check=True)
-
-    pipe(NEW[:40], 0)
-    pipe(NEW[:10], 0)
-    pipe(NEW[40:], 40)
-    assert script.is_refused()
-    pipe(NEW[10:40], 10)
+    file = {"complex": System.of(scratch, 1j * NEW, B).a, "rows past n": script.new.a}.get(fault, fault)
+    if fault != "never started":
+        assert script.send(file, first_row=int(fault == "rows past n")).wait().code == BAD_INPUT
+    refusal = script.commit().wait()
+    assert refusal.code == BAD_INPUT and "missing rows 0-39" in refusal.stderr
+    script.send(script.new.a, share="0/2").wait().checked()
     script.commit().wait().checked()
     script.cluster.finish(script.id, script.new)
 
 
-def test_a_commit_waits_for_a_sender_that_stays_although_its_earlier_rows_are_there(script: Script) -> None:
+@pytest.mark.parametrize("name", ["nightly", "run-" + "0" * 32, None])
+def test_a_sender_that_leaves_needs_a_run_that_was_issued_for_its_job(script: Script,
+                                                                      name: str | None) -> None:
+    client = farsolve.Client(script.cluster.config)
+    script.run = name or client.begin(new_id())
+    for file in script.new.a, "-":
+        refusal = script.send(file).wait()
+        assert refusal.code == BAD_INPUT and f"farsolve begin {script.id}" in refusal.stderr
+    with pytest.raises(farsolve.InvalidInput, match="client.begin"):
+        client.upload(NEW, id=script.id, n=N, rows=range(N), run=script.run)
+
+
+def test_python_begins_a_new_run_at_each_call(script: Script) -> None:
+    client = farsolve.Client(script.cluster.config)
+    client.upload(OLD[:40], id=script.id, n=N, rows=range(40), run=client.begin(script.id))
+    client.upload(NEW[40:], id=script.id, n=N, rows=range(40, N), run=(run := client.begin(script.id)))
+    with pytest.raises(farsolve.Error, match="missing rows 0-39"):
+        client.commit(script.id, B, run=run)
+    client.upload(NEW[:40], id=script.id, n=N, rows=range(40), run=run)
+    assert np.allclose(NEW @ client.commit(script.id, B, run=run).result(), B)
+
+
+@pytest.mark.usefixtures("configured")
+def test_handles_share_the_run_that_one_of_them_gets_and_no_chosen_name() -> None:
+    job_id = new_id()
+    top, bottom = (c.Job(job_id, N, c.REAL, run="nightly") for _ in range(2))
+    top.put(0, 0, OLD[:40])
+    for leave in top.flush, top.close:
+        with pytest.raises(c.Refusal, match="farsolve_get"):
+            leave()
+    bottom.put(40, 0, NEW[40:])
+    with pytest.raises(c.Refusal, match="missing rows 0-39"):
+        bottom.commit(B)
+
+    top, bottom = (c.Job(job_id, N, c.REAL) for _ in range(2))
+    bottom.set("run", top.get("run"))
+    top.put(0, 0, NEW[:40])
+    assert top.get("run") == bottom.get("run")
+    top.close()
+    bottom.put(40, 0, NEW[40:])
+    assert np.allclose(NEW @ bottom.solve(B), B)
+
+
+@pytest.mark.usefixtures("configured")
+def test_a_handle_that_sends_all_and_commits_may_choose_a_name() -> None:
+    job = c.Job(new_id(), N, c.REAL, run="nightly")
+    job.put(0, 0, NEW)
+    assert np.allclose(NEW @ job.solve(B), B)
+
+
+def test_over_http_a_chosen_name_s_rows_count_only_by_their_digests(script: Script) -> None:
+    upload = ByHand(script.cluster, script.id, N, run="nightly")
+    digests = upload.put_matrix(NEW)
+    refusal = upload.commit(B)
+    assert refusal.status == 400 and "/runs" in refusal.json["message"]
+    assert upload.commit(B, matrix_parts=digests).status == 200
+    script.cluster.finish(script.id, script.new)
+
+
+def test_under_a_chosen_name_a_commit_waits_for_the_senders_of_this_start(script: Script) -> None:
+    script.run = "nightly"
     script.stay(script.old.a, "0/2").kill()
     bottom, commit = script.stay(script.new.a, "1/2"), script.commit()
     wait_until(lambda: "waiting: the senders" in commit.said(), "the commit to wait")
-    top = script.send(script.new.a, share="0/2", stay=True)
-    assert commit.wait().code == 4
-    top.kill()
-    bottom.kill()
+    for command in script.send(script.new.a, share="0/2", stay=True), bottom, commit:
+        command.wait().checked()
+    script.cluster.finish(script.id, script.new)
 
 
 def test_a_sender_that_stays_takes_up_the_same_rows_after_it_was_killed(script: Script) -> None:
@@ -102,25 +136,7 @@ def test_a_sender_that_stays_takes_up_the_same_rows_after_it_was_killed(script: 
     script.cluster.finish(script.id, script.new)
 
 
-def test_rows_from_an_earlier_start_of_the_batch_job_count_only_once_they_are_offered_again(
-        script: Script, monkeypatch: pytest.MonkeyPatch) -> None:
-    def launch(name: str, number: int) -> None:
-        monkeypatch.setenv("SLURM_JOB_NAME", name)
-        monkeypatch.setenv("SLURM_JOB_ID", str(number))
-
-    launch("dam.sh", 1)
-    script.send(script.new.a, share="0/3").wait().checked()
-    launch("ground.sh", 2)
-    script.send(script.new.a, share="1/3").wait().checked()
-    launch("dam.sh", 3)
-    script.send(script.new.a, share="2/3").wait().checked()
-    assert script.is_refused()
-    assert script.send(script.new.a, share="0/3", json=True).wait().json["sent"] == 0
-    script.commit().wait().checked()
-    script.cluster.finish(script.id, script.new)
-
-
 def test_only_missing_does_not_take_the_earlier_model_s_rows_for_its_own(script: Script) -> None:
     script.send(script.old.a, share="0/2").wait().checked()
     script.send(script.new.a, only_missing=True).wait().checked()
-    assert script.commit().wait().code == 4
+    assert script.commit().wait().code == TAKEN

@@ -10,7 +10,7 @@ import pytest
 from common import new_id
 from tap import Tap
 
-from farsolve_lab import Cluster, System
+from farsolve_lab import Cluster, System, issued
 
 pytestmark = pytest.mark.usefixtures("configured")
 N = 1531  # its parts are hashed together, and nothing divides evenly
@@ -45,7 +45,7 @@ def test_a_large_block_in_column_order_is_sent_where_it_lies(cluster: Cluster, s
     n, job_id = 5900, new_id()
     a = np.lib.format.open_memmap(scratch / "A.npy", "w+", float, (n, n), fortran_order=True)  # sparse
     a[:, ::600] = np.random.default_rng().standard_normal((n, 10))
-    job = c.Job(job_id, n, c.REAL, run="r")
+    job = c.Job(job_id, n, c.REAL, run=issued(job_id))
     a[n - 1, 4000] = np.nan
     with pytest.raises(c.Refusal, match=f"NaN at row {n - 1}, column 4000"):
         job.put(3, 0, a[3:])
@@ -53,7 +53,8 @@ def test_a_large_block_in_column_order_is_sent_where_it_lies(cluster: Cluster, s
     a[n - 1, 4000] = 1
     job.put(3, 0, a[3:])
     job.close()
-    assert cluster.ask("upload", scratch / "A.npy", id=job_id, n=n, run="r")["sent"] == 1  # the first
+    assert cluster.ask("upload", scratch / "A.npy", id=job_id, n=n,
+                       run=issued(job_id))["sent"] == 1  # the first
     cluster.ask("delete", job_id)
 
 

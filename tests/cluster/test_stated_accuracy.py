@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import farsolve
-from farsolve_lab import Cluster, System
+from farsolve_lab import Cluster, System, issued
 from farsolve_lab.system import Array
 
 N, SINGLE, DOUBLE = 40, 2.0**-23, 2.0**-52
@@ -77,9 +77,9 @@ def test_single_precision_is_known_however_the_matrix_comes(
     shared = job["id"] + "-shared"
     for first, rows in (0, single[:N // 2]), (N // 2, single[N // 2:].astype("f8")):
         np.save(scratch / "rows.npy", rows)
-        cluster.ask("upload", scratch / "rows.npy", id=shared, n=N, first_row=first, run="r")
+        cluster.ask("upload", scratch / "rows.npy", id=shared, n=N, first_row=first, run=issued(shared))
     assert cluster.ask("commit", shared, system.b, scales=scratch / "scales.npy",
-                       run="r")["entry_error"] == SINGLE
+                       run=issued(shared))["entry_error"] == SINGLE
 
 
 @pytest.mark.parametrize("name", ["A.csv:order=C", "A.mtx", "A.h5:order=C", "A.nc:order=C"])

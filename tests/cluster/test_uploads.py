@@ -10,7 +10,7 @@ import pytest
 from common import Example, NewCluster, new_id
 
 from farsolve import Client, InvalidInput
-from farsolve_lab import Cluster, System, farsolve, wait_until
+from farsolve_lab import Cluster, System, farsolve, issued, wait_until
 from farsolve_lab.command import Reply, Running
 from farsolve_lab.processes import peak_resident_bytes
 from farsolve_lab.system import Array
@@ -61,8 +61,8 @@ def test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id(cluster:
                                                                         n: int) -> None:
     job_id, system, client = new_id(), System.of(scratch, A, B), Client(cluster.config)
     bad = System.of(scratch / "bad", spoiled(np.eye(n), (n - 1, 5), np.nan), np.ones(n))
-    run = "r" if n == 80 else "another"
-    cluster.ask("upload", system.a, id=job_id, n=80, run="r")
+    run = issued(job_id, "another")
+    cluster.ask("upload", system.a, id=job_id, n=80, run=issued(job_id))
     for reply in (cluster.run("submit", bad.a, bad.b, id=job_id),
                   cluster.run("upload", bad.a, id=job_id, n=n, share="1/2", run=run)):
         assert reply.code == 2 and f"NaN at row {n - 1}, column 5" in reply.stderr
@@ -70,10 +70,8 @@ def test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id(cluster:
         client.submit(bad.a, bad.b, id=job_id)
     with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
         client.upload(np.load(bad.a)[30:], id=job_id, n=n, rows=range(30, n), run=run)
-    if run == "r":  # its senders have another matrix now
-        assert cluster.run("commit", job_id, system.b, run="r").code == 2
-        assert cluster.ask("upload", system.a, id=job_id, n=80, run="r")["sent"] == 0
-    cluster.ask("commit", job_id, system.b, run="r")
+    assert cluster.run("commit", job_id, system.b, run=run).code == 2
+    cluster.ask("commit", job_id, system.b, run=issued(job_id))
     cluster.finish(job_id, system)
 
 
@@ -110,13 +108,13 @@ def test_a_job_too_large_is_refused_before_the_upload(cluster: Cluster, scratch:
 def test_so_is_a_share_of_it_and_a_call_from_python(cluster: Cluster, scratch: Path) -> None:
     """Reading these 6 TB through would take far longer than any of them is given."""
     system, n = sparse_matrix(scratch, 900_000), 900_000
-    reply = cluster.run("upload", system.a, n=n, id=new_id(), run="r")
+    reply = cluster.run("upload", system.a, n=n, id=(job_id := new_id()), run=issued(job_id))
     assert reply.code == 2 and "too large" in reply.stderr
     client = Client(cluster.config)
     with pytest.raises(InvalidInput, match="too large"):
         client.submit(system.a, system.b, timeout=30)
     with pytest.raises(InvalidInput, match="too large"):
-        client.upload(system.a, id=new_id(), n=n, rows=range(n), timeout=30, run="r")
+        client.upload(system.a, id=job_id, n=n, rows=range(n), timeout=30, run=issued(job_id))
 
 
 @pytest.mark.parametrize("hog_n", [4000, 4200], ids=["no room to solve it", "no room to store it"])
@@ -125,7 +123,7 @@ def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, e
     cluster = new_cluster(workers=4, settings={"disk_mb": 256})
     hogs = ["hog1", "hog2", "hog3"]
     for hog in hogs:
-        cluster.ask("upload", example="random", n=hog_n, id=hog, run="r")
+        cluster.ask("upload", example="random", n=hog_n, id=hog, run=issued(hog))
     system = example("random", 4000)
     client = cluster.start("solve", system.a, system.b, "-o", system.x, id="late")
     assert cluster.watch("late", lambda job: "short of space" in job["reason"])["state"] == "uploading"
@@ -137,23 +135,23 @@ def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, e
 
 def test_a_second_upload_sends_only_what_is_missing(cluster: Cluster, example: Example) -> None:
     system, job_id = example("random", 500), new_id()
-    half = cluster.ask("upload", system.a, id=job_id, n=500, share="0/2", run="r")
-    whole = cluster.ask("upload", system.a, id=job_id, n=500, run="r")
+    half = cluster.ask("upload", system.a, id=job_id, n=500, share="0/2", run=issued(job_id))
+    whole = cluster.ask("upload", system.a, id=job_id, n=500, run=issued(job_id))
     assert 0 < half["sent"] == whole["parts"] - whole["sent"] < whole["parts"]
     assert cluster.status(job_id)["state"] == "uploading"
     cluster.solve(system, id=job_id)
 
 
 def test_a_small_share_that_was_begun_before_sends_only_what_is_missing(cluster: Cluster) -> None:
-    options = {"example": "random", "id": new_id(), "n": 133}  # 34 parts
-    assert cluster.ask("upload", **options, share="0/34", run="r")["sent"] == 1
-    assert cluster.ask("upload", **options, share="1/34", run="r")["sent"] == 1
-    assert cluster.ask("upload", **options, share="1/34", run="r")["sent"] == 0
+    options = {"example": "random", "id": (job_id := new_id()), "n": 133, "run": issued(job_id)}  # 34 parts
+    assert cluster.ask("upload", **options, share="0/34")["sent"] == 1
+    assert cluster.ask("upload", **options, share="1/34")["sent"] == 1
+    assert cluster.ask("upload", **options, share="1/34")["sent"] == 0
 
 
 def test_a_pinned_client_that_is_under_way_outwaits_its_stalled_worker(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4)
-    client = cluster.start("upload", example="dam", id="rows", n=5000, via="worker2", run="r")
+    client = cluster.start("upload", example="dam", id="rows", n=5000, via="worker2", run=issued("rows"))
     wait_until(lambda: cluster.request("GET", "/v1/jobs/rows/parts").json.get("matrix"), "the first part")
     cluster.pause("worker2")
     assert not client.done
@@ -165,7 +163,7 @@ def test_a_pinned_client_that_is_under_way_outwaits_its_stalled_worker(new_clust
 @pytest.mark.parametrize("n", [200, 199, 400])
 def test_an_abandoned_upload_does_not_taint_the_id(cluster: Cluster, example: Example, n: int) -> None:
     job_id = new_id()
-    cluster.ask("upload", example="random", seed=9, id=job_id, n=n, share="0/2", run="r")
+    cluster.ask("upload", example="random", seed=9, id=job_id, n=n, share="0/2", run=issued(job_id))
     cluster.solve(example("random", 200), id=job_id)
 
 
@@ -174,20 +172,23 @@ def test_several_machines_upload_their_own_rows(cluster: Cluster, example: Examp
     for i in range(3):
         rows = farsolve("rows", n=500, share=f"{i}/3", json=True).checked().json
         np.save(scratch / f"{i}.npy", np.load(system.a)[rows["first_row"]:rows["end_row"]])
-    clients = [cluster.start("upload", scratch / f"{i}.npy", id=job_id, n=500, share=f"{i}/3", run="r")
+    clients = [cluster.start("upload", scratch / f"{i}.npy", id=job_id, n=500, share=f"{i}/3",
+                             run=issued(job_id))
                for i in (0, 2)]
     for client in clients:
         client.wait().checked()
-    early = cluster.run("commit", job_id, system.b, run="r")
+    early = cluster.run("commit", job_id, system.b, run=issued(job_id))
     assert early.code == 2 and "parts 11-21 of A are missing" in early.stderr
 
-    too_far = cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=336, run="r")
+    too_far = cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=336, run=issued(job_id))
     assert too_far.code == 2 and "past n" in too_far.stderr
-    cluster.ask("upload", scratch / "1.npy", id=job_id, n=500, first_row=165, run="r")
-    cluster.ask("commit", job_id, system.b, run="r")
+    cluster.ask("upload", scratch / "1.npy", id=job_id, n=500, first_row=165, run=issued(job_id))
+    cluster.ask("commit", job_id, system.b, run=issued(job_id))
     job = cluster.finish(job_id, system)
-    assert cluster.ask("commit", job_id, example="dam", run="r") == cluster.submit(system, id=job_id) == job
-    assert cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=165, run="r").code == 4
+    assert cluster.ask("commit", job_id, example="dam",
+                       run=issued(job_id)) == cluster.submit(system, id=job_id) == job
+    assert cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=165,
+                       run=issued(job_id)).code == 4
 
 
 def test_each_worker_s_machine_generates_the_rows_that_it_will_hold(cluster: Cluster, example: Example,
@@ -195,9 +196,9 @@ def test_each_worker_s_machine_generates_the_rows_that_it_will_hold(cluster: Clu
     job_id = new_id()
     pieces = {worker: scratch / f"{worker}.npy" for worker in cluster.workers()}
     for client in [cluster.start("upload", example="dam", seed=3, id=job_id, n=400, share="home", via=worker,
-                                 rhs_out=piece, run="r") for worker, piece in pieces.items()]:
+                                 rhs_out=piece, run=issued(job_id)) for worker, piece in pieces.items()]:
         client.wait().checked()
-    cluster.ask("commit", job_id, *pieces.values(), run="r")
+    cluster.ask("commit", job_id, *pieces.values(), run=issued(job_id))
     cluster.finish(job_id, example("dam", 400, 3))
 
 
@@ -217,11 +218,11 @@ def test_shares_by_home_fit_together_whichever_workers_come_and_go(
     parts = 0
     for worker, file in files.items():
         parts += cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker,
-                             rhs_out=file, run="r")["parts"]
+                             rhs_out=file, run=issued("dam"))["parts"]
         if worker == "worker1":
             set_live(returns)
     assert parts == 34
-    cluster.ask("commit", "dam", *files.values(), run="r")
+    cluster.ask("commit", "dam", *files.values(), run=issued("dam"))
     cluster.finish("dam", example("dam", 400))
 
 
@@ -267,9 +268,10 @@ def test_shares_of_b_that_leave_a_gap_give_no_x(new_cluster: NewCluster, scratch
             wait_until(lambda: cluster.run("status", "dam").code == 5, "the upload to expire")
             cluster.ask("drain", worker, via=worker)
             wait_until(is_draining, "the drain to be known")
-        cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker, rhs_out=file, run="r")
-    cluster.ask("upload", example="dam", id="dam", n=400, only_missing=True, run="r")
-    assert cluster.run("commit", "dam", *files.values(), run="r").code != 0
+        cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker, rhs_out=file,
+                    run=issued("dam"))
+    cluster.ask("upload", example="dam", id="dam", n=400, only_missing=True, run=issued("dam"))
+    assert cluster.run("commit", "dam", *files.values(), run=issued("dam")).code != 0
 
 
 def test_the_shares_of_b_must_have_each_row_of_one_example_once(cluster: Cluster, example: Example,
@@ -279,31 +281,32 @@ def test_the_shares_of_b_must_have_each_row_of_one_example_once(cluster: Cluster
     for folder, share, seed in ((top, "0/2", 3), (bottom, "1/2", 3), (other, "1/2", 4)):
         farsolve("example", "dam", 400, folder, share=share, seed=seed).checked()
     for file, share in ((even, "0/2"), (odd, "1/2")):
-        cluster.ask("upload", example="dam", seed=3, id=job_id, n=400, share=share, rhs_out=file, run="r")
+        cluster.ask("upload", example="dam", seed=3, id=job_id, n=400, share=share, rhs_out=file,
+                    run=issued(job_id))
     assert np.array_equal(np.load(even) + np.load(odd), np.load(system.b))
     for files, complaint in [([even], "gap"), ([even, even], "overlap"), ([even, odd, even, odd], "overlap"),
                              ([top / "b.npy", odd], "overlap"), ([top / "b.npy", other / "b.npy"], "seed")]:
-        reply = cluster.run("commit", job_id, *files, run="r")
+        reply = cluster.run("commit", job_id, *files, run=issued(job_id))
         assert reply.code == 2 and complaint in reply.stderr
     unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="home", via="worker1",
-                          rhs_out=scratch / "b.mtx", run="r")
+                          rhs_out=scratch / "b.mtx", run=issued(job_id))
     assert unnamed.code == 2 and ".npy" in unnamed.stderr
     unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="0/3", rhs_out=scratch / "b.h5",
-                          run="r")
+                          run=issued(job_id))
     assert unnamed.code == 2 and ".npy" in unnamed.stderr
-    cluster.ask("commit", job_id, odd, even, run="r")
-    cluster.ask("commit", job_id, top / "b.npy", bottom / "b.npy", run="r")
+    cluster.ask("commit", job_id, odd, even, run=issued(job_id))
+    cluster.ask("commit", job_id, top / "b.npy", bottom / "b.npy", run=issued(job_id))
     cluster.finish(job_id, system)
 
 
 def test_files_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) -> None:
     job_id, rows, system = new_id(), np.arange(80), System.of(scratch, A, B)
-    cluster.ask("upload", system.a, id=job_id, n=80, run="r")
+    cluster.ask("upload", system.a, id=job_id, n=80, run=issued(job_id))
 
     def commit(one: Array, other: Array) -> Reply:
         np.save(scratch / "one.npy", one)
         np.save(scratch / "other.npy", other)
-        return cluster.run("commit", job_id, scratch / "one.npy", scratch / "other.npy", run="r")
+        return cluster.run("commit", job_id, scratch / "one.npy", scratch / "other.npy", run=issued(job_id))
 
     for files in (B * (rows < 41), B * (rows >= 40)), (B, B), (B, B + 1e-15), (B + 0j, 1j * B):
         reply = commit(*files)
@@ -317,16 +320,17 @@ def test_rows_count_only_for_a_commit_of_their_run(cluster: Cluster, scratch: Pa
     for words in "", "--only-missing", "--run a/b", "--run ~mine":
         unnamed = cluster.run("upload", old.a, *words.split(), "--id", job_id, "--n", 80)
         assert unnamed.code == 2 and "--run" in unnamed.stderr
-    cluster.ask("upload", old.a, id=job_id, n=80, run="monday")
-    cluster.ask("upload", system.a, id=job_id, n=80, share="1/2", run="tuesday")
-    for words, complaint in [("", "no --run"), ("--run friday", "monday, tuesday"),
-                             ("--run tuesday", "missing rows 0-39,")]:
+    cluster.ask("upload", old.a, id=job_id, n=80, run=issued(job_id, "monday"))
+    cluster.ask("upload", system.a, id=job_id, n=80, share="1/2", run=issued(job_id, "tuesday"))
+    monday, tuesday, friday = (issued(job_id, day) for day in ("monday", "tuesday", "friday"))
+    for words, complaint in [("", "no --run"), (f"--run {friday}", f"{monday}, {tuesday}"),
+                             (f"--run {tuesday}", "missing rows 0-39,")]:
         reply = cluster.run("commit", job_id, system.b, *words.split())
         assert reply.code == 2 and complaint in reply.stderr
-    cluster.ask("upload", system.a, id=job_id, n=80, only_missing=True, run="tuesday")
-    cluster.ask("commit", job_id, system.b, run="tuesday")
+    cluster.ask("upload", system.a, id=job_id, n=80, only_missing=True, run=issued(job_id, "tuesday"))
+    cluster.ask("commit", job_id, system.b, run=issued(job_id, "tuesday"))
     cluster.finish(job_id, system)
-    assert cluster.run("commit", job_id, system.b, run="monday").code == 4
+    assert cluster.run("commit", job_id, system.b, run=issued(job_id, "monday")).code == 4
     assert cluster.run("commit", job_id, system.b).code == 4
 
 
@@ -349,17 +353,18 @@ def test_senders_that_stay_are_not_held_up_by_the_rows_of_one_that_was_killed(
     cluster.finish(job_id, system)
 
 
-@pytest.mark.parametrize("run", [None, "monday"])
-def test_only_a_named_commit_passes_for_a_repetition(cluster: Cluster, scratch: Path,
-                                                     run: str | None) -> None:
-    """Without a name, it may as well be the commit of a changed matrix, whose senders have yet to begin."""
+@pytest.mark.parametrize("kind", [None, "chosen", "issued"])
+def test_only_the_commit_of_an_issued_run_passes_for_a_repetition(cluster: Cluster, scratch: Path,
+                                                                  kind: str | None) -> None:
+    """Any other may as well be the commit of a changed matrix, whose senders have yet to begin."""
     job_id, system = new_id(), System.of(scratch, A, B)
+    run = issued(job_id) if kind == "issued" else kind
     sender = cluster.start("upload", system.a, id=job_id, n=80, stay=True, run=run)
     wait_until(lambda: "staying" in sender.said(), "its rows to be sent")
     cluster.ask("commit", job_id, system.b, run=run)
     sender.wait().checked()
     again = cluster.run("commit", job_id, system.b, run=run)
-    assert (again.code, "--run" in again.stderr) == ((0, False) if run else (4, True))
+    assert (again.code, "--run" in again.stderr) == ((0, False) if kind == "issued" else (4, True))
     cluster.finish(job_id, system)
 
 
@@ -390,16 +395,16 @@ def test_one_request_takes_no_part_of_a_matrix_that_only_begins_alike(cluster: C
 
 def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:
     job_id = new_id()
-    cluster.ask("upload", example="random", seed=1, id=job_id, n=64, run="r")
-    cluster.ask("upload", example="random", seed=2, id=job_id, n=64, share="5/20", run="r")
-    reply = cluster.run("commit", job_id, example="random", run="r")
+    cluster.ask("upload", example="random", seed=1, id=job_id, n=64, run=issued(job_id))
+    cluster.ask("upload", example="random", seed=2, id=job_id, n=64, share="5/20", run=issued(job_id))
+    reply = cluster.run("commit", job_id, example="random", run=issued(job_id))
     assert reply.code == 4 and "parts 5, 25 of A" in reply.stderr
     assert "rows 10-11, 50-51, columns 0-63" in reply.stderr
 
 
 def test_the_client_s_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:
     cluster, system = new_cluster(workers=2), sparse_matrix(scratch, 8000)
-    client = cluster.start("upload", system.a, id="big", n=8000, run="r")
+    client = cluster.start("upload", system.a, id="big", n=8000, run=issued("big"))
     peaks = []
 
     def ended() -> bool:

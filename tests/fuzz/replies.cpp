@@ -7,6 +7,7 @@
 #include "client/formats/array_files.hpp"
 #include "client/jobs.hpp"
 #include "client/upload/upload.hpp"
+#include "core/api/run.hpp"
 #include "tests/fuzz/support/input.hpp"
 #include "tests/fuzz/support/loopback.hpp"
 
@@ -58,7 +59,8 @@ void run_a_job(const Address& address, const Json& document) {
     if (++polls > 1) throw Failure(error(Code::failed, "timed out"));
   }};
   as_a_command([&] { submit(cluster, {.id = "job", .matrix = &ones, .rhs = &ones}, impatient).value(); });
-  as_a_command([&] { upload_rows(cluster, {.id = "job", .rows = &ones, .run = "run"}, {}).value(); });
+  as_a_command(
+      [&] { upload_rows(cluster, {.id = "job", .rows = &ones, .run = issue_run("job", "")}, {}).value(); });
   as_a_command([&] {
     ArrayWriter file(std::filesystem::temp_directory_path() / "farsolve-fuzz.mtx");
     download_result(cluster, document, file).value();

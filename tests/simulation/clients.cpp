@@ -198,7 +198,8 @@ Result<pb::Job> Clients::submit(const ClientTask& client_task) {
 std::optional<pb::Job> Clients::commit_shares(const ClientTask& client_task) {
   const Index parts = std::ssize(client_task.system->part_digests);
   const Index left_over = client_task.abandoned ? ceil_div(parts, Index(2)) : 0;
-  const std::string run = to_hex(sha256(client_task.system->a.view())), earlier_run = "abandoned";
+  const std::string run = issue_run(client_task.id, client_task.system->a.view()),
+                    earlier_run = issue_run(client_task.id, "abandoned");
   if (client_task.abandoned) open(client_task, earlier_run);
   open(client_task, run);
   const Status sent = for_each_index(parts + 1, kPartsAtOnce, [&](Index index) {

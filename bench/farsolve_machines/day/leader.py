@@ -24,6 +24,7 @@ from .sender import birthplaces, keep_option, solve, solve_whole
 
 POLL_PERIOD_S = 0.25
 POLLS_AT_ONCE = 2  # or a long queue would swamp the worker that is asked
+COMMITTED_ALREADY = 4
 NO_SUCH_MATRIX, MOST_RESENDS = 5, 3
 STATUSES_AT_ONCE = 8
 ACKNOWLEDGEMENT_S = 300  # for which those that are still due are awaited, after the last answer
@@ -129,7 +130,11 @@ class DayLeader:
         load = write_loads(machine.folder / f"{job.id}.b.npy", job.id, job.n, job.loads)
         self._await_senders(job, len(machine.workers.keys() & self._participants.hosts()))
         self._last_byte_s[job.id] = self._clock_s()
-        machine.ask("commit", job.id, load, "--user", job.user, "--run", job.id, *keep_option(job))
+        try:
+            machine.ask("commit", job.id, load, "--user", job.user, *keep_option(job))
+        except SystemExit as refusal:
+            if refusal.code != COMMITTED_ALREADY:  # by a try whose reply was lost
+                raise
         self._submitted[job.id].set()
         machine.ask("wait", job.id)
         machine.ask("result", job.id, "-o", machine.folder / f"{job.id}.x.npy")

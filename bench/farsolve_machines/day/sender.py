@@ -18,7 +18,7 @@ def send_rows(machine: Machine, job: Arrival, share: str) -> None:
     via = ["--via", machine.worker] if share == "home" else []
     machine.upload_and_stay(machine.folder / f"{job.id}.sent.npy", *via, "upload", "--id", job.id,
                             "--n", job.n, "--example", job.example, "--seed", job.seed, "--share", share,
-                            "--user", job.user, "--run", job.id)
+                            "--user", job.user)
 
 
 def solve(machine: Machine, job: Arrival, *matrix: object, only_submit: bool = False) -> None:

@@ -7,7 +7,6 @@
 #include "client/jobs.hpp"
 #include "client/sweep/sweep.hpp"
 #include "client/upload/model_file.hpp"
-#include "client/upload/notes.hpp"
 #include "client/upload/upload.hpp"
 #include "clients/c/calls/inputs.hpp"
 #include "clients/c/leases.hpp"
@@ -150,10 +149,8 @@ Json upload(Call& call, const Json& request) {
   return {};
 }
 
-Json note_failed_sender(Call& call, const Json& request) {
-  const Index n = request.at("n"), row = request.at("first_row");
-  client::Notes{call.cluster(), text(request, "id"), text(request, "run"), {n}}.begin({row, row + 1});
-  return {};
+Json begin_run(Call& call, const Json& request) {
+  return {{"run", client::begin_run(call.cluster(), text(request, "id")).value()}};
 }
 
 Json describe(Call& call, const Json& request) {
@@ -271,7 +268,7 @@ Json share(Call& call, const Json& request) {
 constexpr std::pair<std::string_view, Json (*)(Call&, const Json&)> kOperations[] = {
     {"submit", submit},
     {"upload", upload},
-    {"note_failed_sender", note_failed_sender},
+    {"begin", begin_run},
     {"describe", describe},
     {"rows_per_part", rows_per_part},
     {"new_id", new_id},

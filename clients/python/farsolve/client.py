@@ -3,9 +3,8 @@
 from __future__ import annotations  # or help() would spell out every alias
 
 import os
-import secrets
 from collections.abc import Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from datetime import datetime
 from typing import Any
 from urllib.parse import urlencode
@@ -16,7 +15,7 @@ from numpy.typing import DTypeLike
 from . import library
 from .arrays import Array, travels_as
 from .deadline import Deadline
-from .errors import Error, IdTaken, InvalidInput, Unavailable, concerning
+from .errors import IdTaken, InvalidInput, concerning
 from .factors import Factors, factor, factors_of
 from .group import Group
 from .inputs import Matrix, Numbers, open_columns, open_loads, open_matrix
@@ -27,10 +26,6 @@ from .outcome import Outcome
 from .session import Session
 from .sources import PathLike, Source
 from .status import Json, Status, status_of_withheld
-
-
-def _new_run() -> str:
-    return "unnamed-" + secrets.token_hex(8)
 
 
 def _open_system(a: Matrix | Model, b: Numbers | None, scales: Numbers | None, options: Json,
@@ -154,6 +149,11 @@ class Client:
             query["ns_per_entry"] = f"{ns_per_entry:f}"
         return self._get(f"/v1/estimate?{urlencode(query)}")
 
+    def begin(self, id: str, *, timeout: float | None = None) -> str:
+        """A new run, for all uploads of one matrix and their commit. Get one each time the senders start."""
+        with concerning(id, "It is safe to repeat the call."):
+            return str(self._session.call("begin", id=id, deadline=Deadline(timeout))["run"])
+
     # `stay` gave x after 83.8 s instead of 97.0 at n = 64,000 on 64 machines (journal/0501). It is off since
     # the call then returns only after a commit made elsewhere. Turn it on for a large matrix, at all its
     # senders or none, if they can run beside the commit (journal/0513).
@@ -161,8 +161,8 @@ class Client:
                run: str | None = None, timeout: float | None = None) -> None:
         """Uploads consecutive `rows` of an n x n matrix. Once all have been, one machine commits.
 
-        A commit takes only the rows of its own `run`, a name that is the same in all processes, and new
-        whenever A changes. Rows without one can be committed only by this Client, unless they stay.
+        A commit takes only the rows of its own `run`, which one process gets from begin() and passes
+        to the others. Rows without one can be committed only by this Client, unless they stay.
 
         With `stay` it returns only when the job is acknowledged, and sends again what is lost. If all
         senders stay, a large job starts sooner, and the commit, made elsewhere, waits for their rows."""
@@ -177,22 +177,15 @@ class Client:
             raise InvalidInput("to stay, it must be able to read the rows again: give an array or a function")
         owed: set[int] = set()
         if not run and not stay:
-            run = self._own_runs.setdefault(id, _new_run())
+            run = self._own_runs.get(id) or self._own_runs.setdefault(id, self.begin(id, timeout=timeout))
             owed = self._owed_rows.setdefault(run, owed)
             owed.update(rows)
         elif not run:
             self._own_runs.pop(id, None)
         with ExitStack() as open_files, concerning(id, "It is safe to repeat the call."):
-            share: Json = dict(id=id, n=int(n), first_row=rows.start, run=run or "", deadline=deadline)
-            try:
-                self._session.call("upload", rows=len(rows), stay=bool(stay), progress=self._session.progress,
-                                   sources={"A": open_matrix(a_rows, open_files, (len(rows), n))}, **share)
-            except Unavailable:
-                raise
-            except Exception:
-                with suppress(Error):  # or a commit would take an earlier sender's rows for these
-                    self._session.call("note_failed_sender", **share)
-                raise
+            self._session.call("upload", id=id, n=int(n), first_row=rows.start, rows=len(rows), run=run or "",
+                               stay=bool(stay), progress=self._session.progress, deadline=deadline,
+                               sources={"A": open_matrix(a_rows, open_files, (len(rows), n))})
         owed.difference_update(rows)
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
@@ -215,7 +208,7 @@ class Client:
         except IdTaken:
             # It may hold two versions of some rows. The next upload begins afresh.
             if id in self._own_runs and not run:
-                self._own_runs[id] = _new_run()
+                self._own_runs[id] = self.begin(id, timeout=timeout)
             raise
         return job
 

@@ -7,7 +7,6 @@
 #include "client/rows/parallel.hpp"
 #include "client/rows/viewed_rows.hpp"
 #include "client/upload/draft_memory.hpp"
-#include "client/upload/notes.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
 #include "core/api/share.hpp"
@@ -125,15 +124,15 @@ BlockUpload::BlockUpload(Failover& cluster, std::string id, Json shape, UploadOb
   Json admission = shape_;
   admission["admit_only"] = true;
   Uploader(cluster_, id_, observer_).open(admission);
-  std::random_device random;
-  shape_["run"] = fmt::format("{}{:08x}{:08x}{:08x}", kPrivateRunMark, random(), random(), random());
+  shape_["admitted"] = true;
+  shape_["run"] = kPrivateRunMark + unique_name();
 }
 
 void BlockUpload::name_run(const std::string& run) {
   const std::lock_guard lock(taking_);
   if (shape_.at("run") == run) return;
   if (joined_) throw Failure(error(Code::invalid, "the run must be set before the first block"));
-  shape_["run"] = run;
+  shape_["run"] = is_issued_run(run) ? run : kPrivateRunMark + unique_name();
 }
 
 void BlockUpload::join() {
@@ -417,20 +416,9 @@ void BlockUpload::flush() {
   if (!is_flushed_) finish();
 }
 
-// For the whole parts that have none yet, since a caller may flush after each.
-void BlockUpload::give_receipt() {
-  const std::string run = shape_.at("run");
-  if (!is_named_run(run)) return;
-  PartDigests fresh;
-  std::ranges::set_difference(digests_, receipted_, std::inserter(fresh, fresh.end()));
-  if (!fresh.empty()) Notes{cluster_, id_, run, cut_}.give_receipt(share_documents(run, cut_, fresh).front());
-  receipted_.merge(fresh);
-}
-
 // Nobody is sending once it has sent everything, so it needs no lock for what the senders note.
 void BlockUpload::finish() {
   send_everything();
-  give_receipt();
   Json job;
   despite_expiry([&] { job = uploader_.finish(); });
   const bool fills_gaps = job.at("takes_parts") == true && !uploader_.closed();
@@ -473,7 +461,7 @@ void BlockUpload::refuse_two_contents() const {
 
 void BlockUpload::prepare(Submission& submission) {
   const std::lock_guard lock(taking_);
-  if (!joined_ && submission.run.empty()) return;
+  if (!joined_ && is_chosen_run(submission.run)) return;
   join();
   finish();
   refuse_two_contents();

@@ -24,7 +24,7 @@ class BlockUpload {
 
   const MatrixParts& cut() const { return cut_; }
 
-  // Without a name, the run is private. It must come before the first block.
+  // Without an issued one, the run is private. It must come before the first block.
   void name_run(const std::string& run);
   bool has_blocks() const { return joined_; }
   // Tells the service that this sender cannot read its rows again, if `shape` said that it can.
@@ -101,7 +101,6 @@ class BlockUpload {
   void send_everything();
   void join();
   void refuse_two_contents() const;
-  void give_receipt();
   void finish();
   void hold_to(const Json& committed);
   void open_again();
@@ -130,7 +129,6 @@ class BlockUpload {
 
   mutable std::mutex sending_;
   PartDigests digests_;  // of the parts that were sent whole
-  PartDigests receipted_;
   Fingerprint fingerprint_;
   bool has_replaced_a_part_ = false;
   Bytes done_ = 0;

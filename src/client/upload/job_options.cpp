@@ -22,7 +22,10 @@ void check_rhs_is_finite(const RowSource& b) {
 }
 
 Json names_of(const Submission& submission) {
-  return {{"user", submission.user}, {"label", submission.label}, {"group", submission.group}};
+  return {{"user", submission.user},
+          {"label", submission.label},
+          {"group", submission.group},
+          {"origin", submission.origin}};
 }
 
 Json options_of(const Submission& submission) {

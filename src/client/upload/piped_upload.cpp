@@ -14,7 +14,6 @@
 #include "client/formats/scratch.hpp"
 #include "client/rows/files.hpp"
 #include "client/upload/block_upload.hpp"
-#include "client/upload/notes.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -47,7 +46,6 @@ class PipeReader {
   }
 
   UploadCounts run() {
-    note_beginning();
     if (upload_.pipe.is_raw()) {
       send(raw_stretch());
       if (!at_end()) withdraw_rows(), refuse("has more than its shape says");
@@ -57,15 +55,10 @@ class PipeReader {
     blocks_->flush();
     check_unchanged();
     blocks_->check_taken();
-    notes().give_receipt(RowRange{upload_.first_row, next_row_});
     return blocks_->counts();
   }
 
  private:
-  Notes notes() const { return {cluster_, upload_.id, upload_.run, {upload_.n}}; }
-  // Before the pipe says anything, which it may never do, and again once there is sure to be an upload.
-  void note_beginning() const { notes().begin({upload_.first_row, upload_.first_row + 1}); }
-
   template <class... Args>
   [[noreturn]] void refuse(fmt::format_string<Args...> sentence, Args&&... args) const {
     throw Failure({Code::invalid, name_ + " " + fmt::format(sentence, std::forward<Args>(args)...)});
@@ -175,8 +168,7 @@ class PipeReader {
   }
 
   void put(Index first_row, Index first_column, const ArrayView& block) {
-    const bool is_first = !blocks_;
-    if (is_first) {
+    if (!blocks_) {
       const Json shape = {{"n", upload_.n},
                           {"dtype", name_of(block.dtype)},
                           {"user", upload_.user},
@@ -191,7 +183,6 @@ class PipeReader {
     if (block.dtype != blocks_->cut().dtype) refuse("has both real and complex arrays");
     blocks_->put(StridedRange::consecutive(first_row, block.rows),
                  StridedRange::consecutive(first_column, block.cols), block);
-    if (is_first) note_beginning();
   }
 
   Failover& cluster_;
@@ -210,7 +201,7 @@ class PipeReader {
 
 Result<UploadCounts> upload_piped_rows(Failover& cluster, const PipedUpload& upload,
                                        const UploadObserver& observer) {
-  if (const Status run = check_run_of_share(upload.run, false); !run) return run.error();
+  if (const Status run = check_run_of_share(upload.id, upload.run, false); !run) return run.error();
   const auto since_other_senders_rows_are_at_stake = cluster.ride_out_outages();
   return capture([&] { return PipeReader(cluster, upload, observer).run(); });
 }

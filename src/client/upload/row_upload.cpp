@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "client/jobs.hpp"
-#include "client/upload/notes.hpp"
 #include "client/upload/uploader.hpp"
 #include "core/api/run.hpp"
 #include "core/probe.hpp"
@@ -20,6 +19,11 @@ constexpr Seconds kSendersPoll{2}, kLongestRest{20};
 // waiting.
 constexpr Seconds kPromptReply{0.5};
 
+// One sender speaks for all.
+bool has_first_row(const RowUpload& upload) {
+  return upload.first_row == 0 && !upload.by_homes && upload.wanted(0, {});
+}
+
 class RowSender {
  public:
   RowSender(Failover& cluster, const RowUpload& upload, const UploadObserver& observer)
@@ -30,6 +34,7 @@ class RowSender {
                 {"matrix_rounding", upload.rows->rounding()},
                 {"user", upload.user},
                 {"run", upload.run},
+                {"origin", has_first_row(upload) ? upload.origin : ""},
                 {"rereadable", bool(upload.stay)},
                 {"by_homes", upload.by_homes}}),
         uploader_(cluster, upload.id, observer) {
@@ -39,7 +44,7 @@ class RowSender {
     std::erase_if(parts_, [&](const Part& part) {
       return !upload.wanted(part.index, uploader_.share_home_of(part.index));
     });
-    uploader_.stop_at_other_numbers(upload.run.empty());
+    uploader_.stop_at_other_numbers(is_chosen_run(upload.run));
   }
 
   UploadCounts send() {
@@ -103,7 +108,6 @@ class RowSender {
 
   // Returns false if the run has gone on in another upload, which lacks what was sent.
   bool try_to_send(bool again = false) {
-    if (noted_in_ != uploader_.number()) note_beginning();
     learn_what_is_stored(again);
     const Bytes memory = upload_memory(std::ssize(parts_) * uploader_.cut().size(0));
     const Status sent = capture([&] { uploader_.send(parts_, memory); });
@@ -115,7 +119,6 @@ class RowSender {
     if (!sent && is_unknown(sent.error())) return false;
     sent.value();
 
-    if (!upload_.stay) notes().give_receipt(uploader_.share(digests_of(parts_)).front());
     const Json job = uploader_.finish();
     if (!is_committed(job)) return job.at("upload") == uploader_.number();
     if (again || (job.at("takes_parts") == true && !uploader_.closed())) return true;
@@ -123,20 +126,6 @@ class RowSender {
     if (uploader_.closed() && (compared || compared.error().code == Code::conflict))
       throw Failure(takes_no_more(upload_.id));
     return compared.value(), true;
-  }
-
-  Notes notes() const { return {cluster_, upload_.id, upload_.run, uploader_.cut()}; }
-
-  // Only a share of consecutive rows has pieces.
-  void note_beginning() {
-    std::vector<Index> whole;
-    RowRange rows{0, 0};
-    for (const Part& part : parts_) {
-      if (part.is_piece) rows = {upload_.first_row, upload_.first_row + upload_.rows->rows()};
-      if (!part.is_piece) whole.push_back(part.index);
-    }
-    notes().begin(rows, whole);
-    noted_in_ = uploader_.number();
   }
 
   void learn_what_is_stored(bool again) {
@@ -154,24 +143,32 @@ class RowSender {
   Uploader uploader_;
   std::vector<Part> parts_;
   Index prompt_replies_ = 0;  // in a row
-  std::string noted_in_;      // the upload that knows of this sender
 };
 
 }  // namespace
 
-Status check_run_of_share(const std::string& run, bool stays) {
-  if (!run.empty()) return check_run_name(run);
-  if (stays) return {};
+Result<std::string> begin_run(Failover& cluster, const std::string& id) {
+  const auto like_its_senders = cluster.ride_out_outages();
+  return capture([&] {
+    const Json run = cluster.call({"POST", job_path(id) + "/runs"})->at("run");
+    if (!run.is_string() || !is_issued_run(run.get<std::string>())) throw Failure(unexpected_reply());
+    return run.get<std::string>();
+  });
+}
+
+Status check_run_of_share(const std::string& id, const std::string& run, bool stays) {
+  if (stays || is_issued_run(run)) return run.empty() ? Status() : check_run_of(id, run);
   return error(Code::invalid,
-               "a sender that does not stay must name its run, or a commit could take the rows that an "
-               "earlier run has left under the id; give every upload and the commit the same --run NAME, "
-               "and a new name whenever the matrix changes");
+               "a sender that does not stay needs a run that the service has issued, or a commit could take "
+               "the rows that an earlier start has left under the same name; {}",
+               how_to_get_a_run(id));
 }
 
 Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, const UploadObserver& observer) {
   const Index n = upload.rows->cols(), end_row = upload.first_row + upload.rows->rows();
   if (end_row > n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, n);
-  if (const Status run = check_run_of_share(upload.run, bool(upload.stay)); !run) return run.error();
+  if (const Status run = check_run_of_share(upload.id, upload.run, bool(upload.stay)); !run)
+    return run.error();
   const auto since_other_senders_rows_are_at_stake = cluster.ride_out_outages();
   const auto counts = capture([&] {
     RowSender sender(cluster, upload, observer);

@@ -1,5 +1,6 @@
 #include "client/upload/upload.hpp"
 
+#include <random>
 #include <ranges>
 #include <thread>
 
@@ -38,7 +39,8 @@ Json upload_of_run(const Json& job, const std::string& run) {
   std::vector<std::string> named;
   for (const Json& upload : job.at("uploads")) {
     if (upload.at("run") == run) return upload;
-    if (is_named_run(upload.at("run").get<std::string>())) named.push_back(upload.at("run"));
+    if (const std::string other = upload.at("run"); !other.empty() && !is_private_run(other))
+      named.push_back(other);
   }
   throw Failure(
       error(Code::incomplete,
@@ -79,7 +81,7 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
   }
   if (!submission.matrix_of.empty()) return {submission.rhs->rows()};
   if (submission.own_shape) return *submission.own_shape;
-  if (!submission.run.empty()) check_run_name(submission.run).value();
+  if (!submission.run.empty()) check_run_of(submission.id, submission.run).value();
   const Json upload = upload_of_run(status(cluster, submission.id).value(), submission.run);
   return {upload.at("n"), matrix_dtype_in(upload)};
 }
@@ -119,6 +121,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
                 {"run", submission.run}};
   shape.update(names_of(submission));
   if (is_dense) shape["dense"] = true;
+  if (submission.was_admitted) shape["admitted"] = true;
   if (has_scales) shape["scales"] = true;
   if (submission.matrix) shape["matrix_rounding"] = submission.matrix->rounding();
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
@@ -132,7 +135,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype, bool has_scales)
 Json commit_document(const Submission& submission, Dtype matrix_dtype, bool has_scales,
                      const std::vector<Part>& parts) {
   Json document = shape_of(submission, matrix_dtype, has_scales);
-  document.erase("dense");
+  document.erase("dense"), document.erase("admitted");
   document["rereadable"] = is_rereadable(submission);
   document.update(options_of(submission));
   if (const Patch* patch = submission.patch)
@@ -203,10 +206,11 @@ Error taken_meanwhile(const std::string& id) {
                id);
 }
 
-// A commit without a run means the rows of the senders that are there now, and may be ahead of them.
+// A commit without an issued run means the rows of the senders that are there now, and may be ahead of them.
 Error committed_earlier(const std::string& id) {
   return error(Code::conflict,
-               "job {} had been committed already, and without --run nothing shows that it has the rows that "
+               "job {} had been committed already, and without a --run from `farsolve begin` nothing shows "
+               "that it has the rows that "
                "this commit means; if it is a repetition, wait for the job, and otherwise choose another id",
                id);
 }
@@ -236,7 +240,7 @@ Json await_acknowledgement(Failover& cluster, const Submission& submission, Json
 // What a submission remembers from one try to the next.
 struct Tries {
   Json input;                // of its first commit
-  bool has_aborted = false;  // an unnamed upload that held two matrices
+  bool has_aborted = false;  // a chosen run's upload that held two matrices
   bool has_seen_it_uploading = false;
 };
 
@@ -372,7 +376,7 @@ Result<Json> submit_once(Failover& cluster, Submission submission, const UploadO
     const Code code = job.error().code;
     if (uploader.met_other_numbers() && ++names_tried < kMostRunNames) continue;
     // The senders that are still there send their rows again, and the others' are gone.
-    if (code == Code::conflict && submission.run.empty() && !uploader.closed() &&
+    if (code == Code::conflict && is_chosen_run(submission.run) && !uploader.closed() &&
         !std::exchange(tries.has_aborted, true)) {
       if (const Status aborted = capture([&] { uploader.abort(); }); !aborted) return aborted.error();
       continue;
@@ -398,18 +402,26 @@ bool has_node_down(Failover& cluster) {
 
 }  // namespace
 
-Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
+std::string unique_name() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
+}
+
+Result<Json> submit(Failover& cluster, const Submission& given, const UploadObserver& observer) {
   return capture([&] {
+    Submission submission = given;
+    const bool has_rows_at_stake = !submission.matrix && submission.matrix_of.empty() && !submission.model;
+    if (submission.origin.empty()) submission.origin = unique_name();
+    if (has_rows_at_stake) submission.origin.clear();  // their senders have told it
     if (submission.model) return submit_model(cluster, submission, observer);
     // A submission that has nothing at stake yet is refused promptly.
-    const bool has_rows_at_stake = !submission.matrix && submission.matrix_of.empty();
     const auto patience = has_rows_at_stake ? cluster.ride_out_outages() : nullptr;
     Tries tries;
     std::string missing;
     bool saw_fault = false;  // which may hold up a sender, since the gaps last changed
     for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {
       const auto job = submit_once(cluster, submission, observer, tries);
-      if (job && has_rows_at_stake && submission.run.empty() && !tries.has_seen_it_uploading)
+      if (job && has_rows_at_stake && is_chosen_run(submission.run) && !tries.has_seen_it_uploading)
         throw Failure(committed_earlier(submission.id));
       if (job || job.error().code != Code::incomplete || !has_senders_that_stay(cluster, submission))
         return job.value();

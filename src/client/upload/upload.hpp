@@ -64,6 +64,10 @@ struct Submission {
   const ModelFile* model = nullptr;
   double parameter = 0;
   const Patch* patch = nullptr;  // for the matrix of `matrix_of`
+  // Equal only for the same numbers, so that a repetition keeps the shares that were made during an earlier
+  // try.
+  std::string origin = {};
+  bool was_admitted = false;  // a BlockUpload has made the job
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged, or
@@ -85,11 +89,15 @@ struct RowUpload {
   // If set, it is called once all is sent. The upload then stays until the job is acknowledged, and sends
   // again what is lost.
   std::function<void()> stay = {};
-  bool by_homes = false;  // `wanted` goes by the homes, which are then the same for all senders of the run
-  std::string run = {};   // which only a sender that stays may leave out
+  bool by_homes = false;    // `wanted` goes by the homes, which are then the same for all senders of the run
+  std::string run = {};     // which must have been issued, unless the sender stays
+  std::string origin = {};  // see Submission
 };
 
-Status check_run_of_share(const std::string& run, bool stays);
+// A new one at each call, for all senders of one matrix and their commit.
+Result<std::string> begin_run(Failover& cluster, const std::string& id);
+std::string unique_name();
+Status check_run_of_share(const std::string& id, const std::string& run, bool stays);
 
 struct UploadCounts {
   Index parts = 0;

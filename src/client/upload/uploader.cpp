@@ -6,7 +6,6 @@
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
 #include "client/upload/model_file.hpp"
-#include "client/upload/notes.hpp"
 #include "core/api/compact.hpp"
 #include "core/api/part_assembly.hpp"
 #include "core/api/run.hpp"
@@ -335,8 +334,7 @@ std::vector<std::string> Uploader::matrix_of(const Json& job) {
 
 std::vector<std::string> Uploader::await_assembly() {
   while (!closed_) {
-    const auto reply =
-        call_with_room({"POST", path_ + "/assemble?run=" + escape(run_) + "&launch=" + escape(own_launch())});
+    const auto reply = call_with_room({"POST", path_ + "/assemble?run=" + escape(run_)});
     if (!reply && reply.error().code == Code::invalid)
       throw Failure({Code::incomplete, reply.error().message});
     if (reply->at("parts_left") == 0) return reply->value("matrix_parts", std::vector<std::string>());

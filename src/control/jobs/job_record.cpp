@@ -6,6 +6,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/jobs/job_table.hpp"
+#include "control/jobs/matrix_use.hpp"
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
 #include "core/api/job_id.hpp"
@@ -32,11 +33,25 @@ bool same_input(const pb::Job& a, const pb::Job& b) {
          a.input_digest() == b.input_digest() && same(a.matrix(), b.matrix()) && same(a.rhs(), b.rhs());
 }
 
+// Whoever pins a patched matrix keeps the numbers of all its lenders.
+bool has_only_own_numbers(const pb::Job& job) {
+  const auto is_own = [&](const std::string& id) { return owner_of(id) == owner_of(job.id()); };
+  return is_own(matrix_id_of(job)) && std::ranges::all_of(lenders_of(job), is_own);
+}
+
+// Nothing can take the id over any more, and the record of a cancellation must fit a page.
+void forget_rivals(pb::Job& job) {
+  job.clear_other_readers();
+  if (job.uploads_size() < 2) return;
+  for (pb::Upload& upload : *job.mutable_uploads())
+    upload.clear_label(), upload.clear_group(), upload.clear_origin();
+}
+
 // Promise 3: an id names one input, and ends once.
 Status check_change(const pb::Job& before, const pb::Job& after) {
   if (after.id() != before.id()) return error(Code::invalid, "A job's id cannot change.");
   if (after.state() == pb::DELETED) return {};
-  if (pins_matrix(after) && owner_of(matrix_id_of(after)) != owner_of(after.id()))
+  if (pins_matrix(after) && !pins_matrix(before) && !has_only_own_numbers(after))
     return error(Code::denied, "only the owner of a matrix may keep it; submit the job without that option");
   if (has_ended(before.state())) {
     pb::Job allowed = before;
@@ -234,6 +249,8 @@ class Rewrite {
     edit.edit(draft);
     require(draft.job.has_value(), "an edit leaves a job");
     if (record.has_job() && same(record.job(), *draft.job)) return draft;
+    if (record.has_job() && record.job().state() == pb::UPLOADING && draft.job->state() != pb::UPLOADING)
+      forget_rivals(*draft.job);
     if (record.has_job() && !draft.overrules) check_change(record.job(), *draft.job).value();
     if (has_ended(draft.job->state()) && draft.job->timing().ended_at_s() == 0) {
       draft.job->mutable_timing()->set_ended_at_s(this_runtime().cluster_time_s());

@@ -91,6 +91,8 @@ void unbind(pb::Job& job) {
   upload.set_user(job.user());
   upload.set_label(job.label());
   upload.set_group(job.group());
+  upload.set_subject(job.subject());
+  *upload.mutable_shared_with() = job.shared_with();
   upload.set_reason("its input was lost before the acknowledgement, and was not sent again; submit it anew");
   upload.set_n(job.n());
   upload.set_rhs_count(job.rhs_count());

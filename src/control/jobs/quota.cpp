@@ -51,21 +51,49 @@ Bytes matrix_size_of(const pb::Job& job) {
   return n * n * entry_bytes(job.matrix().dtype());
 }
 
-// Returns their size. A job is charged for the patches that it pins, and until it ends for its own.
+// Returns their size. A job is charged for the patches that it pins, and until it ends for its own. It
+// borrows the others.
 Bytes add_patches(const pb::Job& job, pb::Charge& charge) {
-  if (job.state() == pb::UPLOADING) return job.claim().patch_size();
+  const bool is_open = job.state() == pb::UPLOADING;
   const auto& patches = job.matrix().patched().patches();
   const auto bounded = [](Index count) { return std::clamp<Index>(count, 0, kMaxOrder); };
-  Bytes all = 0;
+  Bytes all = is_open ? job.claim().patch_size() : 0;
+  if (has_ended(job.state()) && !pins_matrix(job)) return all;
   for (const pb::MatrixPatch& patch : patches) {
-    const bool is_own = job.has_patch() && &patch == &*patches.rbegin();
-    if (!pins_matrix(job) && (!is_own || has_ended(job.state()))) continue;
-    charge.add_patches(patch.number());
-    charge.add_patch_bytes(bounded(patch.rows() + patch.cols()) * bounded(patch.n()) *
-                           entry_bytes(job.matrix().dtype()));
-    all += *charge.patch_bytes().rbegin();
+    const Bytes size =
+        bounded(patch.rows() + patch.cols()) * bounded(patch.n()) * entry_bytes(job.matrix().dtype());
+    if (pins_matrix(job) || (!is_open && job.has_patch() && &patch == &*patches.rbegin())) {
+      charge.add_patches(patch.number()), charge.add_patch_bytes(size), all += size;
+    } else {
+      pb::Charge::Borrowed& borrowed = *charge.add_borrowed_patches();
+      borrowed.set_number(patch.number()), borrowed.set_size(size);
+    }
   }
   return all;
+}
+
+using PatchSizes = std::map<std::uint64_t, Bytes>;
+
+PatchSizes borrowed_patches(const std::vector<pb::Charge>& charges) {
+  PatchSizes sizes;
+  for (const pb::Charge& charge : charges) {
+    for (const pb::Charge::Borrowed& patch : charge.borrowed_patches()) sizes[patch.number()] = patch.size();
+  }
+  return sizes;
+}
+
+// Those of one matrix are always allowed, like its root.
+void check_borrowed_patches(const pb::User& owner, PatchSizes all, PatchSizes own) {
+  if (std::ranges::includes(all, own) || std::ranges::includes(own, all)) return;
+  all.merge(own);
+  Bytes kept = 0;
+  for (const auto& [number, size] : all) kept += size;
+  if (kept <= owner.max_stored_bytes()) return;
+  probe("control.over_quota");
+  throw Failure(error(Code::over_quota,
+                      "with this one, the unfinished jobs of {} would keep {} of stored patches, with a "
+                      "quota of {}; wait for them to end, cancel them, or ask an admin for more",
+                      owner.name(), in_words(kept), in_words(owner.max_stored_bytes())));
 }
 
 // The sizes by bucket, so that each matrix counts once however many jobs use it.
@@ -188,7 +216,12 @@ Result<pb::Job> rewrite_within_quota(KeyValue& etcd, const pb::User& owner, cons
     const bool borrows = owner.max_stored_bytes() > 0 && !borrowed.empty() && borrowed != had_borrowed;
     if (rises) check_room(owner, sum_of(charges_of(etcd, owner.name(), id), after), after, is_new);
     if (borrows) check_borrowing(etcd, owner, *draft.job);
-    if (rises || borrows) draft.also.puts.push_back({guard_keys.back(), ""});
+    const PatchSizes patches = borrowed_patches({after});
+    const bool borrows_patches =
+        owner.max_stored_bytes() > 0 && !std::ranges::includes(borrowed_patches({before}), patches);
+    if (borrows_patches)
+      check_borrowed_patches(owner, borrowed_patches(charges_of(etcd, owner.name(), id)), patches);
+    if (rises || borrows || borrows_patches) draft.also.puts.push_back({guard_keys.back(), ""});
   });
 }
 

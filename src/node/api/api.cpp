@@ -30,11 +30,11 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   if (!reply && is_refusal(reply.error().code)) return true;
   if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
       pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
-      pattern.ends_with("/compare") || pattern.ends_with("/notes") || pattern.ends_with("/senders") ||
-      pattern == "/v1/discard")
+      pattern.ends_with("/compare") || pattern.ends_with("/senders") || pattern == "/v1/discard")
     return false;
   if (request.method != "GET") return true;
-  return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
+  return reply && (pattern.ends_with("/result") || pattern.ends_with("/scales") ||
+                   pattern.ends_with("/timeline") || pattern == "/v1/audit");
 }
 
 AuditLog::Event event_of(const HttpRequest& request, std::string asked, const Result<HttpReply>& reply) {
@@ -69,6 +69,12 @@ std::string without_tokens(std::string text, Worker& worker, std::string_view pr
     if (!found.empty()) text.replace(found.begin(), found.end(), "(hidden)");
   }
   return text;
+}
+
+// Out of touch, this worker may have missed a revocation. It shows what it remembers, and begins nothing.
+void check_is_in_touch(Worker& worker, const HttpRequest& request) {
+  const control::Quorum quorum = worker.members().quorum();
+  if (!quorum.etcd_answers && request.method != "GET") quorum.check().value();
 }
 
 // For the audit log.
@@ -106,7 +112,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"PUT", "/v1/jobs/{id}/model/{part}", &Api::put_model_part},
     {"PUT", "/v1/jobs/{id}/pieces", &Api::pieces},
     {"POST", "/v1/jobs/{id}/pieces/missing", &Api::pieces},
-    {"POST", "/v1/jobs/{id}/notes", &Api::put_note},
+    {"POST", "/v1/jobs/{id}/runs", &Api::begin_run},
     {"POST", "/v1/jobs/{id}/compare", &Api::compare},
     {"POST", "/v1/jobs/{id}/abort", &Api::abort},
     {"POST", "/v1/jobs/{id}/assemble", &Api::assemble},
@@ -198,15 +204,17 @@ void Api::admit(HttpRequest& request, Access access) {
       known && !control::has_expired(known->expires_at_s))
     request.identify(known->name);
   if (access == Access::anyone) return;
-  const bool needs_admin = access == Access::admin || request.caller.admin;
+  request.caller = authenticate(request, access);
+  check_is_in_touch(worker_, request);
+}
+
+Caller Api::authenticate(const HttpRequest& request, Access access) {
   using enum control::Accounts::Purpose;
   const bool recovers = matches("/v1/recovery", request.path) || matches("/v1/cluster", request.path);
-  request.caller = worker_.accounts().authenticate(request.token, recovers ? recovery : any).value();
-  // Out of touch, this worker may have missed a revocation. It shows what it remembers, and begins nothing.
-  const control::Quorum quorum = worker_.members().quorum();
-  if (!quorum.etcd_answers && request.method != "GET") quorum.check().value();
-  if (needs_admin && !request.caller.admin)
-    throw Failure(error(Code::denied, "only an admin may do that, and {} is none", request.caller.name));
+  const Caller caller = worker_.accounts().authenticate(request.token, recovers ? recovery : any).value();
+  if (caller.admin || (access != Access::admin && !request.caller.admin)) return caller;
+  check_is_in_touch(worker_, request);
+  throw Failure(error(Code::denied, "only an admin may do that, and {} is none", caller.name));
 }
 
 // A client can draw out the wait for its turn and for its body, to act after a revocation. So the request is
@@ -224,12 +232,25 @@ HttpReply Api::serve(const Route& route, HttpRequest& request) {
   };
   try {
     HttpReply reply = (this->*route.handle)(request);
+    if (route.access != Access::anyone) check_may_still_see(route, request);
     reply.held_until_sent =
         std::make_shared<std::array<Semaphore::Permit, 2>>(std::array{turn, reply.held_until_sent});
     return reply;
   } catch (const Json::exception& problem) {
     throw Failure(error(Code::invalid, "the request is malformed: {}", problem.what()));
   }
+}
+
+// Any request may have waited, or have been answered from a cache. So its caller's rights are judged once
+// more, after the reply has been made, here and for all routes. Only a change of the accounts or the cluster
+// may end the very rights that it was made with.
+void Api::check_may_still_see(const Route& route, const HttpRequest& request) {
+  const bool is_of_job = route.pattern.starts_with("/v1/jobs/{id}");
+  if (!is_of_job && request.method != "GET") return;
+  const Caller caller = authenticate(request, route.access);
+  // That one tells nothing of another's job.
+  const bool only_identifies = route.handle == &Api::status && parameter(request, "identify") == "1";
+  if (is_of_job && !only_identifies) job_to_read(caller, request.path[2], worker_.jobs());
 }
 
 // Most requests cost the voters a transaction, and the pools bound only how many are under way.

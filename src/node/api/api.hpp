@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "node/api/current_shares.hpp"
 #include "node/api/documents/access.hpp"
 #include "node/api/documents/requests.hpp"
 #include "node/api/documents/resource_meter.hpp"
@@ -40,6 +41,8 @@ class Api {
   };
 
   // What every request passes through.
+  Caller authenticate(const HttpRequest& request, Access access);
+  void check_may_still_see(const Route& route, const HttpRequest& request);
   void admit(HttpRequest& request, Access access);
   HttpReply serve(const Route& route, HttpRequest& request);
   void pace(const Caller& caller);
@@ -70,7 +73,7 @@ class Api {
   HttpReply commit(const HttpRequest&);
   HttpReply submit(const HttpRequest&);
   HttpReply acknowledgement(const HttpRequest&);
-  HttpReply put_note(const HttpRequest&);
+  HttpReply begin_run(const HttpRequest&);
   HttpReply compare(const HttpRequest&);
   HttpReply abort(const HttpRequest&);
   HttpReply hear_sender(const HttpRequest&);
@@ -118,6 +121,7 @@ class Api {
   Worker& worker_;
   ClusterLog log_;
   AuditLog audit_{log_};
+  CurrentShares current_shares_{worker_};
   JobLogs job_logs_;
   ResourceMeter resources_;
   FairPool requests_{128, 64};

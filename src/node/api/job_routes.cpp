@@ -6,6 +6,7 @@
 #include "core/api/job_id.hpp"
 #include "core/api/model.hpp"
 #include "core/api/parts.hpp"
+#include "core/api/run.hpp"
 #include "core/api/whole.hpp"
 #include "core/site_sizes.hpp"
 #include "core/validation.hpp"
@@ -172,7 +173,10 @@ HttpReply Api::create(const HttpRequest& request) {
                       request.check_client_waits,
                       parse_rounding(json, "matrix_rounding").value_or(0),
                       parse_model(json),
-                      json.value("group", "")};
+                      json.value("group", ""),
+                      false,
+                      json.value("origin", ""),
+                      json.value("admitted", false)};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   open_job(id, [&] {
@@ -230,6 +234,7 @@ HttpReply Api::put_part(const HttpRequest& request) {
 
 HttpReply Api::put_model_part(const HttpRequest& request) {
   const std::string id = managed_job(request);
+  check_may_send_models(request.caller);
   const auto index = parse_number<Index>("the part", request.path[4]);
   const Digest digest = parse_digest(parameter(request, "sha256"));
   limit_body(request, kModelPartBytes);
@@ -258,14 +263,13 @@ HttpReply Api::pieces(const HttpRequest& request) {
   return reply_with();
 }
 
-HttpReply Api::put_note(const HttpRequest& request) {
+// Nothing is stored, so a run outlives the expiry of its upload, and the voters.
+HttpReply Api::begin_run(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  const auto [note, memory] = read_document(request);
-  worker_.uploads()
-      .put_note({id, parse_shape(note).parts(), note.value("run", "")}, parse_note(note),
-                request.check_client_waits)
-      .value();
-  return reply_with();
+  Runtime& runtime = this_runtime();
+  const std::string entropy = fmt::format("{} {} {} {}", worker_.members().self().name,
+                                          runtime.cluster_time_s(), runtime.random(), runtime.random());
+  return reply_with({{"id", name_for(request.caller, id)}, {"run", issue_run(id, entropy)}});
 }
 
 HttpReply Api::compare(const HttpRequest& request) {
@@ -288,9 +292,7 @@ HttpReply Api::abort(const HttpRequest& request) {
 
 HttpReply Api::assemble(const HttpRequest& request) {
   const Completion completion =
-      worker_.uploads()
-          .assemble(managed_job(request), parameter(request, "run"), parameter(request, "launch"))
-          .value();
+      worker_.uploads().assemble(managed_job(request), parameter(request, "run")).value();
   HttpReply reply;
   offload(Lane::io, [&] {
     Json document = {{"parts_left", completion.parts_left}};
@@ -327,7 +329,8 @@ HttpReply Api::submit(const HttpRequest& request) {
                       .run = submission.run,
                       .check_waits = request.check_client_waits,
                       .rounding = submission.matrix_rounding.value_or(0),
-                      .group = submission.group};
+                      .group = submission.group.value_or(""),
+                      .origin = submission.origin};
   pb::Job job;
   open_job(id, [&] {
     // Opening a load case recalls these two.

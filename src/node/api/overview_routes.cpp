@@ -31,10 +31,10 @@ HttpReply Api::resources_overview(const HttpRequest&) {
 }
 
 HttpReply Api::jobs_overview(const HttpRequest& request) {
-  const auto listing = worker_.overview().jobs().value();
+  const JobListing listing = current_shares_.confirm(*worker_.overview().jobs().value(), request.caller);
   HttpReply reply;
-  offload(Lane::io, [&, age = now() - listing->read_at] {
-    reply = reply_with(jobs_overview_document(*listing, age, request.caller, parameter(request, "find")));
+  offload(Lane::io, [&, age = now() - listing.read_at] {
+    reply = reply_with(jobs_overview_document(listing, age, request.caller, parameter(request, "find")));
   });
   return reply;
 }

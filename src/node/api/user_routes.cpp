@@ -72,9 +72,9 @@ const std::string& self_or_managed(const HttpRequest& request) {
 }
 
 Status change_user(Worker& worker, const HttpRequest& request, const std::string& body,
-                   const std::function<void(pb::Accounts&)>& edit) {
+                   const std::function<void(pb::Accounts&)>& edit, AccessChange access = {}) {
   const std::string key = VersionedChange::of_user(request.path[2]);
-  const VersionedChange change(worker.etcd(), request, key, body);
+  const VersionedChange change(worker.etcd(), request, key, body, access);
   return capture([&] {
     VersionedChange::spend_if_refused(worker.etcd(), request, key, [&] {
       worker.accounts()
@@ -123,11 +123,17 @@ HttpReply Api::users(const HttpRequest&) {
 HttpReply Api::put_user(const HttpRequest& request) {
   const Document document = read_document(request);
   const std::string& name = request.path[2];
-  change_user(worker_, request, document.json.dump(), [&](pb::Accounts& all) {
+  const auto sets_a_right = [&](bool to) {
+    return document.json.value("admin", !to) == to || document.json.value("models", !to) == to;
+  };
+  const AccessChange access{sets_a_right(true),
+                            sets_a_right(false) && !worker_.accounts().user(name).name().empty()};
+  const auto edit = [&](pb::Accounts& all) {
     const int before = all.users_size();
     apply_user_document(document.json, name, all);
     if (all.users_size() > before) check_no_job_knows(worker_, name);
-  }).value();
+  };
+  change_user(worker_, request, document.json.dump(), edit, access).value();
   return describe_user(name);
 }
 
@@ -185,8 +191,10 @@ HttpReply Api::share(const HttpRequest& request) {
   pb::Job job;
   VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
     if (shared && reader != control::kEveryone) check_user_exists(reader);
-    const VersionedChange change(worker_.etcd(), request, key);
-    job = worker_.jobs().share(id, reader, shared, {change.check(), {}, change.puts()}).value();
+    const VersionedChange change(worker_.etcd(), request, key, {}, {.gives = shared, .ends = !shared});
+    auto puts = change.puts();
+    if (!shared) puts.push_back(CurrentShares::mark_of_ending());
+    job = worker_.jobs().share(id, reader, shared, {change.check(), {}, puts}).value();
   });
   return reply_with(job_document({job}, request.caller));
 }

@@ -20,6 +20,8 @@ control::Outcome read_mark(control::KeyValue& etcd, const std::string& key) {
   return etcd.commit({.reads = reads}).value();
 }
 
+std::string key_of_ending(const std::string& key) { return "version/ended/" + key; }
+
 bool is_of_shares(const control::Outcome& seen) { return seen.reads.size() > 2; }
 
 // A version of shares is for one job, and not for a later one under its id.
@@ -63,14 +65,26 @@ void VersionedChange::spend_if_refused(control::KeyValue& etcd, const HttpReques
 }
 
 VersionedChange::VersionedChange(control::KeyValue& etcd, const HttpRequest& request, std::string key,
-                                 const std::string& detail)
-    : etcd_(etcd), request_(request), mark_{std::move(key), mark_of(request, detail)} {}
+                                 const std::string& detail, AccessChange access)
+    : etcd_(etcd), request_(request), mark_{std::move(key), mark_of(request, detail)}, access_(access) {}
+
+std::vector<control::Transaction::Put> VersionedChange::puts() const {
+  std::vector puts{mark_};
+  if (access_.ends) puts.push_back({key_of_ending(mark_.key), ""});
+  return puts;
+}
 
 std::function<void()> VersionedChange::check() const {
   return [this] {
     request_.check_client_waits();
     const auto named = request_.query.find("version");
-    if (named == request_.query.end()) return;
+    if (named == request_.query.end()) {
+      const control::Read ending{KeyRange::only(key_of_ending(mark_.key))};
+      if (!access_.gives || etcd_.commit({.reads = {ending}})->single(0).created == 0) return;
+      throw Failure(error(Code::conflict,
+                          "some of this access has been ended before, and this request may be older than "
+                          "that; give it the version from GET /v1/version"));
+    }
     const control::Outcome seen = read_mark(etcd_, mark_.key);
     if (version_in(seen) == named->second) return;
     if (seen.single(0).value == mark_.value && named->second.ends_with(job_suffix(seen))) return;

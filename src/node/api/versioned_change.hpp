@@ -9,11 +9,18 @@
 
 namespace farsolve::node {
 
+// What a request does to somebody's rights.
+struct AccessChange {
+  bool gives = false, ends = false;
+};
+
 // Keeps a request that comes late from undoing a later one, even if its worker never hears of the hang-up.
 //
 // A job's shares, a user and a worker each have a mark in etcd, which every request replaces, also one that
 // finds nothing to change. A request that names a version is refused unless the mark is still that one,
 // or its own.
+// One that names none cannot be told from a late copy, so it gives no access where some has been ended.
+//
 // A mark is written only together with its subject's own key. So a write that is conditional on that key, as
 // it was read before check(), cannot follow another request's. The exception is spend_if_refused().
 //
@@ -35,17 +42,18 @@ class VersionedChange {
   // Copies of one request leave the same mark, and may follow each other: the first may have failed halfway.
   // `detail` is whatever tells requests apart besides their method, path and version.
   VersionedChange(control::KeyValue& etcd, const HttpRequest& request, std::string key,
-                  const std::string& detail = {});
+                  const std::string& detail = {}, AccessChange access = {});
 
   // To be called between each read of the subject and the write, for as long as this object lives.
   std::function<void()> check() const;
   // To be part of that write.
-  std::vector<control::Transaction::Put> puts() const { return {mark_}; }
+  std::vector<control::Transaction::Put> puts() const;
 
  private:
   control::KeyValue& etcd_;
   const HttpRequest& request_;
   const control::Transaction::Put mark_;
+  const AccessChange access_;
 };
 
 }  // namespace farsolve::node

@@ -11,17 +11,13 @@
 // for those. Calls wait in a fiber, and throw Failure.
 namespace farsolve::node {
 
-// The indices of their blocks. The rest are for notes.hpp.
+// The indices of their blocks.
 enum class Mark { aborted, contradicted };
-inline constexpr Index kFirstNote = 2;
 
 void put_mark(store::Store& store, const std::string& job_id, std::uint64_t upload, Mark mark);
-void put_beside_marks(store::Store& store, const std::string& job_id, std::uint64_t upload, Index index,
-                      std::string_view bytes);
 
 struct Marks {
   bool aborted = false, contradicted = false;
-  std::vector<store::Holding> notes;
 };
 Marks find_marks(store::Store& store, const std::string& job_id, std::uint64_t upload);
 

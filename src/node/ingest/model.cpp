@@ -83,8 +83,11 @@ ModelInput Uploads::try_model(const Submission& submission) {
 // Returns the job that holds the id now.
 pb::Job Uploads::seal_model(const pb::Job& found, Submission submission) {
   const auto open_as = [&](const Shape& shape) {
-    return claims_.obtain(open(found.id(), shape, {}, submission.user, submission.label,
-                               {.run = submission.run, .model = submission.model}));
+    return claims_.obtain(open(found.id(), shape, {}, submission.user, submission.label.value(),
+                               {.run = submission.run,
+                                .model = submission.model,
+                                .group = submission.group.value(),
+                                .origin = submission.origin}));
   };
   // The upload that holds b keeps its own shape, since only now is the matrix's known.
   const pb::Upload upload = upload_for(found, submission.run).value();

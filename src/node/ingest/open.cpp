@@ -2,10 +2,12 @@
 
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
+#include "control/jobs/readers.hpp"
 #include "core/api/group.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/label.hpp"
 #include "core/api/run.hpp"
+#include "core/api/whole.hpp"
 #include "core/probe.hpp"
 #include "node/ingest/marks.hpp"
 #include "node/ingest/uploads.hpp"
@@ -22,9 +24,12 @@ Error withdrawn(const std::string& id) {
   return error(Code::unavailable, "the upload of job {} was closed while it was being opened; try again", id);
 }
 
-Status check_run(std::string_view run) {
-  return run.empty() ? Status() : check_run_name(run.substr(is_private_run(run)));
+Status check_run(const std::string& id, std::string_view run) {
+  return run.empty() ? Status() : check_run_of(id, run.substr(is_private_run(run)));
 }
+
+// A job that has only admitted a sender has no upload yet. Its readers wait for that sender's.
+constexpr std::string_view kOnlyAdmitted = "admitted/";
 
 // Senders that share a matrix start together, and each races to make its job and to be granted room. The
 // voters bear some hundreds of them. A thousand cost them their quorum (journal/1706), so those come in turn.
@@ -33,6 +38,25 @@ Seconds spread_of_openings(Bytes matrix_size, Index workers) {
   constexpr Bytes kLeastShare = 16 * kMiB;
   constexpr Seconds kEach{0.02};
   return kEach * double(std::max<Index>(0, std::min(workers, matrix_size / kLeastShare) - kBorneAtOnce));
+}
+
+// Small jobs that race for one id would keep taking each other's upload and room, and none would win. So one
+// that has only just begun gets a few seconds. Returns the job as it is then.
+pb::Job let_rival_finish(control::JobTable& table, pb::Job job, const std::string& run) {
+  const auto is_held_by_rival = [&] {
+    return job.state() == pb::UPLOADING && !job.uploads().empty() &&
+           job.claim().matrix_size() <= kMostWholeBytes && is_private_run(job.uploads().rbegin()->run()) &&
+           job.uploads().rbegin()->run() != run;
+  };
+  if (!is_held_by_rival()) return job;
+  const Seconds patience(3 + 5 * this_runtime().random_fraction());
+  for (const Instant latest = now() + patience;
+       now() < latest && is_held_by_rival() && age_of(*job.uploads().rbegin()) < patience;) {
+    sleep_for(Seconds(0.2));
+    const auto seen = table.peek(job.id());
+    if (seen) job = seen.value();
+  }
+  return job;
 }
 
 Status check_part_count(const MatrixParts& parts) {
@@ -65,12 +89,18 @@ void note_factors(const pb::Job& lender, pb::Affinity& affinity, const Settings&
   *affinity.mutable_allocation() = lender.allocation();
 }
 
+void note_lenders(const pb::Job& lender, const std::string& id, pb::Job& job) {
+  for (const std::string& earlier : lender.lent_through()) {
+    if (owner_of(earlier) != owner_of(id)) job.add_lent_through(earlier);
+  }
+  if (owner_of(lender.id()) != owner_of(id)) job.add_lent_through(lender.id());
+}
+
 // The job shows the shape of the upload that was opened last, and claims room for that.
 void reshape(pb::Job& job, const pb::Job& fresh) {
   set_shape(job, shape_of(fresh));
   job.set_matrix_of(fresh.matrix_of());
-  if (!fresh.label().empty()) job.set_label(fresh.label());
-  if (!fresh.group().empty()) job.set_group(fresh.group());
+  *job.mutable_lent_through() = fresh.lent_through();
   *job.mutable_matrix() = fresh.matrix();
   *job.mutable_affinity() = fresh.affinity();
   if (!fresh.has_affinity()) job.clear_affinity();
@@ -120,6 +150,32 @@ Error Uploads::taken(const std::string& id) {
   return error(Code::conflict, "the id {} is taken by a job with different data; choose another", id);
 }
 
+Error Uploads::begun_again(const std::string& id) {
+  probe("node.upload_begun_again");
+  return error(Code::unavailable, "the upload of job {} was begun again meanwhile", id);
+}
+
+Uploads::Admitted::Admitted(pb::Job reading, std::uint64_t number) : job(std::move(reading)) {
+  const pb::Upload* const open = listed_upload(job, number);
+  // A committed job of data format 2 lists none.
+  if (!open && (job.state() == pb::UPLOADING || number != 0)) throw Failure(begun_again(job.id()));
+  listed = upload_for(job, open ? open->run() : "").value();
+  upload = {job.id(), parts_of(listed), number};
+}
+
+pb::Job Uploads::update_if_open(const std::string& id, std::uint64_t upload,
+                                const std::function<void(pb::Job&)>& change) {
+  const auto if_open = [&](pb::Job& job) {
+    return job.state() == pb::UPLOADING && listed_upload(job, upload) ? capture([&] { change(job); })
+                                                                      : Status();
+  };
+  return table_.update(id, if_open).value();
+}
+
+void Uploads::secure_readers(const std::string& id) {
+  records_.secure_shares(id, [&](const pb::Job& job) { return job.id() == id; }).value();
+}
+
 void Uploads::refuse_if_spent(const pb::Job& job) {
   const bool in_use =
       job.state() == pb::UPLOADING || control::is_acknowledged(job) || control::awaits_acknowledgement(job);
@@ -134,7 +190,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
   bool was_open = false;
   const auto outcome = capture([&] {
     check_job_id(id).value();
-    check_run(sender.run).value();
+    check_run(id, sender.run).value();
     check_label(label).value();
     check_group(sender.group).value();
     check_user(user).value();
@@ -164,6 +220,9 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
+    if (sender.was_admitted && plan.job.state() == pb::UPLOADING && !plan.job.shared_with().empty() &&
+        (!earlier || earlier->uploads().empty()))
+      secure_readers(id);
     if (plan.job.state() != pb::UPLOADING && !sender.model) {
       if (plan.job.n() != shape.n) throw Failure(taken(id));
       if (matrix_of.empty() && plan.job.matrix().dtype() != shape.matrix_dtype)
@@ -219,6 +278,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
     if (!matrix_of.empty()) {
       const pb::Job lending = lender(matrix_of, shape, sender.is_whole);
       *fresh.mutable_matrix() = lending.matrix();
+      note_lenders(lending, id, fresh);
       if (!shape.has_patch() && !lending.matrix().has_patched())
         note_factors(lending, *fresh.mutable_affinity(), settings_);
       shape = shape.with_matrix(fresh.matrix().dtype());
@@ -243,23 +303,22 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   }
   fresh.set_id(id);
   fresh.set_user(user);
-  fresh.set_label(label);
-  fresh.set_group(sender.group);
   fresh.set_rereadable(sender.rereadable);
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
   fresh.set_matrix_of(matrix_of);
   *fresh.mutable_claim() = claim_for(fresh);
   fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
-  if (!sender.admit_only) join(fresh, shape.parts(), sender);
+  join(fresh, shape.parts(), label, sender);
 
   claims_.grant_if_slight(fresh);
   sender.check_waits();
-  const pb::Job holder = table_.create(fresh).value();
+  pb::Job holder = table_.create(fresh).value();
   if (holder.SerializeAsString() == fresh.SerializeAsString()) {
     if (!sender.is_whole) limit_open_uploads(id, true);
     return holder;
   }
+  if (sender.is_whole) holder = let_rival_finish(table_, holder, sender.run);
   if (holder.state() != pb::UPLOADING) return holder;
   touch_now_and_then(id);
   if (sender.admit_only && !holder.uploads().empty()) return holder;
@@ -270,9 +329,9 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   claims_.check_growth(holder, wanted);
   const auto take_over = [&](pb::Job& job) -> Status {
     sender.check_waits();
-    if (job.state() != pb::UPLOADING) return {};
+    if (job.state() != pb::UPLOADING || (sender.admit_only && !job.uploads().empty())) return {};
     reshape(job, fresh);
-    if (!sender.admit_only) join(job, shape.parts(), sender);
+    join(job, shape.parts(), label, sender);
     return {};
   };
   const auto taken_over = table_.update(id, take_over);
@@ -280,13 +339,30 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   return taken_over.value();
 }
 
-void Uploads::join(pb::Job& job, const MatrixParts& parts, const Sender& sender) {
-  pb::Upload& upload = open_upload(job, sender.run, parts, sender.rereadable);
-  upload.set_rounding(std::max(upload.rounding(), sender.rounding));
-  // Once, so that the shares fit together whichever workers come and go.
-  if (!sender.by_homes || !upload.homes().empty()) return;
-  for (const Member& worker : takers(members_)) upload.add_workers(worker.name);
-  for (const Index home : deal_homes(members_.workers(), parts)) upload.add_homes(std::uint32_t(home));
+void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& label, const Sender& sender) {
+  const bool is_only_admitted = job.uploads().empty() && job.subject().starts_with(kOnlyAdmitted);
+  if (sender.admit_only) {
+    if (!job.uploads().empty()) return;
+    job.set_label(label), job.set_group(sender.group);
+    // Hundreds may be admitted together, and need not each write the job.
+    if (!is_only_admitted || !job.shared_with().empty())
+      control::turn_to(job, fmt::format("{}{:x}", kOnlyAdmitted, this_runtime().random()));
+    return;
+  }
+  const control::Users waiting =
+      is_only_admitted && sender.was_admitted ? job.shared_with() : control::Users();
+  open_upload(job, sender.run, parts, sender.rereadable, [&](pb::Upload& upload) {
+    set_origin(upload, {sender.origin, job.matrix_of(), sender.model});
+    // Only in an issued run is an earlier sender known to be of the same attempt.
+    if (!label.empty() || !is_issued_run(sender.run)) upload.set_label(label);
+    if (!sender.group.empty() || !is_issued_run(sender.run)) upload.set_group(sender.group);
+    upload.set_rounding(std::max(upload.rounding(), sender.rounding));
+    // Once, so that the shares fit together whichever workers come and go.
+    if (!sender.by_homes || !upload.homes().empty()) return;
+    for (const Member& worker : takers(members_)) upload.add_workers(worker.name);
+    for (const Index home : deal_homes(members_.workers(), parts)) upload.add_homes(std::uint32_t(home));
+  });
+  for (const std::string& user : waiting) control::add_reader(job, user);
 }
 
 pb::Job Uploads::lender(const std::string& owner, const Shape& shape, bool was_confirmed) {
@@ -312,14 +388,10 @@ void Uploads::touch_now_and_then(const std::string& id) {
 Status Uploads::abort(const std::string& id, std::uint64_t number) {
   return capture([&] {
     members_.quorum().check().value();
-    const auto change = [&](pb::Job& job) -> Status {
-      if (job.state() == pb::UPLOADING && has_upload(job, number)) abort_upload(job, number);
-      return {};
-    };
-    const pb::Job job = table_.update(id, change).value();
+    const pb::Job job = update_if_open(id, number, [&](pb::Job& open) { abort_upload(open, number); });
     for (const auto kind : {"matrix", "rhs"}) store_.reconsider(bucket_name(kind, id, number));
     const auto successor = std::ranges::find(job.uploads(), number, &pb::Upload::aborted);
-    if (number != 0 && successor != job.uploads().end() && !successor->run().empty())
+    if (number != 0 && successor != job.uploads().end() && !is_chosen_run(successor->run()))
       put_mark(store_, id, number, Mark::aborted);
   });
 }

@@ -24,7 +24,7 @@ constexpr Bytes kLeastPartSize = 64 * kKiB;
 constexpr Index kMostSmallParts = 100;
 // Many senders cut a part into many files, and a small matrix's pieces are mostly their headers.
 constexpr Index kFilesPerSmallPart = 32;
-constexpr Bytes kUncountedPieces = 256 * kKiB, kUncountedNote = kKiB;
+constexpr Bytes kUncountedPieces = 256 * kKiB;
 // By then the caches have been evicted for a part that did not fit.
 constexpr Seconds kPatienceWithFullDisks{20};
 constexpr Seconds kRemembered{60};
@@ -165,7 +165,7 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
     const pb::Upload upload = upload_for(job, run).value();
     const Status fits = check_fits(job, upload, {n, matrix_dtype.value_or(upload.dtype())});
     if (!fits) throw Failure(job.state() == pb::UPLOADING ? fits.error() : taken(id));
-    return Admitted{job, {id, parts_of(upload), upload.number()}};
+    return Admitted(job, upload.number());
   };
   // A hint will do to accept a part, since one too many harms nothing.
   auto to = capture([&] { return find(hints_.peek(id, asked_at).value()); });
@@ -180,7 +180,7 @@ Uploads::Admitted Uploads::admit(const std::string& id, const std::string& run, 
 
 // Its sender may die, or go on to commit, without asking for the comparison.
 void Uploads::note_refused(const RunOfJob& of, const pb::Share& share) {
-  if (!is_named_run(of.run)) return;
+  if (!is_issued_run(of.run)) return;
   const auto compared = compare(of, share);
   if (!compared && compared.error().code == Code::unavailable) throw Failure(compared.error());
 }
@@ -210,39 +210,31 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
 
 // Numbers with all their digits cost nothing, here or in the verdict.
 void Uploads::note_rounding(const Admitted& to, const Part& part) {
-  const auto is_unmarked = [&](const pb::Upload& upload) {
-    return upload.number() == to.upload.number && !upload.looks_rounded();
-  };
-  if (std::ranges::none_of(to.job.uploads(), is_unmarked) || to.job.state() != pb::UPLOADING ||
+  if (to.listed.looks_rounded() || to.job.state() != pb::UPLOADING ||
       !numeric::looks_rounded(part.bytes.as<const double>()))
     return;
-  const auto mark = [&](pb::Job& job) -> Status {
-    for (pb::Upload& upload : *job.mutable_uploads()) {
-      if (job.state() == pb::UPLOADING && is_unmarked(upload)) upload.set_looks_rounded(true);
-    }
-    return {};
-  };
-  table_.update(part.job_id, mark).value();
+  update_if_open(part.job_id, to.upload.number, [&](pb::Job& job) {
+    change_upload(job, to.upload.number, [](pb::Upload& upload) { upload.set_looks_rounded(true); });
+  });
 }
 
 // Its pieces belong to one upload. If that has been aborted, the run's next must not get the part.
 void Uploads::store_assembled_part(const UploadKey& upload, const Part& part) {
   auto job = hints_.peek(upload.job_id, part.asked_at);
-  if (!job || !has_upload(job.value(), upload.number)) job = table_.get(upload.job_id);
-  const auto listed = std::ranges::find(job->uploads(), upload.number, &pb::Upload::number);
-  const std::string run = listed == job->uploads().end() ? "" : listed->run();
-  const Admitted to = admit(upload.job_id, run, upload.parts.n, upload.parts.dtype, part.asked_at);
-  if (to.upload.number != upload.number)
-    throw Failure(error(Code::unavailable, "the upload of job {} was begun again", upload.job_id));
+  if (!job || !listed_upload(job.value(), upload.number)) job = table_.get(upload.job_id);
+  const pb::Upload* const listed = listed_upload(job.value(), upload.number);
+  const Admitted to(
+      admit(upload.job_id, listed ? listed->run() : "", upload.parts.n, upload.parts.dtype, part.asked_at)
+          .job,
+      upload.number);
   store_matrix_part(to, part, {});
 }
 
 store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string& kind,
                                           std::uint64_t upload) const {
   if (kind != "matrix" || !control::defers_parity(job, settings_)) return store::Redundancy::full;
-  const auto listed = std::ranges::find(job.uploads(), upload, &pb::Upload::number);
-  return listed != job.uploads().end() && has_one_copy(job, *listed) ? store::Redundancy::one_copy
-                                                                     : store::Redundancy::two_copies;
+  const pb::Upload* const listed = listed_upload(job, upload);
+  return listed && has_one_copy(job, *listed) ? store::Redundancy::one_copy : store::Redundancy::two_copies;
 }
 
 store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, const std::string& kind,
@@ -334,11 +326,11 @@ Result<std::vector<Index>> Uploads::missing_pieces(const RunOfJob& of, const Buf
 // So does one that has met two matrices for want of a name, and its senders begin again.
 Error Uploads::stall(const pb::Job& job, std::uint64_t upload) {
   std::erase_if(stalled_since_, [](const auto& stall) { return now() - stall.second > 10 * kRemembered; });
-  if (job.state() == pb::UPLOADING && has_upload(job, upload) &&
+  if (job.state() == pb::UPLOADING && listed_upload(job, upload) &&
       now() - stalled_since_.try_emplace(job.id(), now()).first->second > kPatienceWithFullDisks) {
     const Shield since_a_sender_that_fails_drops_its_other_requests;
     stalled_since_.erase(job.id());
-    if (!drop_other_uploads(job, upload) && !is_named_run(job.uploads(0).run()) &&
+    if (!drop_other_uploads(job, upload) && !is_issued_run(job.uploads(0).run()) &&
         has_two_versions_of_a_part(store_, bucket_name("matrix", job.id(), upload)))
       abort(job.id(), upload).value();
   }
@@ -349,11 +341,7 @@ Error Uploads::stall(const pb::Job& job, std::uint64_t upload) {
 bool Uploads::drop_other_uploads(const pb::Job& job, std::uint64_t upload) {
   if (job.uploads_size() < 2) return false;
   probe("node.other_uploads_dropped");
-  const auto drop = [&](pb::Job& latest) -> Status {
-    if (latest.state() == pb::UPLOADING && has_upload(latest, upload)) keep_only_upload(latest, upload);
-    return {};
-  };
-  table_.update(job.id(), drop).value();
+  update_if_open(job.id(), upload, [&](pb::Job& latest) { keep_only_upload(latest, upload); });
   for (const std::string& bucket : control::input_buckets(job)) store_.reconsider(bucket);
   return true;
 }
@@ -379,13 +367,6 @@ void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
     if (!holdings) return;
     for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
   }
-  for (const pb::Upload& upload : job.uploads()) {
-    if (!is_named_run(upload.run())) continue;
-    const auto notes = store_.inventory(bucket_name("mark", job.id(), upload.number()));
-    if (!notes) return;
-    for (const store::Holding& note : notes.value())
-      stored += std::max(note.size - kUncountedNote, least_weight / kFilesPerSmallPart);
-  }
   // Apart from the parts, since the pieces that have made one can stay in their files beside it.
   if (job.sent_in_pieces()) {
     Bytes staged = 0;
@@ -398,11 +379,12 @@ void Uploads::hold_to_quota(const Admitted& to, Bytes part_size) {
   const std::string reason =
       fmt::format("the upload stored more than {} times what it counts against the quota, and was cancelled",
                   kMostPerCharge);
-  const auto cancel = [&](pb::Job& latest) -> Status {
-    if (latest.state() == pb::UPLOADING) latest.set_state(pb::CANCELLED), latest.set_reason(reason);
-    return {};
-  };
-  if (table_.update(job.id(), cancel)->state() == pb::CANCELLED) throw Failure({Code::over_quota, reason});
+  const pb::Job latest = update_if_open(job.id(), to.upload.number, [&](pb::Job& open) {
+    open.set_state(pb::CANCELLED), open.set_reason(reason);
+  });
+  if (latest.state() != pb::CANCELLED) return;
+  records_.secure(latest).value();
+  throw Failure({Code::over_quota, reason});
 }
 
 Result<StoredParts> Uploads::stored_parts(const std::string& id, const std::optional<std::string>& run,

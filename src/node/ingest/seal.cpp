@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/jobs/provisional.hpp"
+#include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/accuracy.hpp"
 #include "core/api/job_id.hpp"
@@ -11,7 +12,6 @@
 #include "core/validation.hpp"
 #include "matrix/patches/chain.hpp"
 #include "node/ingest/marks.hpp"
-#include "node/ingest/notes.hpp"
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/promised_room.hpp"
@@ -28,18 +28,13 @@ constexpr int kTriesToClose = 3;  // a touch may come between
 constexpr Seconds kLongestAssembly{10};
 constexpr Seconds kBetweenLooks{0.2};
 
-Error begun_again(const std::string& id) {
-  probe("node.upload_begun_again");
-  return error(Code::unavailable, "the upload of job {} was begun again during the commit", id);
-}
-
 Error contradicted(const std::string& id, const pb::Upload& upload) {
   probe("node.contradicted_run_refused");
   return error(
       Code::conflict,
       "the run {} of job {} has uploaded some rows twice, with different numbers; a run has one matrix, "
-      "so upload all of it under a new name",
-      upload.run(), id);
+      "so upload all of it in a new one: {}",
+      upload.run(), id, how_to_get_a_run(id));
 }
 
 // Of a load case: the matrix is gone, or it may not be pinned.
@@ -49,6 +44,15 @@ bool is_refusal_of_matrix(const Error& problem) {
 
 void enqueue(pb::Job& job, const Submission& submission, const StoredInput& input) {
   keep_only_upload(job, submission.upload);
+  // A rival may have opened the same upload since.
+  change_upload(job, submission.upload, [&](pb::Upload& upload) {
+    upload.set_label(submission.label.value());
+    upload.set_group(submission.group.value());
+    set_origin(upload, {submission.origin, submission.matrix_of, submission.model});
+    // Nothing else shows that this name has been used for other numbers.
+    if (upload.origin().empty() && !is_issued_run(upload.run()) && !input.strays.empty())
+      upload.set_origin("one of several");
+  });
   pb::Upload& sealed = *job.mutable_uploads(0);
   require(input.rhs.bucket() == bucket_name("rhs", job.id(), sealed.number()) &&
               (input.matrix.bucket() == bucket_name("matrix", job.id(), sealed.number()) ||
@@ -68,8 +72,6 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.mutable_claim()->clear_shared_bucket();
   if (input.has_parity) job.mutable_claim()->clear_shared_size();
   job.set_user(submission.user);
-  if (!submission.label.empty()) job.set_label(submission.label);
-  if (!submission.group.empty()) job.set_group(submission.group);
   set_shape(job, submission.shape);
   job.set_rhs_is_vector(submission.rhs_is_vector);
   job.set_matrix_of(submission.matrix_of);
@@ -112,6 +114,14 @@ void fail_at_once(pb::Job& job, const std::string& reason) {
   job.mutable_timing()->set_ended_at_s(this_runtime().cluster_time_s());
 }
 
+// Or the commands for that group would pass over a job that was submitted with it.
+void check_is_in_group(const pb::Job& job, const std::string& group) {
+  if (group.empty() || group == job.group()) return;
+  throw Failure(error(Code::conflict,
+                      "job {} was submitted {}, and cannot join the group {}; choose another id", job.id(),
+                      job.group().empty() ? "without a group" : "with the group " + job.group(), group));
+}
+
 // Whether a commit that names no digests means the matrix of a job that has been committed.
 bool means_matrix_of(const pb::Job& job, const Submission& submission) {
   const pb::Upload sealed = upload_for(job, submission.run).value();
@@ -139,37 +149,32 @@ bool Uploads::has_one_copy(const pb::Job& job, const pb::Upload& upload) const {
 
 // A commit would find both versions, but only if both last until then, and it has not looked already.
 void Uploads::note_other_version(const Admitted& to, const Part& part) {
-  const auto upload = std::ranges::find(to.job.uploads(), to.upload.number, &pb::Upload::number);
-  if (to.job.state() != pb::UPLOADING || !is_named_run(upload->run()) || upload->contradicted()) return;
+  const pb::Upload& upload = to.listed;
+  if (to.job.state() != pb::UPLOADING || !is_issued_run(upload.run()) || upload.contradicted()) return;
   if (!store_.has_other_version({to.upload.bucket(), part.index, part.digest})) return;
-  put_mark(store_, part.job_id, upload->number(), Mark::contradicted);
-  const auto mark = [&](pb::Job& latest) -> Status {
-    if (latest.state() == pb::UPLOADING) contradict_upload(latest, upload->number());
-    return {};
-  };
-  const pb::Job job = table_.update(part.job_id, mark).value();
-  if (job.state() != pb::UPLOADING && has_upload(job, upload->number()))
-    throw Failure(refuse_other_numbers(job, upload->run()));
+  put_mark(store_, part.job_id, upload.number(), Mark::contradicted);
+  const pb::Job job = update_if_open(part.job_id, upload.number(), [&](pb::Job& latest) {
+    change_upload(latest, upload.number(), [](pb::Upload& same) { same.set_contradicted(true); });
+  });
+  if (job.state() != pb::UPLOADING && listed_upload(job, upload.number()))
+    throw Failure(refuse_other_numbers(job, upload.run()));
 }
 
 // Each of the three waits for the workers that pause, so they wait together.
-Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Instant deadline,
-                             const std::string& launch) {
+Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Instant deadline) {
   const UploadKey key{job.id(), parts_of(upload), upload.number()};
-  const bool is_open = job.state() == pb::UPLOADING, needs_senders = is_open && upload.run().empty();
+  const bool is_open = job.state() == pb::UPLOADING, needs_senders = is_open && is_chosen_run(upload.run());
   Result<Shares::Heard> heard = Shares::Heard();
   Scope roll_call;
   if (needs_senders) roll_call.spawn([&] { heard = capture([&] { return shares_.call_roll(key); }); });
   Result<Completion> completion = Completion();
   Marks marks;
-  Testimony testimony;
   side_by_side(
       [&] {
         completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, key, deadline); });
       },
       [&] {
         if (is_open && !needs_senders) marks = find_marks(store_, job.id(), upload.number());
-        if (!marks.aborted) testimony = weigh_notes(store_, key, marks.notes, launch);
       });
   if (marks.aborted) {
     abort(job.id(), upload.number()).value();
@@ -187,8 +192,7 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
       return {};
     });
   }
-  if (completion->parts_left > 0) return completion.value();
-  if (!needs_senders) return hold_to(testimony, shares_, key, completion->digests), completion.value();
+  if (completion->parts_left > 0 || !needs_senders) return completion.value();
 
   // Senders are heard only once they have sent all, which may have been late in this roll call.
   const bool was_over = roll_call.size() == 0;
@@ -199,12 +203,11 @@ Completion Uploads::complete(const pb::Job& job, const pb::Upload& upload, Insta
   throw Failure(
       error(Code::invalid,
             "rows {} of A (counting from 0) have no sender that stays, and may be left from another "
-            "run; upload them again with --stay, or upload and commit all rows with one --run",
-            as_ranges(heard->rows_without_sender)));
+            "run; upload them again with --stay, or {}",
+            as_ranges(heard->rows_without_sender), how_to_get_a_run(job.id())));
 }
 
-Result<Completion> Uploads::assemble(const std::string& id, const std::string& run,
-                                     const std::string& launch) {
+Result<Completion> Uploads::assemble(const std::string& id, const std::string& run) {
   return capture([&] {
     members_.quorum().check().value();
     const pb::Job job = table_.get(id).value();
@@ -212,7 +215,7 @@ Result<Completion> Uploads::assemble(const std::string& id, const std::string& r
     if (!takes_parts(job) || (!is_open && !job.matrix_of().empty())) return Completion();
     touch_now_and_then(id);
     const pb::Upload upload = upload_for(job, run).value();
-    const auto completion = capture([&] { return complete(job, upload, now() + kLongestAssembly, launch); });
+    const auto completion = capture([&] { return complete(job, upload, now() + kLongestAssembly); });
     // A commit ends the assembly, and drops the other uploads.
     if (!completion && !takes_parts(table_.get(id).value())) return Completion();
     return is_open ? completion.value() : Completion{completion->parts_left};
@@ -225,15 +228,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
     check_submission(submission).value();
     members_.quorum().check().value();
     pb::Job job = just_opened ? *just_opened : table_.get(id).value();
-    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty() && !just_opened)
-      job = open(id, submission.shape, submission.matrix_of, submission.user, submission.label,
-                 {upload_for(job, submission.run)->rereadable(), submission.run});
-    if (job.state() == pb::UPLOADING && !just_opened) {
-      touch_now_and_then(id);
-      job = claims_.obtain(job);
-    }
-    if (job.state() == pb::UPLOADING)
-      job = submission.model ? seal_model(job, submission) : seal(job, submission);
+    if (job.state() == pb::UPLOADING) job = seal_any(job, submission, just_opened);
     records_.secure(job).value();
     refuse_if_spent(job);
 
@@ -261,10 +256,17 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
     }();
     if (job.input_digest() != input_digest(named, manifest, patches_meant_by(named, patches)))
       throw Failure(taken(id));
+    check_is_in_group(job, named.group.value_or(""));
     if (named.computes_rhs && takes_parts(job)) restore_own_rhs(job, named);
     return commit_again(job, named);
   });
   if (!outcome) close_if_refused(submission.job_id, submission.matrix_of, outcome.error());
+  if (!outcome && submission.model && outcome.error().code == Code::invalid) {
+    close_if(submission.job_id, [&](const pb::Job& job) {
+      return job.matrix().bucket() == matrix_of_model(job.id(), *submission.model).bucket() &&
+             job.matrix_of().empty() && !control::has_any_reader(job);
+    });
+  }
   return outcome;
 }
 
@@ -276,7 +278,31 @@ std::vector<Digest> Uploads::parts_sent_again(const pb::Job& job, const std::str
   return completion->digests;
 }
 
-// Returns the job that holds the id now, which may be another run's.
+// These two return the job that holds the id now, which may be another run's.
+pb::Job Uploads::seal_any(pb::Job job, Submission submission, bool just_opened) {
+  const std::string& id = submission.job_id;
+  const pb::Upload upload = upload_for(job, submission.run).value();
+  submission.label = submission.label.value_or(upload.label());
+  submission.group = submission.group.value_or(upload.group());
+  const bool had_readers = control::has_any_reader(job);
+  if (!submission.matrix_of.empty() && !just_opened) {
+    job = open(id, submission.shape, submission.matrix_of, submission.user, *submission.label,
+               {.rereadable = upload.rereadable(),
+                .run = submission.run,
+                .group = *submission.group,
+                .origin = submission.origin});
+  }
+  if (job.state() == pb::UPLOADING && !just_opened) {
+    touch_now_and_then(id);
+    job = claims_.obtain(job);
+  }
+  if (job.state() == pb::UPLOADING)
+    job = submission.model ? seal_model(job, submission) : seal(job, submission);
+  // Their record may be from before the id last came free.
+  if (had_readers) secure_readers(id);
+  return job;
+}
+
 pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   const std::string& id = open_job.id();
   const bool shares = !submission.matrix_of.empty();
@@ -339,18 +365,15 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   }
   const StoredInput& input = secured.value();
 
-  const auto queue = [&](pb::Job& job) -> Status {
-    if (job.state() != pb::UPLOADING) return {};
-    // If it was dropped, lost its claim or let go of the shared matrix in between, what was checked may be
-    // gone.
-    if (!has_upload(job, upload.number()) || !control::holds_room(job.claim()) ||
-        job.claim().grants() != open_job.claim().grants() ||
+  const auto queue = [&](pb::Job& job) {
+    // If it lost its claim or let go of the shared matrix in between, what was checked may be gone.
+    if (!control::holds_room(job.claim()) || job.claim().grants() != open_job.claim().grants() ||
         (shares && job.matrix_of() != submission.matrix_of) || (shape.has_patch() && !job.has_patch()) ||
         (submission.model && job.matrix().bucket() != input.matrix.bucket())) {
-      return begun_again(id);
+      throw Failure(begun_again(id));
     }
     if (submission.assembled && upload_for(job, submission.run)->contradicted())
-      return contradicted(id, upload);
+      throw Failure(contradicted(id, upload));
     enqueue(job, submission, input);
     job.set_too_large_for_dense(too_large_for_dense);
     if (job.affinity().factored_by() == pb::LOW_RANK && !may_be_low_rank &&
@@ -359,9 +382,9 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
     const bool parity_first = !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank;
     if (job.has_provisional() && parity_first) control::put_parity_first(job);
     if (!submission.failure.empty()) fail_at_once(job, submission.failure);
-    return {};
   };
-  const pb::Job job = table_.update(id, queue).value();
+  const pb::Job job = update_if_open(id, upload.number(), queue);
+  if (job.state() == pb::UPLOADING) throw Failure(begun_again(id));
   if (job.has_provisional()) records_.announce(job);
   if (open_job.uploads_size() > 1) {
     for (const std::string& bucket : control::input_buckets(open_job)) store_.reconsider(bucket);
@@ -419,17 +442,21 @@ pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
   return job;
 }
 
+void Uploads::close_if_refused(const std::string& id, const std::string& matrix_of, const Error& problem) {
+  if (!matrix_of.empty() && is_refusal_of_matrix(problem))
+    close_if(id, [&](const pb::Job& job) { return job.matrix_of() == matrix_of; });
+}
+
 // It expires at once, since a cancelled id could not be submitted again. An upload that has, or had, a matrix
 // of its own stays.
-void Uploads::close_if_refused(const std::string& id, const std::string& matrix_of, const Error& problem) {
-  if (matrix_of.empty() || !is_refusal_of_matrix(problem)) return;
+void Uploads::close_if(const std::string& id, const std::function<bool(const pb::Job&)>& is_refused) {
   std::ignore = capture([&] {
     for (int tries = 0; tries < kTriesToClose; ++tries) {
       // The listing comes first: if the job changes after it, so does the listing, and then nothing expires.
       const std::vector<control::Upload> uploads = table_.disk_demand()->uploads;
       const auto listing = std::ranges::find(uploads, id, &control::Upload::id);
       if (listing == uploads.end() || listing->claim.earlier_size() > 0) return;
-      if (table_.get(id)->matrix_of() != matrix_of) return;
+      if (!is_refused(table_.get(id).value())) return;
       table_.expire(*listing).value();
     }
   });

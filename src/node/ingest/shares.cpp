@@ -19,24 +19,17 @@ std::vector<PieceRecord> headers_in(const Buffer& headers, const MatrixParts& pa
   return PieceRecord::split(headers, parts, PieceRecord::Form::header_only);
 }
 
-}  // namespace
-
-void check_note(const pb::SenderNote& note, const MatrixParts& parts) {
-  check_share(note.share(), parts);
-  if (note.first_row() < 0 || note.first_row() > note.end_row() || note.end_row() > parts.n)
-    throw Failure(error(Code::invalid, "first_row and end_row are from 0 to {}, in that order", parts.n));
-  if (note.launch().size() > kLongestLaunch)
-    throw Failure(error(Code::invalid, "a launch has at most {} bytes", kLongestLaunch));
-}
-
-void mark_rows(std::vector<bool>& rows, const pb::Share& share, const MatrixParts& parts, bool mark) {
+// Those of which the share has all columns.
+void mark_rows(std::vector<bool>& rows, const pb::Share& share, const MatrixParts& parts) {
   for (const Index part : share.parts())
-    std::fill_n(rows.begin() + parts.first_row(part), parts.rows(part), mark);
+    std::fill_n(rows.begin() + parts.first_row(part), parts.rows(part), true);
   for (const PieceRecord& header : headers_in(Buffer::copy_of(share.piece_headers()), parts)) {
     const MatrixPiece& piece = header.piece();
-    if (piece.columns.count == parts.n) std::fill_n(rows.begin() + piece.first_row, piece.rows, mark);
+    if (piece.columns.count == parts.n) std::fill_n(rows.begin() + piece.first_row, piece.rows, true);
   }
 }
+
+}  // namespace
 
 Shares::Shares(Rpc& rpc, const Directory& directory, store::Store& store)
     : rpc_(rpc), directory_(directory), store_(store), reading_(kPartsReadAtOnce) {
@@ -136,7 +129,7 @@ Shares::Heard Shares::call_roll(const UploadKey& upload, const std::vector<Index
       question.set_known(question.known() + reply->message.shares_size());
       for (const pb::Share& share : reply->message.shares()) {
         check_share(share, upload.parts);
-        mark_rows(heard, share, upload.parts, true);
+        mark_rows(heard, share, upload.parts);
         shares.emplace(sha256(share.SerializeAsString()), share);
       }
     }
@@ -160,11 +153,9 @@ void Shares::hold_to(const std::vector<pb::Share>& shares, const UploadKey& uplo
                      const std::vector<Digest>& digests) {
   for_each_index(std::ssize(shares), kSharesAtOnce, [&](Index i) {
     if (has({upload.bucket(), upload.parts, digests}, shares[i])) return;
-    throw Failure(
-        error(Code::conflict,
-              "some rows of job {} were uploaded with different numbers than their sender has; give "
-              "each run a name of its own, with --run",
-              upload.job_id));
+    throw Failure(error(Code::conflict,
+                        "some rows of job {} were uploaded with different numbers than their sender has; {}",
+                        upload.job_id, how_to_get_a_run(upload.job_id)));
   }).value();
 }
 

@@ -11,11 +11,6 @@
 
 namespace farsolve::node {
 
-// Throws Failure unless it can be about this matrix.
-void check_note(const pb::SenderNote& note, const MatrixParts& parts);
-// Those of which the share has all columns.
-void mark_rows(std::vector<bool>& rows, const pb::Share& share, const MatrixParts& parts, bool mark);
-
 // Holds a matrix to what its senders say that they have sent. Calls wait in a fiber, and throw Failure.
 class Shares {
  public:

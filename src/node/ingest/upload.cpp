@@ -1,9 +1,13 @@
 #include "node/ingest/upload.hpp"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
+#include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/run.hpp"
+#include "core/digest.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
 #include "core/validation.hpp"
@@ -33,9 +37,24 @@ void check_invariants(const pb::Job& job) {
   }
 }
 
+// Before every change. A stored job may be older than invariant 4, and keep all that only by itself.
+void hand_down_to_last_upload(pb::Job& job) {
+  if (!job.subject().empty() || job.uploads().empty()) return;
+  pb::Upload& last = *job.mutable_uploads()->rbegin();
+  last.set_label(job.label());
+  last.set_group(job.group());
+  job.set_subject(subject_of(last));
+}
+
+std::string short_for(std::string_view text) { return to_hex(sha256(text).substr(0, 12)); }
+
 // After every change.
 void keep_job_in_step(pb::Job& job) {
-  job.set_rereadable(job.uploads().rbegin()->rereadable());
+  const pb::Upload& last = *job.uploads().rbegin();
+  job.set_rereadable(last.rereadable());
+  job.set_label(last.label());
+  job.set_group(last.group());
+  control::turn_to(job, subject_of(last));
   const std::vector<std::string> buckets = control::input_buckets(job);
   job.mutable_claim()->mutable_buckets()->Assign(buckets.begin(), buckets.end());
   check_invariants(job);
@@ -70,8 +89,8 @@ Result<pb::Upload> upload_for(const pb::Job& job, const std::string& run) {
     return error(Code::not_found, "There is no upload of the run '{}' in job {}.", run, job.id());
   return error(Code::not_found,
                "There is no upload of this sender in job {} any more. If several processes hand over one "
-               "matrix, they must all name the same run.",
-               job.id());
+               "matrix, then {}.",
+               job.id(), how_to_get_a_run(job.id()));
 }
 
 Status check_fits(const pb::Job& job, const pb::Upload& upload, const MatrixParts& parts) {
@@ -84,12 +103,44 @@ Status check_fits(const pb::Job& job, const pb::Upload& upload, const MatrixPart
       name_of(parts.dtype), parts.n, job.id(), name_of(upload.dtype()), upload.n());
 }
 
-pb::Upload& open_upload(pb::Job& job, const std::string& run, const MatrixParts& parts, bool rereadable) {
+const pb::Upload* listed_upload(const pb::Job& job, std::uint64_t number) {
+  const auto found = std::ranges::find(job.uploads(), number, &pb::Upload::number);
+  return found == job.uploads().end() ? nullptr : &*found;
+}
+
+Seconds age_of(const pb::Upload& upload) {
+  return Seconds(this_runtime().cluster_time_s() - 1e-6 * double(upload.number()));
+}
+
+std::string subject_of(const pb::Upload& upload) {
+  const std::string by_name = fmt::format("{} {} {}", upload.run(), upload.n(), int(upload.dtype()));
+  return short_for(fmt::format("{}/{}", upload.origin().empty() ? by_name : upload.origin(),
+                               is_chosen_run(upload.run()) ? upload.aborted() : 0));
+}
+
+void set_origin(pb::Upload& upload, const Origin& origin) {
+  constexpr std::string_view kOfRows = "rows/";
+  if (origin.model) {
+    // Its commit may go on in another run and shape.
+    upload.set_origin(short_for(fmt::format("{} {} {}", origin.stated, origin.model->parameter(),
+                                            fmt::join(origin.model->file().digests(), ""))));
+  } else if (!origin.matrix_of.empty()) {
+    upload.set_origin(short_for(fmt::format("{} {} {}", origin.stated, origin.matrix_of, upload.run())));
+  } else if (!origin.stated.empty() && !is_issued_run(upload.run())) {
+    upload.set_origin(fmt::format("{}{}", kOfRows, short_for(origin.stated)));
+  } else if (!upload.origin().starts_with(kOfRows)) {
+    upload.clear_origin();
+  }
+}
+
+void open_upload(pb::Job& job, const std::string& run, const MatrixParts& parts, bool rereadable,
+                 const UploadChange& change) {
+  hand_down_to_last_upload(job);
   auto& uploads = *job.mutable_uploads();
   pb::Upload upload;
   if (const auto earlier = std::ranges::find(uploads, run, &pb::Upload::run); earlier != uploads.end()) {
     const Status fits = check_fits(job, *earlier, parts);
-    if (is_named_run(run)) fits.value();
+    if (is_issued_run(run)) fits.value();
     if (fits) upload = *earlier;
     uploads.erase(earlier);
   }
@@ -102,41 +153,35 @@ pb::Upload& open_upload(pb::Job& job, const std::string& run, const MatrixParts&
   }
   upload.set_rereadable(upload.rereadable() && rereadable);
   if (uploads.size() == kMostUploads) drop_least_valuable(job);
-  pb::Upload& latest = *uploads.Add() = std::move(upload);
+  change(*uploads.Add() = std::move(upload));
   keep_job_in_step(job);
-  return latest;
+}
+
+void change_upload(pb::Job& job, std::uint64_t number, const UploadChange& change) {
+  require(listed_upload(job, number), "the upload to change is the job's");
+  hand_down_to_last_upload(job);
+  change(*std::ranges::find(*job.mutable_uploads(), number, &pb::Upload::number));
+  keep_job_in_step(job);
 }
 
 void abort_upload(pb::Job& job, std::uint64_t number) {
-  for (pb::Upload& upload : *job.mutable_uploads()) {
-    if (upload.number() != number) continue;
+  change_upload(job, number, [&](pb::Upload& upload) {
     probe("node.upload_aborted");
-    if (!is_named_run(upload.run()))
+    if (!is_issued_run(upload.run()))
       upload.clear_rounding(), upload.clear_float32();  // its senders that are left open it again
     upload.set_aborted(number);
     upload.clear_contradicted();
     upload.set_number(next_number(job));
-  }
-  keep_job_in_step(job);
-}
-
-void contradict_upload(pb::Job& job, std::uint64_t number) {
-  for (pb::Upload& upload : *job.mutable_uploads()) {
-    if (upload.number() == number) upload.set_contradicted(true);
-  }
-  check_invariants(job);
+  });
 }
 
 void keep_only_upload(pb::Job& job, std::uint64_t number) {
-  require(has_upload(job, number), "the upload to keep is the job's");
-  const pb::Upload kept = *std::ranges::find(job.uploads(), number, &pb::Upload::number);
+  require(listed_upload(job, number), "the upload to keep is the job's");
+  hand_down_to_last_upload(job);
+  const pb::Upload kept = *listed_upload(job, number);
   job.clear_uploads();
   *job.add_uploads() = kept;
   keep_job_in_step(job);
-}
-
-bool has_upload(const pb::Job& job, std::uint64_t number) {
-  return std::ranges::count(job.uploads(), number, &pb::Upload::number) > 0;
 }
 
 }  // namespace farsolve::node

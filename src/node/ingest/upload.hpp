@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 
 #include "core/api/parts.hpp"
@@ -12,11 +14,12 @@
 //      and the job claims room for that one. The others lie in the same room, and go when it runs out.
 //   2. No number is used twice under an id, and an upload never changes its run or its shape.
 //   3. A committed job has only the upload that its commit has sealed. One of data format 2 has none.
+//   4. The job's label, group and readers are those of its last upload, and so in the end the sealed one's.
 //
 // Every change below checks these. The store drops what belongs to no upload that the job lists.
 //
-// Senders that name no run meet in the unnamed upload, whose rows may therefore be anybody's. They count
-// only if the commit names their digests, or a sender that is still there does: see shares.hpp.
+// Any wait can lose a request its upload, to a rival, an abort or a cancel. So a request carries the number
+// that it has checked, and listed_upload() alone says whether a later reading of the job still has that.
 namespace farsolve::node {
 
 inline constexpr int kMostUploads = 8;
@@ -29,17 +32,36 @@ Result<pb::Upload> upload_for(const pb::Job& job, const std::string& run);
 // Fails with invalid unless the upload is of such a matrix.
 Status check_fits(const pb::Job& job, const pb::Upload& upload, const MatrixParts& parts);
 
+// Null if it is gone.
+const pb::Upload* listed_upload(const pb::Job& job, std::uint64_t number);
+Seconds age_of(const pb::Upload& upload);
+// Stands for its numbers, which nobody knows before the commit: see control/jobs/readers.hpp. It is their
+// origin, or else the run and the shape. A chosen run that has had to be aborted may have met other numbers.
+std::string subject_of(const pb::Upload& upload);
+
+// What a request says of the numbers that it brings.
+struct Origin {
+  std::string stated;  // by the client: equal only for the same numbers. It may not know
+  std::string matrix_of = {};
+  const std::optional<pb::ComputedMatrix>& model;
+};
+// An issued run is its own origin. Senders of rows that state none join those that have.
+void set_origin(pb::Upload& upload, const Origin& origin);
+
 // The rest is for jobs that are uploading.
 
-// Joins the run's upload, or begins it. A named run is refused another shape, by a Failure; any other
-// begins anew.
-pb::Upload& open_upload(pb::Job& job, const std::string& run, const MatrixParts& parts, bool rereadable);
+using UploadChange = std::function<void(pb::Upload&)>;
+
+// Joins the run's upload, or begins it, and changes it. An issued run is refused another shape, by a Failure;
+// any other begins anew.
+void open_upload(
+    pb::Job& job, const std::string& run, const MatrixParts& parts, bool rereadable,
+    const UploadChange& change = [](pb::Upload&) {});
+// The job must list it, here and below.
+void change_upload(pb::Job& job, std::uint64_t number, const UploadChange& change);
 // What it holds is void, and its run goes on in an empty upload.
 void abort_upload(pb::Job& job, std::uint64_t number);
-// From then on, only a commit that names its parts itself can seal it.
-void contradict_upload(pb::Job& job, std::uint64_t number);
 // Drops all the others. The commit does so, and so does an upload that they leave no room for.
 void keep_only_upload(pb::Job& job, std::uint64_t number);
-bool has_upload(const pb::Job& job, std::uint64_t number);
 
 }  // namespace farsolve::node

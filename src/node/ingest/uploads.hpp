@@ -51,6 +51,8 @@ struct Sender {
   std::string group = {};
   // All its numbers have come already, and a quorum has shown the job that lends its matrix since.
   bool is_whole = false;
+  std::string origin = {};    // see Origin
+  bool was_admitted = false;  // by an earlier request with admit_only
 };
 
 // What a request says of the upload that it is for.
@@ -129,12 +131,6 @@ class Uploads {
   // Of the file of the model that the job names.
   Status put_model_part(const std::string& id, Index index, const Digest& digest, const Buffer& bytes);
 
-  // notes.cpp
-
-  // Does nothing unless the run has an open upload. See Sender for `check_waits`.
-  Status put_note(
-      const RunOfJob& of, pb::SenderNote note, const std::function<void()>& check_waits = [] {});
-
   // seal.cpp
 
   // A sender that stays says what it has sent. `job` may be a hint. While the job is uploading, it returns
@@ -142,8 +138,7 @@ class Uploads {
   Status hear_sender(const pb::Job& job, const RunOfJob& of, const pb::Share& share, Seconds wait = {});
   // Does for a few seconds what a commit without digests begins with. It has no digests for a job that has
   // been committed, whose matrix may be another run's.
-  Result<Completion> assemble(const std::string& id, const std::string& run = {},
-                              const std::string& launch = {});
+  Result<Completion> assemble(const std::string& id, const std::string& run = {});
   // Success is the acknowledgement, unless the submission is rereadable and the job comes back provisional.
   // Fails with corrupt if parts that it names must be sent again. `just_opened` is the job as this very
   // submission has opened it, with its claim granted.
@@ -161,7 +156,11 @@ class Uploads {
  private:
   // A job that may store more, and the upload in which it does.
   struct Admitted {
+    // Fails with unavailable unless this very reading of the job has the upload.
+    Admitted(pb::Job job, std::uint64_t number);
+
     pb::Job job;
+    pb::Upload listed;
     UploadKey upload;
   };
   struct Arrived {
@@ -170,12 +169,20 @@ class Uploads {
   };
 
   static Error taken(const std::string& id);
+  static Error begun_again(const std::string& id);
   static void refuse_if_spent(const pb::Job& job);
 
+  // The one way to write to a job on behalf of an upload: nothing happens unless that is still open. Returns
+  // the job as it then is.
+  pb::Job update_if_open(const std::string& id, std::uint64_t upload,
+                         const std::function<void(pb::Job&)>& change);
+
+  void close_if(const std::string& id, const std::function<bool(const pb::Job&)>& is_refused);
+  void secure_readers(const std::string& id);
   void limit_open_uploads(const std::string& id, bool opened);
   pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
                const std::string& label, Sender sender);
-  void join(pb::Job& job, const MatrixParts& parts, const Sender& sender);
+  void join(pb::Job& job, const MatrixParts& parts, const std::string& label, const Sender& sender);
   pb::Job lender(const std::string& owner, const Shape& shape, bool was_confirmed = false);
   void touch_now_and_then(const std::string& id);
 
@@ -203,9 +210,9 @@ class Uploads {
 
   bool has_one_copy(const pb::Job& job, const pb::Upload& upload) const;
   void note_other_version(const Admitted& to, const Part& part);
-  Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max(),
-                      const std::string& launch = {});
+  Completion complete(const pb::Job& job, const pb::Upload& upload, Instant deadline = Instant::max());
   std::vector<Digest> parts_sent_again(const pb::Job& job, const std::string& run);
+  pb::Job seal_any(pb::Job job, Submission submission, bool just_opened);
   pb::Job seal(const pb::Job& open_job, Submission submission);
   pb::StoredMatrix apply_patch(const pb::Job& open_job, const Submission& submission);
   void put_listing(const pb::StoredMatrix& patched, const Submission& submission);

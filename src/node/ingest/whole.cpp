@@ -47,16 +47,16 @@ Result<pb::Job> Uploads::submit(const Submission& submission, const Buffer& numb
                   [&](Part& part) { check_rhs_part(part); });
 
     sender.is_whole = true;
-    const UploadPlan plan =
-        create(submission.job_id, shape, submission.matrix_of, submission.user, submission.label, sender)
-            .value();
+    const UploadPlan plan = create(submission.job_id, shape, submission.matrix_of, submission.user,
+                                   submission.label.value_or(""), sender)
+                                .value();
     if (plan.job.state() != pb::UPLOADING) return commit(submission).value();
     if (plan.job.dtype() != shape.dtype || plan.job.matrix().with_scales() > shape.has_scales)
       throw Failure(error(Code::invalid, "b must have the dtype of that matrix, and scales if it has"));
 
     const pb::Job open_job = claims_.obtain(plan.job);
-    const Admitted to{open_job, {submission.job_id, parts_of(plan.upload), plan.upload.number()}};
     if (open_job.state() != pb::UPLOADING) return commit(submission).value();
+    const Admitted to(open_job, plan.upload.number());
     for_each_part([&](Part& part) { store_matrix_part(to, part, {}); },
                   [&](Part& part) { store_part(to, part, "rhs", {}, members_.self().name); });
     probe("node.submitted_whole");

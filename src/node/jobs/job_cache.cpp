@@ -62,6 +62,9 @@ void JobCache::note(pb::Job job) {
   if (job.state() == pb::DELETED) {
     jobs_.erase(id);
   } else if (!has_ended(job.state()) || control::is_on_record(job)) {
+    // Nor an acknowledgement.
+    if (control::needs_record(job))
+      job.mutable_provisional(), job.mutable_timing()->clear_acknowledged_at_s();
     jobs_[id] = std::make_shared<JobView>(JobView{std::move(job)});
   } else if (jobs_.contains(id) && !job.attempts().empty() &&
              jobs_.at(id)->job.attempts_size() == job.attempts_size()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/probe.hpp"
 
@@ -172,14 +173,7 @@ Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, co
                            Index limit, bool may_withhold) {
   return capture([&] {
     JobPage page;
-    if (const Status quorum = members_.quorum().check(); !quorum) {
-      for (const auto& [id, job] : unfinished_.all()) {
-        if (wanted(job)) page.views.push_back(paused(job, quorum.error()));
-      }
-      // An empty list would say that there are no jobs, and a later page that there are no others.
-      if (page.views.empty() || !after.empty()) quorum.value();
-      return page;
-    }
+    members_.quorum().check().value();  // what this worker remembers would pass for all the jobs
     const auto matters = [&](const pb::Job& job) {
       return job.recorded_state() != pb::DELETED && wanted(job);
     };
@@ -270,9 +264,7 @@ Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bo
   const auto edit = [&](pb::Job& job) -> Status {
     if (job.state() == pb::DELETED) return {};
     check_is_meant(job, intent);
-    std::set<std::string> readers(job.shared_with().begin(), job.shared_with().end());
-    shared ? void(readers.insert(reader)) : void(readers.erase(reader));
-    job.mutable_shared_with()->Assign(readers.begin(), readers.end());
+    shared ? control::add_reader(job, reader) : control::remove_reader(job, reader);
     return {};
   };
   const auto is_decided = [&](const pb::Job& job) {

@@ -4,6 +4,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/jobs/provisional.hpp"
+#include "control/jobs/readers.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/api/buckets.hpp"
 #include "core/api/patched_matrix.hpp"
@@ -235,18 +236,16 @@ Status Records::secure_listed() {
   });
 }
 
-Status Records::secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided) {
+Status Records::secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided,
+                              const std::string& former_reader) {
   const auto job_in = [](const control::Entry& entry) { return control::decode<pb::JobRecord>(entry).job(); };
   const std::string bucket = bucket_name(kRecordKind, id);
   control::Revision revision = 0;
   const auto put = [&](control::Ballot generation, const control::Entry& entry) {
     const pb::Job job = job_in(entry);
     if (job.state() == pb::DELETED) return;
-    pb::Job shares;
-    shares.set_id(id);
-    shares.mutable_timing()->set_created_at_s(job.timing().created_at_s());
-    *shares.mutable_shared_with() = job.shared_with();
-    const std::string bytes = record_bytes(shares, generation, revision = entry.modified);
+    const std::string bytes =
+        record_bytes(control::record_of_shares(job), generation, revision = entry.modified);
     store_
         .for_whole_cluster([&] {
           store_
@@ -258,6 +257,8 @@ Status Records::secure_shares(const std::string& id, const std::function<bool(co
   };
   const Status stored = members_.history().anchor(
       control::kJobs.key(id), [&](const control::Entry& entry) { return is_decided(job_in(entry)); }, put);
+  if (!stored && stored.error().code == Code::no_space && !former_reader.empty())
+    std::ignore = capture([&] { erase_shares_before(bucket, revision, former_reader); });
   if (!stored)
     return error(Code::unavailable, "the change is made, but cannot be put on record yet: {}",
                  stored.error().message);
@@ -266,10 +267,12 @@ Status Records::secure_shares(const std::string& id, const std::function<bool(co
 }
 
 // Or a user could fill the disks by changing them again and again.
-void Records::erase_shares_before(const std::string& bucket, control::Revision revision) {
+void Records::erase_shares_before(const std::string& bucket, control::Revision revision,
+                                  const std::string& reader) {
   std::vector<store::Holding> blocks = store_.inventory(bucket).value();
   std::erase_if(blocks, [](const store::Holding& block) { return block.id.index != kSharesIndex; });
   for (const StoredRecord& record : read_records(store_, blocks)) {
+    if (!reader.empty() && !control::has_reader(record.job, reader)) continue;
     if (control::Revision(record.stamp.revision()) < revision) store_.erase(record.block.id);
   }
 }

@@ -46,8 +46,10 @@ class Records {
   // The same without reading every job, once that has succeeded in this generation.
   Status secure_listed();
 
-  // Returns once the shares of a job that passes the test outlive the voters.
-  Status secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided);
+  // Returns once the shares of a job that passes the test outlive the voters. If the disks are too full for
+  // that, the records that name `former_reader` are erased, so that none can bring that share back.
+  Status secure_shares(const std::string& id, const std::function<bool(const pb::Job&)>& is_decided,
+                       const std::string& former_reader = {});
 
   // Founds a generation whenever the voters need one and it is this worker's turn. The store must be open.
   [[noreturn]] void keep_founding();
@@ -68,7 +70,9 @@ class Records {
   // Nothing if that worker does not answer.
   std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
   control::Founder::Restore restorer(std::vector<Conflict>* conflicts);
-  void erase_shares_before(const std::string& bucket, control::Revision revision);
+  // With a reader, only those that name it.
+  void erase_shares_before(const std::string& bucket, control::Revision revision,
+                           const std::string& reader = {});
 
   Rpc& rpc_;
   control::Membership& members_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
+#include "control/jobs/readers.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "node/jobs/shape.hpp"
@@ -28,6 +29,11 @@ bool is_of_shares(const StoredRecord& record) { return record.block.id.index == 
 
 std::uint64_t item_of(const StoredRecord& record) {
   return is_of_shares(record) ? checksum(record.block.id.digest) : item_of(record.job, record.job.state());
+}
+
+const StoredRecord& latest_of(std::span<const StoredRecord> records) {
+  return *std::ranges::max_element(records, {},
+                                   [](const StoredRecord& record) { return record.stamp.revision(); });
 }
 
 // Whether the table says that this record, or a later one of the same job, was confirmed.
@@ -126,7 +132,13 @@ class Restorer {
     const auto shares = std::ranges::stable_partition(records, std::not_fn(is_of_shares));
     const pb::Job* job =
         shares.begin() == records.begin() ? listed : settle({records.begin(), shares.begin()}, listed);
+    if (!job && !shares.empty()) job = enter_lost_upload(latest_of(shares).job);
     if (job && !shares.empty()) settle_shares(shares, *job, listed);
+  }
+
+  const pb::Job* enter_lost_upload(const pb::Job& shares) {
+    const auto job = control::stand_in_for_lost_upload(shares);
+    return job ? &jobs_.emplace_back(*job) : nullptr;
   }
 
   // The records that count form one chain, of which the last is kept. Only imports, and data formats 1 and 2,
@@ -186,12 +198,11 @@ class Restorer {
   // The latest record decides, but a share that the table has ended since stays ended: on full disks that may
   // not be on record for long.
   void settle_shares(std::span<const StoredRecord> records, const pb::Job& job, const pb::Job* listed) {
-    const StoredRecord& latest = *std::ranges::max_element(
-        records, {}, [](const StoredRecord& record) { return record.stamp.revision(); });
+    const StoredRecord& latest = latest_of(records);
     if (job.state() == pb::DELETED || latest.job.timing().created_at_s() != job.timing().created_at_s())
       return;
     outcome_.items.push_back(item_of(latest));
-    auto readers = latest.job.shared_with();
+    auto readers = control::readers_on_record(latest.job, job);
     const auto is_unlisted = [&](const std::string& reader) {
       return listed && std::ranges::count(listed->shared_with(), reader) == 0;
     };

@@ -18,8 +18,8 @@ Status check_submission(const Submission& submission) {
   if (submission.options.conjugate() && !submission.options.transpose())
     return error(Code::invalid, "conjugate needs transpose");
   if (const Status stated = check_entry_error(submission.options.entry_error()); !stated) return stated;
-  if (const Status label = check_label(submission.label); !label) return label;
-  if (const Status group = check_group(submission.group); !group) return group;
+  if (const Status label = check_label(submission.label.value_or("")); !label) return label;
+  if (const Status group = check_group(submission.group.value_or("")); !group) return group;
   if (const Status user = check_user(submission.user); !user) return user;
   if (submission.matrix_parts && !submission.matrix_of.empty())
     return error(Code::invalid, "give matrix_parts or matrix_of, not both");

@@ -20,8 +20,7 @@ struct Submission {
   std::string matrix_of;
   std::vector<Digest> rhs_parts;
   std::string user = {};
-  std::string label = {};  // if empty, the upload keeps its own
-  std::string group = {};  // likewise
+  std::optional<std::string> label = {}, group = {};  // or else the upload's
   bool rereadable =
       false;  // its client stays until the acknowledgement, so the commit need not wait for that
   std::string run = {};
@@ -35,6 +34,7 @@ struct Submission {
   // If the shape has a patch, which is laid over matrix_of's matrix. The rounding is then its own.
   PatchIndices patch = {};
   std::vector<Digest> patch_parts = {};
+  std::string origin = {};  // see Origin
 };
 
 // Whether it agrees with itself.

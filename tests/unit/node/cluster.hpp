@@ -6,11 +6,17 @@
 #include <map>
 
 #include "core/api/parts.hpp"
+#include "core/api/run.hpp"
 #include "examples/example.hpp"
 #include "node/worker/worker.hpp"
 #include "tests/world/simulated_etcd.hpp"
 
 namespace farsolve::node {
+
+// An issued one, unless the name is empty or private.
+inline std::string run_called(const std::string& name, const std::string& id = "job") {
+  return name.empty() || !is_chosen_run(name) ? name : issue_run(id, name);
+}
 
 // An example system, cut as a client would cut it.
 struct System {
@@ -28,7 +34,8 @@ struct System {
     }
   }
 
-  System in_run(const std::string& run) const {
+  System in_run(const std::string& name) const {
+    const std::string run = run_called(name, submission.job_id);
     System named = *this;
     for (Part& part : named.parts) part.run = run;
     named.rhs.run = named.submission.run = run;

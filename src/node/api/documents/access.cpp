@@ -1,6 +1,7 @@
 #include "node/api/documents/access.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "control/accounts/account_edits.hpp"
 #include "core/api/job_id.hpp"
@@ -31,13 +32,16 @@ Error not_shared(const Caller& caller, const std::string& name) {
   return error(Code::denied, "there is no job {} that is shared with {}", name, caller.name);
 }
 
-// By sharing a job of their own on it: this one, the one that it was lent by, or the first. A patched matrix
-// may have several owners.
+// By sharing a job of their own on it: this one, the one that it was lent through, or the first. A patched
+// matrix may have several owners.
 bool is_lent_by_owners(const Caller& caller, const pb::Job& job, Jobs& jobs) {
   std::map<std::string, std::vector<std::string>> by_owner;
   for (const std::string& lender : control::lenders_of(job)) by_owner[owner_of(lender)].push_back(lender);
-  if (!job.matrix_of().empty() && by_owner.contains(owner_of(job.matrix_of())))
-    by_owner[owner_of(job.matrix_of())].push_back(job.matrix_of());
+  std::set<std::string> nearer(job.lent_through().begin(), job.lent_through().end());
+  if (!job.matrix_of().empty()) nearer.insert(job.matrix_of());
+  for (const std::string& lender : nearer) {
+    if (by_owner.contains(owner_of(lender))) by_owner[owner_of(lender)].push_back(lender);
+  }
   const auto is_lent = [&](const std::string& id) { return is_readable(caller, id, jobs); };
   return std::ranges::all_of(by_owner, [&](const auto& entry) {
     return entry.first == owner_of(job.id()) ? may_read(caller, job)

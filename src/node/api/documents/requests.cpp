@@ -175,20 +175,6 @@ pb::Share parse_share(const Json& document) {
   return share;
 }
 
-pb::SenderNote parse_note(const Json& document) {
-  pb::SenderNote note;
-  note.set_first_row(integer_in(document, "first_row", 0));
-  note.set_end_row(integer_in(document, "end_row", 0));
-  note.set_is_receipt(document.value("receipt", false));
-  note.set_launch(document.value("launch", ""));
-  if (note.is_receipt()) {
-    *note.mutable_share() = parse_share(document);
-  } else {
-    for (const Index part : integers_in(document, "parts")) note.mutable_share()->add_parts(part);
-  }
-  return note;
-}
-
 Submission parse_submission(const std::string& job_id, const Json& document) {
   Submission submission{.job_id = job_id,
                         .shape = parse_shape(document),
@@ -206,8 +192,9 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
     submission.fingerprint = parse_digest(document["fingerprint"]);
   submission.user = document.value("user", "");
   submission.rereadable = document.value("rereadable", false);
-  submission.label = document.value("label", "");
-  submission.group = document.value("group", "");
+  if (document.contains("label")) submission.label = document.value("label", "");
+  if (document.contains("group")) submission.group = document.value("group", "");
+  submission.origin = document.value("origin", "");
   if (document.contains("keep"))
     submission.options.set_keep_s(parse_keep(document.value("keep", "")).value());
   submission.options.set_transpose(document.value("transpose", false));

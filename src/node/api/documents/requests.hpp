@@ -31,7 +31,6 @@ std::optional<pb::ComputedMatrix> parse_model(const Json& document);
 bool computes_rhs(const Json& document);
 Shape parse_shape(const Json& document);
 pb::Share parse_share(const Json& document);
-pb::SenderNote parse_note(const Json& document);
 Submission parse_submission(const std::string& job_id, const Json& document);
 
 template <class Number>

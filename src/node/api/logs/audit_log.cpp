@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "core/probe.hpp"
 
@@ -13,8 +14,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// Of one ring between two flushes. Further events are only counted.
-constexpr std::size_t kMostChanges = 500, kMostOthers = 50;
+// Of one ring between two flushes. Further events are only counted. What succeeded is listed for as long as
+// the ring could keep it.
+constexpr Index kMostDeeds = 2000, kMostRefusals = 50;
 constexpr std::size_t kMaxTextLength = 300;
 
 std::string ring_of(const AuditLog::Event& event) {
@@ -64,7 +66,9 @@ void AuditLog::note(Event event) {
   if (event.changes)
     spdlog::info("{} from {}: {}: {}", event.user, event.address, event.request, event.outcome);
   auto& tallies = pending_[ring_of(event)];
-  if (!tallies.contains(event) && tallies.size() >= (event.changes ? kMostChanges : kMostOthers)) {
+  const auto is_deed = [](const Event& one) { return one.changes || one.outcome == "ok"; };
+  if (!tallies.contains(event) && std::ranges::count(tallies | std::views::keys, is_deed(event), is_deed) >=
+                                      (is_deed(event) ? kMostDeeds : kMostRefusals)) {
     probe("node.audit_overflowed");
     event = {.user = event.user, .request = "(too many to list)", .outcome = event.outcome};
   }

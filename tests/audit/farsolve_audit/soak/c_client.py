@@ -8,7 +8,6 @@ import os
 import signal
 import sys
 import time
-import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -31,8 +30,8 @@ def blocks(layout: str, n: int) -> Iterator[tuple[slice, slice]]:
 
 def solve(given: argparse.Namespace) -> None:
     a, b = np.load(given.words[1], mmap_mode="r"), np.load(given.words[2])
-    run = uuid.uuid4().hex
-    jobs = [c.Job(given.id, len(a), c.COMPLEX if np.iscomplexobj(a) else c.REAL, run=run) for _ in range(2)]
+    jobs = [c.Job(given.id, len(a), c.COMPLEX if np.iscomplexobj(a) else c.REAL) for _ in range(2)]
+    jobs[1].set("run", jobs[0].get("run"))
     for number, (rows, cols) in enumerate(blocks(given.layout, len(a))):
         jobs[number % 2].put(rows.start, cols.start, a[rows, cols])
     for job in jobs:

@@ -19,6 +19,7 @@ from .evidence import acknowledges
 from .means import Skipped
 from .record import ENDED, Call
 from .systems import CORRECTION, System, matrix_file
+from farsolve_lab import issued
 
 GROUPS = {
     "generations": generation_faults.KINDS,
@@ -226,11 +227,11 @@ class SpecialFaults(generation_faults.GenerationFaults):
             for _ in range(6):
                 job, system = self.admin.fresh(), self._system("random:100:1", columns=0)
                 self.admin.ask("upload", job, system, "--example", "random", "--seed", 1, "--n", 100,
-                               "--run", "only", via=via)
+                               "--run", issued(job), via=via)
                 self._signal((pids[name] for name in short), signal.SIGSTOP)
                 copies = [self.copy_disk(name, "etcd") for name in short]
                 self._signal((pids[name] for name in short), signal.SIGCONT)
-                entry = self.admin.ask("commit", job, system, "--run", "only", via=via, timeout=10)
+                entry = self.admin.ask("commit", job, system, "--run", issued(job), via=via, timeout=10)
                 if entry["code"] == 0 and entry["t1"] - entry["t0"] < 0.95:
                     break
             self._signal((pids[name] for name in self.voters), signal.SIGKILL)

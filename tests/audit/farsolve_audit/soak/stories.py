@@ -5,6 +5,8 @@ import signal
 import time
 from collections.abc import Mapping
 
+from farsolve_lab import issued
+
 from . import systems
 from .client import User, World
 from .held_stories import HeldStories
@@ -119,7 +121,8 @@ class Actor(HeldStories, MatrixStories, SourceStories):
     def _send(self, job: str, system: System, share: str, stays: bool) -> Call:
         name, n, seed = system[0].split(":")
         return self.start("upload", job, system, "--example", name, "--seed", seed, "--n", n,
-                          "--share", share, *["--stay"] if stays else ["--run", system[0]], pinned=0.1)
+                          "--share", share, *["--stay"] if stays else ["--run", issued(job, system[0])],
+                          pinned=0.1)
 
     def senders(self) -> None:
         """Rows from several senders, at times after an abandoned upload of another matrix under that id."""
@@ -145,7 +148,7 @@ class Actor(HeldStories, MatrixStories, SourceStories):
         if not commit and self.chance(0.15):  # Another model with the same b gets there first.
             self.ask("submit", job, self.rival(system))
         if not commit and not any(call.entry.get("code") for call in calls):
-            run = [] if stay else ["--run", system[0]]
+            run = [] if stay else ["--run", issued(job, system[0])]
             commit = self.start("commit", job, system, *run, *self.options(), pinned=0.1)
         succeeded = commit and self.note(commit.wait())["code"] == 0
         for call in calls:
@@ -218,9 +221,9 @@ class Actor(HeldStories, MatrixStories, SourceStories):
         call.allow(2)
         call.wait(0)
         file = systems.matrix_file(self.record.folder, new[0])
-        if self.ask("upload", job, new, file, "--n", 640, "--share", "1/2", "--run", "new",
+        if self.ask("upload", job, new, file, "--n", 640, "--share", "1/2", "--run", issued(job),
                     pinned=0)["code"] == 0:
-            if self.ask("commit", job, new, "--run", "new", timeout=20)["code"] == 0:
+            if self.ask("commit", job, new, "--run", issued(job), timeout=20)["code"] == 0:
                 self.follow(job)
 
     def two_runs(self) -> None:
@@ -232,7 +235,8 @@ class Actor(HeldStories, MatrixStories, SourceStories):
                      for system, share in self.random.sample(work, self.random.choice([5, 5, 6]))]:
             call.wait()
         for _ in range(2):
-            for call in [self.start("commit", job, system, "--run", system[0]) for system in runs]:
+            for call in [self.start("commit", job, system, "--run",
+                                    issued(job, system[0])) for system in runs]:
                 self.note(call.wait())
         if job in self.user.jobs:
             self.follow(job)

@@ -1100,6 +1100,8 @@ TEST_P(RewoundVoters, DoNotReviveAShareThatWasEndedOnFullDisks) {
       sleep_for(kUntilAllIsQuiet);
       EXPECT_THAT(listed()->shared_with(), ElementsAre("ann"));
     }
+    lose_the_voters();
+    EXPECT_THAT(listed()->shared_with(), testing::Each("ann"));
   });
 }
 

@@ -72,7 +72,9 @@ class Runs : public testing::Test {
   }
 
   Result<pb::Job> compare(const std::string& run, const pb::Share& share) {
-    return cluster.at("b1", [&](Worker& w) { return w.uploads().compare({"job", {640}, run}, share); });
+    return cluster.at("b1", [&](Worker& w) {
+      return w.uploads().compare({"job", {640}, run_called(run)}, share);
+    });
   }
 
   void expect_refusal(Code code, const std::string& words) {
@@ -162,7 +164,7 @@ TEST_F(Runs, ANamedOneHasOneShape) {
     send(own, 0, 32);
     for (const Shape& shape : {Shape{641}, Shape{640, 1, pb::COMPLEX128}}) {
       const auto open = [&](Worker& w) {
-        return w.uploads().create("job", shape, "", "", "", {.run = "own"});
+        return w.uploads().create("job", shape, "", "", "", {.run = run_called("own")});
       };
       EXPECT_THAT(cluster.at("b1", open).error().message, HasSubstr("another run"));
     }
@@ -266,7 +268,7 @@ TEST_F(Runs, AWorkerThatWakesLateErasesNothingOfTheJobThatHasTheIdByThen) {
 
 TEST_F(Runs, SharesByHomeStayWhenWorkersComeAndGo) {
   const auto plan = [&] {
-    const Sender sender{.run = "own", .by_homes = true};
+    const Sender sender{.run = run_called("own"), .by_homes = true};
     return cluster.at("a1", [&](Worker& w) { return w.uploads().create("job", {640}, "", "", "", sender); })
         .value();
   };

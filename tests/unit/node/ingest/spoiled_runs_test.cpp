@@ -46,34 +46,11 @@ TEST_F(SpoiledRuns, AreConflictsIfTheSecondVersionComesAfterTheCommitHasLooked) 
   cluster.run([&] {
     cluster.upload("a1", first).value();
     first.submission.matrix_parts =
-        cluster.at("a1", [](Worker& worker) { return worker.uploads().assemble("job", "run"); })->digests;
+        cluster.at("a1", [](Worker& worker) { return worker.uploads().assemble("job", run_called("run")); })
+            ->digests;
     first.submission.assembled = true;
     send_other_numbers();
     EXPECT_EQ(cluster.commit("a1", first).error().code, Code::conflict);
-  });
-}
-
-// No worker has seen both versions.
-TEST_F(SpoiledRuns, AreConflictsIfOnlyAReceiptIsLeftOfTheSecondVersion) {
-  cluster.run([&] {
-    cluster.upload("a1", first).value();
-    const auto old = cluster.etcd.snapshot();
-    pb::SenderNote receipt;
-    receipt.set_is_receipt(true);
-    receipt.mutable_share()->add_parts(0);
-    receipt.mutable_share()->set_digest(sha256(second.parts[0].digest));
-    cluster
-        .at("b1",
-            [&](Worker& worker) {
-              return worker.uploads().put_note({"job", {160}, "run"}, receipt);
-            })
-        .value();
-    for (const char* name : {"b1", "b2", "c1"}) cluster.world.node(name).crash();
-    cluster.etcd.roll_back(old);
-    sleep_for(Seconds(60));
-    const Result<pb::Job> job = cluster.commit("a1", first);
-    ASSERT_FALSE(job);
-    EXPECT_EQ(job.error().code, Code::conflict) << job.error().message;
   });
 }
 

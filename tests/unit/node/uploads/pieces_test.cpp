@@ -34,9 +34,9 @@ class Pieces : public testing::TestWithParam<int> {
     return cluster.at(name, [&](Worker& worker) {
       return capture([&] {
         worker.uploads()
-            .create("job", {kOrder}, {}, {}, {}, {.rereadable = senders_stay, .run = run})
+            .create("job", {kOrder}, {}, {}, {}, {.rereadable = senders_stay, .run = run_called(run)})
             .value();
-        worker.uploads().put_pieces({"job", key.parts, run}, records).value();
+        worker.uploads().put_pieces({"job", key.parts, run_called(run)}, records).value();
       });
     });
   }
@@ -305,7 +305,8 @@ TEST_P(Pieces, ThoseThatAgreeWithAWholePartNeedBeComparedOnlyOnce) {
   cluster.run([&] {
     put("c1", columns(7, 9)).value();
     cluster.upload("a1", system).value();
-    cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job", "run"); }).value();
+    cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job", run_called("run")); })
+        .value();
     await_stored_parts();
     expect_the_whole_matrix("c1");
   });

@@ -49,7 +49,7 @@ class SharedDisks : public testing::Test {
 
   Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
                             Sender sender = {}) {
-    sender.run = run;
+    sender.run = run_called(run, id);
     return cluster.at("a1", [&](Worker& worker) {
       return worker.uploads().create(id, shape, matrix_of, owner_of(id), {}, sender);
     });
@@ -62,7 +62,7 @@ class SharedDisks : public testing::Test {
   Status put_pieces(const std::string& id, Index n, const std::vector<PieceRecord>& records) {
     const Buffer body = PieceRecord::join(records);
     return cluster.at("a1", [&](Worker& worker) {
-      return worker.uploads().put_pieces({id, {n}, run}, body);
+      return worker.uploads().put_pieces({id, {n}, run_called(run, id)}, body);
     });
   }
 
@@ -612,7 +612,8 @@ TEST_F(StayingSender, AnAbandonedUploadsLargeBMakesWayToo) {
   cluster.run([&] {
     run = "abandoned";
     create("ann/large", shape, {}, {.rereadable = true}).value();
-    const Part part{"ann/large", shape, 0, sha256(b.view()), b, std::exchange(run, "")};
+    const Part part{"ann/large",      shape, 0,
+                    sha256(b.view()), b,     run_called(std::exchange(run, ""), "ann/large")};
     cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(part); }).value();
     send(large);
     cluster.commit("a1", large).value();

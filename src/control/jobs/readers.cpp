@@ -1,0 +1,80 @@
+#include "control/jobs/readers.hpp"
+
+#include <algorithm>
+
+#include "control/jobs/job_table.hpp"
+#include "control/jobs/provisional.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr int kMostOtherSubjects = 8;
+
+}  // namespace
+
+void turn_to(pb::Job& job, const std::string& subject) {
+  if (job.subject() == subject) return;
+  pb::Readers former;
+  former.set_subject(job.subject());
+  former.mutable_users()->Swap(job.mutable_shared_with());
+  job.set_subject(subject);
+  auto& others = *job.mutable_other_readers();
+  if (const auto own = std::ranges::find(others, subject, &pb::Readers::subject); own != others.end()) {
+    *job.mutable_shared_with() = own->users();
+    others.erase(own);
+  }
+  if (!former.users().empty()) others.Add(std::move(former));
+  if (others.size() > kMostOtherSubjects) others.erase(others.begin());
+}
+
+void add_reader(pb::Job& job, const std::string& user) {
+  if (std::ranges::count(job.shared_with(), user) > 0) return;
+  job.add_shared_with(user);
+  std::sort(job.mutable_shared_with()->begin(), job.mutable_shared_with()->end());
+}
+
+void remove_reader(pb::Job& job, const std::string& user) {
+  const auto remove_from = [&](Users& users) {
+    users.erase(std::remove(users.begin(), users.end(), user), users.end());
+  };
+  remove_from(*job.mutable_shared_with());
+  for (pb::Readers& others : *job.mutable_other_readers()) remove_from(*others.mutable_users());
+}
+
+bool has_reader(const pb::Job& job, const std::string& user) {
+  const auto names_it = [&](const Users& users) { return std::ranges::count(users, user) > 0; };
+  return names_it(job.shared_with()) ||
+         std::ranges::any_of(job.other_readers(),
+                             [&](const pb::Readers& others) { return names_it(others.users()); });
+}
+
+bool has_any_reader(const pb::Job& job) { return !job.shared_with().empty() || !job.other_readers().empty(); }
+
+pb::Job record_of_shares(const pb::Job& job) {
+  pb::Job shares;
+  shares.set_id(job.id());
+  shares.mutable_timing()->set_created_at_s(job.timing().created_at_s());
+  *shares.mutable_shared_with() = job.shared_with();
+  shares.set_subject(job.subject());
+  *shares.mutable_other_readers() = job.other_readers();
+  if (is_acknowledged(job) || has_ended(job.state())) return shares;
+  shares.set_user(job.user());
+  shares.set_n(job.n());
+  shares.set_rhs_count(job.rhs_count());
+  shares.mutable_claim()->set_state(pb::Claim::LAPSED);
+  return shares;
+}
+
+Users readers_on_record(const pb::Job& shares, const pb::Job& job) {
+  // Stored records may be older than subjects.
+  if (shares.subject().empty()) return shares.shared_with();
+  pb::Job turned = shares;
+  turn_to(turned, job.subject());
+  return turned.shared_with();
+}
+
+std::optional<pb::Job> stand_in_for_lost_upload(const pb::Job& shares) {
+  return shares.has_claim() && has_any_reader(shares) ? std::optional(shares) : std::nullopt;
+}
+
+}  // namespace farsolve::control

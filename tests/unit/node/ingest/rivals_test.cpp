@@ -1,0 +1,62 @@
+// More rivals for one id than a job has uploads, on both paths, with a cancel or a deletion among them.
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+class Rivals : public testing::TestWithParam<int> {
+ protected:
+  Result<pb::Job> submit(const std::string& worker, const System& system, bool in_one_request) {
+    if (!in_one_request) {
+      const Status sent = cluster.upload(worker, system);
+      return sent ? cluster.commit(worker, system) : sent.error();
+    }
+    std::string numbers;
+    for (const Part& part : system.parts) numbers += part.bytes.view();
+    numbers += system.rhs.bytes.view();
+    return cluster.at(worker, [&](Worker& w) {
+      return w.uploads().submit(system.submission, Buffer::copy_of(numbers), {.run = system.submission.run});
+    });
+  }
+
+  void withdraw() {
+    sleep_for(Seconds(this_runtime().random_fraction()));
+    if (GetParam() % 3 == 1) std::ignore = cluster.at("d2", [](Worker& w) { return w.jobs().cancel("job"); });
+    if (GetParam() % 3 == 2) std::ignore = cluster.at("d2", [](Worker& w) { return w.jobs().erase("job"); });
+  }
+
+  Cluster cluster{std::uint64_t(GetParam())};
+};
+
+TEST_P(Rivals, AtMostOneWinsAndWithItsOwnLabel) {
+  constexpr Index kRivals = 4 * kMostUploads;
+  cluster.run([&] {
+    Index winners = 0;
+    const auto compete = [&](Index i) {
+      System system = System("job", 100 + 5 * i, i).in_run(fmt::format("~{}", i));
+      system.submission.label = std::to_string(i);
+      sleep_for(Seconds(0.2 * this_runtime().random_fraction()));
+      const std::string worker = fmt::format("{}1", char('a' + i % 4));
+      Result<pb::Job> job = Error{Code::not_found};
+      for (int tries = 0; !job && job.error().code != Code::conflict; ++tries) {
+        ASSERT_LT(tries, 100) << job.error().message;
+        job = submit(worker, system, i % 5 != 0);
+      }
+      if (!job) return;
+      ++winners;
+      EXPECT_EQ(job->n(), system.submission.shape.n);
+      EXPECT_EQ(job->label(), std::to_string(i));
+    };
+    side_by_side([&] { for_each_index(kRivals, kRivals, compete).value(); }, [&] { withdraw(); });
+    EXPECT_LE(winners, 1);
+    EXPECT_GE(winners, GetParam() % 3 == 0);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Rivals, testing::Range(0, 12));
+
+}  // namespace
+}  // namespace farsolve::node
