@@ -45,7 +45,7 @@ add_test(NAME simulation COMMAND simulation_test --gtest_brief=1)
 set_tests_properties(simulation PROPERTIES RUN_SERIAL ON)  # it uses every core
 
 # Faults that tests/cluster preloads into real workers: tests/preload/<name>.cpp becomes bin/<name>.so.
-foreach(fault clock_set_back failing_disk few_addresses flipped_messages hanging_calls slow_calls wrong_blas)
+foreach(fault clock_set_back failing_disk few_addresses flipped_messages hanging_calls slow_calls unknown_space wrong_blas)
   add_library(${fault} MODULE preload/${fault}.cpp)
   set_target_properties(${fault} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

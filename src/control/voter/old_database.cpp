@@ -6,12 +6,15 @@
 #include "control/voter/own_etcd.hpp"
 #include "core/digest.hpp"
 #include "core/runtime/fiber.hpp"
+#include "core/validation.hpp"
 
 namespace farsolve::control {
 namespace {
 
 constexpr Seconds kTimeout{120};
 constexpr Index kEntriesPerPage = 2048;
+// Every commit of a worker leaves a receipt, so only a voter's own erasures can follow the latest entry.
+constexpr Revision kMostRevisionsWithoutEntry = 64;
 
 // It answers at the voter's peer address, which workers never call.
 struct PrivateEtcd {
@@ -82,6 +85,7 @@ class PrivateCopy final : public MemberHost::OldDatabase {
   // 0 is the latest revision. Returns which it was.
   Revision note_contents(Revision revision) {
     std::uint64_t sum = 0;
+    Revision latest_entry = 0;
     for (std::string first = kLowestKey;;) {
       const auto request = peek_request({{{first, kLowestKey}, kEntriesPerPage}}, revision);
       const Outcome page = etcd_->run(request);
@@ -89,10 +93,13 @@ class PrivateCopy final : public MemberHost::OldDatabase {
       for (const Entry& entry : page.reads.at(0)) {
         sum = checksum(fmt::format("{} {} {} ", entry.key, entry.created, entry.modified), sum);
         sum = checksum(entry.value, sum);
+        latest_entry = std::max({latest_entry, entry.created, entry.modified});
       }
       if (std::ssize(page.reads[0]) < kEntriesPerPage) break;
       first = KeyRange::only(page.reads[0].back().key).end;
     }
+    validate(is_below(revision - latest_entry, kMostRevisionsWithoutEntry),
+             "a database ends with its latest entry");
     (*facts_.mutable_contents())[revision] = sum;
     return revision;
   }

@@ -19,6 +19,17 @@ void drop_outvoted(Databases& databases, std::int64_t revision, std::size_t vote
   }
 }
 
+// Sound databases end within moments of each other, and keep minutes of history. So one that shares no
+// revision with more than a minority of the voters is old, or is damaged where it counts its revisions.
+bool stands_apart(const pb::DatabaseFacts& own, const Databases& all, std::size_t voters) {
+  const auto is_unlike = [&](const auto& other) {
+    return !own.contents().contains(other.second.revision()) &&
+           !other.second.contents().contains(own.revision());
+  };
+  const std::size_t unlike = std::ranges::count_if(all, is_unlike);
+  return 2 * unlike >= voters && 2 * unlike > all.size();
+}
+
 auto freshness(const Databases::value_type& each) {
   return std::pair(each.second.charter().number(), each.second.revision());
 }
@@ -36,6 +47,7 @@ Databases candidates_among(const Databases& databases) {
 
 std::optional<int> choose_seed(const Databases& candidates, std::size_t voters) {
   Databases sound = candidates;
+  std::erase_if(sound, [&](const auto& each) { return stands_apart(each.second, candidates, voters); });
   std::set<std::int64_t> revisions;
   for (const auto& [voter, facts] : candidates) revisions.insert(facts.revision());
   // Fewer have the later revisions, so the unsound must be out of the vote by then.

@@ -61,11 +61,14 @@ void VoterFiles::clear_member_folder() const {
 }
 
 // A seed is on the disk twice: as it was fetched, and as it was restored.
-Bytes VoterFiles::largest_seed() { return (disk_.space().free - kNewLog) / 2; }
+std::optional<Bytes> VoterFiles::largest_seed() {
+  const Disk::Space space = disk_.space();
+  return space.total == 0 ? std::nullopt : std::optional((space.free - kNewLog) / 2);
+}
 
 void VoterFiles::make_room(Bytes seed) {
   for (const fs::path& old : {kOld / kEtcdLog, kOld}) {
-    if (largest_seed() >= std::max(seed, size_of_old_database())) return;
+    if (const auto room = largest_seed(); !room || *room >= std::max(seed, size_of_old_database())) return;
     spdlog::warn("This voter's disk is short of room, so it keeps no {}", old.string());
     disk_.remove(old).value();
   }
@@ -122,7 +125,7 @@ pb::DatabaseFacts VoterFiles::facts_of_old_database() {
   const auto charter = load_sealed(disk_, kOld / kCharter);
   if (charter && !parse_bounded(charter.value(), *facts.mutable_charter())) facts.clear_charter();
   facts.set_size(size_of_old_database());
-  facts.set_largest_seed(largest_seed());
+  if (const auto room = largest_seed()) facts.set_largest_seed(*room);
   facts.set_checksum(checksum_of_pieces(facts.size(), std::bind_front(&VoterFiles::read_old_database, this)));
   return facts;
 }

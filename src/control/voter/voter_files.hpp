@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "control/voter/member_host.hpp"
 #include "core/disk/folder_disk.hpp"
@@ -30,7 +31,8 @@ class VoterFiles {
   // While no etcd runs. A new member matters more than old files: so where the disk lacks room for one with
   // that seed, or with the old database's size, the old log goes, and then the old database.
   void make_room(Bytes seed = 0);
-  Bytes largest_seed();
+  // None if the file system does not say how much is free.
+  std::optional<Bytes> largest_seed();
   void set_damaged_member_aside() const;
   void note_vote(const pb::Charter& charter);
   // Returns the file.

@@ -68,5 +68,18 @@ TEST_F(OldDatabases, ThatAreMissingOrNoiseHaveNoRevision) {
   });
 }
 
+TEST_F(OldDatabases, ThatEndFarBeyondTheirLatestEntryHaveNoRevision) {
+  block_on(loop, [&] {
+    with_member({}, [&] { write_a_chain(); });
+    ASSERT_EQ(examine().revision(), 22);
+    std::ifstream file(files.old_database());
+    std::string bytes(std::istreambuf_iterator<char>(file), {});
+    const std::string last_key = std::string(7, '\0') + char(22) + '_';
+    for (auto at = bytes.find(last_key); at != bytes.npos; at = bytes.find(last_key)) bytes[at + 2] ^= 1;
+    std::ofstream(files.old_database()) << bytes;
+    EXPECT_EQ(examine().revision(), 0);
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::control

@@ -39,5 +39,11 @@ TEST(SeedChoice, OldDisksDoNotOutvoteADatabaseThatHasForgottenTheirRevision) {
   EXPECT_EQ(seed_among({old, old, old, database(1, {{900, 2}})}), 3);
 }
 
+TEST(SeedChoice, MoreThanAMinorityOutvoteADatabaseThatTheyCannotBeComparedWith) {
+  const auto sound = database(1, {{5, 1}});
+  EXPECT_EQ(seed_among({database(1, {{1L << 40, 2}}), sound, sound, database(1, {{5, 1}, {6, 2}}), sound}),
+            3);
+}
+
 }  // namespace
 }  // namespace farsolve::control
