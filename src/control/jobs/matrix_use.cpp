@@ -144,6 +144,7 @@ std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
     return std::nullopt;
   pb::MatrixUse use;
   use.set_phase(phase_of(job));
+  use.set_upload(upload_of(job.matrix()));
   use.set_needs((uploading ? job.rereadable() : job.has_provisional()) ? pb::TWO_SITES : pb::PARITY);
   // Or a repair scan between an acknowledgement by the outcome and its record would make parity for all of A.
   if (job.acknowledgement_unrecorded()) use.set_needs(durability_to_be_saved(job));
@@ -164,7 +165,7 @@ Matrix as_used_by(const pb::Job& job, Matrix matrix) {
   if (!matrix.record) matrix.record = record_by(job);
   matrix.uses.erase(job.id());
   if (const auto use = use_of(job)) matrix.uses[job.id()] = *use;
-  return with_patches(std::move(matrix), patches_of(job));
+  return with_patches(in_upload(std::move(matrix), upload_of(job.matrix())), patches_of(job));
 }
 
 void keep_matrix_in_step(const std::optional<pb::Job>& listed, const pb::Job& after,

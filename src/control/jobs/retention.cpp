@@ -29,8 +29,8 @@ Retention of_upload(const pb::JobRecord& record, const Settings& settings) {
   return defers_parity(job, settings) ? Retention::keep_copies : Retention::keep;
 }
 
-Retention of_matrix(const std::string& bucket, const BucketName& name, const pb::JobRecord& record,
-                    const Matrix& matrix, const Settings& settings) {
+Retention of_matrix(const BucketName& name, const pb::JobRecord& record, const Matrix& matrix,
+                    const Settings& settings) {
   const Retention sealed = tenure_of(matrix, settings, time_for_expiry_s()).retention;
   if (is_model_id(name.job_id)) return sealed;  // its jobs use it from their first request
   const Retention unsealed = name.kind == "matrix" && is_of_dropped_upload(name, record.job())
@@ -39,7 +39,9 @@ Retention of_matrix(const std::string& bucket, const BucketName& name, const pb:
   // A manifest is small, and its parts are useless without it.
   if (name.kind == "manifest")
     return std::min(sealed, unsealed) == Retention::drop ? Retention::drop : Retention::keep;
-  return matrix.record && matrix.record->stored().bucket() == bucket ? std::min(sealed, unsealed) : unsealed;
+  if (!matrix.record) return unsealed;
+  return std::min(tenure_of(in_upload(matrix, name.upload), settings, time_for_expiry_s()).retention,
+                  unsealed);
 }
 
 // It has had its parity from the start.
@@ -93,8 +95,7 @@ Retention of_job(const BucketName& bucket, const pb::JobRecord& record, const Lo
   return Retention::keep;
 }
 
-Retention judge(const std::string& bucket, const BucketName& name, const Look& look,
-                const Settings& settings) {
+Retention judge(const BucketName& name, const Look& look, const Settings& settings) {
   const bool is_matrix = name.kind == "matrix" || name.kind == "manifest" || name.kind == "patch";
   if (is_model_id(name.job_id) &&
       tenure_by_some_uses(name.job_id, look, settings).retention == Retention::keep)
@@ -108,7 +109,7 @@ Retention judge(const std::string& bucket, const BucketName& name, const Look& l
   if (seen.single(1).value != kMatricesAgree)
     throw Failure(error(Code::unavailable, "The records of the matrices are being restored."));
   if (name.kind == "patch") return of_patch(name, matrix_in(seen.reads[2]), settings);
-  return of_matrix(bucket, name, record, matrix_in(seen.reads[2]), settings);
+  return of_matrix(name, record, matrix_in(seen.reads[2]), settings);
 }
 
 }  // namespace
@@ -137,8 +138,8 @@ Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const 
     const Look confirm = [&](const std::vector<Read>& reads) {
       return etcd.commit({.reads = reads}).value();
     };
-    const Retention hint = judge(bucket, *name, peek, settings);
-    return hint < confirm_from ? hint : judge(bucket, *name, confirm, settings);
+    const Retention hint = judge(*name, peek, settings);
+    return hint < confirm_from ? hint : judge(*name, confirm, settings);
   });
 }
 

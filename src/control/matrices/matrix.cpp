@@ -62,6 +62,20 @@ Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) 
   return tenure;
 }
 
+Matrix in_upload(Matrix matrix, std::uint64_t upload) {
+  if (!matrix.record) return matrix;
+  const bool is_on_record = upload_of(matrix.record->stored()) == upload;
+  std::erase_if(matrix.uses, [&](const auto& use) {
+    return use.second.has_upload() ? use.second.upload() != upload : !is_on_record;
+  });
+  if (!is_on_record) matrix.record.emplace();
+  return matrix;
+}
+
+std::uint64_t upload_of(const pb::StoredMatrix& matrix) {
+  return parse_bucket_name(matrix.bucket()).value_or(BucketName()).upload;
+}
+
 Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches) {
   if (patches.empty()) return root;
   std::erase_if(root.uses, [&](const auto& use) {

@@ -53,6 +53,11 @@ struct Tenure {
 
 Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s);
 
+// What they say of one upload. An import can bring jobs on another upload of the same id, and the record is
+// then that of whichever was checked last. The other is taken to be whole.
+Matrix in_upload(Matrix matrix, std::uint64_t upload);
+std::uint64_t upload_of(const pb::StoredMatrix& matrix);
+
 // What the root's record and uses say of the matrix with all of these patches, and so of the last of them.
 Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches);
 

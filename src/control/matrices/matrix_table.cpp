@@ -82,8 +82,9 @@ bool MatrixTable::record_erasure(const std::string& bucket, Portion portion, con
   if (!name || name->kind != "matrix") return true;
   for (;;) {
     const SeenMatrix seen = get(name->job_id);
-    if (!seen.record || seen.record->stored().bucket() != bucket) return true;
-    if (tenure_of(seen, settings, time_for_expiry_s()).is_held()) return false;
+    if (!seen.record) return true;
+    if (tenure_of(in_upload(seen, name->upload), settings, time_for_expiry_s()).is_held()) return false;
+    if (seen.record->stored().bucket() != bucket) return true;
     const auto less = after_erasure(*seen.record, worker, portion, minority);
     if (!less) return false;
     if (encode(*less) == encode(*seen.record) || lessen(name->job_id, seen, *less)) return true;
