@@ -130,7 +130,7 @@ paths:
                   jobs: {type: array, items: {type: string}, description: The ids that are on record.}
                   conflicts:
                     type: array
-                    description: The ids that this request found on record with two inputs or two endings. The one that the cluster serves is kept.
+                    description: The ids that this request found on record with two inputs or two endings, or as a removed user's. The job that the cluster serves keeps the id.
                     items:
                       type: object
                       required: [id, kept, overruled]
@@ -138,6 +138,7 @@ paths:
                         id: {type: string}
                         kept: {type: object, description: "The record's input_digest and result_sha256."}
                         overruled: {type: array, items: {type: object}, description: The same of each other record.}
+                        kept_as: {type: array, items: {type: string}, description: "The first admin's ids under which the imported jobs are kept."}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:

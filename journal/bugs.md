@@ -306,3 +306,12 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1908 [The audit log left fetched results out](1908-the-audit-log-left-fetched-results-out.md)
 - 1909 [A reader's third chained load case was refused](1909-a-readers-third-chained-load-case-was-refused.md)
 - 1910 [Without a quorum the list was partial](1910-without-a-quorum-the-list-was-partial.md)
+- 1800 [A second upgrade went by a disk of the first](1800-a-second-upgrade-went-by-the-first.md)
+- 1801 [Removed workers took a record along](1801-removed-workers-took-a-record-along.md)
+- 1802 [An import deleted the cluster's own job](1802-an-import-deleted-the-clusters-job.md)
+- 1803 [An import erased a pinned matrix](1803-an-import-erased-a-pinned-matrix.md)
+- 1804 [One damaged database became every voter's](1804-one-damaged-database-became-everybodys.md)
+- 1805 [A failed query for space was taken for a full disk](1805-a-failed-query-was-a-full-disk.md)
+- 1806 [Shares that were only in etcd](1806-shares-that-were-only-in-etcd.md)
+- 1807 [Access that was ended outlived an import](1807-ended-access-outlived-an-import.md)
+- 1808 [A lowered `founding_workers` was ignored](1808-a-lowered-founding-workers-was-ignored.md)

@@ -103,6 +103,8 @@ void recover(Invocation& invocation, const Options& options) {
     report +=
         fmt::format("job {} has conflicting records: one is kept, and clients may have been shown another\n",
                     conflict.at("id").get<std::string>());
+    for (const Json& id : conflict.value("kept_as", Json::array()))
+      report += fmt::format("  the imported job is now the admin's job {}\n", id.get<std::string>());
   }
   print_outcome(invocation, outcome, report);
 }

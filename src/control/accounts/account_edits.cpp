@@ -136,6 +136,13 @@ bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
   return demoted || accounts.retired_size() > before;
 }
 
+bool complete_removal(pb::Accounts& accounts, const std::string& name) {
+  if (std::ranges::count(accounts.former_names(), name) == 0) accounts.add_former_names(name);
+  erase_where(*accounts.mutable_users(),
+              [&](const pb::User& user) { return user.name() == name && user.tokens().empty(); });
+  return std::ranges::count(accounts.users(), name, &pb::User::name) == 0;
+}
+
 pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
   check_user_name(name).value();
   if (name == kEveryone) throw Failure(error(Code::invalid, "the name {} stands for all users", name));

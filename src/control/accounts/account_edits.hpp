@@ -20,6 +20,9 @@ bool is_retired(const pb::Accounts& accounts, const Digest& token);
 bool has_expired(double expires_at_s);
 // Revokes the tokens and rights that the other copy has revoked. Returns whether any of that was news.
 bool retire_too(pb::Accounts& accounts, const pb::Accounts& other);
+// For a removal that these accounts had missed, once its tokens are retired. The name is spent. Returns
+// false, and leaves the user, if another token has been given under it since.
+bool complete_removal(pb::Accounts& accounts, const std::string& name);
 
 // Adds the user if need be, but never under a former user's name.
 pb::User& enrol(pb::Accounts& accounts, const std::string& name);

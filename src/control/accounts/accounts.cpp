@@ -184,21 +184,25 @@ Status Accounts::secure() {
   });
 }
 
-void Accounts::restore(const Inheritance& inheritance) {
+Names Accounts::restore(const Inheritance& inheritance) {
   const auto& witnesses = inheritance.witnesses;
   const auto copies =
       copies_of([&](const Member& worker) { return std::ranges::binary_search(witnesses, worker.name); });
   pb::Accounts latest, imported;
+  Names removed;
   for (const std::string& name : witnesses) {
     if (!copies.contains(name)) throw Failure(error(Code::unavailable, "{} does not answer", name));
     merge(inheritance.imports.contains(name) ? imported : latest, copies.at(name));
+    const auto& former = copies.at(name).former_names();
+    if (inheritance.imports.contains(name)) removed.insert(former.begin(), former.end());
   }
   const Entry hint = inheritance.etcd.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
   merge(latest, decode<pb::Accounts>(hint));
   // An import must undo nothing that an admin has done without it.
   if (latest.version() > 0) imported.set_version(0);
   merge(latest, imported);
-  if (latest.version() == 0) return;
+  if (latest.version() == 0) return {};
+  std::erase_if(removed, [&](const std::string& name) { return complete_removal(latest, name); });
   latest.DiscardUnknownFields();
   latest.set_version(
       std::max(latest.version() + 1, number_of(inheritance.generation) * kVersionsPerGeneration));
@@ -206,6 +210,7 @@ void Accounts::restore(const Inheritance& inheritance) {
       .commit(
           {.puts = {{kAccountsKey, encode(latest)}, {kAccountsVersionKey, std::to_string(latest.version())}}})
       .value();
+  return removed;
 }
 
 void Accounts::follow() {

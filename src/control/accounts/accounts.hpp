@@ -50,9 +50,9 @@ class Accounts {
   // For a repeated change that finds nothing left to do, since its first try may have failed halfway: makes
   // this copy as safe as change() would. Calls on the workers only if that has not been done here before.
   Status secure();
-  // Enters the latest copy among the witnesses, under a version that no earlier generation has. Throws
-  // Failure.
-  void restore(const Inheritance& inheritance);
+  // Enters the latest copy among the witnesses, under a version that no earlier generation has. Returns the
+  // users whom the imported workers know to be removed, and whose names are in use. Throws Failure.
+  Names restore(const Inheritance& inheritance);
 
  private:
   void follow();

@@ -183,7 +183,7 @@ Survey Founder::survey(const Outcome& seen, const Orders& orders) {
       throw Failure(
           error(Code::unavailable, "{} does not answer. Start it, so that it can be imported.", name));
   }
-  if (const std::string knows_most = best_informed(survey.answers, orders.imports); !knows_most.empty()) {
+  if (const std::string knows_most = best_informed(survey, orders.imports); !knows_most.empty()) {
     pb::ShowStanding request;
     request.set_whole(true);
     const pb::Standing whole = ask(roster, {knows_most}, request, kTimeToSave)[knows_most].standing();

@@ -14,7 +14,7 @@ struct Inheritance {
   KeyValue& etcd;
   Ballot generation;
   std::vector<std::string> witnesses;  // sorted; every one must be heard
-  Names imports;                       // if there are any, void records count where no other contradicts them
+  Names imports;                       // the witnesses that had been given up, whose records no root lists
   Index most_lost;                     // the workers that one covered fault can take
   const pb::Root& earlier;
   const Line& line;

@@ -18,12 +18,67 @@ Error must_wait(const std::string& reason) {
                reason);
 }
 
+bool is_of_earlier_format(const pb::Standing& standing) { return has_past(standing) && !standing.has_root(); }
+
+// No founder has claimed them since data format 1 or 2 wrote them.
+bool has_keys_of_earlier_format(const Survey& survey) {
+  return survey.generation.ballot() == 0 && survey.lists_jobs;
+}
+
+// A disk of an earlier format does not say whether it has missed the upgrade, or has gone on from a copy
+// after it. Only its promise, or the voters, can tie it to a line of generations.
+bool belongs_to(const Line& line, const pb::Standing& standing, const Survey& survey) {
+  if (line.empty() || !is_of_earlier_format(standing)) return descends_from(line, standing.joined());
+  const Line& voters = survey.generation.line();
+  return std::ranges::count(line, standing.promise()) > 0 ||
+         std::ranges::find_first_of(line, voters) != line.end();
+}
+
+// Whether the voters' keys are from that standing's history, and workers are there who have worked in it.
+bool is_backed_by_voters(const pb::Standing& standing, const Survey& survey) {
+  const Ballot hinted = last_of(survey.generation.line());
+  Names workers;
+  for (const auto& [name, answer] : survey.answers) {
+    const pb::Standing& other = answer.standing();
+    if (hinted == 0 ? is_of_earlier_format(other) : other.joined() == hinted) workers.insert(name);
+  }
+  if (hinted != 0) return !workers.empty() && descends_from(standing.root().line(), hinted);
+  return has_keys_of_earlier_format(survey) && is_of_earlier_format(standing) &&
+         Electorate(roster_in(standing.roster())).can_found(workers);
+}
+
+// Then its workers may be among the absent, and the latest answer may be of a history that was left.
+bool voters_know_another_history(const Survey& survey) {
+  const Line &own = survey.latest.root().line(), &voters = survey.generation.line();
+  if (own.empty() || !survey.lists_jobs) return false;
+  return has_keys_of_earlier_format(survey) ||
+         (!descends_from(own, last_of(voters)) && !descends_from(voters, survey.latest.joined()));
+}
+
 // Data formats 1 and 2 did not order their rosters, so all of them count. Each worker has listed its own.
 Roster earlier_roster(const Survey& survey) {
   if (survey.latest.has_root()) return roster_in(survey.latest.roster());
   Roster roster = roster_of(survey.listed, {.value = std::to_string(survey.listed.size())});
+  for (const auto& [name, answer] : survey.answers) {
+    if (answer.standing().has_root()) roster.erase(name);
+  }
   roster.merge(roster_in(survey.latest.roster()));
   return roster;
+}
+
+// Those that may have confirmed something which no member holds.
+Roster with_recent_members(Roster roster) {
+  for (auto& [name, record] : roster) {
+    if (record.may_have_records()) record.set_removed(false);
+  }
+  return roster;
+}
+
+// The root may lack their records. So they come back only by an import, which reads those.
+void give_up_recent_members(Roster& roster) {
+  for (auto& [name, record] : roster) {
+    if (record.may_have_records()) record.set_given_up(true), record.clear_may_have_records();
+  }
 }
 
 bool is_stranger(const std::string& name, const Survey& survey, const Roster& earlier) {
@@ -49,6 +104,7 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
     const bool is_waived = !answers && !was.removed() && (orders.force || orders.without.contains(name));
     record.set_given_up(!is_witness && (was.given_up() || is_refused || is_waived));
     record.set_removed(!is_witness && (was.removed() || record.given_up()));
+    record.set_may_have_records(was.may_have_records() && record.removed() && !record.given_up());
     record.set_draining(was.draining() && !record.removed());
     if (!plan.cluster_is_new) record.set_joining(!is_known || was.joining() || was.removed());
     if (is_refused && !was.removed() && !orders.force && !orders.without.contains(name))
@@ -56,6 +112,7 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
     if (!is_witness) continue;
     plan.witnesses.insert(name);
     const pb::Standing& standing = answer->second.standing();
+    if (!is_import && !belongs_to(survey.latest.root().line(), standing, survey)) continue;
     if (has_past(standing) || standing.founder() || record.joining()) plan.intact.insert(name);
   }
 }
@@ -65,7 +122,7 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
 Status check_none_forgotten(const Survey& survey, const FoundingPlan& plan, const Roster& earlier,
                             Index founders) {
   if (survey.hints_are_current && survey.lists_jobs) return {};
-  founders = std::max(founders, plan_of(survey.listed) / 2 + 1);
+  if (founders == 0) founders = plan_of(survey.listed) / 2 + 1;
   const Index heard = std::ssize(survey.hints_are_current ? plan.witnesses : plan.intact);
   if (std::ssize(earlier) >= 2 * (founders - 1) || heard >= founders) return {};
   return must_wait(
@@ -82,21 +139,25 @@ bool is_later(const pb::Standing& one, const pb::Standing& other) {
   return rank(one) > rank(other);
 }
 
-std::string best_informed(const Answers& answers, const Names& except) {
-  std::map<Ballot, Index> followers;  // by root
-  std::string best;
-  Index most = 0;
+std::string best_informed(const Survey& survey, const Names& except) {
+  using Support = std::pair<bool, Index>;  // of the voters, and of how many workers
+  const Answers& answers = survey.answers;
+  std::map<Ballot, std::string> latest;  // by root
   for (const auto& [name, answer] : answers) {
     if (except.contains(name) || !has_past(answer.standing())) continue;
-    const Line& line = answer.standing().root().line();
+    std::string& best = latest[last_of(answer.standing().root().line())];
+    if (best.empty() || is_later(answer.standing(), answers.at(best).standing())) best = name;
+  }
+  std::string best;
+  Support most;
+  for (const auto& [root, name] : latest) {
+    const pb::Standing& standing = answers.at(name).standing();
     const auto follows = [&](const auto& other) {
-      return !except.contains(other.first) && descends_from(line, other.second.standing().joined());
+      return !except.contains(other.first) &&
+             belongs_to(standing.root().line(), other.second.standing(), survey);
     };
-    Index& count = followers[last_of(line)];
-    if (count == 0) count = std::ranges::count_if(answers, follows);
-    if (best.empty() || count > most ||
-        (count == most && is_later(answer.standing(), answers.at(best).standing())))
-      best = name, most = count;
+    const Support support(is_backed_by_voters(standing, survey), std::ranges::count_if(answers, follows));
+    if (support >= most) best = name, most = support;
   }
   return best;
 }
@@ -125,7 +186,10 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
 
   std::erase_if(plan.intact, [&](const std::string& name) { return !earlier.contains(name); });
   // Once every worker has answered or is given up, there is nobody left to wait for.
-  plan.needs_all_intact = !Electorate(earlier).can_found(plan.intact);
+  const bool may_miss_records = !Electorate(with_recent_members(earlier)).can_found(plan.intact);
+  if (may_miss_records) give_up_recent_members(plan.roster);
+  plan.needs_all_intact =
+      may_miss_records || !Electorate(earlier).can_found(plan.intact) || voters_know_another_history(survey);
   plan.electors = plan.needs_all_intact ? plan.roster : earlier;
   if (plan.needs_all_intact && !plan.absent.empty())
     return must_wait(fmt::format("no word from {}", fmt::join(plan.absent, ", ")));

@@ -32,9 +32,9 @@ struct Survey {
 // By its root, and then by its roster.
 bool is_later(const pb::Standing& one, const pb::Standing& other);
 
-// The name of the latest answer, or none if no answer has a past. If disks of several clusters answer, it is
-// of the cluster that most belong to.
-std::string best_informed(const Answers& answers, const Names& except);
+// The name of the latest answer, or none if no answer has a past. Disks of several histories may answer, as
+// after a return to copies. Then it is of the history that the voters have, or else that most belong to.
+std::string best_informed(const Survey& survey, const Names& except);
 
 struct FoundingPlan {
   bool can_promise(const Names& some) const;

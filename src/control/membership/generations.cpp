@@ -328,8 +328,8 @@ void Generations::accept(const pb::AcceptRoot& request) {
 With<pb::StandingShown> Generations::shown(bool whole) {
   pb::StandingShown reply;
   pb::Standing& standing = *reply.mutable_standing() = file_.get();
-  if (!whole && standing.has_root()) standing.mutable_root()->clear_items();
-  if (!whole) standing.mutable_roster()->clear_workers();
+  if (!whole && standing.has_root())
+    standing.mutable_root()->clear_items(), standing.mutable_roster()->clear_workers();
   reply.set_name(self_.name);
   reply.set_cluster(cluster_);
   return {std::move(reply)};

@@ -162,6 +162,7 @@ Status Membership::remove(const std::string& worker, const std::function<void()>
       if (!record.down())
         throw Failure(error(Code::conflict, "Worker {} is live. Drain it and stop it first.", worker));
       record.set_removed(true);
+      record.set_may_have_records(true);
       record.set_draining(false);
     };
     const bool is_safe = state_->edit_member(worker, change, also);

@@ -110,6 +110,7 @@ void impose_roster(KeyValue& etcd, const Roster& roster, const std::set<std::str
     const pb::WorkerRecord& wanted = roster.at(name);
     pb::WorkerRecord record = listed.modified == 0 ? wanted : listed.record;
     record.set_given_up(wanted.given_up()), record.set_removed(wanted.removed());
+    record.set_may_have_records(wanted.may_have_records());
     record.set_draining(wanted.draining()), record.set_joining(wanted.joining());
     if (wanted.removed() || revived.contains(name)) record.set_down(wanted.removed());
     return record;

@@ -155,10 +155,11 @@ HttpReply Api::recover(const HttpRequest& request) {
             {"result_sha256", to_hex(record.result_sha256())}};
   };
   Json reports = Json::array();
-  for (const auto& [kept, overruled] : conflicts) {
+  for (const auto& [kept, overruled, kept_as] : conflicts) {
     Json others = Json::array();
     for (const pb::Job& record : overruled) others.push_back(summary_of(record));
-    reports.push_back({{"id", kept.id()}, {"kept", summary_of(kept)}, {"overruled", others}});
+    reports.push_back(
+        {{"id", kept.id()}, {"kept", summary_of(kept)}, {"overruled", others}, {"kept_as", kept_as}});
   }
   return reply_with({{"jobs", jobs}, {"conflicts", reports}});
 }

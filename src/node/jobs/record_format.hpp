@@ -18,12 +18,16 @@ inline Index stage_of(pb::JobState state) {
 // That of the records that have only the job's id, its time of creation and its shares.
 inline constexpr Index kSharesIndex = 3;
 
+inline std::string record_bytes(const pb::Job& job, const pb::RecordStamp& stamp) {
+  return stamped(job.SerializeAsString() + stamp.SerializeAsString());
+}
+
 inline std::string record_bytes(const pb::Job& job, std::uint64_t generation,
                                 control::Revision revision = 0) {
   pb::RecordStamp stamp;
   stamp.set_generation(generation);
   stamp.set_revision(revision);
-  return stamped(job.SerializeAsString() + stamp.SerializeAsString());
+  return record_bytes(job, stamp);
 }
 
 }  // namespace farsolve::node

@@ -23,6 +23,7 @@ constexpr Index kNeighboursAsked = 2;
 constexpr Seconds kWritingRemembered{10};
 // Until then a note would only cross the writes of the job's coordinator.
 constexpr Seconds kSmallJobLasts{0.7};
+constexpr Seconds kSharesTriedAgainAfter{10};
 
 using control::needs_record;
 using control::state_to_record;
@@ -259,11 +260,25 @@ Status Records::secure_shares(const std::string& id, const std::function<bool(co
       control::kJobs.key(id), [&](const control::Entry& entry) { return is_decided(job_in(entry)); }, put);
   if (!stored && stored.error().code == Code::no_space && !former_reader.empty())
     std::ignore = capture([&] { erase_shares_before(bucket, revision, former_reader); });
-  if (!stored)
+  if (!stored) {
+    secure_shares_later(id);
     return error(Code::unavailable, "the change is made, but cannot be put on record yet: {}",
                  stored.error().message);
+  }
   scope_.spawn([=, this] { std::ignore = capture([&] { erase_shares_before(bucket, revision); }); });
   return {};
+}
+
+// The client may not ask again, and a loss of the voters would then undo an `unshare` that has taken effect.
+void Records::secure_shares_later(const std::string& id) {
+  if (!unrecorded_shares_.insert(id).second) return;
+  scope_.spawn([=, this] {
+    sleep_for(kSharesTriedAgainAfter);
+    unrecorded_shares_.erase(id);
+    const auto job = table_.get(id);
+    if (job || job.error().code == Code::unavailable)
+      std::ignore = secure_shares(id, [&](const pb::Job& listed) { return listed.id() == id; });
+  });
 }
 
 // Or a user could fill the disks by changing them again and again.
@@ -271,16 +286,21 @@ void Records::erase_shares_before(const std::string& bucket, control::Revision r
                                   const std::string& reader) {
   std::vector<store::Holding> blocks = store_.inventory(bucket).value();
   std::erase_if(blocks, [](const store::Holding& block) { return block.id.index != kSharesIndex; });
-  for (const StoredRecord& record : read_records(store_, blocks)) {
-    if (!reader.empty() && !control::has_reader(record.job, reader)) continue;
-    if (control::Revision(record.stamp.revision()) < revision) store_.erase(record.block.id);
+  const std::vector<StoredRecord> records = read_records(store_, blocks);
+  for (const StoredRecord& record : records) {
+    const auto displaces_it = [&](const StoredRecord& other) {
+      const auto written_at = control::Revision(other.stamp.revision());
+      if (reader.empty()) return written_at == revision && makes_needless(other.stamp, record.stamp);
+      return written_at < revision && control::has_reader(other.job, reader) &&
+             record.stamp.revision() <= other.stamp.revision();
+    };
+    if (std::ranges::any_of(records, displaces_it)) store_.erase(record.block.id);
   }
 }
 
 control::Founder::Restore Records::restorer(std::vector<Conflict>* conflicts) {
   return [=, this](const control::Inheritance& inheritance) {
-    accounts_.restore(inheritance);
-    Restoration restoration = restore_jobs(store_, inheritance);
+    Restoration restoration = restore_jobs(store_, inheritance, accounts_.restore(inheritance));
     if (conflicts) *conflicts = std::move(restoration.conflicts);
     return restoration.items;
   };

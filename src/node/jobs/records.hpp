@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -70,7 +71,8 @@ class Records {
   // Nothing if that worker does not answer.
   std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
   control::Founder::Restore restorer(std::vector<Conflict>* conflicts);
-  // With a reader, only those that name it.
+  void secure_shares_later(const std::string& id);
+  // With a reader, only those that name it, and all before them.
   void erase_shares_before(const std::string& bucket, control::Revision revision,
                            const std::string& reader = {});
 
@@ -81,6 +83,7 @@ class Records {
   store::Store& store_;
   UnfinishedJobs& unfinished_;
   std::map<Digest, std::shared_ptr<Writing>> writings_;  // by record
+  std::set<std::string> unrecorded_shares_;              // by id
   Scope scope_;
   Rpc::Registration service_;
 };

@@ -8,7 +8,9 @@
 #include "control/jobs/readers.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "node/jobs/import.hpp"
 #include "node/jobs/shape.hpp"
+#include "node/jobs/table_check.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -25,12 +27,6 @@ std::uint64_t item_of(const pb::Job& job, pb::JobState state) {
   return state == pb::SOLVED ? checksum(job.result_sha256(), input) : input;
 }
 
-bool is_of_shares(const StoredRecord& record) { return record.block.id.index == kSharesIndex; }
-
-std::uint64_t item_of(const StoredRecord& record) {
-  return is_of_shares(record) ? checksum(record.block.id.digest) : item_of(record.job, record.job.state());
-}
-
 const StoredRecord& latest_of(std::span<const StoredRecord> records) {
   return *std::ranges::max_element(records, {},
                                    [](const StoredRecord& record) { return record.stamp.revision(); });
@@ -40,19 +36,6 @@ const StoredRecord& latest_of(std::span<const StoredRecord> records) {
 bool vouches_for(const pb::Job* listed, const pb::Job& record) {
   return listed && listed->recorded_state() != pb::UPLOADING && continues(*listed, record) &&
          stage_of(listed->recorded_state()) >= stage_of(record.state());
-}
-
-// The table is a copy of one voter's database, which has no checksums.
-void check_is_undamaged(const pb::Job& listed, const pb::Job& record) {
-  const auto essence = [&](const pb::Job& job) {
-    return std::tuple(job.n(), job.rhs_count(), job.dtype(), job.options().transpose(),
-                      job.options().conjugate(), job.matrix().manifest().SerializeAsString(),
-                      job.matrix().patched().SerializeAsString(), job.matrix().computed().SerializeAsString(),
-                      job.rhs().SerializeAsString(),
-                      record.state() == pb::SOLVED ? job.result().SerializeAsString() : "");
-  };
-  validate(listed.state() == pb::DELETED || essence(listed) == essence(record),
-           "a job agrees with its record");
 }
 
 // A job of an impossible shape must neither reach the queue nor keep the others from being restored.
@@ -68,8 +51,11 @@ pb::Job job_of(pb::Job record) {
 
 class Restorer {
  public:
-  Restorer(store::Store& store, const control::Inheritance& inheritance)
-      : store_(store), inheritance_(inheritance), table_(inheritance.etcd) {}
+  Restorer(store::Store& store, const control::Inheritance& inheritance, const control::Names& reused_names)
+      : store_(store),
+        inheritance_(inheritance),
+        table_(inheritance.etcd),
+        import_(store, inheritance, reused_names, listed_, outcome_) {}
 
   Restoration run() {
     for (std::vector<pb::Job> all = table_.list().value(); pb::Job & job : all) {
@@ -77,7 +63,9 @@ class Restorer {
       if (job.recorded_state() != pb::UPLOADING) items_[job.id()] = item_of(job, job.recorded_state());
       listed_[job.id()].Swap(&job);
     }
+    check_table(table_, listed_);
     read_all_records();
+    for (StoredRecord& record : import_.set_rivals_aside()) enter(record, nullptr);
     std::ranges::sort(
         jobs_, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
     inheritance_.etcd.commit({.erasures = {control::KeyRange::only(control::kMatricesAgreeKey)}}).value();
@@ -125,10 +113,12 @@ class Restorer {
   void take(std::vector<StoredRecord> records) {
     const auto entry = listed_.find(records.front().job.id());
     const pb::Job* listed = entry == listed_.end() ? nullptr : &entry->second;
-    const auto is_void = [&](const StoredRecord& record) {
-      return !counts(record) && (inheritance_.imports.empty() || is_of_shares(record));
-    };
-    if (std::erase_if(records, is_void) > 0) probe("node.void_record_passed_over");
+    const auto unheard = std::ranges::stable_partition(records, std::bind_front(&Restorer::counts, this));
+    std::vector<StoredRecord> others(unheard.begin(), unheard.end());
+    records.erase(unheard.begin(), unheard.end());
+    if (!others.empty())
+      inheritance_.imports.empty() ? probe("node.void_record_passed_over")
+                                   : import_.admit(std::move(others), listed, records);
     const auto shares = std::ranges::stable_partition(records, std::not_fn(is_of_shares));
     const pb::Job* job =
         shares.begin() == records.begin() ? listed : settle({records.begin(), shares.begin()}, listed);
@@ -141,17 +131,12 @@ class Restorer {
     return job ? &jobs_.emplace_back(*job) : nullptr;
   }
 
-  // The records that count form one chain, of which the last is kept. Only imports, and data formats 1 and 2,
-  // bring rivals. Of those, the one that is being served wins, then that of the later history, then the
-  // first.
+  // The records that count form one chain, of which the last is kept. Only data formats 1 and 2 bring rivals.
+  // Of those, the one that is being served wins.
   const pb::Job* settle(std::span<StoredRecord> records, const pb::Job* listed) {
-    std::ranges::stable_sort(records, std::greater(), [&](const StoredRecord& record) {
-      const pb::Job& job = record.job;
-      const double time_s =
-          control::has_ended(job.state()) ? job.timing().ended_at_s() : job.timing().acknowledged_at_s();
-      return std::tuple(counts(record), vouches_for(listed, job), record.stamp.generation(),
-                        job.recorded_in_era(), job.state() != pb::DELETED, -time_s);
-    });
+    sort_by_precedence(records);
+    std::ranges::stable_partition(
+        records, [&](const StoredRecord& record) { return vouches_for(listed, record.job); });
     const StoredRecord* kept = &records.front();
     std::vector<pb::Job> overruled;
     bool is_contested = false;
@@ -175,12 +160,14 @@ class Restorer {
       spdlog::error("Job {} has conflicting records, and one is kept", id);
       outcome_.conflicts.push_back({kept->job, std::move(overruled)});
     }
+    if (listed && continues(*listed, kept->job))
+      check_against_records(*listed, records, kept->block.id.index);
     return enter(*kept, listed);
   }
 
   // Returns the job that the table will have.
   const pb::Job* enter(const StoredRecord& record, const pb::Job* listed) {
-    if (vouches_for(listed, record.job)) return check_is_undamaged(*listed, record.job), listed;
+    if (vouches_for(listed, record.job)) return listed;
     items_[record.job.id()] = item_of(record);
     pb::Job& job = jobs_.emplace_back(job_of(record.job));
     // Its writer may have stopped halfway. Then it is written again before a client sees it.
@@ -201,7 +188,11 @@ class Restorer {
     const StoredRecord& latest = latest_of(records);
     if (job.state() == pb::DELETED || latest.job.timing().created_at_s() != job.timing().created_at_s())
       return;
-    outcome_.items.push_back(item_of(latest));
+    for (const StoredRecord& record : records) {
+      if (std::ranges::none_of(records,
+                               [&](const auto& other) { return makes_needless(other.stamp, record.stamp); }))
+        outcome_.items.push_back(item_of(record));
+    }
     auto readers = control::readers_on_record(latest.job, job);
     const auto is_unlisted = [&](const std::string& reader) {
       return listed && std::ranges::count(listed->shared_with(), reader) == 0;
@@ -232,6 +223,7 @@ class Restorer {
   std::map<std::string, control::JobTable::Change> set_readers_;
   Amendments amendments_;
   Restoration outcome_;
+  Import import_;
 };
 
 }  // namespace
@@ -250,8 +242,22 @@ std::vector<StoredRecord> read_records(store::Store& store, const std::vector<st
   return records;
 }
 
-Restoration restore_jobs(store::Store& store, const control::Inheritance& inheritance) {
-  return Restorer(store, inheritance).run();
+std::uint64_t item_of(const StoredRecord& record) {
+  return is_of_shares(record) ? checksum(record.block.id.digest) : item_of(record.job, record.job.state());
+}
+
+void sort_by_precedence(std::span<StoredRecord> records) {
+  std::ranges::stable_sort(records, std::greater(), [](const StoredRecord& record) {
+    const pb::Job& job = record.job;
+    const double time_s =
+        control::has_ended(job.state()) ? job.timing().ended_at_s() : job.timing().acknowledged_at_s();
+    return std::tuple(record.stamp.generation(), job.recorded_in_era(), job.state() != pb::DELETED, -time_s);
+  });
+}
+
+Restoration restore_jobs(store::Store& store, const control::Inheritance& inheritance,
+                         const control::Names& reused_names) {
+  return Restorer(store, inheritance, reused_names).run();
 }
 
 }  // namespace farsolve::node

@@ -16,11 +16,23 @@ struct StoredRecord {
 };
 
 std::vector<StoredRecord> read_records(store::Store& store, const std::vector<store::Holding>& blocks);
+inline bool is_of_shares(const StoredRecord& record) { return record.block.id.index == kSharesIndex; }
+// Of two records of shares. An import needs the last of each generation, to tell where its workers parted
+// from the cluster, and those that earlier imports wrote.
+inline bool makes_needless(const pb::RecordStamp& later, const pb::RecordStamp& earlier) {
+  return later.generation() == earlier.generation() && later.revision() > earlier.revision() &&
+         earlier.imported_to() == 0;
+}
+// By which a root lists it.
+std::uint64_t item_of(const StoredRecord& record);
+// Of records that contradict each other, that of the later history comes first, and then the earlier one.
+void sort_by_precedence(std::span<StoredRecord> records);
 
 // An id with records that cannot all be true, as on an imported disk.
 struct Conflict {
   pb::Job kept;
   std::vector<pb::Job> overruled;
+  std::vector<std::string> kept_as = {};  // the ids that those have now
 };
 
 struct Restoration {
@@ -29,6 +41,8 @@ struct Restoration {
 };
 
 // A job that the table already has stays as it is, with its log, if it continues its records.
-Restoration restore_jobs(store::Store& store, const control::Inheritance& inheritance);
+// `reused_names` are those of Accounts::restore().
+Restoration restore_jobs(store::Store& store, const control::Inheritance& inheritance,
+                         const control::Names& reused_names);
 
 }  // namespace farsolve::node

@@ -8,9 +8,4 @@ namespace farsolve::node {
 
 std::optional<store::BlockId> tombstone_on_file(const pb::Job& job);
 
-// As the coordinator, writes the tombstones again that the store has lost, after each change to the workers
-// or their disks.
-[[noreturn]] void keep_tombstones(const control::Membership& members, control::JobTable& table,
-                                  store::Store& store, Records& records);
-
 }  // namespace farsolve::node

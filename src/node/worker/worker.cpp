@@ -11,9 +11,9 @@
 #include "job/coordinator/record/paused_jobs.hpp"
 #include "job/held/held_solves.hpp"
 #include "net/paths/speed_watch.hpp"
+#include "node/jobs/lost_records.hpp"
 #include "node/jobs/matrix_keeper.hpp"
 #include "node/jobs/promised_room.hpp"
-#include "node/jobs/tombstones.hpp"
 #include "scheduler/schedule.hpp"
 
 namespace farsolve::node {
@@ -138,7 +138,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   });
   scope_.spawn([this] { records_.keep_founding(); });
   scope_.spawn([this] { keep_records_while_coordinator(); });
-  scope_.spawn([this] { keep_tombstones(members_, table_, store_, records_); });
+  scope_.spawn([this] { keep_lost_records(members_, table_, store_, records_); });
   scope_.spawn([this] { review_pauses_while_coordinator(); });
   scope_.spawn([this] { count_newcomers_while_coordinator(); });
   scope_.spawn([this] { keep_matrices(members_, table_, store_, config_.settings); });

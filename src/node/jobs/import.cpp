@@ -1,0 +1,201 @@
+#include "node/jobs/import.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "control/jobs/readers.hpp"
+#include "core/api/job_id.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using control::continues;
+
+constexpr Index kBlocksAtOnce = 4;
+constexpr std::size_t kLongestStem = 80;  // of a new id
+
+// The last record of each job that these tell of.
+std::vector<pb::Job> ends_of_chains(std::span<StoredRecord> records) {
+  sort_by_precedence(records);
+  std::vector<pb::Job> ends;
+  for (const StoredRecord& record : records) {
+    const auto is_later = [&](const StoredRecord& other) {
+      return !is_of_shares(other) && continues(other.job, record.job) && !continues(record.job, other.job);
+    };
+    const auto is_alike = [&](const pb::Job& end) { return continues(end, record.job); };
+    if (!is_of_shares(record) && std::ranges::none_of(records, is_later) &&
+        std::ranges::none_of(ends, is_alike))
+      ends.push_back(record.job);
+  }
+  return ends;
+}
+
+// The same numbers may have been submitted again, once the id was free.
+bool is_same_job(const pb::Job& one, const pb::Job& other) {
+  return one.timing().created_at_s() == other.timing().created_at_s();
+}
+
+bool only_adds_to(const pb::Job& own, const pb::Job& imported) {
+  const bool takes_nothing =
+      imported.state() == pb::QUEUED || imported.state() == pb::SOLVED || imported.state() == own.state();
+  return takes_nothing && is_same_job(own, imported) && continues(imported, own);
+}
+
+// The same at every import.
+std::string new_id_of(const pb::Job& rival) {
+  std::string stem = rival.id().substr(0, kLongestStem);
+  std::ranges::replace(stem, '/', '.');
+  const Digest digest = sha256(rival.id() + rival.input_digest() + rival.result_sha256());
+  return fmt::format("{}.imported-{}", stem, to_hex(digest.substr(0, 4)));
+}
+
+// Of the job's shares.
+const StoredRecord* latest_before(std::uint64_t revision, std::span<const StoredRecord> records,
+                                  const pb::Job& job) {
+  const StoredRecord* latest = nullptr;
+  for (const StoredRecord& record : records) {
+    if (is_of_shares(record) && is_same_job(record.job, job) && record.stamp.revision() < revision &&
+        (!latest || record.stamp.revision() > latest->stamp.revision()))
+      latest = &record;
+  }
+  return latest;
+}
+
+}  // namespace
+
+void Import::admit(std::vector<StoredRecord> unheard, const pb::Job* listed,
+                   std::vector<StoredRecord>& counted) {
+  const auto job = admit_jobs(unheard, listed, counted);
+  if (job && job->state() != pb::DELETED) admit_shares(unheard, *job, counted);
+}
+
+// Returns the job that has the id from now on. An open upload has not taken it.
+std::optional<pb::Job> Import::admit_jobs(std::span<StoredRecord> unheard, const pb::Job* listed,
+                                          std::vector<StoredRecord>& counted) {
+  std::optional<pb::Job> own;
+  if (const auto ends = ends_of_chains(counted); !ends.empty()) own = ends.front();
+  if (listed && listed->state() != pb::UPLOADING && (!own || continues(*listed, *own))) own = *listed;
+
+  const std::string id = unheard.front().job.id();
+  const bool has_new_owner = reused_names_.contains(owner_of(id));
+  std::vector<pb::Job> rivals;
+  for (const pb::Job& imported : ends_of_chains(unheard)) {
+    if (own && continues(*own, imported)) continue;
+    if (own ? only_adds_to(*own, imported) : !has_new_owner) {
+      std::ranges::copy_if(unheard, std::back_inserter(counted), [&](const StoredRecord& record) {
+        return !is_of_shares(record) && continues(imported, record.job);
+      });
+      own = imported;
+    } else if (own || imported.state() != pb::DELETED) {
+      rivals.push_back(imported);
+    }
+  }
+  if (!rivals.empty())
+    conflicts_.push_back({own.value_or(pb::Job()), std::move(rivals)}), conflicts_.back().kept.set_id(id);
+  return own;
+}
+
+// The two sides have parted at the last record before theirs that the cluster knows. Whoever was a reader
+// then, and is none in theirs, has lost that share. The cluster's own later ones stay.
+void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& job,
+                          std::vector<StoredRecord>& counted) {
+  constexpr auto kEver = std::numeric_limits<std::uint64_t>::max();
+  const StoredRecord* theirs = latest_before(kEver, unheard, job);
+  const auto supersedes = [&](const StoredRecord& record) {
+    if (!is_of_shares(record)) return false;
+    const pb::RecordStamp &own = record.stamp, &other = theirs->stamp;
+    const control::Fence then{.ballot = other.generation()};
+    const auto reaches = [&](std::uint64_t revision) {
+      return then.raw(control::Revision(revision)) > 0 && revision >= other.revision();
+    };
+    return reaches(own.imported_to()) || (own.generation() == other.generation() && reaches(own.revision()));
+  };
+  if (!theirs || std::ranges::any_of(counted, supersedes)) return;
+
+  const StoredRecord* common = latest_before(theirs->stamp.revision(), counted, job);
+  const StoredRecord* ours = latest_before(kEver, counted, job);
+  pb::Job merged = ours ? ours->job : theirs->job;
+  if (theirs->job.pin().changed_at_s() > merged.pin().changed_at_s())
+    *merged.mutable_pin() = theirs->job.pin();
+  const auto names = [&](const StoredRecord* shares, const std::string& reader) {
+    return shares && std::ranges::count(control::readers_on_record(shares->job, job), reader) > 0;
+  };
+  for (const std::string& reader : control::readers_on_record(merged, job)) {
+    if (ours ? names(common, reader) && !names(theirs, reader)
+             : std::ranges::count(job.shared_with(), reader) == 0)
+      control::remove_reader(merged, reader);
+  }
+  pb::RecordStamp stamp;
+  stamp.set_revision(inheritance_.etcd.commit({})->revision);
+  stamp.set_imported_to(theirs->stamp.revision());
+  counted.push_back(write(merged, kSharesIndex, stamp));
+}
+
+std::vector<StoredRecord> Import::set_rivals_aside() {
+  std::vector<StoredRecord> records;
+  for (Conflict& conflict : conflicts_) {
+    probe("node.records_conflict");
+    for (const pb::Job& rival : conflict.overruled) {
+      if (rival.state() == pb::DELETED || rival.input_digest().empty()) continue;
+      const std::string id = new_id_of(rival);
+      if (!is_taken(id)) {
+        const auto copy = copy_of(rival, id);
+        if (!copy) continue;
+        records.push_back(write(*copy, stage_of(copy->state())));
+      }
+      conflict.kept_as.push_back(id);
+    }
+    spdlog::warn("The imported job {} cannot have its id. It is kept as: {}", conflict.kept.id(),
+                 fmt::join(conflict.kept_as, ", "));
+    outcome_.conflicts.push_back(std::move(conflict));
+  }
+  return records;
+}
+
+bool Import::is_taken(const std::string& id) {
+  if (table_.contains(id)) return true;
+  const auto blocks = store_.quorum_inventory(bucket_name(kRecordKind, id), inheritance_.witnesses).value();
+  // Even a void one has just been admitted.
+  return !blocks.empty();
+}
+
+// Its x and b would go with the job that has its old id. Its matrix stays for whichever job uses it.
+// Nothing if its x is on workers that have yet to be imported.
+std::optional<pb::Job> Import::copy_of(pb::Job rival, const std::string& id) {
+  rival.set_id(id);
+  rival.set_user(kFirstAdmin);
+  rival.clear_group();
+  for (pb::Attempt& attempt : *rival.mutable_attempts()) attempt.clear_saved_factors();
+  if (rival.has_result() && !copy_to(id, *rival.mutable_result())) return std::nullopt;
+  if (control::has_ended(rival.state()) && !rival.has_scales()) return rival;
+  return copy_to(id, *rival.mutable_rhs()) || control::has_ended(rival.state()) ? std::optional(rival)
+                                                                                : std::nullopt;
+}
+
+bool Import::copy_to(const std::string& id, pb::Blob& blob) {
+  const auto name = parse_bucket_name(blob.bucket());
+  if (!name) return false;
+  const auto found = store_.quorum_inventory(blob.bucket(), inheritance_.witnesses).value();
+  std::vector<store::BlockId> blocks;
+  for (const Digest& digest : blob.digests()) {
+    blocks.push_back({blob.bucket(), blob.first_index() + std::ssize(blocks), digest});
+    if (std::ranges::count(found, blocks.back(), &store::Holding::id) == 0) return false;
+  }
+  blob.set_bucket(bucket_name(name->kind, id, name->upload));
+  for_each_index(std::ssize(blocks), kBlocksAtOnce, [&](Index i) {
+    store_.put({blob.bucket(), blocks[i].index, blocks[i].digest}, store_.get(blocks[i]).value()).value();
+  }).value();
+  return true;
+}
+
+StoredRecord Import::write(const pb::Job& job, Index index, pb::RecordStamp stamp) {
+  stamp.set_generation(inheritance_.generation);
+  const std::string bytes = record_bytes(job, stamp);
+  const store::BlockId block{bucket_name(kRecordKind, job.id()), index, sha256(bytes)};
+  const auto receipt = store_.put(block, Buffer::copy_of(bytes), {}, {}, store::Redundancy::full,
+                                  store::Precedence::may_free_nothing);
+  return {{.id = block, .holders = {}, .tolerance = receipt->tolerance}, job, stamp};
+}
+
+}  // namespace farsolve::node

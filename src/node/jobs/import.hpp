@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "node/jobs/restoration.hpp"
+
+namespace farsolve::node {
+
+// What `recover --import` makes of the records that no root lists. The invariants:
+//
+// 1. It adds what the cluster lacks: a job under a free id, or the acknowledgement or x of a job that it has.
+// 2. It changes no other job. A rival for an id is reported, and is kept as the first admin's, under a new
+// id.
+//    So is the job of a removed user whose name has gone to another.
+// 3. It gives nobody access. It ends the shares that those records have ended.
+//
+// What it writes counts only if the founding succeeds. Calls wait in a fiber, and throw Failure.
+class Import {
+ public:
+  Import(store::Store& store, const control::Inheritance& inheritance, const control::Names& reused_names,
+         const std::map<std::string, pb::Job>& table, Restoration& outcome)
+      : store_(store),
+        inheritance_(inheritance),
+        reused_names_(reused_names),
+        table_(table),
+        outcome_(outcome) {}
+
+  // Of one id. Adds to the records that count.
+  void admit(std::vector<StoredRecord> unheard, const pb::Job* listed, std::vector<StoredRecord>& counted);
+  // Once every id has been read. Returns the records of the new ids.
+  std::vector<StoredRecord> set_rivals_aside();
+
+ private:
+  std::optional<pb::Job> admit_jobs(std::span<StoredRecord> unheard, const pb::Job* listed,
+                                    std::vector<StoredRecord>& counted);
+  void admit_shares(std::span<const StoredRecord> unheard, const pb::Job& job,
+                    std::vector<StoredRecord>& counted);
+  std::optional<pb::Job> copy_of(pb::Job rival, const std::string& id);
+  bool copy_to(const std::string& id, pb::Blob& blob);
+  StoredRecord write(const pb::Job& job, Index index, pb::RecordStamp stamp = {});
+  bool is_taken(const std::string& id);
+
+  store::Store& store_;
+  const control::Inheritance& inheritance_;
+  const control::Names& reused_names_;
+  const std::map<std::string, pb::Job>& table_;
+  Restoration& outcome_;
+  std::vector<Conflict> conflicts_;
+};
+
+}  // namespace farsolve::node

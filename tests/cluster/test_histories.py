@@ -1,0 +1,56 @@
+"""One node's old disk, or its failed query, does not decide what the cluster remembers."""
+
+import json
+import shutil
+from pathlib import Path
+
+from common import TAKEN, Example, NewCluster
+from earlier_cluster import ARCHIVES, WORKERS, system_of
+from preloading import BUILT
+
+from farsolve_lab import Cluster, holds, wait_until
+
+
+def test_a_second_upgrade_does_not_go_by_a_worker_that_only_the_first_one_had(scratch: Path) -> None:
+    def await_service(via: str) -> None:
+        wait_until(lambda: cluster.run("status", "cancelled", via=via, timeout=5).code == 0, via, timeout_s=180)
+
+    with Cluster(scratch / "cluster") as cluster:
+        for folder in (cluster.folder, scratch / "copies"):
+            folder.mkdir()
+            shutil.unpack_archive(ARCHIVES / "35cd599.tar.xz", folder)
+        cluster.up(workers=WORKERS)
+        copied = cluster.nodes()
+        cluster.ask("delete", "solved")
+        cluster.add_worker("site4")
+        await_service("worker9")
+        everybody = cluster.voters() + cluster.workers()
+        cluster.kill(*everybody)
+        cluster.restart(*everybody)
+        await_service("worker9")
+
+        cluster.kill(*everybody)
+        for node in copied:
+            shutil.rmtree(node.data_dir)
+            shutil.move(scratch / "copies/data" / node.name, node.data_dir)
+        cluster.restart(*everybody)
+        await_service("worker1")
+        digest = json.loads((cluster.folder / "results.json").read_text())["admin/solved"]
+        assert cluster.finish("solved", system_of("solved", scratch))["result_sha256"] == digest
+        other = system_of("other", scratch)
+        assert cluster.run("submit", other.a, other.b, id="solved").code == TAKEN
+
+
+def test_voters_that_cannot_learn_their_free_space_keep_the_checkpoint(new_cluster: NewCluster,
+                                                                       example: Example) -> None:
+    cluster, system = new_cluster(workers=4), example("random", 600)
+    with holds.held("job", 4):
+        cluster.submit(system, id="job", panel_width=16)
+        reached = cluster.watch("job", lambda job: job["checkpoint_step"] > 1)["checkpoint_step"]
+        cluster.kill(*cluster.voters(), *cluster.workers())
+        holds.hold("job", "loading")
+        assert (BUILT / "unknown_space.so").exists(), "scripts/build all provides it"
+        cluster.restart(*cluster.voters(), environment={"LD_PRELOAD": BUILT / "unknown_space.so"})
+        cluster.restart(*cluster.workers())
+        assert cluster.watch("job", lambda job: job["state"] == "running")["checkpoint_step"] >= reached
+    cluster.finish("job", system)

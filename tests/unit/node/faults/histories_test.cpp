@@ -1,0 +1,360 @@
+// Disks and databases of several histories meet: after a return to copies, removals, imports and damage.
+#include <gmock/gmock.h>
+
+#include "control/accounts/account_edits.hpp"
+#include "control/etcd/keys.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using Names = std::vector<std::string>;
+using Snapshot = world::SimulatedEtcd::Snapshot;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Seconds kUntilAllIsQuiet{20}, kTimeToCollect{300};
+constexpr double kWeekS = 7 * 86400;
+
+void expect_close(const std::string& x, const std::string& expected) {
+  const auto numbers = [](const std::string& bytes) {
+    const Buffer copy = Buffer::copy_of(bytes);
+    return std::vector<double>(copy.as<double>().begin(), copy.as<double>().end());
+  };
+  EXPECT_THAT(numbers(x), testing::Pointwise(testing::DoubleNear(1e-10), numbers(expected)));
+}
+
+class Histories : public testing::TestWithParam<int> {
+ protected:
+  void each(const Names& names, const std::function<void(world::Node&)>& action) {
+    for (const std::string& name : names) action(cluster.world.node(name));
+  }
+
+  void stop(const Names& names) { each(names, &world::Node::crash), sleep_for(kUntilAllIsQuiet); }
+  void start(const Names& names) { each(names, &world::Node::restart), sleep_for(kUntilAllIsQuiet); }
+  void lose_the_voters() { cluster.etcd.roll_back(empty), sleep_for(3 * kUntilAllIsQuiet); }
+
+  template <class Body>
+  auto ask(Body body) {
+    return cluster.at(via, body);
+  }
+
+  void submit(const System& system) {
+    cluster.upload(via, system).value();
+    cluster.commit(via, system).value();
+  }
+
+  std::string solve(const std::string& id, examples::Seed seed, double keep_s = 0) {
+    System system(id, 24, seed);
+    if (keep_s > 0) system.submission.options.set_keep_s(keep_s);
+    submit(system);
+    return x_of(id);
+  }
+
+  std::string solve_load_case(const std::string& id, const std::string& base, examples::Seed seed,
+                              double keep_s = 0) {
+    System system(id, 24, seed);
+    Submission& submission = system.submission;
+    submission.matrix_parts.reset();
+    submission.matrix_of = base;
+    if (keep_s > 0) submission.options.set_keep_s(keep_s);
+    ask([&](Worker& worker) { return worker.uploads().create(id, submission.shape, base); }).value();
+    ask([&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+    cluster.commit(via, system).value();
+    return x_of(id);
+  }
+
+  std::string x_of(const std::string& id) { return cluster.result(via, id).value(); }
+  Result<pb::Job> listed(const std::string& id) {
+    return ask([&](Worker& worker) { return worker.table().get(id); });
+  }
+  void erase(const std::string& id) {
+    ask([&](Worker& worker) { return worker.jobs().erase(id); }).value();
+  }
+  void share(const std::string& id, const std::string& reader, bool shared = true) {
+    ask([&](Worker& worker) { return worker.jobs().share(id, reader, shared); }).value();
+  }
+  Status change(const std::function<void(pb::Accounts&)>& edit) {
+    return ask([&](Worker& worker) { return worker.accounts().change(edit); });
+  }
+
+  Status add_user(const std::string& name, const std::string& secret) {
+    pb::Token token;
+    token.set_sha256(sha256(secret));
+    return change([&](pb::Accounts& accounts) {
+      control::enrol(accounts, name), control::add_token(accounts, name, token);
+    });
+  }
+
+  void leave_the_few_behind() { stop(few), via = most[0]; }
+
+  void go_on_with_the_few() {
+    stop(most);
+    cluster.etcd.roll_back(empty);
+    start(few), via = few[0];
+    ask([](Worker& worker) { return worker.records().recover({.force = true}); }).value();
+  }
+
+  std::vector<Conflict> import(const Names& names) {
+    start(names);
+    std::vector<Conflict> conflicts;
+    const control::Orders orders{.imports = {names.begin(), names.end()}};
+    ask([&](Worker& worker) { return worker.records().recover(orders, &conflicts); }).value();
+    sleep_for(kUntilAllIsQuiet);
+    return conflicts;
+  }
+
+  void edit_entry(Snapshot& copy, const std::string& id, const std::function<void(pb::Job&)>& edit) {
+    copy.damage(control::kJobs.key(id), [&](pb::etcd::Entry& entry) {
+      auto record = control::decode<pb::JobRecord>({.key = entry.key(), .value = entry.value()});
+      edit(*record.mutable_job());
+      entry.set_value(control::encode(record));
+    });
+  }
+
+  Cluster cluster{std::uint64_t(GetParam())};
+  const Names few{"a1", "b1", "c1"}, most{"a2", "b2", "c2", "d1", "d2"};
+  const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+  const Snapshot empty = cluster.etcd.snapshot();
+  std::string via = "a1";
+};
+
+// The workers that came after the copies were made have none, and so keep the history that was left.
+TEST_P(Histories, WorkersFromBeforeAReturnToCopiesDoNotOutvoteIt) {
+  cluster.run([&] {
+    each(all, &world::Node::wipe);
+    cluster.etcd.roll_back(empty);
+    start(few);
+    solve("first", 1);
+    stop(few);
+    const Snapshot voters = cluster.etcd.snapshot();
+    std::map<std::string, world::Drive::Snapshot> copies;
+    each(few, [&](world::Node& node) { copies.emplace(node.name(), node.drive().snapshot()); });
+    cluster.etcd.roll_back(voters);
+    start(few), start(most), sleep_for(kTimeToCollect), stop(all);
+
+    each(few, [&](world::Node& node) { node.drive().roll_back(copies.at(node.name())); });
+    cluster.etcd.roll_back(voters);
+    start(few);
+    const std::string x = solve("between", 2);
+    erase("first");
+    stop(few);
+
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
+    each(most, &world::Node::restart);
+    if (GetParam() % 2 == 0) sleep_for(kTimeToCollect);
+    start(few);
+    EXPECT_EQ(x_of("between"), x);
+    EXPECT_EQ(listed("first")->state(), pb::DELETED);
+  });
+}
+
+class RemovedWorkers : public Histories {
+ protected:
+  std::string solve_and_remove(const Names& names) {
+    leave_the_few_behind();
+    const std::string x = solve("dam", 1);
+    sleep_for(kUntilAllIsQuiet);
+    stop(most), start(few), via = "a1";
+    for (const std::string& name : names)
+      ask([&](Worker& worker) { return worker.members().remove(name); }).value();
+    return x;
+  }
+};
+
+TEST_P(RemovedWorkers, LeaveTheirJobsOnRecordWithThoseThatStay) {
+  cluster.run([&] {
+    const std::string x = solve_and_remove(most);
+    sleep_for(3 * kUntilAllIsQuiet);
+    lose_the_voters();
+    EXPECT_EQ(listed("dam")->result_sha256(), sha256(x));
+    start(most);
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(RemovedWorkers, WhoseRecordsHadNotMovedKeepThemForAnImport) {
+  cluster.run([&] {
+    const std::string x = solve_and_remove(most);
+    lose_the_voters();
+    start(most), sleep_for(kTimeToCollect);
+    const Status working =
+        cluster.once_at("d1", [](Worker& worker) { return worker.members().quorum().check(); });
+    ASSERT_FALSE(working);
+    EXPECT_THAT(working.error().message, HasSubstr("recover --import d1"));
+    EXPECT_THAT(import(most), IsEmpty());
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+using AnImport = Histories;
+
+TEST_P(AnImport, DeletesNoJobOfTheClusterAndReportsThat) {
+  cluster.run([&] {
+    const std::string common = solve("common", 2);
+    leave_the_few_behind();
+    solve("dam", 1), erase("dam"), erase("common");
+    go_on_with_the_few();
+    const std::string x = solve("dam", 1);
+    EXPECT_EQ(import(most).size(), 2u);
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      EXPECT_EQ(x_of("dam"), x);
+      EXPECT_EQ(x_of("common"), common);
+    }
+  });
+}
+
+TEST_P(AnImport, KeepsARivalsResultAndPinUnderANewId) {
+  cluster.run([&] {
+    leave_the_few_behind();
+    const std::string older = solve("dam", 1, kWeekS);
+    go_on_with_the_few();
+    const std::string newer = solve("dam", 2);
+    const std::string id = import(most).at(0).kept_as.at(0);
+    EXPECT_EQ(x_of("dam"), newer);
+    erase("dam");
+    lose_the_voters(), sleep_for(kTimeToCollect);
+    EXPECT_EQ(x_of(id), older);
+    expect_close(solve_load_case("wind", id, 1), older);
+  });
+}
+
+TEST_P(AnImport, KeepsBothPinnedMatricesOfOneIdAndFreesEachByItself) {
+  cluster.run([&] {
+    leave_the_few_behind();
+    const std::string older = solve("dam", 1);
+    solve_load_case("wind", "dam", 1, kWeekS);
+    erase("dam");
+    go_on_with_the_few();
+    const std::string newer = solve("dam", 2, kWeekS);
+    import(most);
+    for (const std::string round : {"1", "2"}) {
+      sleep_for(kTimeToCollect);
+      expect_close(solve_load_case("new" + round, "dam", 2), newer);
+      expect_close(solve_load_case("old" + round, "wind", 1), older);
+    }
+    const std::string bucket = listed("wind")->matrix().bucket();
+    for (const char* id : {"wind", "old1", "old2"}) erase(id);
+    sleep_for(kTimeToCollect);
+    EXPECT_TRUE(ask([&](Worker& worker) { return worker.store().inventory(bucket); })->empty());
+    expect_close(solve_load_case("new3", "dam", 2), newer);
+  });
+}
+
+TEST_P(AnImport, EndsTheSharesThatItsWorkersEndedAndNoOthers) {
+  cluster.run([&] {
+    solve("dam", 1), share("dam", "bob"), share("dam", "cat");
+    leave_the_few_behind();
+    share("dam", "bob", false), share("dam", "eve");
+    go_on_with_the_few();
+    share("dam", "dan");
+    lose_the_voters();
+    import({"a2", "b2", "c2", "d1"});
+    for (int i = 0; i < 2; ++i, lose_the_voters())
+      EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("cat", "dan"));
+    share("dam", "bob");
+    import({"d2"});
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("bob", "cat", "dan"));
+  });
+}
+
+TEST_P(AnImport, GivesNoJobOfARemovedUserToWhoeverHasOrTakesTheName) {
+  cluster.run([&] {
+    add_user("admin", "admin's").value(), add_user("cat", "cat's").value();
+    leave_the_few_behind();
+    add_user("ann", "the first Ann's").value(), add_user("bob", "the first Bob's").value();
+    const std::string x = solve("ann/tender", 1);
+    for (const char* name : {"ann", "bob", "cat"})
+      change([&](pb::Accounts& accounts) { control::remove_user(accounts, name); }).value();
+    go_on_with_the_few();
+    add_user("ann", "the second Ann's").value();
+    const std::string id = import(most).at(0).kept_as.at(0);
+    for (int i = 0; i < 2; ++i, lose_the_voters()) {
+      EXPECT_EQ(listed("ann/tender").error().code, Code::not_found);
+      EXPECT_EQ(x_of(id), x);
+      for (const char* name : {"bob", "cat"}) EXPECT_FALSE(add_user(name, "a newcomer's")) << name;
+    }
+  });
+}
+
+using ADamagedTable = Histories;
+
+TEST_P(ADamagedTable, DoesNotShortenAPin) {
+  cluster.run([&] {
+    const std::string x = solve("dam", 1, kWeekS);
+    sleep_for(kUntilAllIsQuiet);
+    Snapshot copy = cluster.etcd.snapshot();
+    edit_entry(copy, "dam", [&](pb::Job& job) {
+      GetParam() % 2 ? job.mutable_options()->set_keep_s(1e-300) : job.mutable_timing()->set_ended_at_s(1);
+    });
+    cluster.etcd.roll_back(copy);
+    sleep_for(kTimeToCollect);
+    expect_close(solve_load_case("wind", "dam", 1), x);
+  });
+}
+
+TEST_P(ADamagedTable, NeitherEndsAnAcknowledgedJobNorTakesItFromTheQueue) {
+  cluster.run([&] {
+    for (const int state : {-1, 3, 5, 6, 10}) {
+      const std::string id = fmt::format("job{}", state);
+      cluster.world.conditions().work_time = Seconds(0.5);
+      submit(System(id, 24, 1));
+      ASSERT_TRUE(world::eventually([&] { return listed(id)->recorded_state() == pb::QUEUED; }));
+      stop(all);
+      Snapshot copy = cluster.etcd.snapshot();
+      if (state < 0) {
+        copy.damage(control::kQueue.key(id),
+                    [](pb::etcd::Entry& entry) { entry.mutable_key()->back() ^= 1; });
+      } else {
+        edit_entry(copy, id, [&](pb::Job& job) { job.set_state(pb::JobState(state)); });
+      }
+      cluster.etcd.roll_back(copy);
+      cluster.world.conditions().work_time = Seconds(0.001);
+      start(all);
+      EXPECT_TRUE(cluster.result(via, id)) << id;
+    }
+  });
+}
+
+using UnrecordedShares = Histories;
+
+TEST_P(UnrecordedShares, ThatAnEarlierFormatKeptInEtcdAloneOutliveTheVoters) {
+  cluster.run([&] {
+    solve("dam", 1);
+    sleep_for(kUntilAllIsQuiet);
+    Snapshot copy = cluster.etcd.snapshot();
+    edit_entry(copy, "dam", [](pb::Job& job) { job.add_shared_with("bob"); });
+    cluster.etcd.roll_back(copy);
+    sleep_for(kUntilAllIsQuiet);
+    lose_the_voters();
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("bob"));
+  });
+}
+
+TEST_P(UnrecordedShares, ThatWereEndedOnFullDisksGoOnRecordOnceThereIsRoom) {
+  cluster.run([&] {
+    solve("dam", 1), share("dam", "ann"), share("dam", "bob");
+    const auto try_to = [&](const std::string& reader, bool shared) {
+      return cluster.once_at(via, [&](Worker& worker) { return worker.jobs().share("dam", reader, shared); })
+          .ok();
+    };
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().total); });
+    for (int pages = 0; try_to("carl", pages % 2 == 0); ++pages) ASSERT_LT(pages, 100);
+    for (const char* reader : {"bob", "carl"}) ASSERT_FALSE(try_to(reader, false));
+    sleep_for(kUntilAllIsQuiet);
+    each(all, [](world::Node& node) { node.drive().set_taken_by_others(0); });
+    sleep_for(kUntilAllIsQuiet);
+    lose_the_voters();
+    EXPECT_THAT(listed("dam")->shared_with(), ElementsAre("ann"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Histories, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, RemovedWorkers, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, AnImport, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, ADamagedTable, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, UnrecordedShares, testing::Range(1, 3));
+
+}  // namespace
+}  // namespace farsolve::node
