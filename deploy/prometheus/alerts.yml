@@ -35,6 +35,24 @@ groups:
           summary: No voter of site {{ $labels.site }} answers. With four sites, losing one more pauses all jobs.
           runbook: docs/runbook.md#farsolvesitedown
 
+      - alert: FarsolveNoVoterToSpare
+        expr: >-
+          sum(min by (site) (farsolve_voters{state="down"})) > 0
+            and sum(max by (site) (farsolve_voters{state="live"})) - sum(min by (site) (farsolve_voters{state="down"})) <= 2
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: With {{ $value }} voters down, losing one more pauses all jobs.
+          runbook: docs/runbook.md#farsolvenovotertospare
+
+      - alert: FarsolveNoWorkerToSpare
+        expr: max(farsolve_spare_workers) <= 0 and sum(min by (site) (farsolve_workers{state="down"})) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: So many workers are down that no job or result can be stored, now or with one more.
+          runbook: docs/runbook.md#farsolvenoworkertospare
+
       - alert: FarsolveVoterDown
         expr: >-
           min by (site) (farsolve_voters{state="down"}) > 0 and max by (site) (farsolve_voters{state="live"}) > 0

@@ -187,10 +187,10 @@ class Doctor {
 
 }  // namespace
 
-Examination examine(job::Services services, control::Quorum quorum, store::Protection protection,
-                    bool thorough) {
+Examination examine(job::Services services, const std::vector<Member>& workers, control::Quorum quorum,
+                    store::Protection protection, bool thorough) {
   Examination found{thorough, std::move(quorum), protection};
-  for (const Member& member : services.directory.workers()) found.workers.push_back({member});
+  for (const Member& member : workers) found.workers.push_back({member});
   found.unix_time_s = services.runtime.cluster_time_s();
   Doctor(services, found).examine();
   std::ranges::sort(found.links, {}, [](const LinkReadings& link) { return std::tie(link.from, link.to); });

@@ -42,7 +42,7 @@ struct Examination {
 
 // Each worker talks to a few others, and a bounded number are busy at once. Unless it is `thorough`, it costs
 // each worker a self-test and a few small messages and writes. Needs no quorum. Waits in a fiber.
-Examination examine(job::Services services, control::Quorum quorum, store::Protection protection,
-                    bool thorough);
+Examination examine(job::Services services, const std::vector<Member>& workers, control::Quorum quorum,
+                    store::Protection protection, bool thorough);
 
 }  // namespace farsolve::diagnostics

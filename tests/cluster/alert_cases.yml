@@ -32,6 +32,7 @@ tests:
           - {labels: '{alertname="FarsolveUnreachable"}', value: 1}
           - {labels: '{alertname="FarsolveAwaitsRecovery"}', value: 1}
           - {labels: '{alertname="FarsolveVoterDown"}', value: 1}
+          - {labels: '{alertname="FarsolveNoVoterToSpare"}', value: 1}
           - {labels: '{alertname="FarsolveStragglers"}', value: 1}
           - {labels: '{alertname="FarsolveBlocksUnreadable"}', value: 1}
           - {labels: '{alertname="FarsolveRepairIsLate"}', value: 1}
@@ -42,3 +43,19 @@ tests:
           - {labels: '{alertname="FarsolveJobRestarted"}', value: 1}
           - {labels: '{alertname="FarsolveJobPaused"}', value: 1}
           - {labels: '{alertname="FarsolveQueueIsLate"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'farsolve_quorum{job="farsolve"}', values: 1+0x190}
+      - {series: 'farsolve_voters{site="a", state="live"}', values: 6+0x120 5+0x70}
+      - {series: 'farsolve_voters{site="a", state="down"}', values: 2+0x120 3+0x70}
+      - {series: 'farsolve_workers{site="a", state="down"}', values: 2+0x120 3+0x70}
+      - {series: farsolve_spare_workers, values: 1+0x120 0+0x70}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing", severity="page"}
+        eval_time: 119m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 180m
+        exp_samples:
+          - {labels: '{alertname="FarsolveNoVoterToSpare"}', value: 1}
+          - {labels: '{alertname="FarsolveNoWorkerToSpare"}', value: 1}

@@ -146,6 +146,20 @@ bool Generations::is_stranger_to(const pb::Root& root, const Roster& listed) {
   return roster.contains(self_.name) && !roster.at(self_.name).joining();
 }
 
+std::vector<Member> Generations::with_remembered(std::vector<Member> workers) {
+  for (const auto& [name, record] : roster_in(file_.get().roster())) {
+    if (!record.removed() && std::ranges::count(workers, name, &Member::name) == 0)
+      workers.push_back({.name = name,
+                         .site = record.site(),
+                         .address = record.address(),
+                         .threads = record.threads(),
+                         .memory = record.memory(),
+                         .live = true});
+  }
+  std::ranges::sort(workers, {}, &Member::name);
+  return workers;
+}
+
 Status Generations::check_may_join() {
   if (refused_by_ == 0 && (current() != 0 || is_blank(file_.get()) || !registry_.is_given_up(self_.name)))
     return {};

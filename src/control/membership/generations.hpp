@@ -47,6 +47,8 @@ class Generations {
 
   // Given the entry at kGenerationKey, joins or leaves. Throws Failure.
   void follow(const Entry& entry, ClusterId cluster);
+  // Adds the members that this disk knows, as if they were live. Sorted by name.
+  std::vector<Member> with_remembered(std::vector<Member> workers);
   // Fails if this disk was given up. The registry must be up to date.
   Status check_may_join();
   // Has the live workers join now, rather than at their next look.

@@ -11,12 +11,15 @@ void publish_expiry(KeyValue& etcd, const std::string& voter, std::chrono::sys_s
   while (!etcd.commit(note)) sleep_for(kRetry);
 }
 
-VoterExpiries voter_expiries(KeyValue& etcd) {
+VoterExpiries voter_expiries(KeyValue& etcd, const std::vector<VoterConfig>& voters) {
   VoterExpiries expiries;
   if (const auto seen = etcd.peek({{kExpiries.all()}})) {
     for (const Entry& entry : seen->reads[0])
       expiries[kExpiries.name(entry)] = std::atof(entry.value.c_str());
   }
+  std::erase_if(expiries, [&](const auto& each) {
+    return std::ranges::count(voters, each.first, &VoterConfig::name) == 0;
+  });
   return expiries;
 }
 

@@ -13,6 +13,10 @@ constexpr double kRequestsPerSecond = 1000, kLeastRequestsPerSecond = 10, kBurst
 constexpr std::size_t kMaxMessageLength = 8 * kKiB;
 // The number of requests bounds the memory of these. So a sender's sign of life never waits for a commit.
 constexpr Bytes kSmallDocument = 4 * kKiB;
+// They show no job, and tell an operator why the cluster waits.
+constexpr std::array kRoutesOfRecovery{
+    "/v1/recovery",           "/v1/cluster", "/v1/doctor",      "/v1/overview/cluster",
+    "/v1/overview/resources", "/metrics",    "/metrics/targets"};
 
 bool matches(std::string_view pattern, const std::vector<std::string>& path) {
   for (const std::string& segment : path) {
@@ -210,7 +214,8 @@ void Api::admit(HttpRequest& request, Access access) {
 
 Caller Api::authenticate(const HttpRequest& request, Access access) {
   using enum control::Accounts::Purpose;
-  const bool recovers = matches("/v1/recovery", request.path) || matches("/v1/cluster", request.path);
+  const bool recovers = std::ranges::any_of(
+      kRoutesOfRecovery, [&](const char* pattern) { return matches(pattern, request.path); });
   const Caller caller = worker_.accounts().authenticate(request.token, recovers ? recovery : any).value();
   if (caller.admin || (access != Access::admin && !request.caller.admin)) return caller;
   check_is_in_touch(worker_, request);

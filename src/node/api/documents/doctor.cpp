@@ -66,9 +66,12 @@ Json doctor_document(Worker& worker, bool forced) {
   // Without a quorum, jobs may be running on the other side of a cut, and the caller's token may be revoked.
   const auto idle =
       quorum.check() ? capture([&] { return forced || diagnostics::is_idle(services); }) : false;
-  diagnostics::Examination found =
-      diagnostics::examine(services, quorum, worker.required_data().protection(), idle && idle.value());
-  if (quorum.check()) found.voter_expiries = control::voter_expiries(worker.etcd());
+  std::vector<Member> workers = worker.members().workers();
+  if (!quorum.etcd_answers && workers.size() <= 1)
+    workers = worker.members().history().with_remembered(workers);
+  diagnostics::Examination found = diagnostics::examine(
+      services, workers, quorum, worker.required_data().protection(), idle && idle.value());
+  if (quorum.check()) found.voter_expiries = control::voter_expiries(worker.etcd(), worker.config().voters);
   Json document;
   offload(Lane::io, [&] { document = document_of(found); });
   return document;

@@ -8,10 +8,12 @@
 
 #include "control/voter/voter_certificates.hpp"
 #include "core/api/method.hpp"
+#include "core/api/parts.hpp"
 #include "core/probe.hpp"
 #include "net/tls/authority.hpp"
 #include "node/api/documents/documents.hpp"
 #include "node/api/documents/resource_meter.hpp"
+#include "store/coding/plan.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -54,11 +56,21 @@ void add_expiries(Page& page, Worker& worker) {
   add(net::tls::expiry_of(worker.config().tls.certificate).time_since_epoch().count(), {});
   const control::Quorum quorum = worker.members().quorum();
   if (!quorum.check() || quorum.coordinator != worker.config().name) return;
-  for (const auto& [voter, expiry_s] : control::voter_expiries(worker.etcd()))
+  for (const auto& [voter, expiry_s] : control::voter_expiries(worker.etcd(), worker.config().voters))
     add(expiry_s, {{"voter", voter}});
 }
 
+Index spare_workers(const ClusterView& cluster) {
+  std::vector<Member> workers;
+  for (const WorkerView& worker : cluster.workers) workers.push_back(worker.member);
+  std::ranges::sort(workers, {}, &Member::name);
+  const store::ClusterMap map(std::move(workers));
+  return std::ssize(map.live()) - store::least_live(kMaxPartBytes, map);
+}
+
 void add_nodes(Page& page, const ClusterView& cluster) {
+  page.add("farsolve_spare_workers", "Live workers, less those that it takes to store a job.",
+           spare_workers(cluster));
   for (const std::string& site : cluster.sites) {
     for (const char* state : {"idle", "busy", "straggling", "draining", "down"}) {
       const auto count = std::ranges::count_if(cluster.workers, [&](const WorkerView& worker) {
