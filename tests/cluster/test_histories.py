@@ -13,7 +13,8 @@ from farsolve_lab import Cluster, holds, wait_until
 
 def test_a_second_upgrade_does_not_go_by_a_worker_that_only_the_first_one_had(scratch: Path) -> None:
     def await_service(via: str) -> None:
-        wait_until(lambda: cluster.run("status", "cancelled", via=via, timeout=5).code == 0, via, timeout_s=180)
+        wait_until(lambda: cluster.run("status", "cancelled", via=via, timeout=5).code == 0, via,
+                   timeout_s=180)
 
     with Cluster(scratch / "cluster") as cluster:
         for folder in (cluster.folder, scratch / "copies"):

@@ -23,7 +23,7 @@ void drop_outvoted(Databases& databases, std::int64_t revision, std::size_t vote
 // revision with more than a minority of the voters is old, or is damaged where it counts its revisions.
 bool stands_apart(const pb::DatabaseFacts& own, const Databases& all, std::size_t voters) {
   const auto is_unlike = [&](const auto& other) {
-    return !own.contents().contains(other.second.revision()) &&
+    return !other.second.contents().empty() && !own.contents().contains(other.second.revision()) &&
            !other.second.contents().contains(own.revision());
   };
   const std::size_t unlike = std::ranges::count_if(all, is_unlike);
