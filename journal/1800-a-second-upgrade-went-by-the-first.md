@@ -14,10 +14,13 @@ Between two lines of generations the workers' count alone decided, even against 
 
 The losing side is given up with its data, and can be imported.
 
+Reading showed the mirror image. After a return to copies of the same format, one later disk's root rightly wins, but lists records that the copies never had. Their earlier records of those jobs were then void.
+Now they count if nothing later can be read. For that a root also lists each solved job's acknowledgement, in eight bytes.
+
 **Not built.** A root could say from which bookmark it was founded. But roots that 6eb1987f wrote do not, so the rule was needed anyway.
 
 **Left.** If the voters' disks are lost too, and more workers were added during the first upgrade than the cluster had, those still win. The disks are then the same as after a rollback of a minority.
 
-**Tests.** `Founding.OfASecondUpgrade*`, `Histories.WorkersFromBeforeAReturnToCopiesDoNotOutvoteIt`, and `test_histories.py` on the real disks of 35cd599.
+**Tests.** `Founding.OfASecondUpgrade*`, `Histories.*`, and `test_histories.py` on the real disks of 35cd599.
 
 **Cost.** If the voters are lost before a worker has first run the new release, that worker does not count towards the majority.

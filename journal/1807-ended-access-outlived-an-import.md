@@ -6,8 +6,8 @@
 
 **Cause.** An import ignored the records of shares, and the names of removed users.
 
-**Fix.** The last record of a job's shares in each generation is kept. So an import can find where the two sides parted, and ends just the shares that its workers ended since. It writes the outcome before it succeeds.
-Taking only the readers that both sides have was simpler, but would drop shares that were confirmed after the recovery.
+**Fix.** The last record of a job's shares in each generation is kept, marked so that it never counts. So an import can find where the two sides parted, and ends just the shares that its workers ended since. It writes the outcome before it succeeds.
+Taking only the readers that both sides have was simpler, but would drop shares that were confirmed after the recovery. The first version kept those records unmarked, and a forced recovery that lost only the latest would have gone by them.
 
 A removal that the imported workers know is completed, and the name is spent. If the name has a new token by then, that user stays, and the imported jobs under it become the first admin's.
 

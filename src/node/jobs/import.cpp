@@ -101,34 +101,40 @@ std::optional<pb::Job> Import::admit_jobs(std::span<StoredRecord> unheard, const
 void Import::admit_shares(std::span<const StoredRecord> unheard, const pb::Job& job,
                           std::vector<StoredRecord>& counted) {
   constexpr auto kEver = std::numeric_limits<std::uint64_t>::max();
-  const StoredRecord* theirs = latest_before(kEver, unheard, job);
-  const auto supersedes = [&](const StoredRecord& record) {
-    if (!is_of_shares(record)) return false;
-    const pb::RecordStamp &own = record.stamp, &other = theirs->stamp;
-    const control::Fence then{.ballot = other.generation()};
-    const auto reaches = [&](std::uint64_t revision) {
-      return then.raw(control::Revision(revision)) > 0 && revision >= other.revision();
+  std::vector<StoredRecord> known, theirs;
+  std::ranges::copy_if(counted, std::back_inserter(known), is_of_shares);
+  std::ranges::copy_if(unheard, std::back_inserter(known), [&](const StoredRecord& record) {
+    return record.stamp.superseded_in() != 0 &&
+           control::descends_from(inheritance_.line, record.stamp.superseded_in());
+  });
+  std::ranges::copy_if(unheard, std::back_inserter(theirs), [&](const StoredRecord& record) {
+    const auto covers_it = [&](const StoredRecord& own) {
+      return own.stamp.generation() == record.stamp.generation() &&
+             own.stamp.revision() >= record.stamp.revision();
     };
-    return reaches(own.imported_to()) || (own.generation() == other.generation() && reaches(own.revision()));
-  };
-  if (!theirs || std::ranges::any_of(counted, supersedes)) return;
+    return is_of_shares(record) && is_same_job(record.job, job) && std::ranges::none_of(known, covers_it);
+  });
+  if (theirs.empty()) return;
 
-  const StoredRecord* common = latest_before(theirs->stamp.revision(), counted, job);
-  const StoredRecord* ours = latest_before(kEver, counted, job);
-  pb::Job merged = ours ? ours->job : theirs->job;
-  if (theirs->job.pin().changed_at_s() > merged.pin().changed_at_s())
-    *merged.mutable_pin() = theirs->job.pin();
   const auto names = [&](const StoredRecord* shares, const std::string& reader) {
     return shares && std::ranges::count(control::readers_on_record(shares->job, job), reader) > 0;
   };
-  for (const std::string& reader : control::readers_on_record(merged, job)) {
-    if (ours ? names(common, reader) && !names(theirs, reader)
-             : std::ranges::count(job.shared_with(), reader) == 0)
-      control::remove_reader(merged, reader);
+  const StoredRecord* ours = latest_before(kEver, counted, job);
+  pb::Job merged = (ours ? ours : latest_before(kEver, theirs, job))->job;
+  for (const StoredRecord& record : theirs) {
+    if (record.job.pin().changed_at_s() > merged.pin().changed_at_s())
+      *merged.mutable_pin() = record.job.pin();
+    const StoredRecord* common = latest_before(record.stamp.revision(), known, job);
+    for (const std::string& reader : control::readers_on_record(merged, job)) {
+      if (ours ? names(common, reader) && !names(&record, reader)
+               : std::ranges::count(job.shared_with(), reader) == 0)
+        control::remove_reader(merged, reader);
+    }
+    keep_as_superseded(store_, record, inheritance_.generation).value();
   }
+  if (ours) keep_as_superseded(store_, *ours, inheritance_.generation).value();
   pb::RecordStamp stamp;
   stamp.set_revision(inheritance_.etcd.commit({})->revision);
-  stamp.set_imported_to(theirs->stamp.revision());
   counted.push_back(write(merged, kSharesIndex, stamp));
 }
 

@@ -286,15 +286,14 @@ void Records::erase_shares_before(const std::string& bucket, control::Revision r
                                   const std::string& reader) {
   std::vector<store::Holding> blocks = store_.inventory(bucket).value();
   std::erase_if(blocks, [](const store::Holding& block) { return block.id.index != kSharesIndex; });
-  const std::vector<StoredRecord> records = read_records(store_, blocks);
-  for (const StoredRecord& record : records) {
-    const auto displaces_it = [&](const StoredRecord& other) {
-      const auto written_at = control::Revision(other.stamp.revision());
-      if (reader.empty()) return written_at == revision && makes_needless(other.stamp, record.stamp);
-      return written_at < revision && control::has_reader(other.job, reader) &&
-             record.stamp.revision() <= other.stamp.revision();
-    };
-    if (std::ranges::any_of(records, displaces_it)) store_.erase(record.block.id);
+  const control::Ballot generation = members_.generation();
+  for (StoredRecord& record : read_records(store_, blocks)) {
+    if (!reader.empty() && !control::has_reader(record.job, reader)) continue;
+    if (record.stamp.superseded_in() != 0 || control::Revision(record.stamp.revision()) >= revision) continue;
+    // An import tells by it where its workers parted from the cluster.
+    if (reader.empty() && generation != 0 && record.stamp.generation() != generation)
+      std::ignore = keep_as_superseded(store_, record, generation);
+    store_.erase(record.block.id);
   }
 }
 

@@ -91,7 +91,18 @@ class Restorer {
   }
 
   bool counts(const StoredRecord& record) const {
-    return inheritance_.counts(record.stamp.generation(), item_of(record));
+    return record.stamp.superseded_in() == 0 &&
+           inheritance_.counts(record.stamp.generation(), item_of(record));
+  }
+
+  // Disks that have gone back to copies may have only an earlier record than the one that the root lists.
+  bool is_of_job_in_root(const StoredRecord& record) const {
+    const auto is_listed = [&](pb::JobState state) {
+      return std::ranges::binary_search(inheritance_.earlier.items(), item_of(record.job, state));
+    };
+    if (is_of_shares(record)) return false;
+    return is_listed(pb::DELETED) ||
+           (record.job.state() == pb::QUEUED && (is_listed(pb::FAILED) || is_listed(pb::CANCELLED)));
   }
 
   // A record that is not whole was never finished, so no client has seen it.
@@ -113,7 +124,11 @@ class Restorer {
   void take(std::vector<StoredRecord> records) {
     const auto entry = listed_.find(records.front().job.id());
     const pb::Job* listed = entry == listed_.end() ? nullptr : &entry->second;
-    const auto unheard = std::ranges::stable_partition(records, std::bind_front(&Restorer::counts, this));
+    const bool has_record = std::ranges::any_of(
+        records, [&](const auto& record) { return !is_of_shares(record) && counts(record); });
+    const auto unheard = std::ranges::stable_partition(records, [&](const StoredRecord& record) {
+      return counts(record) || (!has_record && !listed && is_of_job_in_root(record));
+    });
     std::vector<StoredRecord> others(unheard.begin(), unheard.end());
     records.erase(unheard.begin(), unheard.end());
     if (!others.empty())
@@ -152,6 +167,8 @@ class Restorer {
           continues(kept->job, record.job))
         outcome_.items.push_back(item_of(record));
     }
+    // Its acknowledgement does not tell its x, and so could not be found by is_of_job_in_root().
+    if (kept->job.state() == pb::SOLVED) outcome_.items.push_back(item_of(kept->job, pb::QUEUED));
     const std::string& id = kept->job.id();
     if (is_contested)
       amendments_.emplace_back(id, [](pb::Job& job) { return job.set_contested(true), Status(); });
@@ -188,11 +205,7 @@ class Restorer {
     const StoredRecord& latest = latest_of(records);
     if (job.state() == pb::DELETED || latest.job.timing().created_at_s() != job.timing().created_at_s())
       return;
-    for (const StoredRecord& record : records) {
-      if (std::ranges::none_of(records,
-                               [&](const auto& other) { return makes_needless(other.stamp, record.stamp); }))
-        outcome_.items.push_back(item_of(record));
-    }
+    outcome_.items.push_back(item_of(latest));
     auto readers = control::readers_on_record(latest.job, job);
     const auto is_unlisted = [&](const std::string& reader) {
       return listed && std::ranges::count(listed->shared_with(), reader) == 0;
@@ -237,9 +250,16 @@ std::vector<StoredRecord> read_records(store::Store& store, const std::vector<st
     const std::string_view fields = bytes ? unstamped(bytes->view(), block.id.bucket).value() : "";
     if (!bytes || !parse_bounded(fields, job) || !parse_bounded(fields, stamp))
       throw Failure(error(Code::unavailable, "the record in {} cannot be read now", block.id.bucket));
-    job.DiscardUnknownFields();
+    job.DiscardUnknownFields(), stamp.DiscardUnknownFields();
   }).value();
   return records;
+}
+
+Status keep_as_superseded(store::Store& store, StoredRecord record, control::Ballot generation) {
+  record.stamp.set_superseded_in(generation);
+  const std::string bytes = record_bytes(record.job, record.stamp);
+  const store::BlockId block{record.block.id.bucket, kSharesIndex, sha256(bytes)};
+  return capture([&] { store.put(block, Buffer::copy_of(bytes)).value(); });
 }
 
 std::uint64_t item_of(const StoredRecord& record) {

@@ -17,12 +17,8 @@ struct StoredRecord {
 
 std::vector<StoredRecord> read_records(store::Store& store, const std::vector<store::Holding>& blocks);
 inline bool is_of_shares(const StoredRecord& record) { return record.block.id.index == kSharesIndex; }
-// Of two records of shares. An import needs the last of each generation, to tell where its workers parted
-// from the cluster, and those that earlier imports wrote.
-inline bool makes_needless(const pb::RecordStamp& later, const pb::RecordStamp& earlier) {
-  return later.generation() == earlier.generation() && later.revision() > earlier.revision() &&
-         earlier.imported_to() == 0;
-}
+// Stores a copy of a record of shares that never counts. See RecordStamp.superseded_in.
+Status keep_as_superseded(store::Store& store, StoredRecord record, control::Ballot generation);
 // By which a root lists it.
 std::uint64_t item_of(const StoredRecord& record);
 // Of records that contradict each other, that of the later history comes first, and then the earlier one.

@@ -150,6 +150,30 @@ TEST_P(Histories, WorkersFromBeforeAReturnToCopiesDoNotOutvoteIt) {
   });
 }
 
+TEST_P(Histories, TheRootOfOneLaterDiskVoidsNoJobOfTheCopies) {
+  cluster.run([&] {
+    const std::string x = solve("solved", 1);
+    cluster.world.conditions().work_time = Seconds(0.5);
+    submit(System("unfinished", 24, 2));
+    stop(all);
+    cluster.world.conditions().work_time = Seconds(0.001);
+    const Snapshot voters = cluster.etcd.snapshot();
+    std::map<std::string, world::Drive::Snapshot> copies;
+    each(all, [&](world::Node& node) { copies.emplace(node.name(), node.drive().snapshot()); });
+    copies.erase("d2");
+    start(all);
+    const std::string later = x_of("unfinished");
+    erase("solved"), lose_the_voters(), stop(all);
+
+    for (const auto& [name, copy] : copies) cluster.world.node(name).drive().roll_back(copy);
+    cluster.world.node("d2").drive().remove("store").value();
+    cluster.etcd.roll_back(voters);
+    start(all);
+    EXPECT_EQ(x_of("solved"), x);
+    expect_close(x_of("unfinished"), later);
+  });
+}
+
 class RemovedWorkers : public Histories {
  protected:
   std::string solve_and_remove(const Names& names) {
