@@ -20,7 +20,7 @@ constexpr Index kLeastSpread = 16;
 constexpr double kLeastTimeout = 1.04;
 constexpr double kMostTimeout = 2.5;
 // For a user who has nothing running, so that a sweep that fills the cluster keeps nobody waiting.
-constexpr Index kSpareLowRankPlaces = 1;
+constexpr Index kSparePlaces = 1;
 constexpr Index kMostSlightJobsOnWorker = 8, kMostJobsOnMatrix = 64;
 // A job does not wait for one that has this many times its own length still to go. While it computes beside
 // older jobs, they do this many times as much (see ThreadScheduler).
@@ -99,11 +99,14 @@ void Reservations::fit_in(Reservation& reservation) const {
   Seconds busy{};
   Index company = 0;
   const auto is_own = [&](const Reservation& other) { return other.place->user == reservation.place->user; };
-  const bool has_spare = reservation.method == pb::LOW_RANK && !is_large(reservation, workers_) &&
-                         std::ranges::none_of(running_, is_own);
+  // Nothing tells how long a model's job will keep its place: its program may hang.
+  const auto is_model = [](const Reservation& other) { return other.place->outline.matrix().has_computed(); };
+  const bool has_spare = (reservation.method == pb::LOW_RANK || std::ranges::any_of(running_, is_model)) &&
+                         !is_large(reservation, workers_) && std::ranges::none_of(running_, is_own);
   const auto is_full = [&](const Load& load) {
-    if (reservation.is_slight()) return load.slight_jobs >= kMostSlightJobsOnWorker;
-    return load.jobs_by_method[reservation.method] >= kMostJobsOnWorker + has_spare * kSpareLowRankPlaces;
+    if (reservation.is_slight())
+      return load.slight_jobs >= kMostSlightJobsOnWorker + has_spare * kSparePlaces;
+    return load.jobs_by_method[reservation.method] >= kMostJobsOnWorker + has_spare * kSparePlaces;
   };
   const bool factors_densely =
       reservation.method == pb::DENSE && !reservation.place->finds_factors() && !reservation.is_slight();

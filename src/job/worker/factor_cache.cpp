@@ -68,7 +68,10 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
                factors->attempt.dtype() == plan.attempt().dtype(),
            "an attempt keeps its method and its precision");
   factors->model_bytes = scheduler::memory_of(plan.source().matrix().computed(), threads_);
-  make_room(*factors, size_of(*factors), running, memory);
+  const Need need = size_of(*factors);
+  factors->planned_bytes = need.factors + need.beside - scheduler::kFixedWorkingMemory +
+                           factors->model_bytes - scheduler::memory_of(plan.source().matrix().computed(), 0);
+  make_room(*factors, need, running, memory);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
   factors->pinned |= plan.source().pinned();
@@ -174,6 +177,15 @@ void FactorCache::make_room(HeldFactors& current, Need need, const std::set<Fact
       factors_.erase(other->attempt.factors());
     }
   }
+}
+
+Bytes FactorCache::peak_bytes() const {
+  Bytes sum = 0;
+  for (const auto& [id, factors] : factors_) {
+    sum += factors->in_use ? std::max(factors->planned_bytes, factors->memory_while_refining())
+                           : factors->memory_at_rest();
+  }
+  return sum;
 }
 
 void FactorCache::drop_if_idle(FactorsId id) {

@@ -32,6 +32,10 @@ class FactorCache {
                                           const std::set<FactorsId>& running, Bytes memory);
   // What the latest take() expected of the factors in use, its own among them.
   Bytes planned_bytes() const { return planned_bytes_; }
+  // Of all of them: the most that those in use will take, and what the others take now.
+  Bytes peak_bytes() const;
+  // Says whether there was one.
+  bool drop_oldest_cache(const std::set<FactorsId>& running, Instant since);
   void drop_if_idle(FactorsId id);
   // The same, unless they are set aside with another job.
   void give_up(FactorsId id, const std::string& job_id);
@@ -50,7 +54,6 @@ class FactorCache {
                              const std::function<std::shared_ptr<Kind>()>& make,
                              const std::function<Need(const Kind&)>& size_of);
   bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
-  bool drop_oldest_cache(const std::set<FactorsId>& running, Instant since);
   void make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running, Bytes memory);
 
   std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;

@@ -15,6 +15,7 @@
 #include "job/worker/low_rank/session.hpp"
 #include "job/worker/session/warm_memory.hpp"
 #include "job/worker/session_requests.hpp"
+#include "matrix/models/models.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
 #include "scheduler/memory_model.hpp"
 #include "scheduler/pause_meter.hpp"
@@ -44,6 +45,9 @@ class Worker::State {
     serve_control();
     registrations_.push_back(
         services_.store.on_drop([this](const std::string& bucket) { factor_cache_.give_up_matrix(bucket); }));
+    registrations_.push_back(services_.models.share_memory_with(
+        {[this] { return factor_cache_.peak_bytes(); },
+         [this] { return factor_cache_.drop_oldest_cache(running_factors(), now()); }}));
     scope_.spawn([this] { tidy(); });
   }
 
@@ -280,6 +284,14 @@ class Worker::State {
     }
   }
 
+  std::set<FactorsId> running_factors() const {
+    std::set<FactorsId> running;
+    for (const auto& [job_id, other] : job_entries_) {
+      if (!other->ended && other->factors) running.insert(*other->factors);
+    }
+    return running;
+  }
+
   // A job that was set aside may be back by the end of its eviction, so the room is counted again.
   auto take_factors(const auto& plan) {
     if (is_guest(plan.epoch()) && are_promised(plan.attempt().factors()))
@@ -287,11 +299,8 @@ class Worker::State {
     look_for_jobs_set_aside(plan.job_id());
     send_guests_away(plan.epoch(), plan.attempt().factors(), plan.job_id());
     for (;;) {
-      std::set<FactorsId> running;
-      for (const auto& [job_id, other] : job_entries_) {
-        if (!other->ended && other->factors) running.insert(*other->factors);
-      }
-      const auto factors = factor_cache_.take(plan, running, services_.directory.self().memory);
+      const auto factors = factor_cache_.take(plan, running_factors(), services_.directory.self().memory);
+      services_.models.make_way();
       const bool is_crowded =
           double(factor_cache_.planned_bytes()) > kMostWithGuests * double(services_.directory.self().memory);
       if (!is_guest(plan.epoch()) && is_crowded && send_guests_away(plan.epoch(), {}, plan.job_id()))

@@ -12,6 +12,7 @@ namespace {
 // It stays in the second cache from the kernel to the product, and is worth a call to the process.
 constexpr Bytes kTileBytes = 576 * kKiB;
 constexpr Index kTriesOnOneMachine = 3;
+constexpr Seconds kGrace{1};
 
 std::vector<Index> run_of(Index first, Index count) {
   std::vector<Index> indices(count);
@@ -51,7 +52,7 @@ Evaluator::Evaluator(const ModelLauncher& launcher, const pb::ComputedMatrix& mo
       dtype_(dtype) {}
 
 void Evaluator::start() {
-  auto process = launcher_.start(program_, data_, parameter_);
+  auto process = launcher_.start(program_, data_, parameter_, is_interrupted_);
   const Description said = process->description();
   const auto refuse = [](const std::string& reason) { throw ModelFailure(pb::ModelFault::PROGRAM, reason); };
   if (const Index most = kMaxOrder / numbers_per_entry(said.dtype); said.n > most)
@@ -140,6 +141,31 @@ std::optional<std::uint64_t> Evaluator::checksum_of(std::span<const Tile> tiles)
 ModelFailure Evaluator::fault_of_program(const std::string& reason) const {
   const std::string output = process_ ? process_->output() : "";
   return {pb::ModelFault::PROGRAM, output.empty() ? reason : reason + ". Its last output: " + output};
+}
+
+void offload_interruptibly(Lane lane, Evaluator& evaluator, const std::function<void(Evaluator&)>& work) {
+  std::exception_ptr thrown;
+  bool is_done = false;
+  Signal done;
+  Scope running;
+  running.spawn([&] {
+    offload(lane, [&] {
+      try {
+        work(evaluator);
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+    });
+    is_done = true, done.notify();
+  });
+  const std::shared_ptr<void> end_it(nullptr, [&](void*) {
+    const Shield shield;
+    if (done.wait_for(kGrace, [&] { return is_done; })) return;
+    evaluator.interrupt();
+    done.wait([&] { return is_done; });
+  });
+  done.wait([&] { return is_done; });
+  if (thrown) std::rethrow_exception(thrown);
 }
 
 }  // namespace farsolve::matrix

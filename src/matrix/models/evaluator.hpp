@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "core/runtime/fiber.hpp"
 #include "farsolve/job.pb.h"
 #include "matrix/models/keyed_checksum.hpp"
 #include "matrix/models/process.hpp"
@@ -39,6 +40,7 @@ class Evaluator {
   void end_process();
   // From any thread. The call that is under way fails, and so do all later ones.
   void interrupt();
+  bool is_interrupted() const { return is_interrupted_; }
 
  private:
   void start();
@@ -51,8 +53,12 @@ class Evaluator {
   Index n_;
   Dtype dtype_;
   std::mutex mutex_;  // for changes of these two
+  std::atomic<bool> is_interrupted_ = false;
   std::unique_ptr<ModelProcess> process_;
-  bool is_interrupted_ = false;
 };
+
+// Runs `work` on a thread of the lane, and waits in a fiber. If that is cancelled, a program that hangs must
+// not keep the thread until its limit, so the evaluator is interrupted unless `work` ends at once.
+void offload_interruptibly(Lane lane, Evaluator& evaluator, const std::function<void(Evaluator&)>& work);
 
 }  // namespace farsolve::matrix

@@ -3,11 +3,6 @@
 #include "core/probe.hpp"
 
 namespace farsolve::matrix {
-namespace {
-
-constexpr Seconds kGrace{1};
-
-}  // namespace
 
 Model::Model(const ModelLauncher& launcher, ModelFiles& files, Disk& disk, const Member& self,
              pb::ComputedMatrix computed, Index n, Dtype dtype)
@@ -27,29 +22,10 @@ void Model::run(const std::function<void(Evaluator&)>& work) {
   }
   std::unique_ptr<Evaluator> evaluator = std::move(idle_.back());
   idle_.pop_back();
-  std::exception_ptr thrown;
-  bool is_done = false;
-  Signal done;
-  Scope running;
-  running.spawn([&] {
-    offload(Lane::compute, [&] {
-      try {
-        work(*evaluator);
-      } catch (...) {
-        thrown = std::current_exception();
-      }
-    });
-    is_done = true, done.notify();
-  });
-  // If the caller is cancelled, a program that hangs must not keep the thread until its limit.
   const std::shared_ptr<void> give_back(nullptr, [&](void*) {
-    const Shield shield;
-    if (done.wait_for(kGrace, [&] { return is_done; })) return idle_.push_back(std::move(evaluator));
-    evaluator->interrupt();
-    done.wait([&] { return is_done; });
+    if (!evaluator->is_interrupted()) idle_.push_back(std::move(evaluator));
   });
-  done.wait([&] { return is_done; });
-  if (thrown) std::rethrow_exception(thrown);
+  offload_interruptibly(Lane::compute, *evaluator, work);
 }
 
 void Model::scan(Index part, const TileVisitor& visit) {

@@ -19,6 +19,10 @@ class Model {
   // Shows each of its tiles once, in order, on a compute thread.
   void scan(Index part, const TileVisitor& visit);
   const std::map<Index, std::uint64_t>& checksums() const { return checksums_; }
+  // Of the processes that wait for their next call, as their trial has measured them.
+  Bytes idle_bytes() const {
+    return std::ssize(idle_) * std::clamp<Bytes>(computed_.process_bytes(), 0, 1024 * kGiB);
+  }
 
  private:
   bool scan_cached(Index part, std::vector<Tile> tiles, const Buffer& place, const TileVisitor& visit);

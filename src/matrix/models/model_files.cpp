@@ -4,6 +4,7 @@
 #include "core/validation.hpp"
 #include "farsolve/model.pb.h"
 #include "matrix/models/in_turn.hpp"
+#include "matrix/models/process.hpp"
 
 namespace farsolve::matrix {
 namespace {
@@ -11,7 +12,13 @@ namespace {
 static_assert(kModelPartBytes == store::kBlobBlockSize);
 
 constexpr Index kChildren = 4;
-constexpr Seconds kKeptFor{120}, kTidyInterval{10}, kLongestFetch{120};
+constexpr Seconds kKeptFor{120}, kTidyInterval{1}, kLongestFetch{120};
+constexpr Seconds kLookForRoom{0.1}, kJobWaits{30}, kGuestWaits{600};
+// For the worker's messages, its store and its own code. A single file may come closer to the limit.
+constexpr Bytes kLeftFree = 350 * kMiB, kLeftFreeByOne = 256 * kMiB;
+// Small files share this part of what is left free, so that they wait for no job.
+constexpr Index kMemoryPerSmallFiles = 16;
+constexpr Index kMemoryPerFetch = 4;  // each source that is asked may send the whole file
 constexpr Index kMemoryPerIdleFiles = 32;
 // For each level that the file comes down, before the next one up is asked as well.
 constexpr Seconds kLeastPatience{0.3};
@@ -30,31 +37,132 @@ std::vector<Address> ancestors_of(const Member& self, std::vector<Member> worker
 
 }  // namespace
 
-ModelFiles::ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory)
-    : rpc_(rpc), store_(store), directory_(directory), tidying_(runtime), fetching_ahead_(runtime) {
+Bytes largest_model_file(Bytes memory) {
+  return std::max(memory / kMemoryPerSmallFiles, memory - kLeftFreeByOne) / 2;
+}
+
+ModelFiles::ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory,
+                       Neighbours neighbours)
+    : rpc_(rpc),
+      store_(store),
+      directory_(directory),
+      neighbours_(std::move(neighbours)),
+      tidying_(runtime),
+      fetching_ahead_(runtime) {
   service_ = rpc.serve<pb::GetModelFile, pb::GetModelFile>([this](const pb::GetModelFile& request, Buffer) {
-    return With<pb::GetModelFile>{{}, request.has_file() ? get(request.file()) : Buffer()};
+    return With<pb::GetModelFile>{{}, request.has_file() ? get_if_room(request.file()) : Buffer()};
   });
   hints_ = rpc.listen<pb::GetModelFile>([this](const Address&, const pb::GetModelFile& hint, Buffer) {
-    if (fetching_ahead_.size() == 0) fetching_ahead_.spawn([this, hint] { get(hint.file()); });
+    if (fetching_ahead_.size() == 0)
+      fetching_ahead_.spawn([this, hint] { std::ignore = capture([&] { get_if_room(hint.file()); }); });
   });
 }
 
-Buffer ModelFiles::get(const pb::Blob& blob, Route route) {
+std::shared_ptr<ModelFiles::File> ModelFiles::entry_of(const pb::Blob& blob) {
   validate(is_below(blob.size() - 1, kMaxModelBytes) &&
                blob.digests_size() == ceil_div(blob.size(), kModelPartBytes),
            "a model's file has a digest for each part");
   if (tidying_.size() == 0) {
     tidying_.spawn([this] {
-      while (!files_.empty()) sleep_for(kTidyInterval), forget_unwanted();
+      while (!files_.empty()) sleep_for(kTidyInterval), forget_unwanted(), make_way();
     });
   }
   const auto file = files_.try_emplace(blob.SerializeAsString(), std::make_shared<File>()).first->second;
+  file->cost = 2 * blob.size();
   file->wanted_at = now();
   forget_unwanted();
-  const auto turn = file->fetching.acquire();
-  if (file->bytes.empty()) file->bytes = fetch(blob, route);
-  return file->bytes;
+  return file;
+}
+
+std::shared_ptr<void> ModelFiles::claim_for_job(const pb::Blob& file) { return entry_of(file)->claims; }
+
+Buffer ModelFiles::get(const pb::Blob& blob, Route route) {
+  const auto file = entry_of(blob);
+  const auto refuse = [&] {
+    throw ModelFailure(pb::ModelFault::MACHINE,
+                       fmt::format("{} lacks the {} MB of memory that the model's file takes",
+                                   directory_.self().name, file->cost / 1'000'000));
+  };
+  if (blob.size() > largest_model_file(directory_.self().memory)) refuse();
+  for (const Instant began = now(); !try_to_count(*file);) {
+    if (neighbours_.drop_cached_factors()) continue;
+    if (now() - began > (file->is_of_job() ? kJobWaits : kGuestWaits)) refuse();
+    sleep_for(kLookForRoom);
+  }
+  return read(*file, blob, route);
+}
+
+// For another worker, which can also ask the store, or for a job that has yet to start.
+Buffer ModelFiles::get_if_room(const pb::Blob& blob) {
+  const auto file = entry_of(blob);
+  if (try_to_count(*file)) return read(*file, blob, Route::tree);
+  throw Failure(error(Code::unavailable, "{} has no room for the model's file", directory_.self().name));
+}
+
+Buffer ModelFiles::read(File& file, const pb::Blob& blob, Route route) {
+  require(file.is_counted, "a file is counted before it is fetched");
+  const std::shared_ptr<Buffer> bytes = file.bytes;
+  const auto turn = file.fetching.acquire();
+  if (bytes->empty()) *bytes = fetch(blob, route);
+  return {{bytes, bytes->data()}, bytes->size()};
+}
+
+bool ModelFiles::fits(const File& file) const {
+  const Bytes memory = directory_.self().memory, for_small = memory / kMemoryPerSmallFiles;
+  Bytes small = 0, large = 0;
+  bool has_large_guests = false;
+  for (const auto& [key, other] : files_) {
+    // A job's file that waits for room comes before the guests.
+    if (other.get() == &file || !(other->is_counted || (other->is_of_job() && !file.is_of_job()))) continue;
+    (other->cost <= for_small ? small : large) += other->cost;
+    has_large_guests |= other->cost > for_small && !other->is_of_job();
+  }
+  if (small + file.cost <= for_small) return true;
+  // A job's tiles have been fitted around its file.
+  const Bytes beside = file.is_of_job() && !has_large_guests ? 0 : neighbours_.bytes();
+  return std::max<Bytes>(0, small - for_small) + large + file.cost + beside +
+             (large > 0 ? kLeftFree : kLeftFreeByOne) <=
+         memory;
+}
+
+bool ModelFiles::is_crowded() const {
+  Bytes taken = neighbours_.bytes();
+  for (const auto& [key, file] : files_) taken += file->is_counted ? file->cost : 0;
+  const Bytes memory = directory_.self().memory;
+  return taken > std::max(memory / kMemoryPerSmallFiles, memory - kLeftFree);
+}
+
+bool ModelFiles::is_idle(const std::shared_ptr<File>& file) {
+  return file.use_count() == 1 && file->bytes.use_count() == 1 && !file->is_of_job();
+}
+
+bool ModelFiles::free_something_idle() {
+  return std::erase_if(files_, [](const auto& entry) { return is_idle(entry.second); }) > 0 ||
+         neighbours_.close_idle_model();
+}
+
+bool ModelFiles::try_to_count(File& file) {
+  while (!(file.is_counted && file.is_of_job()) && !fits(file)) {
+    if (free_something_idle()) continue;
+    // Those who wait for it again must not keep it in memory.
+    if (file.bytes.use_count() == 1) *file.bytes = {}, file.is_counted = false;
+    return false;
+  }
+  if (!std::exchange(file.is_counted, true)) make_way();
+  return true;
+}
+
+void ModelFiles::make_way() {
+  while (is_crowded() && free_something_idle()) continue;
+}
+
+void ModelFiles::wait_until_in_the_way(const pb::Blob& blob) {
+  for (const auto file = entry_of(blob);;) {
+    sleep_for(kLookForRoom);
+    while (file->is_counted && !file->is_of_job() && !fits(*file)) {
+      if (!free_something_idle() && !neighbours_.drop_cached_factors()) return;
+    }
+  }
 }
 
 void ModelFiles::forget_unwanted() {
@@ -62,15 +170,17 @@ void ModelFiles::forget_unwanted() {
   for (const auto& [key, file] : files_) latest_first.emplace(file->wanted_at, key);
   for (Bytes kept = 0; const auto& [wanted_at, key] : latest_first) {
     const bool stays = now() - wanted_at < kKeptFor && kept <= directory_.self().memory / kMemoryPerIdleFiles;
-    kept += files_.at(key)->bytes.size();
-    if (!stays && files_.at(key).use_count() == 1) files_.erase(key);
+    kept += files_.at(key)->bytes->size();
+    if (!stays && is_idle(files_.at(key))) files_.erase(key);
   }
 }
 
 Buffer ModelFiles::fetch(const pb::Blob& file, Route route) {
   std::vector<Address> sources;
   if (route == Route::tree) sources = ancestors_of(directory_.self(), directory_.workers());
-  const Index ancestors = std::ssize(sources);
+  const Index affordable = std::max<Index>(1, directory_.self().memory / kMemoryPerFetch / file.size());
+  const Index ancestors = std::min(std::ssize(sources), affordable);
+  sources.resize(ancestors);
   sources.push_back(rpc_.address());
   const Seconds patience =
       double(ancestors) * (kLeastPatience + Seconds(double(file.size()) / kBytesPerSecondOfPatience));

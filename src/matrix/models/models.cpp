@@ -13,6 +13,10 @@ constexpr Index kMostIdle = 1;
 constexpr Index kRhsRowsInOneTurn = 960;  // on a compute thread, which running jobs want too
 // A trial holds one of the few threads for blocking calls, and a program that hangs holds it until its limit.
 constexpr Index kMostTrials = 3, kMostTrialsOfOneUser = 2;
+// After so long without one of those it takes a compute thread, which a program cannot keep.
+constexpr Seconds kPatienceWithTrials{3};
+constexpr Seconds kWantedInterval{1};
+constexpr Index kMostUnconfirmed = 6;
 
 }  // namespace
 
@@ -24,16 +28,32 @@ Seconds longest_call(const Settings& settings) {
   return 4 * Seconds(settings.model_open_cpu_s + settings.model_request_cpu_s);
 }
 
+Result<With<pb::ModelTrial>> ask_for_trial(Rpc& rpc, const Address& worker, pb::TryModel request,
+                                           Seconds timeout) {
+  pb::TrialWanted wanted;
+  wanted.set_ticket(this_runtime().random() | 1);
+  request.set_ticket(wanted.ticket());
+  Scope reminding;
+  reminding.spawn([&] {
+    for (;;) sleep_for(kWantedInterval), rpc.tell(worker, wanted, {}, Priority::urgent);
+  });
+  return rpc.call<pb::ModelTrial>(worker, request, timeout);
+}
+
 Models::Models(Runtime& runtime, Rpc& rpc, Disk& disk, store::Store& store, const Directory& directory,
                const ModelLauncher* launcher)
     : disk_(disk),
       directory_(directory),
       launcher_(launcher),
-      files_(runtime, rpc, store, directory),
+      files_(runtime, rpc, store, directory, neighbours_of_files()),
       all_trials_(kMostTrials),
       scope_(runtime) {
   services_.push_back(rpc.serve<pb::TryModel, pb::ModelTrial>(
       [this](const pb::TryModel& request, Buffer) { return try_out(request); }));
+  services_.push_back(
+      rpc.listen<pb::TrialWanted>([this](const Address&, const pb::TrialWanted& wanted, Buffer) {
+        if (unconfirmed_.contains(wanted.ticket())) unconfirmed_[wanted.ticket()] = 0;
+      }));
   services_.push_back(rpc.serve<pb::ComputeRhs, pb::ModelTrial>(
       [this](const pb::ComputeRhs& request, Buffer) { return compute_rhs(request); }));
   services_.push_back(
@@ -52,7 +72,29 @@ const ModelLauncher& Models::launcher_for(const pb::ComputedMatrix& computed) co
   throw ModelFailure(pb::ModelFault::MACHINE, fmt::format("{} cannot run models.", directory_.self().name));
 }
 
+ModelFiles::Neighbours Models::neighbours_of_files() {
+  const auto bytes = [this] {
+    Bytes sum = tiles_.expired() ? 0 : tiles_.lock()->bytes();
+    for (const auto& [key, kept] : models_) sum += kept.model.use_count() == 1 ? kept.model->idle_bytes() : 0;
+    return sum;
+  };
+  const auto is_idle = [](const auto& entry) { return entry.second.model.use_count() == 1; };
+  return {bytes, [=, this] { return std::erase_if(models_, is_idle) > 0; },
+          [this] { return !tiles_.expired() && tiles_.lock()->drop_a_cache(); }};
+}
+
+std::shared_ptr<void> Models::share_memory_with(Tiles tiles) {
+  const auto shared = std::make_shared<Tiles>(std::move(tiles));
+  tiles_ = shared;
+  return shared;
+}
+
 std::shared_ptr<Model> Models::open(const pb::ComputedMatrix& computed, Index n, Dtype dtype) {
+  const auto model = find_or_make(computed, n, dtype);
+  return {model.get(), [model, claim = files_.claim_for_job(computed.file())](Model*) {}};
+}
+
+std::shared_ptr<Model> Models::find_or_make(const pb::ComputedMatrix& computed, Index n, Dtype dtype) {
   const ModelLauncher& launcher = launcher_for(computed);
   Kept& kept = models_[fmt::format("{} {} {}", n, name_of(dtype), computed.SerializeAsString())];
   if (!kept.model)
@@ -81,19 +123,40 @@ std::shared_ptr<void> Models::hear_reports(Epoch epoch, Referee referee) {
   return {nullptr, [this, epoch](void*) { referees_.erase(epoch); }};
 }
 
-With<pb::ModelTrial> Models::try_out(const pb::TryModel& request) {
-  const ModelLauncher& launcher = launcher_for(request.model());
-  const auto bucket = parse_bucket_name(request.model().file().bucket());
-  validate(bucket.has_value(), "a model has an owner");
+// `work` begins again whenever a job has needed the file's memory.
+void Models::as_guest(const pb::Blob& file, const std::function<void()>& work) {
+  for (bool done = false; !done; files_.make_way())
+    race({[&] { work(), done = true; }, [&] { files_.wait_until_in_the_way(file); }}).value();
+}
+
+pb::ModelTrial Models::try_in_turn(const pb::TryModel& request, const std::string& user) {
   const Buffer file = files_.get(request.model().file(),
                                  request.n() == 0 ? ModelFiles::Route::store : ModelFiles::Route::tree);
   std::erase_if(trials_, [](const auto& of_user) { return of_user.second.expired(); });
-  std::weak_ptr<Semaphore>& listed = trials_[owner_of(bucket->job_id)];
+  std::weak_ptr<Semaphore>& listed = trials_[user];
   const auto of_user = listed.expired() ? std::make_shared<Semaphore>(kMostTrialsOfOneUser) : listed.lock();
   listed = of_user;
-  const auto users_turn = of_user->acquire(), turn = all_trials_.acquire();
+  const auto users_turn = of_user->acquire();
+  Semaphore::Permit turn;
+  Lane lane = Lane::compute;
+  race({[&] { turn = all_trials_.acquire(), lane = Lane::io; }, [] { sleep_for(kPatienceWithTrials); }})
+      .value();
+  return try_model(*launcher_, request, file, lane);
+}
+
+With<pb::ModelTrial> Models::try_out(const pb::TryModel& request) {
+  launcher_for(request.model());
+  const auto bucket = parse_bucket_name(request.model().file().bucket());
+  validate(bucket.has_value(), "a model has an owner");
   With<pb::ModelTrial> trial;
-  offload(Lane::io, [&] { trial.message = try_model(launcher, request, file); });
+  const auto run = [&] { trial.message = try_in_turn(request, owner_of(bucket->job_id)); };
+  // Intervals are counted, so a pause of this worker is only one.
+  const auto until_unwanted = [&, ticket = request.ticket()] {
+    const std::shared_ptr<void> forget(nullptr, [&](void*) { unconfirmed_.erase(ticket); });
+    while (ticket == 0 || unconfirmed_[ticket]++ < kMostUnconfirmed) sleep_for(kWantedInterval);
+    throw Failure(error(Code::unavailable, "nobody has asked after the trial for a while"));
+  };
+  race({[&] { as_guest(request.model().file(), run); }, until_unwanted}).value();
   return trial;
 }
 
@@ -105,7 +168,7 @@ With<pb::ModelTrial> Models::compute_rhs(const pb::ComputeRhs& request) {
   With<pb::ModelTrial> reply;
   const auto compute = [&] {
     try {
-      const auto model = open(request.model(), request.n(), request.dtype());
+      const auto model = find_or_make(request.model(), request.n(), request.dtype());
       std::vector<Buffer> pieces;
       for (Index done = 0; done < request.rows(); done += kRhsRowsInOneTurn) {
         const Index rows = std::min(kRhsRowsInOneTurn, request.rows() - done);
@@ -122,7 +185,7 @@ With<pb::ModelTrial> Models::compute_rhs(const pb::ComputeRhs& request) {
     sleep_for(Seconds(request.timeout_s()));
     throw Failure(error(Code::unavailable, "the model takes too long"));
   };
-  race({compute, until_nobody_waits}).value();
+  race({[&] { as_guest(request.model().file(), compute); }, until_nobody_waits}).value();
   return reply;
 }
 

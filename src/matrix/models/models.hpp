@@ -10,6 +10,10 @@ bool may_run(const Member& worker, const pb::ComputedMatrix& computed);
 // For how long to wait for a worker that runs a model. The program's limits are in CPU time.
 Seconds longest_call(const Settings& settings);
 
+// Has that worker try the model. The trial ends soon after this call does, however that ends.
+Result<With<pb::ModelTrial>> ask_for_trial(Rpc& rpc, const Address& worker, pb::TryModel request,
+                                           Seconds timeout);
+
 // The models that one worker runs. One stays for a while after its job's epoch, for the next epoch or load
 // case.
 class Models {
@@ -20,11 +24,21 @@ class Models {
   Models(Runtime& runtime, Rpc& rpc, Disk& disk, store::Store& store, const Directory& directory,
          const ModelLauncher* launcher);
 
-  // Never waits. Throws Failure.
+  // For a running job. Never waits. Throws Failure.
   std::shared_ptr<Model> open(const pb::ComputedMatrix& computed, Index n, Dtype dtype);
   // For as long as the result lives, `referee` is given the reports of that epoch. It refuses one by a
   // Failure.
   [[nodiscard]] std::shared_ptr<void> hear_reports(Epoch epoch, Referee referee);
+
+  // The jobs' tiles on this worker. Neither function waits.
+  struct Tiles {
+    std::function<Bytes()> bytes;        // at their planned peak
+    std::function<bool()> drop_a_cache;  // says whether there was one
+  };
+  // For as long as the result lives, models take only the memory that those leave.
+  [[nodiscard]] std::shared_ptr<void> share_memory_with(Tiles tiles);
+  // Call it when their plans have grown. Never waits.
+  void make_way() { files_.make_way(); }
 
  private:
   struct Kept {
@@ -35,16 +49,22 @@ class Models {
   const ModelLauncher& launcher_for(const pb::ComputedMatrix& computed) const;
   With<pb::ModelTrial> try_out(const pb::TryModel& request);
   With<pb::ModelTrial> compute_rhs(const pb::ComputeRhs& request);
+  std::shared_ptr<Model> find_or_make(const pb::ComputedMatrix& computed, Index n, Dtype dtype);
+  void as_guest(const pb::Blob& file, const std::function<void()>& work);
+  pb::ModelTrial try_in_turn(const pb::TryModel& request, const std::string& user);
   void close_idle();
+  ModelFiles::Neighbours neighbours_of_files();
 
   Disk& disk_;
   const Directory& directory_;
   const ModelLauncher* const launcher_;
-  ModelFiles files_;
+  std::weak_ptr<Tiles> tiles_;
   std::map<std::string, Kept> models_;
+  ModelFiles files_;
   std::map<Epoch, Referee> referees_;
   std::map<std::string, std::weak_ptr<Semaphore>> trials_;  // by the models' owner
   Semaphore all_trials_;
+  std::map<std::uint64_t, Index> unconfirmed_;  // by a trial's ticket: the intervals since it was last wanted
   Scope scope_;
   std::vector<Rpc::Registration> services_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <span>
 #include <vector>
@@ -54,9 +55,9 @@ class ModelLauncher {
 
   // Equal on machines that are expected to run a program alike, and never zero.
   virtual std::uint64_t processor() const = 0;
-  // Blocks, and throws ModelFailure.
-  virtual std::unique_ptr<ModelProcess> start(const Buffer& program, const Buffer& data,
-                                              double parameter) const = 0;
+  // Blocks, and throws ModelFailure: soon, once `is_stopped` is set. That must outlive the process.
+  virtual std::unique_ptr<ModelProcess> start(const Buffer& program, const Buffer& data, double parameter,
+                                              const std::atomic<bool>& is_stopped) const = 0;
 };
 
 }  // namespace farsolve::matrix

@@ -103,9 +103,14 @@ class SandboxedLauncher final : public ModelLauncher {
   explicit SandboxedLauncher(sandbox::Limits limits) : limits_(limits) {}
 
   std::uint64_t processor() const override { return processor_; }
-  std::unique_ptr<ModelProcess> start(const Buffer& program, const Buffer& data,
-                                      double parameter) const override {
-    return std::make_unique<SandboxedProcess>(seal(program, data), parameter, limits_);
+  std::unique_ptr<ModelProcess> start(const Buffer& program, const Buffer& data, double parameter,
+                                      const std::atomic<bool>& is_stopped) const override {
+    sandbox::Limits limits = limits_;
+    limits.while_waiting = [&is_stopped] {
+      if (is_stopped) throw Failure(error(sandbox::kMachinesFault, "the model was stopped"));
+      ComputeLane::end_turn_after(kLongestTurn);
+    };
+    return std::make_unique<SandboxedProcess>(seal(program, data), parameter, limits);
   }
 
  private:
@@ -140,8 +145,7 @@ std::unique_ptr<ModelLauncher> sandboxed_launcher(const Settings& settings, Byte
       std::clamp(memory / kMemoryPerModel / settings.threads, kLeastModelMemory, kMostModelMemory);
   return std::make_unique<SandboxedLauncher>(
       sandbox::Limits{settings.model_memory_mb > 0 ? settings.model_memory_mb * kMiB : usual,
-                      Seconds(settings.model_open_cpu_s), Seconds(settings.model_request_cpu_s),
-                      [] { ComputeLane::end_turn_after(kLongestTurn); }});
+                      Seconds(settings.model_open_cpu_s), Seconds(settings.model_request_cpu_s)});
 }
 
 }  // namespace farsolve::matrix

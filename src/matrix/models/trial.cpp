@@ -78,10 +78,13 @@ pb::ModelTrial run_twice(Evaluator& evaluator, const pb::TryModel& request) {
 
 }  // namespace
 
-pb::ModelTrial try_model(const ModelLauncher& launcher, const pb::TryModel& request, const Buffer& file) {
+pb::ModelTrial try_model(const ModelLauncher& launcher, const pb::TryModel& request, const Buffer& file,
+                         Lane lane) {
   try {
     Evaluator evaluator(launcher, request.model(), file, request.n(), request.dtype());
-    return run_twice(evaluator, request);
+    pb::ModelTrial trial;
+    offload_interruptibly(lane, evaluator, [&](Evaluator&) { trial = run_twice(evaluator, request); });
+    return trial;
   } catch (const ModelFailure& failure) {
     pb::ModelTrial trial;
     *trial.mutable_fault() = failure.fault;

@@ -1,10 +1,13 @@
 #pragma once
 
+#include "core/runtime/runtime.hpp"
 #include "matrix/models/process.hpp"
 
 namespace farsolve::matrix {
 
-// Runs the model in two processes, one after the other, which must give the same bits. Blocks.
-pb::ModelTrial try_model(const ModelLauncher& launcher, const pb::TryModel& request, const Buffer& file);
+// Runs the model in two processes, one after the other, which must give the same bits. Waits in a fiber,
+// for a thread of the lane.
+pb::ModelTrial try_model(const ModelLauncher& launcher, const pb::TryModel& request, const Buffer& file,
+                         Lane lane);
 
 }  // namespace farsolve::matrix

@@ -12,6 +12,21 @@ namespace farsolve::node {
 namespace {
 
 constexpr Index kRhsBlocksAtOnce = 4;
+constexpr Seconds kLookAtJob{1};
+
+// Runs `work`, which a program that hangs can prolong for minutes, unless the job ends first.
+void while_job_lives(control::JobTable& table, const std::string& id, const std::function<void()>& work) {
+  const auto is_over = [](const Result<pb::Job>& job) {
+    return job ? job->state() == pb::CANCELLED || job->state() == pb::DELETED
+               : job.error().code == Code::not_found;
+  };
+  const auto watch = [&] {
+    do sleep_for(kLookAtJob);
+    while (!is_over(table.peek(id)) || !is_over(table.get(id)));
+    throw Failure(error(Code::conflict, "job {} was cancelled or deleted while its model was run", id));
+  };
+  race({work, watch}).value();
+}
 
 // Returns the digests of b's blocks, or none after a fault.
 std::vector<Digest> store_own_rhs(ModelInput& input, store::Store& store, const std::string& bucket) {
@@ -75,9 +90,14 @@ Status Uploads::put_model_part(const std::string& id, Index index, const Digest&
 // A trial that fails may only lack the file, which the client must then be told to send.
 ModelInput Uploads::try_model(const Submission& submission) {
   const pb::ComputedMatrix model = matrix_of_model(submission.job_id, *submission.model).computed();
-  auto input = capture([&] { return ModelInput(rpc_, members_, settings_, model, submission.computes_rhs); });
-  if (!input && input.error().code == Code::unavailable) secure_model(store_, members_, submission).value();
-  return std::move(input).value();
+  std::optional<ModelInput> input;
+  const Status tried = capture([&] {
+    while_job_lives(table_, submission.job_id,
+                    [&] { input.emplace(rpc_, members_, settings_, model, submission.computes_rhs); });
+  });
+  if (!tried && tried.error().code == Code::unavailable) secure_model(store_, members_, submission).value();
+  tried.value();
+  return std::move(*input);
 }
 
 // Returns the job that holds the id now.
@@ -121,7 +141,8 @@ pb::Job Uploads::seal_model(const pb::Job& found, Submission submission) {
     job = open_as(submission.shape = {trial.n(), trial.rhs_count(), trial.dtype()});
     if (job.state() != pb::UPLOADING) return job;
     submission.rhs_is_vector = trial.rhs_count() == 1;
-    submission.rhs_parts = store_own_rhs(input, store_, rhs_bucket());
+    while_job_lives(table_, job.id(),
+                    [&] { submission.rhs_parts = store_own_rhs(input, store_, rhs_bucket()); });
   }
   if (trial.has_fault()) submission.failure = trial.fault().reason();
   if (!trial.has_fault()) greeter_.announce(submission.shape.matrix_size());

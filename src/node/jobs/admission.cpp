@@ -4,6 +4,7 @@
 
 #include "core/api/job_id.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "matrix/models/model_files.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "scheduler/cost_model.hpp"
 #include "scheduler/exposure.hpp"
@@ -83,6 +84,17 @@ Status check_capacity(const Shape& shape, std::vector<Member> workers, const sto
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   const Index count = std::ssize(workers);
   if (count == 0) return error(Code::unavailable, "no worker is taking jobs");
+  const auto can_run = [&](const Member& worker) {
+    return shape.model_size <= matrix::largest_model_file(worker.memory);
+  };
+  if (2 * std::ranges::count_if(workers, can_run) <= count) {
+    const Bytes least = std::ranges::min(workers, {}, &Member::memory).memory;
+    return error(Code::invalid,
+                 "the model is too large for this cluster: its program and data have {:.0f} MB, and a worker "
+                 "with {:.2f} GB of memory can run {:.0f} MB",
+                 1e3 * gigabytes(shape.model_size), gigabytes(least),
+                 1e3 * gigabytes(matrix::largest_model_file(least)));
+  }
   Bytes memory = 0, disk = 0;
   for (const Member& worker : workers) memory += worker.memory, disk += worker.disk_total;
   const Bytes dense = scheduler::memory_needed(shape.matrix_size(), count);

@@ -40,8 +40,8 @@ std::vector<Address> some_of(const std::vector<Member>& workers, Index first, In
 }
 
 // A machine's fault is a reason to ask another.
-With<pb::ModelTrial> call(Rpc& rpc, const Address& worker, const auto& request, Seconds timeout) {
-  const With<pb::ModelTrial> reply = rpc.call<pb::ModelTrial>(worker, request, timeout).value();
+With<pb::ModelTrial> unless_machines_fault(const Result<With<pb::ModelTrial>>& outcome) {
+  const With<pb::ModelTrial>& reply = outcome.value();
   if (reply.message.fault().blame() != pb::ModelFault::MACHINE) return reply;
   throw Failure({Code::unavailable, reply.message.fault().reason()});
 }
@@ -141,8 +141,9 @@ Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
   pb::TryModel request;
   *request.mutable_model() = model_;
   request.set_times_rhs(needs_rhs_);
-  return matrix::first_in_turn(rpc_, asked, kPatienceWithTrial,
-                               [&](Index i) { return call(rpc_, asked[i], request, timeout_).message; });
+  return matrix::first_in_turn(rpc_, asked, kPatienceWithTrial, [&](Index i) {
+    return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_)).message;
+  });
 }
 
 Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
@@ -173,7 +174,8 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
     // If all are late, they are only busy, and asking more would make that worse.
     const auto ask = [&](Index i) {
       changed.wait([&] { return failures >= i || 2 * done >= shares - 1; });
-      const auto got = capture([&] { return call(rpc_, asked[i], request, timeout_); });
+      const auto got = capture(
+          [&] { return unless_machines_fault(rpc_.call<pb::ModelTrial>(asked[i], request, timeout_)); });
       failures += !got, changed.notify();
       return got.value();
     };

@@ -79,8 +79,8 @@ std::map<std::string, std::uint64_t> ModelReferee::ask_all(const pb::Job& job, I
   const auto is_enough = [&] { return 2 * answers.size() > asked.size() || failure_; };
   Signal answered;
   const auto ask = [&](Index i) {
-    const auto trial = services_.rpc.call<pb::ModelTrial>(asked[i].address, request,
-                                                          matrix::longest_call(services_.settings));
+    const auto trial = matrix::ask_for_trial(services_.rpc, asked[i].address, request,
+                                             matrix::longest_call(services_.settings));
     if (trial && trial->message.has_fault()) hear_fault(asked[i].name, trial->message.fault());
     if (trial && !trial->message.has_fault()) answers[asked[i].name] = trial->message.checksum();
     answered.notify();

@@ -30,6 +30,8 @@ struct HeldFactors {
   std::optional<numeric::Scaling> scaling;
   Bytes others_bytes = 0;  // of the worker's memory, in use by other running jobs and by models
   Bytes model_bytes = 0;   // of its own model's processes, while it is in use
+  Bytes planned_bytes =
+      0;  // likewise: of its tiles and those processes at their peak, beyond the fixed working memory
   bool in_use = false;     // by a session
   bool wanted = true;      // until the store drops the matrix
   bool pinned = false;     // that matrix, by some job that has used them

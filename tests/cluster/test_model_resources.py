@@ -1,0 +1,94 @@
+"""No model takes a worker's memory, or its places, from the other jobs."""
+
+from contextlib import ExitStack
+from pathlib import Path
+
+from common import ROOT, Example, NewCluster
+from test_computed import children_of
+
+from farsolve_lab import Cluster, program, wait_until
+from farsolve_lab.command import Running
+
+WAYWARD = program().parent / "wayward"
+
+
+def solve(user: Cluster, folder: Path, name: str, data: str, megabytes: int = 0, **options: object) -> Running:
+    (folder / name).write_text(data.ljust(megabytes * 10**6))
+    return user.start("solve", model=WAYWARD, data=folder / name, output=folder / f"{name}.npy", id=name,
+                      keep="none", **options)
+
+
+def programs(cluster: Cluster) -> list[int]:
+    return [len(children_of(node.pid)) for node in cluster.nodes("worker") if node.pid]
+
+
+def test_large_data_waits_for_memory_and_gives_it_back(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, memory_cap_mb=700)
+    users = [cluster.add_user(name, models=True) for name in ("ann", "bob", "cat")]
+    processes = [worker.pid for worker in cluster.nodes("worker")]
+
+    def finish(*commands: Running) -> None:
+        def are_done() -> bool:
+            assert [worker.pid for worker in cluster.nodes("worker")] == processes
+            return all(command.done for command in commands)
+
+        with ExitStack() as at_the_end:
+            for command in commands:
+                at_the_end.callback(command.kill)
+            wait_until(are_done, "the jobs to end", 600, 0.5)
+        for command in commands:
+            command.wait().checked()
+
+    finish(*(solve(user, scratch, f"large{k}", f"{300 + k} real 1", 150) for k, user in enumerate(users)))
+    finish(solve(users[0], scratch, "everywhere", "4000 real 1", 150))
+    finish(solve(users[1], scratch, "dense", "10000 real 1", method="dense", precision="fp64"))
+    refusal = solve(users[0], scratch, "too-large", "300 real 1", 260).wait()
+    assert refusal.code == 2 and "too large for this cluster" in refusal.stderr
+
+
+def test_trials_that_hang_hold_nobody_up_and_end_with_their_jobs(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, settings={"model_open_cpu_s": 3000})
+    ann, bob, cat = (cluster.add_user(name, models=True) for name in ("ann", "bob", "cat"))
+    hanging = {"a": ann, "b": ann, "c": cat}
+    with ExitStack() as clients:
+        for name, user in hanging.items():
+            clients.callback(solve(user, scratch, name, "200 open-spin", via="worker1").kill)
+        wait_until(lambda: programs(cluster)[0] == len(hanging), "the trials to begin")
+        solve(bob, scratch, "sound", "200 real 1", via="worker1", timeout=120).wait().checked()
+    for name, user in hanging.items():
+        user.ask("cancel", name)
+    # The sound model's processes stay for a minute, but compute nothing.
+    wait_until(lambda: not any(is_running(child) for node in cluster.nodes("worker") if node.pid
+                               for child in children_of(node.pid)), "the trials to end", 60)
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "R"
+    except OSError:
+        return False
+
+
+def test_a_sweep_that_hangs_leaves_a_place_for_other_users(new_cluster: NewCluster, example: Example,
+                                                           scratch: Path) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, settings={"model_request_cpu_s": 3000, "threads": 1})
+    ann, bob = cluster.add_user("ann", models=True), cluster.add_user("bob")
+    (scratch / "data").write_text("900 spin-midway")
+    (scratch / "parameters").write_text("".join(f"{k}\n" for k in range(40)))
+    sweep = ann.start("sweep", model=WAYWARD, data=scratch / "data", parameters=scratch / "parameters",
+                      output=scratch / "out")
+    try:
+        def one_waits() -> bool:
+            jobs = ann.request("GET", "/v1/jobs").json["jobs"]
+            return len(jobs) == 40 and sum(job["state"] == "running" for job in jobs) >= 32
+
+        wait_until(one_waits, "the sweep to take its places", 300)
+        bob.solve(example("random", 200), timeout=120)
+    finally:
+        sweep.kill()
+
+
+def test_the_service_unit_keeps_a_worker_whose_model_ran_out_of_memory() -> None:
+    lines = (ROOT / "deploy/systemd/farsolve@.service").read_text().splitlines()
+    unit = {name: value.split() for name, _, value in (line.partition("=") for line in lines)}
+    assert unit.get("OOMPolicy") == ["continue"] and "mincore" in unit["SystemCallFilter"]
