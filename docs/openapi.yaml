@@ -107,7 +107,10 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     delete:
       summary: Forgets a worker that has been stopped for good. For admins.
-      parameters: [{$ref: "#/components/parameters/version"}]
+      description: Refused with 503 while something stored cannot be read without the workers that are down.
+      parameters:
+        - {$ref: "#/components/parameters/version"}
+        - {name: force, in: query, description: "Remove it all the same, and give that data up.", schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/WorkerChanged"}
         default: {$ref: "#/components/responses/Error"}
@@ -753,6 +756,7 @@ components:
             required: [on_record]
             properties:
               on_record: {type: boolean, description: "False while too few workers are live to save it, so that it would not outlive the voters' disks."}
+              doubt: {type: string, description: "After a removal that could not be checked: why the worker may have had the last copy of something."}
     Acknowledgement:
       description: Unless it says that the job is acknowledged or has ended, it may be a moment old.
       content:
@@ -1399,6 +1403,7 @@ components:
               live: {type: boolean, description: False also for a worker that is still joining.}
               state: {type: string, enum: [live, joining, down, draining, drained]}
               draining: {type: boolean}
+              drain_waits_for: {type: string, description: Why a worker in the state `draining` is not drained yet.}
               address: {type: string}
               threads: {type: integer}
               runs_models: {type: boolean}

@@ -50,23 +50,30 @@ void may_stop(Invocation& invocation, const Options& options) {
 }
 
 void change_worker(const Invocation& invocation, const Options& options, const client::Request& request) {
-  if (client::change(*connect(invocation), "worker", options.worker, request)->value("on_record", true))
-    return;
-  throw Failure(
-      error(Code::unavailable,
-            "the change to {} is in force, but too few workers are live to save it, and voters that lose "
-            "their disks could forget it. It is saved once more are back, or the other dead ones are removed",
-            options.worker));
+  const Json reply = client::change(*connect(invocation), "worker", options.worker, request).value();
+  std::vector<std::string> doubts;
+  if (!reply.value("on_record", true)) {
+    doubts.push_back(
+        "too few workers are live to save it, and voters that lose their disks could forget it. It is saved "
+        "once "
+        "more are back, or the other dead ones are removed");
+  }
+  if (reply.contains("doubt"))
+    doubts.push_back(reply.value("doubt", "") + ". If it still has its disk, start it again and drain it");
+  if (doubts.empty()) return;
+  throw Failure(error(Code::unavailable, "the change to {} is in force, but {}", options.worker,
+                      fmt::to_string(fmt::join(doubts, ". Also, "))));
 }
 
 void wait_until_drained(client::Failover& cluster, const std::string& name) {
-  for (;; std::this_thread::sleep_for(Seconds(1))) {
+  for (std::string told;; std::this_thread::sleep_for(Seconds(1))) {
     const auto seen = cluster.call({"GET", "/v1/cluster"});
     if (!seen && seen.error().code == Code::unavailable) continue;
-    std::string state = "removed";
+    std::string state = "removed", reason;
     for (const Json& node : seen->at("nodes")) {
-      if (node.at("name") == name) state = node.at("state");
+      if (node.at("name") == name) state = node.at("state"), reason = node.value("drain_waits_for", "");
     }
+    if (!reason.empty() && std::exchange(told, reason) != reason) remark("waiting: " + reason + "\n");
     if (state == "drained") return;
     if (state == "down" || state == "removed")
       throw Failure(error(Code::unavailable, "{} is {}, and may not have drained", name, state));
@@ -85,7 +92,7 @@ void drain(Invocation& invocation, const Options& options) {
 }
 
 void remove(Invocation& invocation, const Options& options) {
-  change_worker(invocation, options, {"DELETE", worker_path(options)});
+  change_worker(invocation, options, {"DELETE", worker_path(options) + (options.force ? "?force=true" : "")});
   print_outcome(invocation, {{"name", options.worker}, {"removed", true}}, options.worker + " is removed\n");
 }
 
@@ -128,9 +135,10 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   draining->add_option("worker", options->worker)->required();
   CLI::Option* undoing = draining->add_flag("--undo", options->undo, "Put it back to work");
   draining->add_flag("--wait", options->wait, "Return once it is drained")->excludes(undoing);
-  add("remove", "Forget a worker that is down for good", remove)
-      ->add_option("worker", options->worker)
-      ->required();
+  CLI::App* removal = add("remove", "Forget a worker that is down for good", remove);
+  removal->add_option("worker", options->worker)->required();
+  removal->add_flag("--force", options->force,
+                    "Even if it may have the last copy of something, which is then lost");
   CLI::App* recovery =
       add("recover", "Give up workers that new voters wait for, or take such workers back", recover);
   recovery->add_option("--without", options->without, "Give up these workers, which are gone for good");

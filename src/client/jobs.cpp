@@ -94,7 +94,8 @@ Result<Json> change(Failover& cluster, std::string_view kind, const std::string&
     if (!seen && seen.error().code == Code::not_found) return cluster.call(request);
     const std::string version = seen ? seen->value("version", "0") : "0";
     Request versioned = request;
-    versioned.target += "?version=" + escape(version);
+    versioned.target +=
+        (request.target.find('?') == std::string::npos ? "?version=" : "&version=") + escape(version);
     const auto reply = cluster.call(versioned);
     // Without a version, asking again would not help.
     if (reply || !is_overtaken(reply.error()) || !seen) return reply;

@@ -139,14 +139,19 @@ class Store {
   void wait_for_loss();
   // Each bucket is named once. Needs maintain().
   Protection protection(const std::vector<pb::StoreRequired>& required, RollCall roll_call = RollCall::call);
-  // The draining workers, if every `keep` block is fully protected without them, and the caches have moved as
-  // far as there is room. Needs maintain().
-  std::vector<std::string> drained_workers();
-  // Whether repair has yet to copy blocks of some cache that starts with `prefix`, and of which `holders`
-  // have pieces. Blocks that several `holders` have all to themselves get a copy elsewhere now, and count
-  // until that is done. That goes for a kept bucket too if it `is_lent`, which may wait. Needs maintain().
-  bool is_copying_caches(const std::string& prefix, const std::vector<Member>& holders,
-                         const std::function<bool(const std::string& bucket)>& is_lent);
+  // The draining workers, if every `keep` block is fully protected without them, and every cache can be read
+  // without them. If not, `obstacle` says why. Needs maintain().
+  std::vector<std::string> drained_workers(std::string* obstacle = nullptr);
+  // Succeeds only if all that `holders` have of the buckets that start with `prefix` can be read without
+  // them, and repair owes those buckets no copy. It has the last copies copied. Kept buckets are judged by
+  // `care_of`, which may wait. Needs maintain().
+  enum class Care {
+    elsewhere,    // protection() speaks for it, or its sender still has it
+    last_copies,  // it is being written, so some copy is always owed
+    as_cache,
+  };
+  Status secure_without(const std::string& prefix, const std::vector<Member>& holders,
+                        const std::function<Care(const std::string& bucket)>& care_of);
 
  private:
   Status put_here(const BlockId& id, const Buffer& bytes, std::optional<std::uint64_t> checksum);

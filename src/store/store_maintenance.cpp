@@ -55,7 +55,7 @@ void Store::reconsider(const std::string& bucket) {
 
 void Store::keep_room(std::function<Bytes()> promised) {
   parts_->block_writer.keep_room(std::move(promised));
-  parts_->local_store.keep_spare_pages();  // for the puts that free room
+  parts_->local_store.keep_copy_pages();  // for the puts that free room
 }
 
 void Store::make_room(Bytes free_per_worker) {
@@ -78,7 +78,7 @@ Protection Store::protection(const std::vector<pb::StoreRequired>& required, Rol
   return ask_repair_scanners(parts_->peers, required, roll_call);
 }
 
-std::vector<std::string> Store::drained_workers() {
+std::vector<std::string> Store::drained_workers(std::string* obstacle) {
   require(parts_->repair_scanner.has_value(), "maintenance has started");
   const auto cluster_map = parts_->peers.cluster_map();
   std::vector<std::string> names;
@@ -87,7 +87,11 @@ std::vector<std::string> Store::drained_workers() {
     if (worker.draining) names.push_back(worker.name);
     if (worker.draining && worker.live) live.push_back(worker);
   }
-  if (names.empty() || !scanners_find_drained(parts_->peers, *cluster_map)) return {};
+  if (names.empty()) return {};
+  if (const Status scanned = scanners_find_drained(parts_->peers, *cluster_map); !scanned) {
+    if (obstacle) *obstacle = scanned.error().message;
+    return {};
+  }
 
   // A writer may have heard of the drain late, and the scanners not yet of what it wrote.
   pb::StoreList request;
@@ -101,55 +105,61 @@ std::vector<std::string> Store::drained_workers() {
     const Retention kept = retention ? retention.value() : Retention::keep;
     if (kept == Retention::drop) return;
     const Inventory found = take_inventory(parts_->peers, buckets[i], {});
-    if (kept == Retention::cache
-            ? !parts_->cache_keeper->blocks_to_copy(found).empty()
-            : !shows_all_protected(found, kept == Retention::keep ? Purpose::put : Purpose::copies))
-      all_safe = false;
+    const CacheKeeper& caches = *parts_->cache_keeper;
+    const bool is_safe =
+        kept == Retention::cache
+            ? is_conclusive(std::ssize(found.answered), *found.cluster_map) &&
+                  caches.blocks_to_copy(found).empty() &&
+                  caches.copy_away({}, caches.held_only_by({}, buckets[i], found)).ok()
+            : shows_all_protected(found, kept == Retention::keep ? Purpose::put : Purpose::copies);
+    if (!is_safe) all_safe = false;
   }).value();
   return all_safe ? names : std::vector<std::string>();
 }
 
-bool Store::is_copying_caches(const std::string& prefix, const std::vector<Member>& holders,
-                              const std::function<bool(const std::string& bucket)>& is_lent) {
+Status Store::secure_without(const std::string& prefix, const std::vector<Member>& holders,
+                             const std::function<Care(const std::string& bucket)>& care_of) {
   require(parts_->repair_scanner.has_value(), "maintenance has started");
+  const auto check_heard = [&](const std::set<std::string>& answered) -> Status {
+    for (const Member& holder : holders) {
+      if (!answered.contains(holder.name))
+        return error(Code::unavailable, "{} does not say what it holds", holder.name);
+    }
+    return {};
+  };
   pb::StoreList request;
   request.set_prefix(prefix);
   const Listing listing = list_buckets(parts_->peers, holders, request);
-  const bool are_several = holders.size() > 1;
-  const auto lacks_a_holder = [&](const std::set<std::string>& answered) {
-    return are_several && !std::ranges::all_of(
-                              holders, [&](const Member& holder) { return answered.contains(holder.name); });
-  };
-  if (lacks_a_holder(listing.answered)) return true;
+  if (const Status heard = check_heard(listing.answered); !heard) return heard;
   const std::vector<std::string> buckets(listing.buckets.begin(), listing.buckets.end());
-  bool is_copying = false;
   std::vector<Holding> at_risk;
-  for_each_index(std::ssize(buckets), kCachesAtOnce, [&](Index i) {
-    if (is_copying) return;
-    const auto retention = parts_->retention(buckets[i], Retention::drop);
-    if (!retention && retention.error().code == Code::unavailable) is_copying = true;
-    if (!retention || retention.value() == Retention::drop) return;
-    if (retention.value() != Retention::cache && !is_lent(buckets[i])) return;
-    const auto wait = are_several ? Peers::Wait::for_failure_timeout : Peers::Wait::unless_silent;
-    const Inventory found = take_inventory(parts_->peers, buckets[i], {.wait = wait});
-    if (lacks_a_holder(found.answered)) return void(is_copying = true);
-    const std::vector<BlockId> to_copy = parts_->cache_keeper->blocks_to_copy(found);
+  const auto examine = [&](const std::string& bucket) {
+    const Retention retention = parts_->retention(bucket, Retention::drop).value();
+    if (retention == Retention::drop) return;
+    const Care care = retention == Retention::cache ? Care::as_cache : care_of(bucket);
+    if (care == Care::elsewhere) return;
+    const Inventory found = take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout});
+    check_heard(found.answered).value();
+    const auto to_copy =
+        care == Care::as_cache ? parts_->cache_keeper->blocks_to_copy(found) : std::vector<BlockId>();
     if (to_copy.empty()) {
-      if (!are_several) return;
-      const std::vector<Holding> blocks = parts_->cache_keeper->held_only_by(holders, buckets[i], found);
-      at_risk.insert(at_risk.end(), blocks.begin(), blocks.end());
-      return;
+      const std::vector<Holding> blocks = parts_->cache_keeper->held_only_by(holders, bucket, found);
+      return void(at_risk.insert(at_risk.end(), blocks.begin(), blocks.end()));
     }
-    is_copying = true;
-    if (retention.value() != Retention::cache)
-      parts_->copy_sender->order(to_copy, found, CopySender::Haste::needed);
+    if (retention != Retention::cache) parts_->copy_sender->order(to_copy, found, CopySender::Haste::needed);
     // There may have been no room at the scanner's last look.
     pb::StoreAlert alert;
-    alert.add_buckets(buckets[i]);
+    alert.add_buckets(bucket);
     parts_->peers.ask<pb::StoreDone>(repair_scanners(*parts_->peers.cluster_map()), alert,
                                      Peers::Wait::unless_silent);
+    throw Failure(error(Code::unavailable, "{} is still being copied", describe_bucket(bucket)));
+  };
+  Status outcome;
+  for_each_index(std::ssize(buckets), kCachesAtOnce, [&](Index i) {
+    if (!outcome) return;
+    if (const Status examined = capture([&] { examine(buckets[i]); }); !examined) outcome = examined;
   }).value();
-  return is_copying || parts_->cache_keeper->copy_away(holders, at_risk);
+  return outcome ? parts_->cache_keeper->copy_away(holders, at_risk) : outcome;
 }
 
 }  // namespace farsolve::store

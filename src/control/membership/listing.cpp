@@ -39,7 +39,8 @@ bool Membership::State::edit_member(const std::string& worker,
     if (history.awaits_founding()) throw Failure(founding_pending());
     change(record);
   };
-  const Status edited = capture([&] { registry.edit(worker, within_generation, also); });
+  const Status edited =
+      capture([&] { registry.edit(worker, within_generation, also, WorkerRegistry::Basis::all_rows); });
   // A removal that is repeated finds no worker, and that too is believed.
   const bool is_on_record = (edited || edited.error().code == Code::not_found) && anchor_registry();
   if (!edited && edited.error().code == Code::not_found && !is_on_record) return false;

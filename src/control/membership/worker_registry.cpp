@@ -259,14 +259,18 @@ Status WorkerRegistry::announce(const Member& self, bool saw_jobs, Index foundin
 }
 
 void WorkerRegistry::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change,
-                          const std::vector<Transaction::Put>& also) {
+                          const std::vector<Transaction::Put>& also, Basis basis) {
   absorb(ask({.reads = {{KeyRange::only(kWorkers.key(name))}}}).reads[0]);
   if (!find(name)) throw Failure(error(Code::not_found, "There is no worker {}.", name));
   for (;;) {
+    Transaction transaction{.puts = also};
+    if (basis == Basis::all_rows) {
+      const Revision members = ask({.reads = {{KeyRange::only(kRegistryKey)}}}).single(0).modified;
+      transaction.conditions.push_back({kRegistryKey, members});
+    }
     Row row = rows_[name];
     change(row.record);
     if (also.empty() && row.record.SerializeAsString() == rows_[name].record.SerializeAsString()) return;
-    Transaction transaction{.puts = also};
     transaction.puts.push_back(kTellEveryone);
     if (write(name, row, transaction)) return;
   }

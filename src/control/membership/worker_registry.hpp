@@ -82,8 +82,11 @@ class WorkerRegistry {
   // make its site too large.
   Status announce(const Member& self, bool saw_jobs, Index founding_workers);
   // Fails with not_found for a worker that is not listed. `also` is written with the row, changed or not.
+  // With `Basis::all_rows`, the write is made only if no worker's record has changed since `change` was
+  // called.
+  enum class Basis { own_row, all_rows };
   void edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change,
-            const std::vector<Transaction::Put>& also = {});
+            const std::vector<Transaction::Put>& also = {}, Basis basis = Basis::own_row);
   // Given the revisions of their last heartbeats. Does nothing if one of them has beaten since.
   void mark_down(const std::map<std::string, Revision>& silent);
 

@@ -29,6 +29,19 @@ void check_layout_without(const std::string& name, const std::vector<Member>& wo
   if (leaver != workers.end()) check_may_leave(site_sizes(workers), leaver->site).value();
 }
 
+// Throws Failure unless all that this worker held is known to be elsewhere. While most workers are down
+// nothing can be known, and only removals get the cluster going again. Then it returns the doubt.
+std::string check_nothing_goes_with(const std::string& name, std::vector<Member> workers, Worker& worker) {
+  const std::vector<std::string> joining = worker.members().joining();
+  std::erase_if(workers,
+                [&](const Member& member) { return std::ranges::binary_search(joining, member.name); });
+  if (2 * std::ranges::count(workers, true, &Member::live) <= std::ssize(workers))
+    return "half of the workers or more were down, and it may have the only copy of a job";
+  const std::string objection = objection_to_forgetting_the_down(worker);
+  if (objection.empty()) return {};
+  throw Failure(error(Code::unavailable, "{} is not removed: {}", name, objection));
+}
+
 }  // namespace
 
 HttpReply Api::health(const HttpRequest&) {
@@ -64,7 +77,9 @@ HttpReply Api::cluster(const HttpRequest&) {
     if (outcome == ClusterLog::Handover::done) drained.erase(name);
   }
   for (Json& node : document["nodes"]) {
-    if (drained.contains(node["name"].get<std::string>())) node["state"] = "draining";
+    if (!drained.contains(node["name"].get<std::string>())) continue;
+    node["state"] = "draining";
+    node["drain_waits_for"] = "no other worker has taken its audit log yet";
   }
   return reply_with(document);
 }
@@ -107,17 +122,18 @@ HttpReply Api::drain(const HttpRequest& request) {
   const std::string key = VersionedChange::of_worker(request.path[2]);
   bool is_on_record = false;
   VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
-    // Only so that no drain waits for ever. The store keeps on whom it needs, whatever gets past this.
-    if (draining) {
-      std::vector<Member> workers = worker_.members().member_snapshot()->workers;
-      store::check_may_drain(request.path[2], workers).value();
-      std::erase_if(workers, [](const Member& worker) { return worker.draining; });
-      check_layout_without(request.path[2], workers);
-    }
     const VersionedChange change(worker_.etcd(), request, key);
-    worker_.members()
-        .set_draining(request.path[2], draining, change.check(), change.puts(), &is_on_record)
-        .value();
+    // Only so that no drain waits for ever. The store keeps on whom it needs, whatever gets past this.
+    const auto check = [&] {
+      if (draining) {
+        std::vector<Member> workers = worker_.members().member_snapshot()->workers;
+        store::check_may_drain(request.path[2], workers).value();
+        std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+        check_layout_without(request.path[2], workers);
+      }
+      change.check()();
+    };
+    worker_.members().set_draining(request.path[2], draining, check, change.puts(), &is_on_record).value();
   });
   return reply_with({{"on_record", is_on_record}});
 }
@@ -125,11 +141,22 @@ HttpReply Api::drain(const HttpRequest& request) {
 HttpReply Api::remove_worker(const HttpRequest& request) {
   const std::string key = VersionedChange::of_worker(request.path[2]);
   bool is_on_record = false;
+  const std::string& name = request.path[2];
+  const bool forced = parameter(request, "force") == "true";
+  if (forced) request.remark("force=true");
+  std::string doubt;
   VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
-    check_layout_without(request.path[2], worker_.members().member_snapshot()->workers);
     // No copy may follow another, since the worker may have come back in between.
     const VersionedChange change(worker_.etcd(), request, key, std::to_string(this_runtime().random()));
-    worker_.members().remove(request.path[2], change.check(), change.puts(), &is_on_record).value();
+    const auto check = [&] {
+      const std::vector<Member> workers = worker_.members().member_snapshot()->workers;
+      check_layout_without(name, workers);
+      const auto leaver = std::ranges::find(workers, name, &Member::name);
+      if (!forced && leaver != workers.end() && !leaver->live)
+        doubt = check_nothing_goes_with(name, workers, worker_);
+      change.check()();
+    };
+    worker_.members().remove(name, check, change.puts(), &is_on_record).value();
   });
   // It may have died before it handed its logs over, and any other worker may have the only copies left.
   scope_.spawn([this] {
@@ -137,7 +164,9 @@ HttpReply Api::remove_worker(const HttpRequest& request) {
       if (other.live) log_.ask_to_hand_over(other, {}, kTimeToHandOver);
     }
   });
-  return reply_with({{"on_record", is_on_record}});
+  Json reply{{"on_record", is_on_record}};
+  if (!doubt.empty()) reply["doubt"] = doubt;
+  return reply_with(reply);
 }
 
 HttpReply Api::recover(const HttpRequest& request) {

@@ -77,6 +77,7 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
       staged_(runtime, disk),
       memory_(kAssemblyMemory),
       fetch_memory_(kAssemblyMemory),
+      keeper_(runtime, rpc, directory, staged_, std::bind_front(&Assembler::needed_uploads, this)),
       scope_(runtime) {
   serve();
   scope_.spawn([this] {
@@ -160,13 +161,19 @@ Status Assembler::hold_at(const std::string& worker, const pb::HoldPieces& reque
 // A file goes only with the last of its pieces. So on a short disk each part's have a file of their own, and
 // make way for that part.
 void Assembler::stage(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse) {
-  if (!is_short(disk_, store_, upload.parts)) return staged_.add(upload, records, reuse);
-  std::map<Index, std::vector<PieceRecord>> by_part;
-  for (const PieceRecord& record : records) by_part[record.piece().part(upload.parts)].push_back(record);
-  const std::vector<std::pair<Index, std::vector<PieceRecord>>> files(by_part.begin(), by_part.end());
-  for_each_index(std::ssize(files), kFilesAtOnce, [&](Index i) {
-    staged_.add(upload, files[i].second, reuse);
-  }).value();
+  if (is_short(disk_, store_, upload.parts)) {
+    std::map<Index, std::vector<PieceRecord>> by_part;
+    for (const PieceRecord& record : records) by_part[record.piece().part(upload.parts)].push_back(record);
+    const std::vector<std::pair<Index, std::vector<PieceRecord>>> files(by_part.begin(), by_part.end());
+    for_each_index(std::ssize(files), kFilesAtOnce, [&](Index i) {
+      staged_.add(upload, files[i].second, reuse);
+    }).value();
+  } else {
+    staged_.add(upload, records, reuse);
+  }
+  // Their sender has heard of the drain late, and this worker may already have been called drained.
+  if (directory_.self().draining)
+    throw Failure(error(Code::unavailable, "worker {} is draining", directory_.self().name));
 }
 
 // A piece that contradicts a stored part must be as hard to lose as that, or a commit could take the earlier
@@ -342,6 +349,19 @@ void Assembler::serve() {
         const UploadKey upload = key_in(message);
         for (const Index part : message.parts()) staged_.forget_absorbed(upload, part);
       }))};
+}
+
+std::vector<UploadKey> Assembler::needed_uploads(bool with_backups) {
+  for (const UploadKey& upload : staged_.uploads()) collect(upload);
+  std::vector<UploadKey> uploads = staged_.uploads();
+  if (!with_backups) return uploads;
+  std::erase_if(uploads, [this](const UploadKey& upload) {
+    const auto job = table_.peek(upload.job_id);
+    return job && std::ranges::any_of(job->uploads(), [&](const pb::Upload& listed) {
+             return listed.number() == upload.number && listed.rereadable();
+           });
+  });
+  return uploads;
 }
 
 // Like its parts, the pieces of an upload that has lost its claim are kept only while there is room.

@@ -8,6 +8,7 @@
 #include "core/runtime/rpc.hpp"
 #include "farsolve/assembly.pb.h"
 #include "node/uploads/digest_queue.hpp"
+#include "node/uploads/piece_keeper.hpp"
 #include "node/uploads/staged_pieces.hpp"
 #include "store/store.hpp"
 
@@ -75,6 +76,7 @@ class Assembler {
   pb::Arrivals arrivals(const UploadKey& upload);
   void serve();
   void collect(const UploadKey& upload);
+  std::vector<UploadKey> needed_uploads(bool with_backups);
 
   Rpc& rpc_;
   Disk& disk_;
@@ -88,6 +90,7 @@ class Assembler {
   Semaphore memory_;                       // for the parts that are being assembled
   Semaphore fetch_memory_;
   Signal changed_;
+  PieceKeeper keeper_;
   std::vector<Rpc::Registration> services_;
   Scope scope_;
 };

@@ -105,11 +105,7 @@ class Gathering {
     question.set_upload(request_.upload());
     std::erase_if(headers, [&](const PieceRecord& header) { return digests_.contains(header.digest()); });
     while (!headers.empty()) {
-      std::vector<PieceRecord> some;
-      for (Bytes size = 0; !headers.empty(); some.push_back(headers.back()), headers.pop_back()) {
-        size += PieceRecord::size_of(headers.back().piece(), upload_.parts.dtype);
-        if (size > kMaxPiecesBytes) break;
-      }
+      const std::vector<PieceRecord> some = take_some(headers, upload_.parts.dtype);
       const auto records = ask(holder, question, PieceRecord::join(some), PieceRecord::Form::whole);
       offload(Lane::io, [&] {
         for (const PieceRecord& record : records) {
@@ -146,6 +142,15 @@ GatheredPart gather_part(const PartSources& sources, const pb::AssemblePart& req
   GatheredPart unfinished;
   write_regions(gathering.gaps(), *unfinished.outcome.mutable_gaps());
   return unfinished.outcome.gaps().empty() ? gathering.read() : unfinished;
+}
+
+std::vector<PieceRecord> take_some(std::vector<PieceRecord>& headers, Dtype dtype) {
+  std::vector<PieceRecord> some;
+  for (Bytes size = 0; !headers.empty(); some.push_back(headers.back()), headers.pop_back()) {
+    size += PieceRecord::size_of(headers.back().piece(), dtype);
+    if (size > kMaxPiecesBytes) break;
+  }
+  return some;
 }
 
 Buffer read_records(StagedPieces& staged, const UploadKey& upload, const std::vector<PieceRecord>& headers) {

@@ -26,4 +26,7 @@ GatheredPart gather_part(const PartSources& sources, const pb::AssemblePart& req
 // Those of the records that are here, end to end.
 Buffer read_records(StagedPieces& staged, const UploadKey& upload, const std::vector<PieceRecord>& headers);
 
+// Takes as many from the end as have records that fit into one message.
+std::vector<PieceRecord> take_some(std::vector<PieceRecord>& headers, Dtype dtype);
+
 }  // namespace farsolve::node

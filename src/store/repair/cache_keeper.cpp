@@ -19,12 +19,19 @@ bool is_among(const std::vector<Member>& workers, const std::string& name) {
 pb::StoreRepair request_to_keep(const Holding& block) {
   pb::StoreRepair request;
   *request.mutable_block() = to_message(block.id);
-  request.set_keep_spare(true);
+  request.set_keep_copy(true);
   request.mutable_holders()->Assign(block.holders.begin(), block.holders.end());
   return request;
 }
 
+bool can_be_recomputed(const BlockId& id) { return id.bucket.starts_with(bucket_name("panel", "")); }
+
 }  // namespace
+
+std::string describe_bucket(const std::string& bucket) {
+  const auto name = parse_bucket_name(bucket);
+  return name ? fmt::format("the {} of job {}", name->kind, name->job_id) : bucket;
+}
 
 std::vector<BlockId> CacheKeeper::blocks_to_copy(const Inventory& found) const {
   const ClusterMap& cluster_map = *found.cluster_map;
@@ -74,7 +81,7 @@ std::vector<Holding> CacheKeeper::held_only_by(const std::vector<Member>& leavin
     const Bytes size = health.holders().empty() ? kBlobBlockSize : health.block_size();
     blocks.push_back({.id = id, .holders = health.holders(), .size = size});
   }
-  if (!some_have_fragments) return blocks;
+  if (!some_have_fragments || leaving.empty()) return blocks;
 
   // An inventory does not say whose the fragments are.
   std::vector<std::string> others;
@@ -86,46 +93,63 @@ std::vector<Holding> CacheKeeper::held_only_by(const std::vector<Member>& leavin
   return blocks;
 }
 
-bool CacheKeeper::copy_away(const std::vector<Member>& leaving, const std::vector<Holding>& blocks) const {
-  if (blocks.empty()) return false;
+Status CacheKeeper::copy_away(const std::vector<Member>& leaving, const std::vector<Holding>& blocks) const {
+  if (blocks.empty()) return {};
   const auto cluster_map = peers_.cluster_map();
   std::vector<Member> takers;
   for (const Member* worker : cluster_map->ring()) {
     if (!is_among(leaving, worker->name)) takers.push_back(*worker);
   }
   const auto rooms = peers_.ask<pb::StoreRoom>(takers, pb::StoreAskRoom(), Peers::Wait::unless_silent);
-  std::map<std::string, Bytes> room_for_spares;
-  for (const auto& [name, room] : rooms) {
-    room_for_spares[name] =
-        room.free() - collector_.kept_free(LocalStore::Portion::spares, cluster_map->find(name)->disk_total);
-  }
+  std::map<std::string, Bytes> free;
+  for (const auto& [name, room] : rooms) free[name] = room.free();
+  const auto that_keep = [&](Portion portion, Bytes size) {
+    std::vector<const Member*> roomy;
+    for (const Member& worker : takers) {
+      if (free[worker.name] >= collector_.kept_free(portion, worker.disk_total) + size)
+        roomy.push_back(&worker);
+    }
+    return roomy;
+  };
 
   const Instant deadline = now() + kTimeToCopyAway;
-  bool some_are_silent = rooms.size() < takers.size(), has_copied = false, is_unfinished = false;
-  for_each_index(std::ssize(blocks), kCopiesAtOnce, [&](Index i) {
-    const Bytes size = blocks[i].size + 2 * kPageSize;
+  bool some_are_silent = rooms.size() < takers.size(), has_copied = false;
+  const auto copy = [&](const Holding& block) -> Status {
+    const Bytes size = block.size + 2 * kPageSize;
+    const std::string what = describe_bucket(block.id.bucket);
     // Refusals alone are gone through to their end, or every call would stop at the same place.
     while (now() < deadline || !(has_copied || some_are_silent)) {
-      std::vector<const Member*> roomy;
-      for (const Member& worker : takers) {
-        if (room_for_spares[worker.name] >= size) roomy.push_back(&worker);
+      std::vector<const Member*> roomy = that_keep(Portion::spares, size);
+      if (roomy.empty() && !can_be_recomputed(block.id)) roomy = that_keep(Portion::everything, size);
+      if (roomy.empty() && some_are_silent)
+        return error(Code::unavailable, "{} cannot be copied: workers that might take it do not answer",
+                     what);
+      if (roomy.empty() && can_be_recomputed(block.id)) return {};
+      if (roomy.empty()) {
+        return error(Code::no_space,
+                     "no other worker has room for the last copy of {}; free some room, or delete that job",
+                     what);
       }
-      if (roomy.empty()) return void(is_unfinished |= some_are_silent);
-      const Member& taker = *roomy[checksum(blocks[i].id.digest, blocks[i].id.index) % roomy.size()];
-      room_for_spares[taker.name] -= size;
-      const auto reply =
-          peers_.call_while_heard<pb::StoreSent>(taker, request_to_keep(blocks[i]), kCopyTimeout);
+      const Member& taker = *roomy[checksum(block.id.digest, block.id.index) % roomy.size()];
+      free[taker.name] -= size;
+      const auto reply = peers_.call_while_heard<pb::StoreSent>(taker, request_to_keep(block), kCopyTimeout);
       if (reply && reply->kept()) {
         probe("store.cache_copied_away");
-        return void(has_copied = true);
+        has_copied = true;
+        return {};
       }
-      if (!reply && reply.error().code == Code::not_found) return;
+      if (!reply && reply.error().code == Code::not_found)
+        return error(Code::unavailable, "{} could not be read to be copied", what);
       if (!reply && reply.error().code == Code::unavailable) some_are_silent = true;
-      room_for_spares[taker.name] = 0;
+      free[taker.name] = 0;
     }
-    is_unfinished = true;
+    return error(Code::unavailable, "{} is still being copied", what);
+  };
+  Status outcome;
+  for_each_index(std::ssize(blocks), kCopiesAtOnce, [&](Index i) {
+    if (const Status copied = copy(blocks[i]); !copied) outcome = copied;
   }).value();
-  return is_unfinished;
+  return outcome;
 }
 
 }  // namespace farsolve::store

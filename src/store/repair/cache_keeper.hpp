@@ -5,6 +5,9 @@
 
 namespace farsolve::store {
 
+// For an operator, such as "the matrix of job dam".
+std::string describe_bucket(const std::string& bucket);
+
 // Says which blocks of a cache repair is to give their two copies back: only those that the collectors would
 // then leave alone, or the two would undo each other's work for ever.
 class CacheKeeper {
@@ -15,12 +18,12 @@ class CacheKeeper {
   // more loss of a worker or a site would take. If there are any, it asks the workers for their room.
   std::vector<BlockId> blocks_to_copy(const Inventory& found) const;
 
-  // The blocks of `bucket` that would be lost with the disks of `leaving`.
+  // The blocks of `bucket` that would be lost with the disks of `leaving` and of the draining workers.
   std::vector<Holding> held_only_by(const std::vector<Member>& leaving, const std::string& bucket,
                                     const Inventory& found) const;
-  // Has other workers keep a copy of each, as far as they have room for spares. It gives up after a few
-  // seconds, and returns whether another call could do more.
-  bool copy_away(const std::vector<Member>& leaving, const std::vector<Holding>& blocks) const;
+  // Succeeds only once other workers keep a copy of each, but for factors that no disk has room for: those
+  // can be computed again. It gives up after a few seconds, and says what is left and why.
+  Status copy_away(const std::vector<Member>& leaving, const std::vector<Holding>& blocks) const;
 
  private:
   Peers& peers_;

@@ -67,11 +67,8 @@ RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStor
   }));
   services_.push_back(serve<pb::StoreAskProtection>(
       rpc, [this](const auto& ask) { return protection_checker_.assess(ask); }));
-  services_.push_back(serve<pb::StoreAskDrained>(rpc, [this](const pb::StoreAskDrained& ask) {
-    pb::StoreDrained reply;
-    reply.set_drained(is_drained(ask.membership()));
-    return reply;
-  }));
+  services_.push_back(serve<pb::StoreAskDrained>(
+      rpc, [this](const pb::StoreAskDrained& ask) { return report_on_drain(ask.membership()); }));
   services_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
     if (watched_buckets_.contains(hint.bucket())) alerted_.insert(hint.bucket());
   }));
@@ -87,11 +84,16 @@ void RepairScanner::on_alert(const pb::StoreAlert& alert) {
 
 // A bucket that is new since the listing counts from its first inspection. Until then it is the asker's
 // business.
-bool RepairScanner::is_drained(std::uint64_t membership) {
+pb::StoreDrained RepairScanner::report_on_drain(std::uint64_t membership) {
   if (!all_listed_in_ && listed_at_ && now() - *listed_at_ > kAbsenceGrace) list_is_stale_ = true;
-  return all_listed_in_ == membership && std::ranges::all_of(watched_buckets_, [&](const auto& entry) {
-           return !entry.second.counts || entry.second.safe_in == membership;
-         });
+  pb::StoreDrained report;
+  report.set_drained(all_listed_in_ == membership);
+  for (const auto& [bucket, watched] : watched_buckets_) {
+    if (!watched.counts || watched.safe_in == membership) continue;
+    report.set_drained(false);
+    if (!watched.obstacle.empty()) report.set_obstacle(watched.obstacle);
+  }
+  return report;
 }
 
 bool RepairScanner::has_settled(const ClusterMap& cluster_map) const {
@@ -169,9 +171,17 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   const Purpose purpose = only_copies ? Purpose::copies : Purpose::repair;
   std::vector<BlockId> wanting =
       watched.is_cache ? cache_keeper_.blocks_to_copy(found) : needing_repair(found, purpose);
-  const bool is_safe = watched.is_cache
-                           ? wanting.empty() && is_conclusive(std::ssize(found.answered), *found.cluster_map)
-                           : shows_all_protected(found, only_copies ? Purpose::copies : Purpose::put);
+  // Repair spreads copies over all workers, so one full disk stops it. The last copies must move all the
+  // same.
+  const Status rescued = watched.is_cache && wanting.empty()
+                             ? cache_keeper_.copy_away({}, cache_keeper_.held_only_by({}, bucket, found))
+                             : Status();
+  if (!rescued) watched.obstacle = rescued.error().message, watched.due = now() + kPutGrace;
+  const bool is_safe =
+      watched.is_cache
+          ? wanting.empty() && rescued && is_conclusive(std::ssize(found.answered), *found.cluster_map)
+          : shows_all_protected(found, only_copies ? Purpose::copies : Purpose::put);
+  if (is_safe) watched.obstacle.clear();
   watched.safe_in = is_safe ? std::optional(found.cluster_map->membership_hash()) : std::nullopt;
   watched.counts = true;
   if (std::ssize(found.answered) < std::ssize(found.cluster_map->live())) watched.due = now() + kAbsenceGrace;
@@ -189,8 +199,14 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
                            [&](const BlockId& id) { return found.block_health.at(id).tolerance(); });
   overdue.resize(std::min(overdue.size(), kRepairsPerWorker * found.cluster_map->workers().size()));
   const Redundancy redundancy = only_copies ? Redundancy::two_copies : Redundancy::full;
-  if (Bytes sent = 0; !repairer_.repair_all(overdue, found, Repairer::Pace::throttled, redundancy, sent))
+  Bytes sent = 0;
+  if (const Status repaired =
+          repairer_.repair_all(overdue, found, Repairer::Pace::throttled, redundancy, sent);
+      !repaired) {
     probe("store.repair_failed");
+    watched.obstacle =
+        fmt::format("{} cannot be copied: {}", describe_bucket(bucket), repaired.error().message);
+  }
   for (const BlockId& id : overdue) watched.wants.at(id).tried_at = now();
   watched.due = now() + kTick;
 }
@@ -222,13 +238,17 @@ std::vector<BlockId> RepairScanner::review(const Inventory& found, const std::ve
   return overdue;
 }
 
-bool scanners_find_drained(Peers& peers, const ClusterMap& cluster_map) {
+Status scanners_find_drained(Peers& peers, const ClusterMap& cluster_map) {
   const std::vector<Member> all = repair_scanners(cluster_map);
   pb::StoreAskDrained ask;
   ask.set_membership(cluster_map.membership_hash());
   const auto replies = peers.ask<pb::StoreDrained>(all, ask, Peers::Wait::unless_silent);
-  return !all.empty() && replies.size() == all.size() &&
-         std::ranges::all_of(replies, [](const auto& reply) { return reply.second.drained(); });
+  bool is_drained = !all.empty() && replies.size() == all.size();
+  for (const auto& [scanner, reply] : replies) {
+    if (!reply.obstacle().empty()) return Error{Code::unavailable, reply.obstacle()};
+    is_drained &= reply.drained();
+  }
+  return is_drained ? Status() : error(Code::unavailable, "its blocks are not all protected without it yet");
 }
 
 Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required,

@@ -27,10 +27,11 @@ class RepairScanner {
     std::optional<std::uint64_t> safe_in;  // the membership in which it last needed no draining worker
     bool counts = false;                   // it has been listed or inspected
     bool is_cache = false;
+    std::string obstacle;  // why its blocks could last not be copied
   };
 
   void on_alert(const pb::StoreAlert& alert);
-  bool is_drained(std::uint64_t membership);
+  pb::StoreDrained report_on_drain(std::uint64_t membership);
   bool has_settled(const ClusterMap& cluster_map) const;
   void scan();
   void list_watched_buckets(const ClusterMap& cluster_map);
@@ -62,7 +63,7 @@ class RepairScanner {
 
 Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required,
                                RollCall roll_call);
-// Whether each scanner has found all its buckets safe without the draining workers, in this cluster map.
-bool scanners_find_drained(Peers& peers, const ClusterMap& cluster_map);
+// Succeeds if each scanner has found all its buckets safe without the draining workers, in this cluster map.
+Status scanners_find_drained(Peers& peers, const ClusterMap& cluster_map);
 
 }  // namespace farsolve::store

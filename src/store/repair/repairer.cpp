@@ -26,7 +26,7 @@ Repairer::Repairer(Rpc& rpc, Peers& peers, LocalStore& local_store, Fetcher& fet
       throttle_(throttle) {
   service_ = serve<pb::StoreRepair>(rpc, [this](const pb::StoreRepair& request) {
     const auto turn = (request.throttled() ? throttled_turns_ : turns_).acquire();
-    return request.keep_spare() ? keep_spare(request) : repair(request);
+    return request.keep_copy() ? keep_copy(request) : repair(request);
   });
 }
 
@@ -81,10 +81,10 @@ Placement Repairer::find_pieces(const pb::StoreRepair& request) {
   return held;
 }
 
-pb::StoreSent Repairer::keep_spare(const pb::StoreRepair& request) {
+pb::StoreSent Repairer::keep_copy(const pb::StoreRepair& request) {
   const std::vector<std::string> holders(request.holders().begin(), request.holders().end());
   LoadedPiece copy = fetcher_.fetch(from_message(request.block()), holders).value();
-  copy.piece.label.home = false;
+  copy.piece.label.home = true;  // a spare would be evicted from a disk that is half full
   local_store_.write(copy).value();
   pb::StoreSent sent;
   sent.set_kept(true);

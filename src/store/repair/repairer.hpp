@@ -26,7 +26,7 @@ class Repairer {
   Result<pb::StoreSent> order(const BlockId& id, const Inventory& inventory, Pace pace,
                               Redundancy redundancy);
   pb::StoreSent repair(const pb::StoreRepair& request);
-  pb::StoreSent keep_spare(const pb::StoreRepair& request);
+  pb::StoreSent keep_copy(const pb::StoreRepair& request);
   Placement find_pieces(const pb::StoreRepair& request);
 
   Peers& peers_;

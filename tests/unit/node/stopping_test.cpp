@@ -34,8 +34,8 @@ class WorkersThatAreToStop : public testing::Test {
     const auto ask = [](Worker& w) {
       std::vector<Member> named = w.members().workers();
       std::erase_if(named, [](const Member& member) { return member.name != "b1" && member.name != "c1"; });
-      const auto is_lent = [](const std::string&) { return false; };
-      return capture([&] { return w.store().is_copying_caches(bucket_name("matrix", ""), named, is_lent); });
+      const auto care_of = [](const std::string&) { return store::Store::Care::elsewhere; };
+      return capture([&] { return !w.store().secure_without(bucket_name("matrix", ""), named, care_of); });
     };
     return cluster.at("a1", ask).value();
   }

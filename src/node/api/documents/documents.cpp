@@ -4,6 +4,7 @@
 #include "core/api/parts.hpp"
 #include "job/protocol/stated_accuracy.hpp"
 #include "node/api/documents/speeds.hpp"
+#include "node/api/documents/stopping.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -324,11 +325,13 @@ Json cluster_document(Worker& worker) {
   const Status working = quorum.check();
   Json nodes = Json::array(), sites = Json::array();
   Bytes disk_total = 0, disk_free = 0;
-  const std::vector<std::string> drained = worker.store().drained_workers();
+  const store::Protection protection = worker.required_data().protection();
+  const Drains drains = state_of_drains(worker, protection);
   const std::vector<std::string> joining = worker.members().joining();
   for (const Member& member : worker.members().workers()) {
     nodes.push_back(worker_document(member, std::ranges::binary_search(joining, member.name),
-                                    std::ranges::binary_search(drained, member.name)));
+                                    std::ranges::binary_search(drains.drained, member.name)));
+    if (nodes.back()["state"] == "draining") nodes.back()["drain_waits_for"] = drains.obstacle;
     if (member.live) disk_total += member.disk_total, disk_free += member.disk_free;
   }
   for (const control::VoterStatus& voter : quorum.voters) {
@@ -346,7 +349,7 @@ Json cluster_document(Worker& worker) {
                    {"coordinator", quorum.coordinator},
                    {"sites", sites},
                    {"nodes", nodes},
-                   {"protection", protection_document(worker.required_data().protection())},
+                   {"protection", protection_document(protection)},
                    {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
   document.update(speeds_document(worker.speeds()));
   return document;

@@ -8,6 +8,7 @@
 #include "core/api/parts.hpp"
 #include "farsolve/store.pb.h"
 #include "node/jobs/matrix_keeper.hpp"
+#include "node/uploads/piece_keeper.hpp"
 #include "store/coding/plan.hpp"
 
 namespace farsolve::node {
@@ -21,9 +22,10 @@ constexpr Seconds kTimeToHearOfVoter{3}, kAskAgainAfter{0.25};
 constexpr std::size_t kMostNamed = 8;
 constexpr char kMayBeOnTheDown[] =
     "cannot be read, and may be on the named workers that are down. Start those with their disks. If a disk "
-    "is lost for good, start its worker with an empty one, or `farsolve remove` it";
-// What load cases read.
-constexpr std::array kCachedKinds{"matrix", "manifest", "patch", "panel"};
+    "is lost for good, start its worker with an empty one, or `farsolve remove` it with --force";
+constexpr Seconds kTimeToCount{8};
+// What load cases read, and what open uploads have stored. The count of protection has neither.
+constexpr std::array kUncountedKinds{"matrix", "manifest", "patch", "panel", "rhs", "mark"};
 
 void check_names(const Names& names, const control::MemberSnapshot& member_snapshot,
                  const control::Quorum& quorum) {
@@ -87,22 +89,54 @@ std::string objection_of_store(Index stopping, bool some_are_down, const store::
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);
 }
 
-std::string objection_of_caches(const std::vector<Member>& stopping, store::Store& store,
-                                control::JobTable& table) {
+std::string objection_of_uncounted(const std::vector<Member>& stopping, store::Store& store,
+                                   control::JobTable& table) {
+  using Care = store::Store::Care;
   // An open load case keeps the matrix of a job that has ended, but gives it no parity. A provisional job's
   // may lack second copies too.
-  const auto is_lent = [&](const std::string& bucket) {
+  const auto care_of = [&](const std::string& bucket) {
     const auto name = parse_bucket_name(bucket);
-    if (!name) return false;
+    if (!name) return Care::elsewhere;
     const auto job = table.get(name->job_id);
-    return job ? control::has_ended(job->state()) || job->has_provisional()
-               : job.error().code != Code::not_found;
+    if (!job && job.error().code == Code::not_found) return Care::last_copies;  // a model's file
+    if (control::has_ended(job->state()) || job->has_provisional()) return Care::as_cache;
+    return name->kind == "panel" ? Care::elsewhere : Care::last_copies;
   };
-  bool is_copying = false;
-  for_each_index(std::ssize(kCachedKinds), std::ssize(kCachedKinds), [&](Index i) {
-    if (store.is_copying_caches(bucket_name(kCachedKinds[i], ""), stopping, is_lent)) is_copying = true;
+  std::string objection;
+  for_each_index(std::ssize(kUncountedKinds), std::ssize(kUncountedKinds), [&](Index i) {
+    const Status secured = store.secure_without(bucket_name(kUncountedKinds[i], ""), stopping, care_of);
+    if (!secured) objection = secured.error().message;
   }).value();
-  return is_copying ? "a matrix without parity is still being copied" : "";
+  return objection;
+}
+
+std::string objection_of_pieces(const std::vector<Member>& leaving, Rpc& rpc) {
+  Names names;
+  for (const Member& leaver : leaving) names.insert(leaver.name);
+  std::string objection;
+  for_each_index(std::ssize(leaving), std::max<Index>(1, std::ssize(leaving)), [&](Index i) {
+    if (const Status handed = ask_to_hand_over_pieces(rpc, leaving[i], names); !handed)
+      objection = handed.error().message;
+  }).value();
+  return objection;
+}
+
+// Nothing lists the pieces that an upload should have. But each has two holders, and a drain copies them.
+std::string objection_of_pieces_on_the_down(Worker& worker) {
+  const auto has_failed = [](const Member& member) { return !member.live && !member.draining; };
+  if (std::ranges::count_if(worker.members().workers(), has_failed) < 2) return {};
+  for (const auto uploads = worker.table().uploads(control::Freshness::confirmed).value();
+       const auto& upload : uploads) {
+    const auto job = worker.table().get(upload.id);
+    if (!job && job.error().code == Code::not_found) continue;
+    if (job->state() == pb::UPLOADING && job->sent_in_pieces()) {
+      return fmt::format(
+          "the workers that are down may have both copies of blocks of the open upload {}. Start them, or "
+          "commit or cancel that job",
+          upload.id);
+    }
+  }
+  return {};
 }
 
 std::string objection_for_the_down(Worker& worker) {
@@ -111,7 +145,7 @@ std::string objection_for_the_down(Worker& worker) {
                               worker.config().settings);
   });
   if (!gapped) return "the stored matrices cannot be counted now: " + gapped.error().message;
-  if (gapped->empty()) return {};
+  if (gapped->empty()) return objection_of_pieces_on_the_down(worker);
   return fmt::format("parts of {} stored matrices {}", gapped->size(), kMayBeOnTheDown);
 }
 
@@ -182,8 +216,37 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   if (workers.empty()) return objection;
   if (objection.empty())
     objection = objection_of_new_jobs(names, member_snapshot.workers, worker.members().joining());
-  if (objection.empty()) objection = objection_of_caches(workers, worker.store(), worker.services().jobs);
+  // Pieces come first, since they may turn into blocks.
+  if (objection.empty()) objection = objection_of_pieces(workers, worker.services().rpc);
+  if (objection.empty()) objection = objection_of_uncounted(workers, worker.store(), worker.services().jobs);
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
+}
+
+Drains state_of_drains(Worker& worker, const store::Protection& protection) {
+  std::vector<Member> leaving = worker.members().workers();
+  const bool some_are_down = std::erase_if(leaving, [](const Member& member) { return !member.live; }) > 0;
+  std::erase_if(leaving, [](const Member& member) { return !member.draining; });
+  if (leaving.empty()) return {};
+  // They may have fragments that the others will need when they return.
+  if (some_are_down && (!protection.complete || protection.unreadable > 0)) {
+    return {{},
+            protection.complete
+                ? fmt::format("{} blocks cannot be read, and so not be copied, while other workers are down",
+                              protection.unreadable)
+                : objection_of_store(0, true, protection)};
+  }
+  Drains drains{{}, objection_of_pieces(leaving, worker.services().rpc)};
+  if (drains.obstacle.empty()) drains.drained = worker.store().drained_workers(&drains.obstacle);
+  if (drains.obstacle.empty()) drains.obstacle = "the store still needs it";
+  return drains;
+}
+
+std::string objection_to_forgetting_the_down(Worker& worker) {
+  store::Protection protection = worker.required_data().protection();
+  for (const Instant deadline = now() + kTimeToCount; !protection.complete && now() < deadline;)
+    sleep_for(kAskAgainAfter), protection = worker.required_data().protection();
+  if (!protection.complete || protection.unreadable > 0) return objection_of_store(0, true, protection);
+  return objection_for_the_down(worker);
 }
 
 }  // namespace farsolve::node

@@ -17,4 +17,14 @@ std::string objection_to_stopping(const std::set<std::string>& names, Worker& wo
 std::string objection_of_new_jobs(const std::set<std::string>& names, const std::vector<Member>& workers,
                                   const std::vector<std::string>& joining);
 
+struct Drains {
+  std::vector<std::string>
+      drained;           // sorted. All that they hold, but for their logs, is known to be elsewhere
+  std::string obstacle;  // to the other draining workers
+};
+Drains state_of_drains(Worker& worker, const store::Protection& protection);
+
+// Empty only if all that is stored is known to be readable without the workers that are down. Throws Failure.
+std::string objection_to_forgetting_the_down(Worker& worker);
+
 }  // namespace farsolve::node

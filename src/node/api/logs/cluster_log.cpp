@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "core/digest.hpp"
+#include "node/jobs/loss_watch.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -25,7 +26,7 @@ constexpr char kMergedFile[] = ".merged";  // until it is whole
 constexpr std::size_t kMostInherited = 4 * kMiB;
 constexpr Index kHeirs = 2, kMostRefusals = 4;
 constexpr Seconds kTimeoutWithHeir{30}, kRefusalLasts{60};
-constexpr Seconds kFlushInterval{0.5};
+constexpr Seconds kFlushInterval{0.5}, kLookForLosses{1};
 constexpr Seconds kTimeoutWithWorker{5};
 constexpr Seconds kTimeoutToSettle{1};
 constexpr Index kRingsAtOnce = 16;
@@ -193,6 +194,12 @@ ClusterLog::ClusterLog(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& 
       sleep_for(kFlushInterval);
     }
   });
+  scope_.spawn([this] {
+    // A new disk has nothing that others could have lost before.
+    bool is_new = sizes_.empty();
+    after_each_loss(directory_, kLookForLosses,
+                    [&] { return std::exchange(is_new, false) || hand_over({}); });
+  });
 }
 
 std::shared_ptr<void> ClusterLog::add_source(std::function<Batch()> drain) {
@@ -253,8 +260,12 @@ void ClusterLog::send_copy(const std::string& ring, const std::string& lines) {
   copy.set_ring(ring);
   copy.set_lines(lines);
   ++copies_under_way_;
-  scope_.spawn([this, copy, keeper = keepers[checksum(self.name) % keepers.size()].address] {
-    std::ignore = rpc_.call<pb::AuditKept>(keeper, copy, kTimeoutWithWorker);
+  std::ranges::rotate(keepers, keepers.begin() + Index(checksum(self.name) % keepers.size()));
+  keepers.resize(std::min(std::ssize(keepers), kMostRefusals));
+  scope_.spawn([this, copy, keepers] {
+    for (const Member& keeper : keepers) {
+      if (rpc_.call<pb::AuditKept>(keeper.address, copy, kTimeoutWithWorker)) break;
+    }
     --copies_under_way_;
     woken_.notify();
   });
@@ -319,18 +330,20 @@ bool ClusterLog::hand_over_ring(const std::string& ring, std::vector<Member> hei
     return last == bequests_.end() || now() >= last->second.shunned_until;
   });
   Index taken = 0;
+  bool is_elsewhere = false;
   for (Index refusals = 0; !heirs.empty() && taken < kHeirs && refusals < kMostRefusals;) {
     const Member heir = heirs.front();
     heirs.erase(heirs.begin());
-    if (!bequeath(ring, text, heir)) {
+    const bool is_other = heir.name != worker();
+    if (is_other && !bequeath(ring, text, heir)) {
       ++refusals;
       bequests_[{ring, heir.name}].shunned_until = now() + kRefusalLasts;
       continue;
     }
-    ++taken;
+    ++taken, is_elsewhere |= is_other;
     std::ranges::stable_partition(heirs, [&](const Member& other) { return other.site != heir.site; });
   }
-  return taken > 0;
+  return is_elsewhere;
 }
 
 // The oldest file first, so that new entries only lengthen the text.

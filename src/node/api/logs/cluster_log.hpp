@@ -17,7 +17,7 @@ namespace farsolve::node {
 // line of JSON with a time_s. Each worker writes its own to its disk, and to that of one worker at another
 // site. They lie in rings of a fixed size, named for a user and a kind, so nobody can push out another's
 // entries. A worker that is about to leave hands its rings over to their *heirs*, two other workers for each.
-// Make it in a fiber.
+// So does every worker when another may have lost its disk. Make it in a fiber.
 class ClusterLog {
  public:
   // The kinds of ring for jobs. Every worker of a job has details to tell, so they get no second copy.

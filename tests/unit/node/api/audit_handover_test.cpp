@@ -1,56 +1,21 @@
 // The audit log outlives the workers and the disks that leave by the runbook.
 
-#include <gtest/gtest.h>
-
-#include "control/accounts/account_edits.hpp"
-#include "node/api/api.hpp"
-#include "node/http/target.hpp"
-#include "tests/unit/node/cluster.hpp"
+#include "tests/unit/node/api/operated_cluster.hpp"
 
 namespace farsolve::node {
 namespace {
 
-const std::string kToken = "fs_" + to_hex(sha256("admin"));
-
-class AuditHandover : public testing::Test {
+class AuditHandover : public OperatedCluster {
  protected:
+  AuditHandover() : OperatedCluster(3) {}
+
   void run(const std::function<void()>& body) {
-    cluster.beside_worker = [&](Worker& worker) -> std::shared_ptr<void> {
-      const auto api = std::make_shared<Api>(this_runtime(), worker);
-      apis[worker.config().name] = api.get();
-      return api;
-    };
-    cluster.run([&] {
-      const auto add_admin = [](pb::Accounts& accounts) {
-        control::enrol(accounts, "admin").set_admin(true);
-        pb::Token token;
-        token.set_sha256(sha256(kToken));
-        control::add_token(accounts, "admin", token);
-      };
-      cluster.at("a1", [&](Worker& worker) { return worker.accounts().change(add_admin); }).value();
-      sleep_for(Seconds(10));
+    OperatedCluster::run([&] {
       send("PUT", "/v1/users/mallory", "a2");
       sleep_for(Seconds(2));
       ASSERT_EQ(holders().size(), 2);
       body();
     });
-  }
-
-  // Through a worker that is up, unless one is named.
-  Json send(const std::string& method, const std::string& target, std::string via = "") {
-    for (const auto& [name, api] : apis) {
-      if (via.empty() && cluster.world.node(name).up()) via = name;
-    }
-    const auto handle = [&](Worker&) {
-      return capture([&] {
-        HttpRequest request{.method = method, .token = kToken, .content_length = 2};
-        request.read_body = [] { return Buffer::copy_of("{}"); };
-        request.check_client_waits = [] {};
-        parse_target(target, request);
-        return Json::parse(apis.at(via)->handle(request).body.view());
-      });
-    };
-    return cluster.at(via, handle).value();
   }
 
   std::vector<std::string> holders() {
@@ -70,32 +35,6 @@ class AuditHandover : public testing::Test {
     return std::ranges::count_if(
         log["entries"], [](const Json& entry) { return entry["request"] == "PUT /v1/users/mallory"; });
   }
-
-  bool comes_to_be(const std::string& name, const std::string& state) {
-    for (int look = 0; look < 120; ++look, sleep_for(Seconds(1))) {
-      const Json document = send("GET", "/v1/cluster");
-      for (const Json& node : document["nodes"]) {
-        if (node["name"] == name && node["state"] == state) return true;
-      }
-    }
-    return false;
-  }
-
-  void stop_and_remove(const std::string& name) {
-    cluster.world.node(name).crash();
-    ASSERT_TRUE(comes_to_be(name, "down"));
-    send("DELETE", "/v1/workers/" + name);
-  }
-
-  void wait_until_may_stop(const std::string& name) {
-    for (int look = 0; send("GET", "/v1/may-stop?nodes=" + name)["may_stop"] != true; ++look) {
-      ASSERT_LT(look, 120);
-      sleep_for(Seconds(1));
-    }
-  }
-
-  std::map<std::string, Api*> apis;
-  Cluster cluster{1, 3};
 };
 
 TEST_F(AuditHandover, OutlivesWorkersThatAreRetiredAndTheirHeirsToo) {
@@ -133,6 +72,29 @@ TEST_F(AuditHandover, IsCopiedAgainOnceADeadWorkerIsRemoved) {
       sleep_for(Seconds(10));
       ASSERT_GE(holders().size(), 2);
     }
+    EXPECT_EQ(entries(), 1);
+  });
+}
+
+TEST_F(AuditHandover, IsCopiedAgainAfterEachDiskThatFails) {
+  run([&] {
+    for (int round = 0; round < 3; ++round) {
+      for (const std::string& name : holders()) replace_disk(name), sleep_for(Seconds(15));
+      ASSERT_EQ(entries(), 1);
+      EXPECT_LE(holders().size(), 5);
+    }
+  });
+}
+
+TEST_F(AuditHandover, IsCopiedAgainAfterAPowerCutThatCostsADisk) {
+  run([&] {
+    const std::vector<std::string> before = holders();
+    for (const auto& [name, api] : apis) cluster.world.node(name).crash();
+    cluster.world.node(before[0]).wipe();
+    for (const auto& [name, api] : apis) cluster.world.node(name).restart();
+    sleep_for(Seconds(60));
+    replace_disk(before[1]);
+    sleep_for(Seconds(15));
     EXPECT_EQ(entries(), 1);
   });
 }

@@ -266,7 +266,7 @@ TEST_P(ACacheOfTwoCopies, OutlivesDisksThatAreReplacedInTurnWhileALoadCaseIsOpen
   });
 }
 
-TEST_P(ACacheOfTwoCopies, HoldsNobodyUpForALoadCaseWhereThereIsNoRoomForTheSecond) {
+TEST_P(ACacheOfTwoCopies, HoldsItsLastHolderUpForALoadCaseJustWhileThereIsNoRoomForTheSecond) {
   cluster.run([&] {
     solve();
     const Shape shape = System("case", 160, 1, "dam").submission.shape;
@@ -278,7 +278,10 @@ TEST_P(ACacheOfTwoCopies, HoldsNobodyUpForALoadCaseWhereThereIsNoRoomForTheSecon
       world::Drive& drive = cluster.world.node(name).drive();
       drive.set_taken_by_others(drive.space().free);
     }
-    EXPECT_TRUE(may_stop({holders.at(0)}));
+    EXPECT_FALSE(may_stop({holders.at(0)}));
+    fill_disks(0.6);
+    replace_disk(holders.at(0));
+    EXPECT_EQ(parts().size(), all);
   });
 }
 
@@ -315,13 +318,17 @@ TEST_P(ACacheOfTwoCopies, IsAtTwoSitesAgainWhenTheOddOneOfThreeIsLost) {
   });
 }
 
-TEST_P(ACacheOfTwoCopies, HoldsNoPairUpWhereThereIsNoRoomForAThird) {
+TEST_P(ACacheOfTwoCopies, HoldsNoPairUpAndOutlivesItWhereThereIsNoRoomForSpares) {
   cluster.run([&] {
     solve();
     const std::set<std::string> names = holders_of_first_part();
     fill_disks(0.6);
+    ASSERT_EQ(parts().front().holders.size(), 1u);
     EXPECT_TRUE(may_stop(names));
-    EXPECT_EQ(parts().front().holders.size(), 1u);
+    sleep_for(Seconds(60));
+    EXPECT_EQ(parts().front().holders.size(), 2u);
+    replace_disks(names);
+    EXPECT_EQ(parts().size(), all);
   });
 }
 

@@ -1,0 +1,270 @@
+// `drain`, `may-stop` and `remove` say yes only once all that the worker holds is known to be elsewhere.
+
+#include <gmock/gmock.h>
+
+#include "tests/unit/node/api/operated_cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using testing::HasSubstr;
+
+class Leaving : public OperatedCluster {
+ protected:
+  using OperatedCluster::OperatedCluster;
+
+  Json node_named(const std::string& name) {
+    for (const Json document = send("GET", "/v1/cluster"); const Json& node : document["nodes"]) {
+      if (node["name"] == name) return node;
+    }
+    return Json::object();
+  }
+
+  void retire(const std::vector<std::string>& names) {
+    for (const std::string& name : names) send("POST", "/v1/workers/" + name + "/drain");
+    for (const std::string& name : names) ASSERT_TRUE(comes_to_be(name, "drained")) << node_named(name);
+    for (const std::string& name : names) cluster.world.node(name).wipe();
+    for (const std::string& name : names) stop_and_remove(name);
+    for (const std::string& name : names) EXPECT_TRUE(node_named(name).empty()) << name;
+  }
+
+  void fill(const std::string& name, double share) {
+    world::Drive& drive = cluster.world.node(name).drive();
+    drive.set_taken_by_others(Bytes(share * double(drive.space().total)));
+  }
+
+  void fill_all_but(const std::string& spared, double share) {
+    for (const auto& [name, api] : apis) {
+      if (name != spared) fill(name, share);
+    }
+  }
+
+  void take_down(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster.world.node(name).crash();
+    for (const std::string& name : names) ASSERT_TRUE(comes_to_be(name, "down"));
+  }
+
+  std::string refusal_of(const std::string& method, const std::string& target, const std::string& via = "") {
+    const auto reply = capture([&] { return send(method, target, via); });
+    return reply ? "" : reply.error().message;
+  }
+
+  // Each through another worker. Returns how many were refused.
+  Index send_at_once(const std::string& method, const std::vector<std::string>& names,
+                     const std::string& tail) {
+    const std::array entrances{"a1", "b1", "c1", "d1"};
+    Index refused = 0;
+    for_each_index(std::ssize(names), std::ssize(names), [&](Index i) {
+      refused += !refusal_of(method, "/v1/workers/" + names[i] + tail, entrances[i % 4]).empty();
+    }).value();
+    return refused;
+  }
+};
+
+class LeavingWithFlushedColumns : public Leaving {
+ protected:
+  static constexpr Index kOrder = 70, kHalf = kOrder / 2;
+
+  void put_half(Index first) {
+    std::vector<PieceRecord> records;
+    for (const Part& part : system.parts) {
+      MatrixPiece piece = MatrixPiece::whole({kOrder}, part.index);
+      piece.columns = StridedRange::consecutive(first, kHalf);
+      const Buffer bytes = Buffer::allocate(PieceRecord::size_of(piece, pb::FLOAT64));
+      double* to = bytes.as<double>().data() + PieceRecord::kHeaderSize / kNumberBytes;
+      for (Index i = 0; i < piece.rows; ++i)
+        to = std::copy_n(&part.bytes.as<double>()[i * kOrder + first], kHalf, to);
+      records.push_back(PieceRecord::seal(piece, bytes));
+    }
+    const auto put = [&](Worker& worker) {
+      return capture([&] {
+        worker.uploads().create("job", {kOrder}, {}, {}, {}, {.run = "run"}).value();
+        worker.uploads().put_pieces({"job", {kOrder}, "run"}, PieceRecord::join(records)).value();
+      });
+    };
+    cluster.at("a1", put).value();
+  }
+
+  void expect_the_other_half_to_suffice() {
+    put_half(kHalf);
+    Submission unnamed = system.submission;
+    unnamed.matrix_parts.reset();
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+    const auto job = cluster.at("a1", [&](Worker& worker) { return worker.uploads().commit(unnamed); });
+    EXPECT_TRUE(job) << job.error().message;
+  }
+
+  const System system = System("job", kOrder, 1).in_run("run");
+};
+
+TEST_F(LeavingWithFlushedColumns, ByDrainsAtOnceLosesNone) {
+  run([&] {
+    put_half(0);
+    retire({"b1", "c1", "d1"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, ForNewDisksInPairsLosesNone) {
+  run([&] {
+    put_half(0);
+    for (const auto& [one, other] : {std::pair("b1", "c1"), {"d1", "a2"}, {"b2", "c2"}, {"d2", "a1"}}) {
+      wait_until_may_stop(fmt::format("{},{}", one, other));
+      cluster.world.node(one).wipe(), cluster.world.node(one).restart();
+      replace_disk(other);
+    }
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, ByDisksThatFailOneAfterAnotherLosesNone) {
+  run([&] {
+    put_half(0);
+    for (const auto& [name, api] : apis) replace_disk(name), sleep_for(Seconds(30));
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, WaitsForRoomAndSaysSo) {
+  run([&] {
+    put_half(0);
+    fill_all_but("", 1);
+    EXPECT_THAT(send("GET", "/v1/may-stop?nodes=b1,c1").value("reason", ""), HasSubstr("no room"));
+    fill_all_but("", 0);
+    wait_until_may_stop("b1,c1");
+  });
+}
+
+TEST_F(LeavingWithFlushedColumns, ByRemovalOfBothHoldersIsRefused) {
+  run([&] {
+    put_half(0);
+    take_down({"b1", "c1"});
+    EXPECT_THAT(refusal_of("DELETE", "/v1/workers/b1"), HasSubstr("open upload"));
+    cluster.world.node("c1").restart();
+    ASSERT_TRUE(comes_to_be("c1", "live"));
+    EXPECT_EQ(send("DELETE", "/v1/workers/b1"), (Json{{"on_record", true}}));
+    expect_the_other_half_to_suffice();
+  });
+}
+
+class LeavingWithACachedMatrix : public Leaving {
+ protected:
+  std::vector<store::Holding> parts() {
+    const auto look = [](Worker& w) {
+      return w.store().inventory(bucket_of(w, "matrix", "job"), store::Redundancy::two_copies,
+                                 store::Pin::no);
+    };
+    return cluster.at("a1", look).value();
+  }
+
+  // Returns a holder of some of it. Disks that are over half full keep one copy.
+  std::string cache_one_copy() {
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    cluster.result("a1", "job").value();
+    fill_all_but("", 0.6);
+    sleep_for(Seconds(300));
+    EXPECT_EQ(parts().front().tolerance, 0);
+    return std::ranges::max(parts(), {}, &store::Holding::holders).holders.front();
+  }
+
+  const System system{"job", 160, 1};
+};
+
+TEST_F(LeavingWithACachedMatrix, OnHalfFullDisksLosesNone) {
+  run([&] {
+    cache_one_copy();
+    for (const auto& [name, api] : apis)
+      wait_until_may_stop(name), sleep_for(Seconds(30)), replace_disk(name);
+    EXPECT_EQ(parts().size(), system.parts.size());
+  });
+}
+
+TEST_F(LeavingWithACachedMatrix, BesideOneFullDiskLosesNone) {
+  run([&] {
+    const std::string full = cache_one_copy();
+    wait_until_may_stop(full);
+    replace_disk(full);
+    fill(full, 0.95);
+    retire({"b1", "c1"});
+    EXPECT_EQ(parts().size(), system.parts.size());
+  });
+}
+
+TEST_F(LeavingWithACachedMatrix, WaitsForRoomAndSaysSo) {
+  run([&] {
+    const std::string holder = cache_one_copy();
+    // So that it is not evicted.
+    cluster.at("a1", [&](Worker& w) { return w.uploads().create("case", {160}, "job", {}, {}, {true}); })
+        .value();
+    fill_all_but(holder, 1);
+    EXPECT_THAT(send("GET", "/v1/may-stop?nodes=" + holder).value("reason", ""),
+                HasSubstr("room for the last copy"));
+    send("POST", "/v1/workers/" + holder + "/drain");
+    EXPECT_FALSE(comes_to_be(holder, "drained"));
+    EXPECT_THAT(node_named(holder).value("drain_waits_for", ""), HasSubstr("of job job"));
+    fill_all_but(holder, 0.6);
+    retire({holder});
+    EXPECT_EQ(parts().size(), system.parts.size());
+  });
+}
+
+TEST_F(LeavingWithACachedMatrix, ByRemovalTakesForce) {
+  run([&] {
+    const std::string holder = cache_one_copy();
+    take_down({holder});
+    EXPECT_THAT(refusal_of("DELETE", "/v1/workers/" + holder), HasSubstr("stored matrices"));
+    EXPECT_EQ(node_named(holder)["state"], "down");
+    EXPECT_EQ(send("DELETE", "/v1/workers/" + holder + "?force=true"), (Json{{"on_record", true}}));
+  });
+}
+
+TEST_F(Leaving, ForNewDisksInTurnLosesNoRowsOfAnOpenUpload) {
+  run([&] {
+    const System system("job", 640, 1);
+    cluster.upload("a1", system).value();
+    for (const auto& [name, api] : apis) wait_until_may_stop(name), replace_disk(name);
+    const auto job = cluster.commit("a1", system);
+    EXPECT_TRUE(job) << job.error().message;
+  });
+}
+
+TEST_F(Leaving, ByRemovalOfADeadMinorityNeedsNoForce) {
+  run([&] {
+    const System system("job", 160, 1);
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    cluster.result("a1", "job").value();
+    take_down({"b1", "c1", "d1"});
+    for (const std::string name : {"b1", "c1", "d1"})
+      EXPECT_EQ(send("DELETE", "/v1/workers/" + name), (Json{{"on_record", true}}));
+  });
+}
+
+TEST_F(Leaving, ByRemovalWhileHalfAreDownIsInForceButInDoubt) {
+  run([&] {
+    take_down({"a2", "b2", "c2", "d2"});
+    EXPECT_TRUE(send("DELETE", "/v1/workers/a2").contains("doubt"));
+    EXPECT_TRUE(node_named("a2").empty());
+  });
+}
+
+TEST_F(Leaving, ByDrainsAtOnceDoesNotGetPastTheGuard) {
+  run([&] { EXPECT_GT(send_at_once("POST", {"b1", "b2", "c1", "c2", "d1", "d2"}, "/drain"), 0); });
+}
+
+class LeavingSitesOfFour : public Leaving {
+ protected:
+  LeavingSitesOfFour() : Leaving(4) {}
+};
+
+TEST_F(LeavingSitesOfFour, ByRemovalsAtOnceDoesNotGetPastTheGuard) {
+  run([&] {
+    for (const char* name : {"b4", "c4", "d4", "b3", "c3", "d3"}) stop_and_remove(name);
+    take_down({"b2", "c2", "d2"});
+    EXPECT_EQ(send_at_once("DELETE", {"b2", "c2", "d2"}, ""), 1);
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
