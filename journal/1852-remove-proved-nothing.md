@@ -9,7 +9,7 @@
 **Fix.** It now changes nothing unless every job record, result, input and stored matrix can be read without the workers that are down. `--force` gives such data up.
 A drain likewise does not end while blocks are unreadable and workers are down, since the draining one may have fragments of them.
 
-Refusing always was considered. But while half of the workers are down nothing can be counted, and removals are the only way to a working cluster. Those stay in force, as they were, and never exit 0.
+Refusing always was considered. But while half of the workers are down, or are newcomers that cannot finish joining, removals are the only way to a working cluster. Those stay in force, as they were, and never exit 0.
 
 **Test.** The tests named `ByRemoval…` in `leaving_test.cpp`.
 

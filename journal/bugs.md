@@ -315,3 +315,12 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1806 [Shares that were only in etcd](1806-shares-that-were-only-in-etcd.md)
 - 1807 [Access that was ended outlived an import](1807-ended-access-outlived-an-import.md)
 - 1808 [A lowered `founding_workers` was ignored](1808-a-lowered-founding-workers-was-ignored.md)
+- 1850 [A drain left flushed blocks behind](1850-a-drain-left-flushed-blocks-behind.md)
+- 1851 [The last copy of a matrix was let go](1851-the-last-copy-of-a-matrix-was-let-go.md)
+- 1852 [`remove` proved nothing](1852-remove-proved-nothing.md)
+- 1853 [A model's data killed workers](1853-a-models-data-killed-workers.md)
+- 1854 [The audit log's copy was made once](1854-the-audit-logs-copy-was-made-once.md)
+- 1855 [Hanging models held every place](1855-hanging-models-held-every-place.md)
+- 1856 [Drains and removals at once passed the guard](1856-changes-at-once-passed-the-guard.md)
+- 1857 [The unit stopped a worker with its model](1857-the-unit-stopped-a-worker-with-its-model.md)
+- 1858 [`remove` left one site](1858-remove-left-one-site.md)

@@ -12,7 +12,8 @@ from farsolve_lab.command import Running
 WAYWARD = program().parent / "wayward"
 
 
-def solve(user: Cluster, folder: Path, name: str, data: str, megabytes: int = 0, **options: object) -> Running:
+def solve(user: Cluster, folder: Path, name: str, data: str, megabytes: int = 0,
+          **options: object) -> Running:
     (folder / name).write_text(data.ljust(megabytes * 10**6))
     return user.start("solve", model=WAYWARD, data=folder / name, output=folder / f"{name}.npy", id=name,
                       keep="none", **options)
@@ -46,7 +47,8 @@ def test_large_data_waits_for_memory_and_gives_it_back(new_cluster: NewCluster, 
     assert refusal.code == 2 and "too large for this cluster" in refusal.stderr
 
 
-def test_trials_that_hang_hold_nobody_up_and_end_with_their_jobs(new_cluster: NewCluster, scratch: Path) -> None:
+def test_trials_that_hang_hold_nobody_up_and_end_with_their_jobs(new_cluster: NewCluster,
+                                                                 scratch: Path) -> None:
     cluster = new_cluster(workers=4, rtt_ms=0, settings={"model_open_cpu_s": 3000})
     ann, bob, cat = (cluster.add_user(name, models=True) for name in ("ann", "bob", "cat"))
     hanging = {"a": ann, "b": ann, "c": cat}
@@ -71,18 +73,19 @@ def is_running(pid: int) -> bool:
 
 def test_a_sweep_that_hangs_leaves_a_place_for_other_users(new_cluster: NewCluster, example: Example,
                                                            scratch: Path) -> None:
-    cluster = new_cluster(workers=4, rtt_ms=0, settings={"model_request_cpu_s": 3000, "threads": 1})
+    cluster = new_cluster(workers_per_site="1,1,1", rtt_ms=0,
+                          settings={"model_request_cpu_s": 3000, "threads": 1})
     ann, bob = cluster.add_user("ann", models=True), cluster.add_user("bob")
     (scratch / "data").write_text("900 spin-midway")
-    (scratch / "parameters").write_text("".join(f"{k}\n" for k in range(40)))
+    (scratch / "parameters").write_text("".join(f"{k}\n" for k in range(26)))
     sweep = ann.start("sweep", model=WAYWARD, data=scratch / "data", parameters=scratch / "parameters",
-                      output=scratch / "out")
+                      group="all", output=scratch / "out")
     try:
-        def one_waits() -> bool:
-            jobs = ann.request("GET", "/v1/jobs").json["jobs"]
-            return len(jobs) == 40 and sum(job["state"] == "running" for job in jobs) >= 32
+        def places_taken() -> int:
+            jobs = ann.request("GET", "/v1/jobs?group=all").json["jobs"]
+            return sum(job["state"] == "running" for job in jobs)
 
-        wait_until(one_waits, "the sweep to take its places", 300)
+        wait_until(lambda: places_taken() >= 24, "the sweep to take eight places on each worker", 120, 0.5)
         bob.solve(example("random", 200), timeout=120)
     finally:
         sweep.kill()

@@ -23,22 +23,32 @@ std::set<std::string> names_in(const HttpRequest& request, const std::string& li
   return names;
 }
 
-// Throws Failure if, among these workers, another site would be too large without that one.
+// Throws Failure if, among these workers, another site would be too large without that one, or alone.
 void check_layout_without(const std::string& name, const std::vector<Member>& workers) {
   const auto leaver = std::ranges::find(workers, name, &Member::name);
-  if (leaver != workers.end()) check_may_leave(site_sizes(workers), leaver->site).value();
+  if (leaver == workers.end()) return;
+  const SiteSizes sizes = site_sizes(workers);
+  check_may_leave(sizes, leaver->site).value();
+  if (sizes.size() > 2 || sizes.at(leaver->site) > 1) return;
+  throw Failure(error(
+      Code::conflict,
+      "data must be at two sites, and without {} the workers would not be; add one at another site first",
+      name));
 }
 
-// Throws Failure unless all that this worker held is known to be elsewhere. While most workers are down
-// nothing can be known, and only removals get the cluster going again. Then it returns the doubt.
-std::string check_nothing_goes_with(const std::string& name, std::vector<Member> workers, Worker& worker) {
+// Throws Failure unless all that this worker held is known to be elsewhere. But while half of the workers are
+// down or joining, only removals get the cluster going again. Then it returns the doubt, if there is any.
+std::string check_nothing_goes_with(const std::string& name, const std::vector<Member>& workers,
+                                    Worker& worker) {
   const std::vector<std::string> joining = worker.members().joining();
-  std::erase_if(workers,
-                [&](const Member& member) { return std::ranges::binary_search(joining, member.name); });
-  if (2 * std::ranges::count(workers, true, &Member::live) <= std::ssize(workers))
-    return "half of the workers or more were down, and it may have the only copy of a job";
+  const Index at_work = std::ranges::count_if(workers, [&](const Member& member) {
+    return member.live && !std::ranges::binary_search(joining, member.name);
+  });
+  const std::string doubt = "it may have the only copy of a job";
+  if (2 * at_work <= std::ssize(workers) - std::ssize(joining)) return doubt;  // nothing can be counted
   const std::string objection = objection_to_forgetting_the_down(worker);
   if (objection.empty()) return {};
+  if (2 * at_work <= std::ssize(workers)) return doubt;
   throw Failure(error(Code::unavailable, "{} is not removed: {}", name, objection));
 }
 

@@ -103,8 +103,14 @@ std::string objection_of_uncounted(const std::vector<Member>& stopping, store::S
     return name->kind == "panel" ? Care::elsewhere : Care::last_copies;
   };
   std::string objection;
-  for_each_index(std::ssize(kUncountedKinds), std::ssize(kUncountedKinds), [&](Index i) {
-    const Status secured = store.secure_without(bucket_name(kUncountedKinds[i], ""), stopping, care_of);
+  std::vector<std::string> prefixes;
+  for (const char* kind : kUncountedKinds) prefixes.push_back(bucket_name(kind, ""));
+  // They can have shares on record.
+  for (const auto uploads = table.uploads(control::Freshness::confirmed).value();
+       const auto& upload : uploads)
+    prefixes.push_back(bucket_name(kRecordKind, upload.id));
+  for_each_index(std::ssize(prefixes), kPingsAtOnce, [&](Index i) {
+    const Status secured = store.secure_without(prefixes[i], stopping, care_of);
     if (!secured) objection = secured.error().message;
   }).value();
   return objection;

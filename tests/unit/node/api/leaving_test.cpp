@@ -253,6 +253,14 @@ TEST_F(Leaving, ByDrainsAtOnceDoesNotGetPastTheGuard) {
   run([&] { EXPECT_GT(send_at_once("POST", {"b1", "b2", "c1", "c2", "d1", "d2"}, "/drain"), 0); });
 }
 
+TEST_F(Leaving, ByRemovalKeepsTwoSites) {
+  run([&] {
+    for (const char* name : {"d2", "d1", "c2", "c1", "b2"}) stop_and_remove(name);
+    take_down({"b1"});
+    EXPECT_THAT(refusal_of("DELETE", "/v1/workers/b1"), HasSubstr("two sites"));
+  });
+}
+
 class LeavingSitesOfFour : public Leaving {
  protected:
   LeavingSitesOfFour() : Leaving(4) {}
