@@ -55,7 +55,7 @@ void Store::reconsider(const std::string& bucket) {
 
 void Store::keep_room(std::function<Bytes()> promised) {
   parts_->block_writer.keep_room(std::move(promised));
-  parts_->local_store.keep_copy_pages();  // for the puts that free room
+  parts_->local_store.keep_spare_pages();  // for the puts that free room
 }
 
 void Store::make_room(Bytes free_per_worker) {

@@ -43,7 +43,7 @@ class LocalStore {
 
   Status open();
   // For the writes that free room.
-  void keep_copy_pages() { spare_pages_.emplace(runtime_, disk_); }
+  void keep_spare_pages() { spare_pages_.emplace(runtime_, disk_); }
 
   // Returns once the piece is fsynced. Writes that arrive together share one fsync.
   Status write(const LoadedPiece& loaded, Terms terms = {});
