@@ -7,9 +7,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "client/http/endpoints.hpp"
-#include "core/address.hpp"
-#include "core/api/token.hpp"
 #include "core/site_sizes.hpp"
 
 namespace farsolve::lab {
@@ -93,76 +90,12 @@ void strike_off(const std::vector<NodeConfig>& nodes, Inventory& inventory, cons
   }
 }
 
-struct FormerWorker {
-  std::string host, name;
-};
-
-[[noreturn]] void reject_client_file(const std::filesystem::path& file, std::string_view reason) {
-  throw Failure(error(Code::invalid,
-                      "{}. Mend it or put a copy back: {} has the admin's token and the names "
-                      "by which workers find their data",
-                      reason, file.filename().string()));
-}
-
-// Those that were left out when the cluster was planned anew.
-std::vector<FormerWorker> absent_workers(const std::filesystem::path& file) {
-  if (!exists(file)) return {};
-  const auto document = capture([&] { return parse(file); });
-  if (!document) reject_client_file(file, document.error().message);
-  // Or the admin would get a new token, which the cluster does not know. Early releases wrote none.
-  const auto login = client::read_login(file);
-  if (!login) reject_client_file(file, login.error().message);
-  if (!login->token.empty() && !is_token(login->token))
-    reject_client_file(file, fmt::format("the token in {} is malformed", file.string()));
-  if (const auto endpoints = client::read_endpoints(file); !endpoints)
-    reject_client_file(file, endpoints.error().message);
-  std::vector<FormerWorker> workers;
-  if (const toml::array* tables = document.value()[kAbsentWorkers].as_array()) {
-    for (const toml::node& node : *tables) {
-      const toml::node_view table(node);
-      workers.push_back({table["host"].value_or(""), table["name"].value_or("")});
-    }
-  }
-  return workers;
-}
-
-// A token can be damaged and keep its form, or be lost from a file that is still valid.
-void check_token(const std::filesystem::path& file, const std::vector<NodeConfig>& nodes) {
-  if (!exists(file)) return;
-  const auto login = client::read_login(file);
-  if (!login) reject_client_file(file, login.error().message);
-  const auto nodes_with = [&](const std::string& digest) {
-    return std::ranges::count(nodes, digest, &NodeConfig::admin_token_sha256);
-  };
-  const std::string digest = to_hex(sha256(login->token));
-  if (nodes_with("") == std::ssize(nodes) || nodes_with(digest) > 0) return;
-  reject_client_file(file, fmt::format("{} lacks the token that the nodes' files have the digest of (to "
-                                       "change it, see docs/security.md)",
-                                       file.string()));
-}
-
-// If every host has changed, the inventory's order is all that tells, and none is returned.
-std::vector<FormerWorker> workers_before_rebuild(const std::filesystem::path& file,
-                                                 const Inventory& inventory) {
-  const auto endpoints = client::read_endpoints(file);
-  if (!endpoints) reject_client_file(file, endpoints.error().message);
-  std::vector<FormerWorker> workers;
-  for (const client::Endpoint& endpoint : endpoints.value()) {
-    const auto address = split_address(endpoint.address);
-    if (!address || endpoint.name == endpoint.address) {
-      reject_client_file(file, fmt::format("the endpoint {} in {} needs its worker's name, a host and a port",
-                                           endpoint.address, file.string()));
-    }
-    workers.push_back({address->host, endpoint.name});
-  }
-  std::ranges::copy(absent_workers(file), std::back_inserter(workers));
-  const auto is_listed = [&](const FormerWorker& worker) {
-    return std::ranges::any_of(std::views::values(inventory.hosts_by_site), [&](const Words& hosts) {
-      return std::ranges::count(hosts, worker.host) > 0;
-    });
-  };
-  if (std::ranges::none_of(workers, is_listed)) workers.clear();
-  return workers;
+// Then the inventory's order is all that tells which node is which.
+bool has_every_host_changed(const FormerPlan& former, const Inventory& inventory) {
+  return std::ranges::none_of(former.nodes, [&](const FormerNode& node) {
+    return std::ranges::any_of(std::views::values(inventory.hosts_by_site),
+                               [&](const Words& hosts) { return std::ranges::count(hosts, node.host) > 0; });
+  });
 }
 
 // Only the sites that get workers, so that a cluster which is uneven already can be renewed, and evened out.
@@ -177,33 +110,35 @@ void check_growth(const std::vector<NodeConfig>& nodes, const Inventory& added, 
   }
 }
 
-Settings settings_for(const std::vector<NodeConfig>& earlier, const InitOptions& options) {
-  Settings before = earlier.empty() ? Settings() : earlier.front().settings;
-  before.founding_workers = 0;  // to be counted again
-  const Settings after = parse_settings(options.settings, before);
-  if (!earlier.empty() && after.encrypt != before.encrypt)
-    reject(options.folder, "`encrypt` cannot be changed for a cluster that exists; use a new folder");
-  return after;
-}
-
 }  // namespace
 
 std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   Inventory inventory = read_inventory(options.inventory);
   std::vector<NodeConfig> earlier = read_planned_nodes(options.folder);
-  if (options.renew) std::ranges::for_each(earlier, [](NodeConfig& node) { node.tls = {}; });
-  const Settings settings = settings_for(earlier, options);
-  // A file may have been edited to suit its machine.
-  for (NodeConfig& node : earlier) node.settings = parse_settings(options.settings, node.settings);
-  Plan plan(inventory.data_dir, settings, earlier);
-  earlier.empty() ? plan_voters(plan, inventory) : strike_off(earlier, inventory, options);
   const std::filesystem::path client_file = client_config_file(options.folder);
   const bool is_rebuilt = earlier.empty() && exists(client_file);
-  // A worker's data folder follows its name.
-  for (const auto& [host, name] :
-       is_rebuilt ? workers_before_rebuild(client_file, inventory) : absent_workers(client_file))
-    plan.keep_name(host, name);
-  check_token(client_file, earlier);
+  FormerPlan former = read_former_plan(client_file, earlier, inventory.data_dir);
+  if (options.renew) std::ranges::for_each(earlier, [](NodeConfig& node) { node.tls = {}; });
+
+  // Each node has its own, since a file may have been edited to suit its machine.
+  const auto updated = [&](Settings settings) {
+    if (settings.founding_workers == former.counted_founding_workers) settings.founding_workers = 0;
+    return parse_settings(options.settings, settings);
+  };
+  const Settings common = !earlier.empty()        ? earlier.front().settings
+                          : !former.nodes.empty() ? former.nodes.front().settings
+                                                  : Settings();
+  if (!earlier.empty() && updated(common).encrypt != common.encrypt)
+    reject(options.folder, "`encrypt` cannot be changed for a cluster that exists; use a new folder");
+  for (NodeConfig& node : earlier) node.settings = updated(node.settings);
+  const bool has_moved = is_rebuilt && has_every_host_changed(former, inventory);
+  for (FormerNode& node : former.nodes) {
+    node.settings = updated(node.settings);
+    if (has_moved) node.host = kAnyHost;
+  }
+
+  Plan plan(inventory.data_dir, updated(common), earlier, former.nodes);
+  earlier.empty() ? plan_voters(plan, inventory) : strike_off(earlier, inventory, options);
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (const std::string& host : hosts) plan.add_worker(site, host, host);
   }

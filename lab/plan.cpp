@@ -25,20 +25,16 @@ namespace fs = std::filesystem;
 constexpr int kWorkerPorts = 11000, kApiPorts = 12000, kEtcdClientPorts = 13000, kEtcdPeerPorts = 14000;
 constexpr int kPortsPerKind = 1000;
 constexpr mode_t kSecret = 0600, kPublic = 0644;
-constexpr std::string_view kWorker = "worker";
 
 std::string client_toml(const std::vector<NodeConfig>& nodes, const std::string& token,
-                        const std::multimap<std::string, std::string>& absent_by_host) {
-  toml::array endpoints, absent;
+                        const FormerPlan& plan) {
+  toml::array endpoints;
   for (const NodeConfig& node : nodes) {
     if (node.role != Role::worker) continue;
     endpoints.push_back(toml::table{{"name", node.name}, {"site", node.site}, {"address", node.api_address}});
   }
-  toml::table document{{"token", token}, {"endpoints", endpoints}};
+  toml::table document{{"token", token}, {"endpoints", endpoints}, {kPlanKey, to_table(plan)}};
   if (const std::string& ca = nodes.front().tls.ca; !ca.empty()) document.insert("ca", ca);
-  for (const auto& [host, name] : absent_by_host)
-    absent.push_back(toml::table{{"name", name}, {"host", host}});
-  if (!absent.empty()) document.insert(kAbsentWorkers, absent);
   std::ostringstream text;
   text << document << '\n';
   return text.str();
@@ -91,25 +87,26 @@ std::string host_in(const Address& address) { return split_address(address)->hos
 
 }  // namespace
 
-Plan::Plan(fs::path data_root, Settings settings, std::vector<NodeConfig> earlier)
-    : data_root_(std::move(data_root)), settings_(settings), nodes_(std::move(earlier)) {
+Plan::Plan(fs::path data_root, Settings settings, std::vector<NodeConfig> earlier, std::vector<FormerNode> former)
+    : data_root_(std::move(data_root)), settings_(settings), nodes_(std::move(earlier)), absent_(std::move(former)) {
   if (!nodes_.empty()) voters_ = nodes_.front().voters;
   for (const NodeConfig& node : nodes_) {
+    std::erase_if(absent_, [&](const FormerNode& absent) { return absent.name == node.name; });
     if (node.role != Role::worker) continue;
     note_as_taken(node.address);
     note_as_taken(node.api_address);
-    note_name_as_taken(node.name);
   }
 }
 
-void Plan::note_name_as_taken(const std::string& name) {
-  if (name.starts_with(kWorker))
-    last_worker_ = std::max<Index>(last_worker_, std::atol(&name[kWorker.size()]));
-}
-
-void Plan::keep_name(const std::string& host, const std::string& name) {
-  if (std::ranges::count(nodes_, name, &NodeConfig::name) == 0) kept_names_.emplace(host, name);
-  note_name_as_taken(name);
+std::string Plan::new_name(Role role) const {
+  const std::string_view stem = role == Role::worker ? "worker" : "voter";
+  std::uint64_t last = 0;
+  const auto count_past = [&](const std::string& name) {
+    if (name.starts_with(stem)) last = std::max<std::uint64_t>(last, std::strtoul(&name[stem.size()], nullptr, 10));
+  };
+  std::ranges::for_each(nodes_, count_past, &NodeConfig::name);
+  std::ranges::for_each(absent_, count_past, &FormerNode::name);
+  return fmt::format("{}{}", stem, last + 1);
 }
 
 void Plan::note_as_taken(const Address& address) {
@@ -124,40 +121,46 @@ Address Plan::next_address(const std::string& host, int first_port) {
   return fmt::format("{}:{}", host, first_port + taken);
 }
 
-NodeConfig& Plan::add(Role role, const std::string& name, const std::string& site) {
+NodeConfig& Plan::add(Role role, const std::string& site, const std::string& host) {
+  const auto former = std::ranges::find_if(absent_, [&](const FormerNode& node) {
+    return node.role == role && (node.host == host || node.host == kAnyHost);
+  });
+  FormerNode node{role, new_name(role), host, data_root_ / new_name(role), settings_};
+  if (former != absent_.end()) node = *former, absent_.erase(former);
   return nodes_.emplace_back(NodeConfig{
-      .name = name, .site = site, .role = role, .data_dir = data_root_ / name, .settings = settings_});
+      .name = node.name, .site = site, .role = role, .data_dir = node.data_dir, .settings = node.settings});
 }
 
 void Plan::add_voter(const std::string& site, const std::string& host) {
   require(nodes_.size() == voters_.size() && written_ == 0, "voters are planned first");
-  const std::string name = fmt::format("voter{}", voters_.size() + 1);
+  const std::string name = add(Role::voter, site, host).name;
   voters_.push_back({name, site, next_address(host, kEtcdClientPorts), next_address(host, kEtcdPeerPorts)});
-  add(Role::voter, name, site);
 }
 
 void Plan::add_worker(const std::string& site, const std::string& host, const std::string& api_host) {
-  const std::string name = kept_names_.contains(host)
-                               ? kept_names_.extract(kept_names_.lower_bound(host)).mapped()
-                               : fmt::format("{}{}", kWorker, ++last_worker_);
-  NodeConfig& worker = add(Role::worker, name, site);
+  NodeConfig& worker = add(Role::worker, site, host);
   worker.address = next_address(host, kWorkerPorts);
   worker.api_address = next_address(api_host, kApiPorts);
 }
 
 void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
-  if (settings_.founding_workers == 0)
-    settings_.founding_workers = std::ranges::count(nodes_, Role::worker, &NodeConfig::role) / 2 + 1;
   const std::string token = admin_token(folder);
   for (NodeConfig& node : std::span(nodes_).subspan(written_)) {
     node.voters = voters_;
-    node.settings.founding_workers = settings_.founding_workers;
     node.admin_token_sha256 = to_hex(sha256(token));
+    if (node.settings.founding_workers != 0) continue;
+    if (counted_founding_workers_ == 0)
+      counted_founding_workers_ = std::ranges::count(nodes_, Role::worker, &NodeConfig::role) / 2 + 1;
+    node.settings.founding_workers = counted_founding_workers_;
   }
   if (settings_.encrypt) certify(folder, certificate_life);
   for (; written_ < nodes_.size(); ++written_)
     replace_file(node_config_file(folder, nodes_[written_].name), to_toml(nodes_[written_]));
-  replace_file(client_config_file(folder), client_toml(nodes_, token, kept_names_), kSecret,
+  FormerPlan plan{.counted_founding_workers = counted_founding_workers_};
+  for (const NodeConfig& node : nodes_)
+    plan.nodes.push_back({node.role, node.name, host_of(node), node.data_dir, node.settings});
+  std::ranges::copy(absent_, std::back_inserter(plan.nodes));
+  replace_file(client_config_file(folder), client_toml(nodes_, token, plan), kSecret,
                caller_of_sudo());
 }
 

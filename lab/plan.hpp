@@ -4,27 +4,28 @@
 #include <map>
 
 #include "core/config.hpp"
+#include "lab/former_plan.hpp"
 
 namespace farsolve::lab {
 
 // Five of eight voters then span three of four sites, with one to spare when a site is lost.
 inline constexpr int kVotersPerSite = 2;
 inline constexpr std::chrono::days kCertificateLife{3 * 365};
-inline constexpr char kAbsentWorkers[] = "absent_workers";  // tables of a name and a host
+inline constexpr char kAnyHost[] = "";  // of a former node whose machine has a new address
 
 // Gives nodes their names, ports, folders and certificates, and writes their configuration. Nodes may share
 // a host.
 class Plan {
  public:
-  // `earlier` are nodes that were planned before, voters first. `settings` are for the others.
-  Plan(std::filesystem::path data_root, Settings settings, std::vector<NodeConfig> earlier = {});
+  // `earlier` are nodes that were planned before, voters first. `settings` are for new ones. A node that
+  // is added at the host of a `former` one is that node, with its name, folder and settings. No other gets
+  // that name.
+  Plan(std::filesystem::path data_root, Settings settings, std::vector<NodeConfig> earlier = {},
+       std::vector<FormerNode> former = {});
 
   // Every node's file lists all the voters, so they come first.
   void add_voter(const std::string& site, const std::string& host);
   void add_worker(const std::string& site, const std::string& host, const std::string& api_host);
-  // Of workers that have run before: the next one at that host gets the name, and no other does. A name that
-  // is left over goes into client.toml, under kAbsentWorkers.
-  void keep_name(const std::string& host, const std::string& name);
 
   const std::vector<NodeConfig>& nodes() const { return nodes_; }
   // Writes FOLDER/nodes/NAME.toml for each node that has none from this plan yet, and FOLDER/client.toml.
@@ -33,18 +34,18 @@ class Plan {
   void write(const std::filesystem::path& folder, std::chrono::days certificate_life = kCertificateLife);
 
  private:
-  NodeConfig& add(Role role, const std::string& name, const std::string& site);
+  NodeConfig& add(Role role, const std::string& site, const std::string& host);
   Address next_address(const std::string& host, int first_port);
   void note_as_taken(const Address& address);
-  void note_name_as_taken(const std::string& name);
+  std::string new_name(Role role) const;
   void certify(const std::filesystem::path& folder, std::chrono::days life);
 
   std::filesystem::path data_root_;
   Settings settings_;
   std::vector<VoterConfig> voters_;
   std::vector<NodeConfig> nodes_;
-  std::multimap<std::string, std::string> kept_names_;  // by host
-  Index last_worker_ = 0;
+  std::vector<FormerNode> absent_;
+  Index counted_founding_workers_ = 0;
   std::size_t written_ = 0;
   std::map<std::pair<std::string, int>, int> ports_taken_;  // by host and first port
 };

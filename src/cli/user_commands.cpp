@@ -9,6 +9,7 @@
 
 #include "cli/report.hpp"
 #include "cli/session.hpp"
+#include "lab/former_plan.hpp"
 #include "client/jobs.hpp"
 #include "client/rows/files.hpp"
 #include "core/api/token.hpp"
@@ -80,6 +81,7 @@ Json put_user(Failover& cluster, const Options& options) {
 // A client.toml for the same cluster.
 std::string with_token(const std::string& file, const std::string& token) {
   toml::table config = toml::parse_file(file);
+  config.erase(lab::kPlanKey);
   config.insert_or_assign("token", token);
   return (std::ostringstream() << config << '\n').str();
 }

@@ -154,6 +154,12 @@ NodeConfig node_config(const toml::table& root) {
   return config;
 }
 
+toml::table table_of(const Settings& settings) {
+  toml::table table;
+  each_setting(settings, [&](std::string_view key, auto value, double) { table.insert(key, value); });
+  return table;
+}
+
 }  // namespace
 
 std::vector<std::string> NodeConfig::sites() const {
@@ -174,9 +180,6 @@ Result<NodeConfig> read_node_config(const std::filesystem::path& file) {
 }
 
 std::string to_toml(const NodeConfig& config) {
-  toml::table settings;
-  each_setting(config.settings,
-               [&](std::string_view key, auto value, double) { settings.insert(key, value); });
   toml::array voters;
   for (const VoterConfig& voter : config.voters) {
     voters.push_back(toml::table{{"name", voter.name},
@@ -192,7 +195,7 @@ std::string to_toml(const NodeConfig& config) {
                      {"address", config.address},
                      {"api_address", config.api_address},
                      {"admin_token_sha256", config.admin_token_sha256},
-                     {"settings", settings},
+                     {"settings", table_of(config.settings)},
                      {"voters", voters}}
       << '\n';
   if (const auto& [ca, certificate, key] = config.tls; !ca.empty()) {
@@ -211,6 +214,15 @@ Status apply_setting(Settings& settings, const std::string& assignment) {
     // TOML's own wording would only confuse someone who typed a flag.
   }
   return error(Code::invalid, "write a setting as KEY=NUMBER, not '{}'", assignment);
+}
+
+std::vector<std::string> assignments_of(const Settings& settings) {
+  const toml::table defaults = table_of(Settings());
+  std::vector<std::string> assignments;
+  each_setting(settings, [&]<class T>(std::string_view key, const T& value, double) {
+    if (defaults[key].value<T>() != value) assignments.push_back(fmt::format("{}={}", key, value));
+  });
+  return assignments;
 }
 
 }  // namespace farsolve

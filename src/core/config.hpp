@@ -91,5 +91,7 @@ Result<NodeConfig> read_node_config(const std::filesystem::path& file);
 std::string to_toml(const NodeConfig& config);
 // Applies "KEY=VALUE".
 Status apply_setting(Settings& settings, const std::string& assignment);
+// The reverse: "KEY=VALUE" for each that differs from its default.
+std::vector<std::string> assignments_of(const Settings& settings);
 
 }  // namespace farsolve
