@@ -107,7 +107,7 @@ Result<DiskDemand> JobTable::disk_demand(Freshness freshness) {
     for (const Entry& entry : seen.reads[3]) {
       const auto summary = decode<pb::JobSummary>(entry);
       if (summary.has_claim() &&
-          Seconds(this_runtime().cluster_time_s() - summary.outline().timing().ended_at_s()) < kLongestOwed)
+          Seconds(this_runtime().confirmed_time_s() - summary.outline().timing().ended_at_s()) < kLongestOwed)
         disk_demand.owed_parity[summary.claim().shared_bucket()] = summary.claim().shared_size();
     }
     return disk_demand;

@@ -35,7 +35,7 @@ bool is_on_record(const pb::Job& job) {
 
 bool is_abandoned(const pb::Job& job, const Settings& settings) {
   const double latest_s = std::max(job.timing().ended_at_s(), job.parts_requested_at_s());
-  return has_ended(job.state()) && this_runtime().cluster_time_s() - latest_s > settings.upload_expiry_s;
+  return has_ended(job.state()) && this_runtime().confirmed_time_s() - latest_s > settings.upload_expiry_s;
 }
 
 double upload_ended_at_s(const pb::Timing& timing) {

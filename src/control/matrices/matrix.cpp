@@ -86,7 +86,7 @@ Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches) {
   return root;
 }
 
-double time_for_expiry_s() { return std::min(this_runtime().cluster_time_s(), this_runtime().unix_time_s()); }
+double time_for_expiry_s() { return this_runtime().confirmed_time_s(); }
 
 std::optional<pb::Matrix> after_erasure(pb::Matrix record, const std::string& worker, Portion portion,
                                         Index minority) {

@@ -7,39 +7,89 @@
 
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
+#include "core/runtime/fiber.hpp"
 #include "farsolve/control.pb.h"
 
 namespace farsolve::control {
 namespace {
 
-// For the time that a heartbeat takes to be written.
+// For the time that a heartbeat takes to be written, or a reading to arrive.
 constexpr double kToleranceS = 2;
+// Longer than from one keep_steady() to the next. A jump in between can end nothing sooner than by this.
+constexpr double kVouchedAheadS = 5;
+constexpr Index kAskedAtOnce = 256;
+
+double last_confirmed_in(const Entry& entry) {
+  const auto beat = decode<pb::Heartbeat>(entry);
+  return beat.is_unconfirmed() ? beat.last_confirmed_s() : beat.cluster_time_s();
+}
 
 }  // namespace
 
-void ClusterClock::keep_steady() {
-  const double latest_s = lead_s(), jump_s = latest_s - std::exchange(lead_s_, latest_s);
-  if (std::abs(jump_s) <= kToleranceS) return;
-  probe("control.clock_jumped");
-  spdlog::warn("This machine's clock has jumped by {:+.0f} s", jump_s);
-  runtime_.correct_clock(runtime_.clock_correction() - Seconds(jump_s));
-  has_jumped_ = in_doubt_ = true;
-  if (std::abs(runtime_.clock_correction().count()) <= kToleranceS) trust_machine();
-}
-
-void ClusterClock::trust_machine() {
+ClusterClock::ClusterClock(Runtime& runtime, Rpc& rpc)
+    : runtime_(runtime), rpc_(rpc), lead_s_(lead_of(runtime.unix_time_s())) {
   runtime_.correct_clock({});
-  lead_s_ = lead_s();
-  has_jumped_ = false;
+  runtime_.vouch_for_time(0);
+  service_ = rpc.serve<pb::ReadClock, pb::ClockReading>([this](const pb::ReadClock&, Buffer) {
+    With<pb::ClockReading> reply;
+    reply.message.set_unix_time_s(runtime_.unix_time_s());
+    return reply;
+  });
 }
 
-void ClusterClock::consult(const std::vector<Entry>& beats, const std::vector<Member>& workers) {
-  const auto agrees = [&](const Entry& beat) {
-    const double correction_s = decode<pb::Heartbeat>(beat).clock_correction_s();
-    return std::ranges::binary_search(workers, kBeats.name(beat), {}, &Member::name) &&
-           std::abs(correction_s - runtime_.clock_correction().count()) <= kToleranceS;
+void ClusterClock::keep_steady() {
+  const double latest_s = lead_of(runtime_.unix_time_s());
+  if (const double jump_s = latest_s - std::exchange(lead_s_, latest_s); std::abs(jump_s) > kToleranceS) {
+    probe("control.clock_jumped");
+    spdlog::warn("This machine's clock has jumped by {:+.0f} s", jump_s);
+    set_time(runtime_.cluster_time_s() - jump_s);
+    in_doubt_ = true;
+  }
+  runtime_.vouch_for_time(is_confirmed_ ? runtime_.cluster_time_s() + kVouchedAheadS : last_confirmed_s_);
+}
+
+// A clock that shows about that time is left alone.
+void ClusterClock::set_time(double time_s) {
+  const double own_s = runtime_.unix_time_s();
+  runtime_.correct_clock(Seconds(std::abs(time_s - own_s) <= kToleranceS ? 0 : time_s - own_s));
+  lead_s_ = lead_of(own_s);
+}
+
+void ClusterClock::confirm() {
+  is_confirmed_ = true;
+  keep_steady();
+}
+
+bool ClusterClock::is_settled() const { return is_confirmed_ && runtime_.clock_correction() == Seconds(0); }
+
+void ClusterClock::consult(const std::vector<Member>& workers) {
+  const Index all = std::ssize(workers);
+  std::vector<Address> live;
+  for (const Member& worker : workers) {
+    if (worker.live) live.push_back(worker.address);
+  }
+  std::vector<double> leads_s;
+  const auto read = [&](Index i) {
+    const Instant asked_at = now();
+    const auto reply = rpc_.call<pb::ClockReading>(live[i], pb::ReadClock(), Seconds(kToleranceS));
+    if (reply && now() - asked_at < Seconds(kToleranceS))
+      leads_s.push_back(lead_of(reply->message.unix_time_s()));
   };
-  if (2 * std::ranges::count_if(beats, agrees) > std::ssize(workers)) trust_machine();
+  if (2 * std::ssize(live) <= all || !for_each_index(std::ssize(live), kAskedAtOnce, read)) return;
+  if (2 * std::ssize(leads_s) <= all) return;
+
+  std::ranges::sort(leads_s);
+  const Index half = ceil_div(all, Index(2));
+  const double least_s = leads_s[half - 1], most_s = leads_s.end()[-half];
+  if (least_s > most_s + kToleranceS) return;  // the absent workers decide
+  keep_steady();
+  const double time_s = runtime_.cluster_time_s(), lead_s = lead_of(time_s);
+  const double step_s = std::min(std::max(lead_s, least_s), most_s) - lead_s;
+  if (std::abs(step_s) > kToleranceS) {
+    spdlog::warn("The cluster's time steps by {:+.0f} s, to that of most workers' clocks", step_s);
+    set_time(time_s + step_s);
+  }
+  confirm();
 }
 
 std::string ClusterClock::stamp() {
@@ -47,34 +97,48 @@ std::string ClusterClock::stamp() {
   pb::Heartbeat beat;
   beat.set_cluster_time_s(runtime_.cluster_time_s());
   beat.set_clock_correction_s(runtime_.clock_correction().count());
+  if (!is_confirmed_) beat.set_is_unconfirmed(true), beat.set_last_confirmed_s(last_confirmed_s_);
   return beat.SerializeAsString();
 }
 
-void ClusterClock::inherit(const Entry& own_beat) {
-  runtime_.correct_clock(Seconds(decode<pb::Heartbeat>(own_beat).clock_correction_s()));
+// The machine's clock may have been mended since, or have gone wrong. So the earliest possible time is taken.
+void ClusterClock::inherit(const Entry& own_beat, const Entry& coordinators_beat) {
+  if (is_confirmed_) return;
+  last_confirmed_s_ = last_confirmed_in(coordinators_beat);
+  if (last_confirmed_s_ == 0) last_confirmed_s_ = last_confirmed_in(own_beat);
+  const double own_s = runtime_.unix_time_s();
+  const double corrected_s = own_s + decode<pb::Heartbeat>(own_beat).clock_correction_s();
+  const auto is_possible = [&](double time_s) { return time_s >= last_confirmed_s_ - 2 * kToleranceS; };
+  const auto [early_s, late_s] = std::minmax(own_s, corrected_s);
+  set_time(is_possible(early_s) ? early_s : is_possible(late_s) ? late_s : last_confirmed_s_);
+  keep_steady();
 }
 
 void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at, bool hint) {
   const auto before =
       std::exchange(last_look_, Look{coordinators_beat.key, coordinators_beat.modified, asked_at, hint});
+  const auto beat = decode<pb::Heartbeat>(coordinators_beat);
+  if (beat.is_unconfirmed()) return void(in_doubt_ = false);
+  const double stamped_s = beat.cluster_time_s();
+  if (!hint && stamped_s != 0) last_confirmed_s_ = stamped_s;
+  keep_steady();
   // Only a beat that was written between two looks has a known age.
   if (!before || before->key != coordinators_beat.key || before->modified >= coordinators_beat.modified)
     return;
-  const double stamped_s = decode<pb::Heartbeat>(coordinators_beat).cluster_time_s();
   const double oldest_s = (runtime_.now() - before->asked_at).count();
   const auto agrees = [&](double time_s) {
     return time_s >= stamped_s - kToleranceS && time_s <= stamped_s + oldest_s + kToleranceS;
   };
   // One beat may have been held up by an election.
   const bool doubted_before = std::exchange(in_doubt_, !agrees(runtime_.cluster_time_s()));
-  if (!in_doubt_ || !doubted_before || before->hint) return;
-  if (agrees(runtime_.unix_time_s())) return trust_machine();
-
-  const Seconds correction(stamped_s - runtime_.unix_time_s());
-  lead_s_ = lead_s();  // a jump during this look is made up for now
+  if (!in_doubt_) return confirm();
+  if (!doubted_before || before->hint) return;
+  const bool is_off = !agrees(runtime_.unix_time_s());
+  set_time(is_off ? stamped_s : runtime_.unix_time_s());
+  confirm();
+  if (!is_off) return;
   probe("control.clock_corrected");
-  spdlog::warn("This machine's clock is {:+.0f} s off the cluster's time", -correction.count());
-  runtime_.correct_clock(correction);
+  spdlog::warn("This machine's clock is {:+.0f} s off the cluster's time", -runtime_.clock_correction().count());
 }
 
 }  // namespace farsolve::control

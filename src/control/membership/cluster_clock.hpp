@@ -6,29 +6,32 @@
 
 #include "control/etcd/key_value.hpp"
 #include "core/directory.hpp"
+#include "core/runtime/rpc.hpp"
 #include "core/runtime/runtime.hpp"
 
 namespace farsolve::control {
 
-// Keeps the runtime's cluster time within seconds of the coordinator's, so that a job's times can be
-// subtracted whoever wrote them. A successor carries on with the time that it followed. Clocks that agree
-// to begin with are left alone. It runs on steadily when a machine's clock jumps, unless most of them do.
+// Keeps the runtime's cluster time, so that a job's times can be subtracted whoever wrote them.
+//
+// A time is *confirmed* if half of all workers' clocks are not behind it, and half are not ahead. So no
+// minority of clocks can confirm a wrong one. The coordinator finds such a time, and the others follow only
+// that. It then runs on steadily, whatever a machine's clock does. Until a process has it, nothing expires
+// there.
 class ClusterClock {
  public:
-  explicit ClusterClock(Runtime& runtime) : runtime_(runtime), lead_s_(lead_s()) {}
+  ClusterClock(Runtime& runtime, Rpc& rpc);
 
   // Makes up for any jump of this machine's clock since the last call.
   void keep_steady();
-  // Whether the correction makes up for one.
-  bool has_jumped() const { return has_jumped_; }
-  // For the coordinator, given all heartbeats: goes by this machine's clock again if most workers' agree with
-  // it.
-  void consult(const std::vector<Entry>& beats, const std::vector<Member>& workers);
+  // Whether the time is confirmed, and this machine's clock shows it.
+  bool is_settled() const;
+  // For the coordinator: asks the live workers for their clocks. Waits in a fiber.
+  void consult(const std::vector<Member>& workers);
 
   // The value of this worker's next heartbeat.
   std::string stamp();
-  // Takes over the correction in the last heartbeat of this worker's previous process.
-  void inherit(const Entry& own_beat);
+  // Given the last heartbeats of this worker's previous process and of the coordinator, which may be absent.
+  void inherit(const Entry& own_beat, const Entry& coordinators_beat);
   // The coordinator's heartbeat, as read by a transaction that began at `asked_at`. A hint may be stale.
   void follow(const Entry& coordinators_beat, Instant asked_at, bool hint);
   // Hints disagree with this clock, or its correction is new: the next look should be a heartbeat.
@@ -42,17 +45,19 @@ class ClusterClock {
     bool hint;
   };
 
-  // Of the machine's clock over the steady one.
-  double lead_s() const {
-    return runtime_.unix_time_s() - Seconds(runtime_.now().time_since_epoch()).count();
-  }
-  void trust_machine();
+  // Of a clock that shows `time_s` over the steady one.
+  double lead_of(double time_s) const { return time_s - Seconds(runtime_.now().time_since_epoch()).count(); }
+  void set_time(double time_s);
+  void confirm();
 
   Runtime& runtime_;
-  double lead_s_;
-  bool has_jumped_ = false;
+  Rpc& rpc_;
+  double lead_s_;  // of this machine's clock
+  bool is_confirmed_ = false;
+  double last_confirmed_s_ = 0;  // by any process, as far as this one knows
   std::optional<Look> last_look_;
   bool in_doubt_ = false;
+  Rpc::Registration service_;
 };
 
 }  // namespace farsolve::control

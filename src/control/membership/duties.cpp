@@ -15,7 +15,7 @@ namespace {
 constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kCountAgainAfter{3};
 constexpr Seconds kFoundAgainAfter{0.1}, kFoundAgainWithin{1}, kLeftToCoordinator{8};
-constexpr Seconds kCompareClocksEvery{5};
+constexpr Seconds kCompareClocksEvery{3};
 
 }  // namespace
 
@@ -77,12 +77,13 @@ void Membership::State::count_latecomers() {
 }
 
 void Membership::State::compare_clocks() {
-  for (;; sleep_for(kCompareClocksEvery)) {
-    changed.wait([&] { return role_.mine() && clock_.has_jumped(); });
-    std::ignore = capture([&] {
-      const Outcome seen = etcd_.peek({{kBeats.all()}}).value();
-      clock_.consult(seen.reads[0], registry.workers());
-    });
+  const auto live = [&] { return std::ranges::count(registry.workers(), true, &Member::live); };
+  for (;;) {
+    changed.wait([&] { return joined && role_.mine() && !clock_.is_settled(); });
+    const Index asked = live();
+    const bool is_roster_known = history.current() != 0 && !history.awaits_founding();
+    if (is_roster_known) clock_.consult(registry.workers());
+    changed.wait_for(is_roster_known ? kCompareClocksEvery : timing.beat / 4, [&] { return live() != asked; });
   }
 }
 

@@ -176,10 +176,10 @@ Outcome Membership::State::write_heartbeat(std::vector<Read> reads) {
     last_beat_ = seen.single(own).modified;
     return seen;
   };
+  const bool is_first = last_beat_ == 0;
   const Outcome seen = write();
-  if (seen.held || joined) return seen;
-  clock_.inherit(seen.single(own));  // this process's predecessor had left one
-  return write();
+  if (is_first) clock_.inherit(seen.single(own), seen.single(0));
+  return seen.held || joined ? seen : write();  // this process's predecessor had left one
 }
 
 // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.

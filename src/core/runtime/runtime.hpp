@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <algorithm>
 #include <functional>
+#include <limits>
 #include <string>
 
 #include "core/units.hpp"
@@ -34,6 +36,9 @@ class Runtime {
   double cluster_time_s() const { return unix_time_s() + clock_correction_.count(); }
   Seconds clock_correction() const { return clock_correction_; }
   void correct_clock(Seconds correction) { clock_correction_ = correction; }
+  // A time that has surely come. Whatever is erased or given up for its age goes by this.
+  double confirmed_time_s() const { return std::min(cluster_time_s(), vouched_until_s_); }
+  void vouch_for_time(double until_s) { vouched_until_s_ = until_s; }
 
   virtual std::uint64_t random() = 0;
   double random_fraction() { return double(random() >> 11) * 0x1p-53; }  // uniform in [0, 1)
@@ -50,6 +55,7 @@ class Runtime {
 
  private:
   Seconds clock_correction_{0};
+  double vouched_until_s_ = std::numeric_limits<double>::infinity();
 };
 
 }  // namespace farsolve
