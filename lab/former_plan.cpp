@@ -35,7 +35,8 @@ void check_token(const fs::path& file, const std::vector<NodeConfig>& nodes) {
                            file.string()));
 }
 
-// Where the file is all that is left of a plan, one that was cut short would rename the workers that it lacks.
+// Where the file is all that is left of a plan, one that was cut short would rename the workers that it
+// lacks.
 void check_is_whole(const fs::path& file, const FormerPlan& plan) {
   const auto endpoints = client::read_endpoints(file).value();
   for (const client::Endpoint& endpoint : endpoints) {
@@ -66,10 +67,11 @@ FormerPlan plan_by_endpoints(const fs::path& file, const toml::table& document,
                              const std::vector<NodeConfig>& present, const fs::path& data_root) {
   const auto endpoints = client::read_endpoints(file).value();
   if (present.empty()) {
-    throw Failure(error(Code::invalid,
-                        "{} does not have the nodes' data folders and settings. Run `farsolve init` on the old "
-                        "folder, with its inventory unchanged, and copy client.toml again",
-                        file.string()));
+    throw Failure(
+        error(Code::invalid,
+              "{} does not have the nodes' data folders and settings. Run `farsolve init` on the old "
+              "folder, with its inventory unchanged, and copy client.toml again",
+              file.string()));
   }
   FormerPlan plan{.counted_founding_workers = std::ssize(endpoints) / 2 + 1};
   const auto add = [&](const std::string& name, const std::string& host) {
@@ -107,7 +109,8 @@ FormerPlan read_former_plan(const fs::path& file, const std::vector<NodeConfig>&
   if (!exists(file))
     return {.counted_founding_workers = std::ranges::count(present, Role::worker, &NodeConfig::role) / 2 + 1};
   check_token(file, present);
-  if (const auto endpoints = client::read_endpoints(file); !endpoints) reject(file, endpoints.error().message);
+  if (const auto endpoints = client::read_endpoints(file); !endpoints)
+    reject(file, endpoints.error().message);
   const toml::table document = toml::parse_file(file.string());
   if (!document.contains(kPlanKey)) return plan_by_endpoints(file, document, present, data_root);
   const toml::array* nodes = document[kPlanKey]["nodes"].as_array();

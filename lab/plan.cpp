@@ -87,8 +87,12 @@ std::string host_in(const Address& address) { return split_address(address)->hos
 
 }  // namespace
 
-Plan::Plan(fs::path data_root, Settings settings, std::vector<NodeConfig> earlier, std::vector<FormerNode> former)
-    : data_root_(std::move(data_root)), settings_(settings), nodes_(std::move(earlier)), absent_(std::move(former)) {
+Plan::Plan(fs::path data_root, Settings settings, std::vector<NodeConfig> earlier,
+           std::vector<FormerNode> former)
+    : data_root_(std::move(data_root)),
+      settings_(settings),
+      nodes_(std::move(earlier)),
+      absent_(std::move(former)) {
   if (!nodes_.empty()) voters_ = nodes_.front().voters;
   for (const NodeConfig& node : nodes_) {
     std::erase_if(absent_, [&](const FormerNode& absent) { return absent.name == node.name; });
@@ -102,7 +106,8 @@ std::string Plan::new_name(Role role) const {
   const std::string_view stem = role == Role::worker ? "worker" : "voter";
   std::uint64_t last = 0;
   const auto count_past = [&](const std::string& name) {
-    if (name.starts_with(stem)) last = std::max<std::uint64_t>(last, std::strtoul(&name[stem.size()], nullptr, 10));
+    if (name.starts_with(stem))
+      last = std::max<std::uint64_t>(last, std::strtoul(&name[stem.size()], nullptr, 10));
   };
   std::ranges::for_each(nodes_, count_past, &NodeConfig::name);
   std::ranges::for_each(absent_, count_past, &FormerNode::name);
@@ -160,8 +165,7 @@ void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
   for (const NodeConfig& node : nodes_)
     plan.nodes.push_back({node.role, node.name, host_of(node), node.data_dir, node.settings});
   std::ranges::copy(absent_, std::back_inserter(plan.nodes));
-  replace_file(client_config_file(folder), client_toml(nodes_, token, plan), kSecret,
-               caller_of_sudo());
+  replace_file(client_config_file(folder), client_toml(nodes_, token, plan), kSecret, caller_of_sudo());
 }
 
 void Plan::certify(const fs::path& folder, std::chrono::days life) {

@@ -64,8 +64,9 @@ void write_system(const Invocation& invocation, const Options& options, const cl
                   client::RowRange rows) {
   make_folder(options, "A.npy and b.npy");
   const std::string matrix = options.folder / "A.npy", rhs = options.folder / "b.npy";
-  client::write_array(a, rows, matrix);
-  options.share.empty() ? client::write_array(a.rhs(), {0, options.n}, rhs)
+  check_is_an_example(matrix), check_is_an_example(rhs);
+  client::write_array(a, rows, matrix, kExampleNote);
+  options.share.empty() ? client::write_array(a.rhs(), {0, options.n}, rhs, kExampleNote)
                         : write_rhs_share(a, options.name, options.seed, rhs);
   print_outcome(invocation,
                 {{"name", options.name},

@@ -20,20 +20,29 @@ double sign_of(Index index, RowRange reversed) {
 void write_indices(RowRange range, const std::filesystem::path& file) {
   client::RowsInMemory indices(range.end - range.first, 1, true);
   std::iota(indices.numbers().begin(), indices.numbers().end(), range.first);
-  client::write_array(indices, {0, indices.rows()}, file);
+  client::write_array(indices, {0, indices.rows()}, file, kExampleNote);
 }
 
 }  // namespace
+
+void check_is_an_example(const std::filesystem::path& file) {
+  if (!is_regular_file(file) || file_size(file) == 0 || client::note_in(file).starts_with("farsolve")) return;
+  throw Failure(error(Code::invalid,
+                      "{} would be replaced, and it is no example; move it, or choose another folder",
+                      file.string()));
+}
 
 void write_example_patch(const client::RowSource& a, Index rows, Index cols,
                          const std::filesystem::path& folder) {
   const Index n = a.rows(), numbers = numbers_per_entry(a.dtype());
   check_patch_counts(rows, cols, n, n).value();
+  if (rows > 0) check_is_an_example(folder / "I.npy"), check_is_an_example(folder / "R.npy");
+  if (cols > 0) check_is_an_example(folder / "J.npy"), check_is_an_example(folder / "C.npy");
   const RowRange all{0, n}, of_rows = in_the_middle(rows, n), of_cols = in_the_middle(cols, n);
   const auto write_block = [&](RowRange down, RowRange across, const char* name) {
     const Index width = across.end - across.first;
     client::ArrayWriter file(folder / name);
-    file.set_shape({down.end - down.first, width}, a.dtype());
+    file.set_shape({down.end - down.first, width}, a.dtype(), kExampleNote);
     client::scan_rows(a, down, [&](Index first_row, std::span<const double> whole) {
       std::vector<double> block;
       for (Index i = 0; i * n * numbers < std::ssize(whole); ++i) {

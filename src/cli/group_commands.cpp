@@ -2,6 +2,7 @@
 
 #include "cli/session.hpp"
 #include "client/rows/parallel.hpp"
+#include "client/rows/rows_digest.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -29,6 +30,19 @@ std::string line_of(const Json& job) {
                      state == "solved"   ? "WARNING: " + warning
                      : state == "failed" ? "failed: " + reason
                                          : state);
+}
+
+// The user has not chosen the file's name, so it may be anything of theirs, such as the job's own b.
+void check_is_free_for(const Json& solved, const std::string& file) {
+  if (!std::filesystem::is_regular_file(file) || std::filesystem::file_size(file) == 0) return;
+  const auto is_its_x = capture([&] {
+    const auto present = client::open_array(file, client::Wanted::rhs).value();
+    return present->rows() == solved.at("n") && present->cols() == solved.at("rhs_count") &&
+           client::digest_of_rows(*present) == solved.at("result_sha256").get<std::string>();
+  });
+  if (is_its_x && is_its_x.value()) return;
+  throw Failure(error(Code::invalid, "{} is not the x of job {}; move it, or choose another folder", file,
+                      solved.at("id").get<std::string>()));
 }
 
 }  // namespace
@@ -75,12 +89,17 @@ void write_results_of_group(Invocation& invocation, const std::string& group,
   const auto cluster = connect(invocation);
   Json jobs = client::jobs_of_group(*cluster, group);
   create_directories(folder);
+  const auto file_of = [&](const Json& job) -> std::string {
+    return folder / std::filesystem::path(job.at("id").get<std::string>() + ".npy").filename();
+  };
+  for (const Json& job : jobs) {
+    if (job.at("state") == "solved") check_is_free_for(job, file_of(job));
+  }
   client::in_parallel(std::ssize(jobs), kFetchedAtOnce, [&](Index i) {
     Json& job = jobs.at(i);
     job["file"] = nullptr;
     if (job.at("state") != "solved") return;
-    const std::string file =
-        folder / std::filesystem::path(job.at("id").get<std::string>() + ".npy").filename();
+    const std::string file = file_of(job);
     client::ArrayWriter output(file);
     write_result(*cluster, job, output).value();
     job["file"] = file;

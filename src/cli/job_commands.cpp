@@ -3,6 +3,7 @@
 #include "cli/group_commands.hpp"
 #include "cli/report.hpp"
 #include "cli/session.hpp"
+#include "client/formats/signatures.hpp"
 #include "client/jobs.hpp"
 
 namespace farsolve::cli {
@@ -44,7 +45,11 @@ void logs(Invocation& invocation, const Options& options) {
 }
 
 void timeline(Invocation& invocation, const Options& options) {
-  client::OutputFile output(options.output, client::check_holds_one_thing);
+  client::OutputFile output(options.output, [](const client::InputFile& present) {
+    client::check_holds_one_thing(present);
+    if (present.size() > 0 && !client::start_of(present).starts_with('{'))
+      refuse(present, "would be replaced, and it is no earlier timeline; write to a file of its own");
+  });
   finish_with(output);
   output.write(0, connect(invocation)->call({"GET", client::job_path(options.id) + "/timeline"})->dump());
   output.publish();

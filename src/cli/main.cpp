@@ -43,6 +43,19 @@ Error explained(const CLI::ParseError& misuse, const CLI::App& app) {
   return error(Code::invalid, "{}; see `{} --help`", misuse.what(), name);
 }
 
+// CLI11 takes a leading zero for the mark of an octal number.
+void read_integers_as_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!option->get_type_name().starts_with("INT") && !option->get_type_name().starts_with("UINT")) continue;
+    option->transform([](std::string text) {
+      const std::size_t first = text.find_first_not_of(" +-");
+      if (first == text.npos) return text;
+      return text.erase(first, std::min(text.find_first_not_of('0', first), text.size() - 1) - first);
+    });
+  }
+  for (CLI::App* inner : command.get_subcommands({})) read_integers_as_decimal(*inner);
+}
+
 int run(int argc, char** argv) {
   Invocation invocation;
   CLI::App app("Solves very large dense systems Ax = b on workers in several sites.", "farsolve");
@@ -67,6 +80,7 @@ int run(int argc, char** argv) {
   add_under("Commands for users", app, invocation, {add_user_commands});
   add_under("Commands for clusters", app, invocation,
             {add_cluster_commands, add_doctor_command, add_init_command, add_local_command});
+  read_integers_as_decimal(app);
   app.footer(kFooter);  // last, or every command would inherit it
 
   try {

@@ -9,10 +9,10 @@
 
 #include "cli/report.hpp"
 #include "cli/session.hpp"
-#include "lab/former_plan.hpp"
 #include "client/jobs.hpp"
 #include "client/rows/files.hpp"
 #include "core/api/token.hpp"
+#include "lab/former_plan.hpp"
 
 namespace farsolve::cli {
 namespace {

@@ -46,7 +46,9 @@ Status stream_result(Failover& cluster, const Json& job, const Request::Sink& si
 inline Status download_result(Failover& cluster, const Json& job, ArrayWriter& file,
                               std::string_view note = {}) {
   return capture([&] {
-    file.set_shape(result_shape(job), result_dtype(job), note);
+    const std::vector<Index> shape = result_shape(job);
+    file.expect_x(shape[0], shape.size() == 2 ? shape[1] : 1);
+    file.set_shape(shape, result_dtype(job), note);
     stream_result(cluster, job, [&](Bytes offset, std::string_view piece) {
       file.write(offset, piece);
     }).value();

@@ -22,6 +22,20 @@ std::vector<double> numbers_in(hid_t dataset, const std::string& name, const cha
   return numbers;
 }
 
+constexpr double kDefaultFillOfFloats = 0x1.ep122;
+
+// What netCDF stores for a missing entry without _FillValue, prefilled or not. Bytes have no such value.
+std::optional<double> default_fill_of(hid_t type) {
+  if (H5Tget_class(type) == H5T_FLOAT) return kDefaultFillOfFloats;
+  const int bits = 8 * int(H5Tget_size(type));
+  if (bits == 8) return std::nullopt;
+  return H5Tget_sign(type) == H5T_SGN_NONE ? std::ldexp(1., bits) - 1 : 1 - std::ldexp(1., bits - 1);
+}
+
+double as_float(double number) {
+  return std::abs(number) <= std::numeric_limits<float>::max() ? float(number) : number;
+}
+
 template <class Number>
 std::span<Number> as(std::span<char> elements) {
   return {reinterpret_cast<Number*>(elements.data()), elements.size() / sizeof(Number)};
@@ -56,12 +70,18 @@ Conventions::Conventions(hid_t dataset, std::string name)
   missing_ = numbers("missing_value", 0);
   for (const double fill : numbers("_FillValue", 1)) missing_.push_back(fill);
 
-  // Without _FillValue, netCDF fills with a default of its own, which it tells only to HDF5.
-  constexpr double kDefaultForFloats = 0x1.ep122;
   double fill = 0;
   if (H5Pget_fill_value(Handle(H5Dget_create_plist(dataset)), H5T_NATIVE_DOUBLE, &fill) >= 0 &&
-      (fill == kDefaultForFloats || (fill != 0 && is_netcdf(dataset))))
+      (fill == kDefaultFillOfFloats || (fill != 0 && is_netcdf(dataset))))
     missing_.push_back(fill);
+  const Handle type(H5Dget_type(dataset));
+  if (const auto usual = default_fill_of(type); usual && is_netcdf(dataset) && !has(dataset, "_FillValue"))
+    missing_.push_back(*usual);
+
+  // An attribute may have more digits than the entries can.
+  if (H5Tget_class(type) != H5T_FLOAT || H5Tget_size(type) != sizeof(float)) return;
+  for (double& mark : missing_) mark = as_float(mark);
+  least_ = as_float(least_), most_ = as_float(most_);
 }
 
 bool Conventions::has_limits() const {

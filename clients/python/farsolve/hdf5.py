@@ -9,6 +9,7 @@ import tempfile
 from contextlib import ExitStack, suppress
 from typing import Any
 
+from .errors import InvalidInput
 from .sources import SLAB_BYTES, File, PathLike, Sliced, Source
 
 NETCDF_MARKS = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "valid_min",
@@ -25,10 +26,23 @@ def open_dataset(dataset: Any, name: str, open_files: ExitStack) -> Source:
 
     The library also reads a large one that needs neither, which it does several times as fast."""
     states_its_order = "MATLAB_class" in dataset.attrs or _is_octaves(dataset.file)
-    if not states_its_order and _is_plain(dataset) and not _is_large_and_flat(dataset):
+    shows_all = not states_its_order and _is_plain(dataset)
+    path = None if shows_all and not _is_large_and_flat(dataset) else _path_in_its_file(dataset)
+    if path is not None:
+        order = "" if states_its_order else ",order=C"
+        return File(f"{_on_disk(dataset.file, open_files)}:{path}{order}")
+    if shows_all:
         return Sliced(dataset, name)
-    order = "" if states_its_order else ",order=C"
-    return File(f"{_on_disk(dataset.file, open_files)}:{dataset.name}{order}")
+    raise InvalidInput(f"{name} needs a path in its own file, without a comma or an equals sign; or give its "
+                       "numbers as an array")
+
+
+def _path_in_its_file(dataset: Any) -> str | None:
+    """`dataset.name` is the way by which it was reached, which may have begun in another file."""
+    def if_it_leads_there(path: str) -> str | None:
+        return path if not re.search("[,=]", path) and dataset.file.get(path) == dataset else None
+
+    return if_it_leads_there(dataset.name or "/") or dataset.file.visit(if_it_leads_there)
 
 
 def open_path(given: PathLike, open_files: ExitStack) -> Source:
@@ -67,7 +81,7 @@ def _is_large_and_flat(dataset: Any) -> bool:
     file = dataset.file
     if dataset.nbytes <= SLAB_BYTES or dataset.chunks or dataset.dtype not in ("<f4", "<f8", "<c16"):
         return False
-    if file.driver != "sec2" or file.mode != "r" or not re.fullmatch(r"[\w/]+", dataset.name or ""):
+    if file.driver != "sec2" or file.mode != "r":
         return False
     return os.fstat(file.id.get_vfd_handle()).st_nlink > 0 and ":" not in _path_of(file)
 

@@ -23,8 +23,10 @@ def _open(given: Any, name: str, open_files: ExitStack) -> Source:
         return hdf5.open_path(given, open_files)
     if hdf5.is_dataset(given):
         return hdf5.open_dataset(given, name, open_files)
-    if hasattr(given, "toarray") and name != "b":
-        raise InvalidInput(f"{name} is sparse, and farsolve solves dense systems")
+    if hasattr(given, "toarray"):
+        if name != "b":
+            raise InvalidInput(f"{name} is sparse, and farsolve solves dense systems")
+        given = as_array(given, name)
     # Arrays of zarr, dask and the like, which may not fit in memory.
     if isinstance(getattr(given, "dtype", None), np.dtype) and not isinstance(given, np.ndarray | np.generic):
         return Sliced(given, name)

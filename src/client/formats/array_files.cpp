@@ -79,6 +79,39 @@ void check_is_an_array(const InputFile& file) {
     refuse(file, "would be replaced whole, and it is no earlier x; remove it, or write to a file of its own");
 }
 
+// Of a .npy file whose x has so many columns that it looks like a matrix.
+constexpr std::string_view kWideResultNote = "farsolve x";
+
+// A square or wide array is a matrix or its rows, which the command need not have been given.
+void check_is_no_matrix(const InputFile& present, const ArrayName& name, Index n, Index cols) {
+  const auto header = parse_npy_header(start_of(present));
+  bool is_matrix = false;
+  if (header) {
+    const auto& shape = header->shape;
+    const bool is_result = header->note == kWideResultNote || header->note.starts_with(kSweepNote);
+    is_matrix = shape.size() == 2 && 1 < shape[0] && shape[0] <= shape[1] && !is_result;
+  } else if (cols == n || n == 1) {
+    return;  // an earlier x looks the same
+  } else if (format_by_ending(name.path) == Format::raw) {
+    const Bytes size = present.size(), of_x = n * cols * kNumberBytes;
+    is_matrix = size >= 4 * n * n && size > 2 * of_x + 2 * kNumberBytes &&
+                std::ranges::any_of(std::array{4, 8, 16}, [&](Bytes entry) {
+                  return size >= entry * n * n && size - entry * n * n <= 8 * n + 12;  // Fortran's markers
+                });
+  } else {
+    for (const auto by_columns : {std::optional<bool>(), std::optional(false)}) {
+      const auto rows = capture([&] {
+        return open_by_content(std::make_shared<InputFile>(name.path), {name.path, {}, by_columns},
+                               Wanted::matrix, 0);
+      });
+      if (!rows) continue;
+      is_matrix = rows.value()->cols() == n;
+      break;
+    }
+  }
+  if (is_matrix) refuse(present, "would be replaced, and it holds a matrix; write x to a file of its own");
+}
+
 bool is_in_hdf5(Format format) { return format == Format::hdf5 || format == Format::matlab; }
 
 // Its dataset is x unless another is named.
@@ -105,6 +138,12 @@ ArrayName name_to_write(const std::string& text) {
                         "and raw files an order, and only .bin and .raw files records=1",
                         text));
   }
+  if (name.is_table()) {
+    throw Failure(error(Code::invalid,
+                        "cannot write {}: delimiter=, decimal= and columns= are only for reading", text));
+  }
+  if (name.path == "-")
+    throw Failure(error(Code::invalid, "cannot write to standard output; name a file, such as ./- or x.npy"));
   if (name.dataset.empty()) name.dataset = "x";
   if (has_datasets) check_helper(name.path);  // before a job is run
   return name;
@@ -126,9 +165,11 @@ void check_holds_one_thing(const InputFile& file) {
 
 Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wanted, Index columns) {
   return capture([&]() -> std::unique_ptr<RowSource> {
-    const ArrayName name = ArrayName::parse(text).value();
+    ArrayName name = ArrayName::parse(text).value();
+    if (wanted == Wanted::list) name.is_list = true, wanted = Wanted::rhs;
     const auto file = std::make_shared<const InputFile>(name.path);
-    const bool times_tell_all = file->size() > kMostReadTwice && file->times_tell_all();
+    const bool is_large = file->size() > kMostReadTwice, times_tell_all = is_large && file->times_tell_all();
+    if (is_large && !times_tell_all) file->make_mapped_writes_show();
     auto rows = capture([&] { return open_by_content(file, name, wanted, columns); });
     if (file->has_changed()) refuse_as_changed(file->name());
     return std::make_unique<SteadyRows>(file, std::move(rows).value(), times_tell_all);
@@ -172,10 +213,16 @@ ArrayWriter::ArrayWriter(const std::string& name)
     : name_(name_to_write(name)),
       format_(format_by_ending(name_.path)),
       file_(name_.path, [this](const InputFile& present) {
+        if (x_size_) check_is_no_matrix(present, name_, x_size_->first, x_size_->second);
         if (format_ == Format::npz) return check_npz_holds_only(present, name_.dataset);
         is_in_hdf5(format_) ? check_holds_only(present, name_.dataset) : check_holds_one_thing(present);
         check_is_an_array(present);
       }) {}
+
+void ArrayWriter::expect_x(Index n, Index cols) {
+  check_columns(cols);
+  x_size_ = {n, cols};
+}
 
 void ArrayWriter::check_columns(Index cols) const {
   if (format_ != Format::raw || name_.by_columns || cols == 1) return;
@@ -193,6 +240,7 @@ void ArrayWriter::set_shape(const std::vector<Index>& shape, Dtype dtype, std::s
     held_ = std::make_shared<Scratch>(file_.name(), shape[0] * cols * entry_bytes(dtype));
     return;
   }
+  if (x_size_ && note.empty() && cols >= shape[0]) note = kWideResultNote;
   const std::string header = npy_header_for(shape, dtype, note);
   file_.write(0, header);
   data_offset_ = std::ssize(header);

@@ -20,6 +20,7 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
 
 // See NpyHeader. Files of other formats have none.
 std::string note_in(const std::string& name);
+inline constexpr char kSweepNote[] = "farsolve sweep ";  // a key follows
 
 // Fails if the file is of a kind that can hold many things, whatever its name.
 void check_holds_one_thing(const InputFile& file);
@@ -31,8 +32,8 @@ class ArrayWriter {
   // The name's ending tells the format.
   explicit ArrayWriter(const std::string& name);
 
-  // Fails if the name does not say enough for an array of so many.
-  void check_columns(Index cols) const;
+  // Fails if the name does not say enough for such an x. From then on, no matrix is replaced.
+  void expect_x(Index n, Index cols);
   void set_shape(const std::vector<Index>& shape, Dtype dtype = pb::FLOAT64, std::string_view note = {});
   // `offset` counts from the first number.
   void write(Bytes offset, std::string_view numbers) const;
@@ -40,10 +41,12 @@ class ArrayWriter {
   OutputFile& file() { return file_; }
 
  private:
+  void check_columns(Index cols) const;
   std::unique_ptr<RowSource> held(bool transposed) const;
 
   ArrayName name_;
   const Format format_;
+  std::optional<std::pair<Index, Index>> x_size_;
   OutputFile file_;
   std::vector<Index> shape_;
   Dtype dtype_ = pb::FLOAT64;

@@ -10,8 +10,9 @@
 
 namespace farsolve::client {
 
-// What an array is wanted as. It tells the candidates in a file apart.
-enum class Wanted { matrix, rhs };
+// What an array is wanted as. It tells the candidates in a file apart. A list, such as a sweep's parameters,
+// is read as b is, with ArrayName::is_list.
+enum class Wanted { matrix, rhs, list };
 
 enum class Format { npy, npz, raw, hdf5, matlab, matrix_market, csv, tab_separated, foreign };
 
@@ -60,6 +61,7 @@ struct ArrayName {
   // Only of tables of text.
   std::optional<char> delimiter = {}, decimal = {};
   std::optional<Counted> columns = {};
+  bool is_list = false;  // then nothing else says how long it is
 };
 
 }  // namespace farsolve::client

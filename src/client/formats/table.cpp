@@ -8,6 +8,7 @@
 #include "client/formats/digits.hpp"
 #include "client/formats/flat_array.hpp"
 #include "client/formats/scratch.hpp"
+#include "client/formats/table_doubts.hpp"
 #include "client/formats/text.hpp"
 
 namespace farsolve::client {
@@ -70,7 +71,16 @@ class Reading {
   Reading(const ByteSource& file, std::optional<Counted> columns, Mark delimiter, Mark decimal)
       : file_(&file), columns_(columns), delimiter_(delimiter), decimal_(decimal) {}
 
-  Reading afresh() const { return {*file_, columns_, delimiter_, decimal_}; }
+  // It also tries the finer splits that the name leaves open.
+  Reading afresh(const ArrayName& name) const {
+    Reading fresh(*file_, columns_, delimiter_, decimal_);
+    for (const Mark finer : kDelimiters) {
+      const bool is_in_numbers = finer.sign == ' ' || (finer.sign == ',' && name.decimal != ',');
+      if (is_in_numbers && !name.delimiter && finer.sign != delimiter_.sign)
+        fresh.finer_splits_.emplace_back(finer, name.is_list);
+    }
+    return fresh;
+  }
 
   // Shows every row to `take`, or throws. Call it once.
   void read(const std::function<void(std::span<const CellValue>)>& take) {
@@ -82,7 +92,8 @@ class Reading {
       for (line.clear(); !text.at_end() && text.peek() != '\n'; line += text.take()) {
         if (line.size() == kLongestLine) refuse(*file_, "has more than 16 MiB on line {}", line_);
       }
-      if (!text.at_end()) text.take();
+      const bool is_ended = !text.at_end();
+      if (is_ended) text.take();
       const bool is_empty_cell = cols == 1 && line == "\"\"";
       if (is_comment_or_blank(line) && !is_empty_cell) continue;
       split_into_cells(line, delimiter_.sign, cells);
@@ -90,10 +101,20 @@ class Reading {
       const bool heads_an_index = cells.size() > 1 && cells[0].empty() && !text.at_end() &&
                                   text.peek() != delimiter_.sign &&
                                   are_positions(std::span(cells).subspan(1));
+      const Index all_cells = std::ssize(cells);
       keep_chosen(cells);
-      if (rows == 0 && (is_heading(cells) || heads_an_index)) continue;
+      if (rows == 0 && (is_heading(cells) || heads_an_index)) {
+        for (FinerSplit& finer : finer_splits_) finer.add_heading(line);
+        if (!heads_an_index && !cells.empty()) note_skipped({cells[0].data(), line.data() + line.size()});
+        continue;
+      }
       if (rows++ == 0) begin_with(line, cells);
       parse(cells, row);
+      for (FinerSplit& finer : finer_splits_) finer.add_row(line, line_, all_cells);
+      // A single line has only its own numbers to show their format.
+      for (const std::string_view cell : std::span(cells).last(rows == 1 && !is_ended ? cells.size() : 1))
+        lengths_.add(cell, decimal_.sign);
+      ends_in_a_number_ = !is_ended && cells.back().end() == line.data() + line.size();
       take(row);
     }
     if (rows > 0) return;
@@ -128,14 +149,49 @@ class Reading {
            labels == 0 ? "first" : "second", labels + 2, labels + 1, cols);
   }
 
-  // Where each line is a load case, no length shows that there is one too many or too few.
+  // For a table whose length would not show that there is a line too many or too few.
   void check_first_line_is_certain() const {
-    if (heading_or_row_.cells != std::size_t(cols)) return;
+    const Index line = heading_or_row_.cells == std::size_t(cols) ? heading_or_row_.line
+                       : numbers_skipped_ >= cols                 ? skipped_line_
+                                                                  : 0;
+    if (line == 0) return;
     refuse(
         *file_,
-        "has numbers on line {} that may be a heading or a load case; put # before a heading, or else mend "
-        "the line, and put a heading of words above it",
-        heading_or_row_.line);
+        "has numbers on line {} that may be a heading or a load case, or other data; put # before a heading, "
+        "or else mend the line, and put a heading of words above it",
+        line);
+  }
+
+  // pandas heads a column with 0, and many programs begin a list with its length.
+  void check_list_begins_with_a_value() const {
+    const double first = first_row_[0].real;
+    if (cols != 1 || !first_is_integer_ || headings_ > 0 || rows < kFewestToTell || fractions_ < rows - 1 ||
+        (first != 0 && first != double(rows - 1)))
+      return;
+    refuse(*file_,
+           "has {}, which may be a heading or a count; put # before it, or if it is a value, write {}.0",
+           first_line, first);
+  }
+
+  void check_no_finer_split_is_plausible() const {
+    for (const FinerSplit& finer : finer_splits_) {
+      if (!finer.is_plausible()) continue;
+      refuse(*file_,
+             "has numbers that can be read in several ways, beginning with line {0}. If a {1} is part of a "
+             "number, "
+             "name it as {2}:{3}. If not, give all lines equally many numbers, with 0 in an empty cell, and "
+             "name "
+             "it as {2}:delimiter={1}",
+             finer.first_line, finer.delimiter.word, file_->name(), options());
+    }
+  }
+
+  void check_last_number_is_whole() const {
+    if (!ends_in_a_number_ || !lengths_.last_is_a_stump()) return;
+    refuse(*file_,
+           "may be truncated: its last number, on line {}, is shorter than the others. If it is whole, end "
+           "that line",
+           line_);
   }
 
   // Empty cells at the end of a line are dropped, and no length shows that a load case is missing.
@@ -150,7 +206,7 @@ class Reading {
   // Above too few values, such a line would make up for the one that is missing.
   void check_first_line_is_no_count() const {
     if (columns_ || cols != 1 || rows < kFewestToTell || first_row_[0].real != double(rows) ||
-        !first_is_integer_ || !has_fractions_)
+        !first_is_integer_ || fractions_ == 0)
       return;
     refuse(*file_,
            "begins with {0}, which may be a count, and has only {1} more numbers; if it is a value, write it "
@@ -170,6 +226,11 @@ class Reading {
            "has a column {} that may only number its rows; name those that hold the numbers, as in "
            "{}:columns={}-{}, which keeps it",
            counting - counts_.begin() + 1, file_->name(), labels + 1, cols);
+  }
+
+  void note_skipped(std::string_view heading) {
+    if (numbers_at_start_of(heading) > numbers_skipped_)
+      numbers_skipped_ = numbers_at_start_of(heading), skipped_line_ = line_;
   }
 
   void keep_chosen(std::vector<std::string_view>& cells) const {
@@ -217,7 +278,7 @@ class Reading {
       if (!value)
         refuse(*file_, "has {:?} on line {}, which is not a number", cell.substr(0, kMostQuoted), line_);
       row.push_back(*value);
-      has_fractions_ |= cell.find(decimal_.sign) != cell.npos;
+      fractions_ += cell.find(decimal_.sign) != cell.npos;
       is_complex |= value->imaginary.has_value();
       const double parts[] = {value->real, value->imaginary.value_or(0)};
       hash_ = 31 * hash_ + std::hash<std::string_view>()(bytes_of(parts));
@@ -246,8 +307,13 @@ class Reading {
     Index line = 0;
     std::size_t cells = 0;
   } doubtful_heading_, heading_or_row_;
-  bool first_is_unnamed_ = false;                          // of the columns
-  bool first_is_integer_ = false, has_fractions_ = false;  // of the cells, as they are written
+  bool first_is_unnamed_ = false;  // of the columns
+  bool first_is_integer_ = false;  // of the cells, as they are written
+  Index fractions_ = 0;
+  Index skipped_line_ = 0, numbers_skipped_ = 0;  // of the heading that begins with the most
+  std::vector<FinerSplit> finer_splits_;
+  NumberLengths lengths_;
+  bool ends_in_a_number_ = false;
   std::array<Numbering, 2> leading_;
   std::vector<CellValue> first_row_;
   std::vector<bool> counts_;  // for each column, whether it does so in order
@@ -288,8 +354,12 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   const Index labels = table.columns_of_labels(wanted != Wanted::matrix ? 0
                                                : columns > 0            ? columns
                                                                         : table.rows);
-  if (wanted == Wanted::rhs && labels == 0 && name.by_columns.value_or(table.rows == 1))
-    table.check_first_line_is_certain();
+  // Otherwise n says how many lines there are.
+  const bool may_have_any_length = wanted == Wanted::matrix
+                                       ? columns > 0 && !name.by_columns.value_or(false)
+                                       : name.is_list || name.by_columns.value_or(table.rows == 1);
+  if (may_have_any_length && labels == 0) table.check_first_line_is_certain();
+  if (name.is_list) table.check_list_begins_with_a_value();
   if (wanted == Wanted::rhs) table.check_each_heading_has_numbers();
   table.check_first_line_is_no_count();
   const bool is_complex = table.is_complex;
@@ -312,7 +382,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
     written += std::ssize(numbers) * kNumberBytes;
     numbers.clear();
   };
-  Reading reading = table.afresh();
+  Reading reading = table.afresh(name);
   reading.read([&](std::span<const CellValue> row) {
     for (const CellValue& value : row.subspan(labels)) {
       numbers.push_back(value.real);
@@ -322,6 +392,8 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   });
   flush();
   if (!reading.agrees_with(table)) refuse_as_changed(file.name());
+  reading.check_no_finer_split_is_plausible();
+  reading.check_last_number_is_whole();
   if (wanted == Wanted::matrix) array.encoding.rounding = digits.rounding();
   return open_flat(scratch, array);
 }

@@ -12,11 +12,12 @@
 #include <cstdio>
 #include <cstring>
 #include <random>
+#include <thread>
 
 namespace farsolve::client {
 namespace {
 
-constexpr int kMostLinks = 40, kMostLooks = 20;
+constexpr int kMostLinks = 40;
 // A file's times move in steps: of the kernel's tick, or where they have no fractions, of a second.
 constexpr Seconds kFineStep{0.05}, kCoarseStep{2};
 // After a shorter read, the next ones may need the same pages.
@@ -100,10 +101,25 @@ bool InputFile::times_tell_all() const {
   struct statfs disk = {};
   if (::fstatfs(descriptor_, &disk) != 0 || std::ranges::count(kLocal, std::uint32_t(disk.f_type)) == 0)
     return false;
+  return until_times_move() == Seconds(0) && has_no_writer();
+}
+
+// A mapped page that has been written back is write-protected again, and the next fault sets the times.
+void InputFile::make_mapped_writes_show() const {
+  if (has_no_writer()) return;
+  std::this_thread::sleep_for(until_times_move());
+  std::ignore = ::fdatasync(descriptor_);
+}
+
+Seconds InputFile::until_times_move() const {
   const auto [seconds, nanoseconds] = std::pair(stamp_[5], stamp_[6]);
   const Seconds age = std::chrono::system_clock::now().time_since_epoch() - std::chrono::seconds(seconds) -
                       std::chrono::nanoseconds(nanoseconds);
-  if (age < (nanoseconds == 0 ? kCoarseStep : kFineStep)) return false;
+  const Seconds step = nanoseconds == 0 ? kCoarseStep : kFineStep;
+  return std::clamp(step - age, Seconds(0), step);
+}
+
+bool InputFile::has_no_writer() const {
   // The kernel grants a lease only if there is no writer. One that comes meanwhile raises a signal, and this
   // one is ignored by default.
   return ::fcntl(descriptor_, F_SETSIG, SIGURG) == 0 && ::fcntl(descriptor_, F_SETLEASE, F_RDLCK) == 0 &&

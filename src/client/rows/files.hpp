@@ -67,8 +67,13 @@ class InputFile final : public ByteSource {
   // file open for writing, or mapped, and its latest write is some ticks of the clock ago. In doubt it says
   // no.
   bool times_tell_all() const;
+  // Where the file system can, the next write through an existing mapping will show in has_changed() too.
+  void make_mapped_writes_show() const;
 
  private:
+  bool has_no_writer() const;
+  Seconds until_times_move() const;
+
   std::filesystem::path path_;
   int descriptor_;
   Bytes size_ = 0;
@@ -88,6 +93,7 @@ class OutputFile {
   ~OutputFile();
 
   std::string name() const { return path_.string(); }
+  void check_again() const { open_replaceable(kMostLooks); }
   void write(Bytes offset, std::string_view bytes) const;
   // Where another program can write it meanwhile.
   std::filesystem::path named_draft();
@@ -98,6 +104,8 @@ class OutputFile {
   void call_before_naming(std::function<void()> call) { before_naming_ = std::move(call); }
 
  private:
+  static constexpr int kMostLooks = 20;
+
   void check(bool succeeded) const;
   std::unique_ptr<InputFile> open_replaceable(int looks_left) const;
   bool take_name();

@@ -43,6 +43,7 @@ class SteadyRows final : public RowSource {
   void drop_cache() const override { rows_->drop_cache(); }
   // It also fails if any read has found a change, or a watch has failed.
   void check_unchanged() const override;
+  std::filesystem::path path() const { return file_ ? name_ : ""; }
 
  private:
   class SecondLook;

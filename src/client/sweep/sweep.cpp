@@ -4,6 +4,8 @@
 #include <shared_mutex>
 
 #include "client/rows/parallel.hpp"
+#include "client/rows/rows_digest.hpp"
+#include "client/rows/steady_rows.hpp"
 #include "client/sweep/result_folder.hpp"
 #include "client/upload/job_options.hpp"
 #include "client/upload/model_file.hpp"
@@ -34,16 +36,8 @@ std::vector<double> read_parameters(const RowSource& source) {
 
 std::string digest_of(const RowSource* source) {
   if (!source) return "";
-  RunningDigest digest;
-  digest.add(fmt::format("{} {} {} ", source->rows(), source->cols(), name_of(source->dtype())));
-  const Index width = source->numbers_per_row(), height = ceil_div(kMiB, width);
-  std::vector<double> rows;
-  for (Index top = 0; top < source->rows(); top += height) {
-    rows.resize(std::min(height, source->rows() - top) * width);
-    source->read(top, rows);
-    digest.add(bytes_of(rows));
-  }
-  return to_hex(digest.finish());
+  return digest_of_rows(*source,
+                        fmt::format("{} {} {} ", source->rows(), source->cols(), name_of(source->dtype())));
 }
 
 // Each names all that can change a job's outcome. A parameter that is listed twice has two.
@@ -61,6 +55,14 @@ std::vector<std::string> keys_of(const Submission& each, const std::vector<doubl
   return keys;
 }
 
+std::vector<std::filesystem::path> files_of(const Sweep& sweep) {
+  std::vector<std::filesystem::path> files{sweep.each.model->data_path()};
+  for (const RowSource* source : {sweep.parameters, sweep.each.rhs, sweep.each.scales}) {
+    if (const auto* steady = dynamic_cast<const SteadyRows*>(source)) files.push_back(steady->path());
+  }
+  return files;
+}
+
 Json without_a_job(const char* state, const std::string& reason) {
   return {{"id", nullptr}, {"state", state}, {"reason", reason}};
 }
@@ -75,7 +77,7 @@ class SweepRun {
         keys_(keys_of(each_, parameters_)),
         jobs_(parameters_.size()) {
     for (Index i = 0; i < std::ssize(keys_); ++i) by_first_id_[id_of(i, 0)] = i;
-    if (!sweep.folder.empty()) folder_.emplace(sweep.folder, keys_);
+    if (!sweep.folder.empty()) folder_.emplace(sweep.folder, keys_, files_of(sweep));
   }
 
   Json run() {
@@ -83,11 +85,12 @@ class SweepRun {
     warn_of_other_jobs();
     // The first goes alone, so that the model is sent once, and a sweep that is refused changes no file.
     if (!wanted.empty()) note(wanted[0], submit_within_quota(wanted[0], observer_.of_model));
-    if (folder_) folder_->clear_of_other_results();
+    if (folder_) folder_->set_other_results_aside();
     in_parallel(2, 2, [&](Index side) { side == 0 ? submit_the_rest(wanted) : follow_all(wanted); });
     for (Index i = 0; i < std::ssize(jobs_); ++i) {
       jobs_[i]["parameter"] = parameters_[i];
       jobs_[i]["file"] = folder_ && jobs_[i].at("state") == "solved" ? Json(folder_->file(i)) : Json();
+      if (!jobs_[i].at("file").is_null()) jobs_[i]["file_note"] = folder_->note(i);
     }
     return jobs_;
   }

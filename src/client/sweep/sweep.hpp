@@ -20,9 +20,9 @@ struct SweepObserver {
 };
 
 // Returns once every parameter's job has ended, and its x is in the folder. Each has its `parameter` and
-// `file` added. One that the cluster does not have, since it was refused or has been deleted, has only those,
-// and `id`, `state` and `reason`. A job's id comes from all that it is made of, so a repetition finds the
-// jobs whose input is the same, and no others. Throws Failure.
+// `file` added, and the `file_note` in that file's header. One that the cluster does not have, since it was
+// refused or has been deleted, has only those, and `id`, `state` and `reason`. A job's id comes from all that
+// it is made of, so a repetition finds the jobs whose input is the same, and no others. Throws Failure.
 Json run_sweep(Failover& cluster, const Sweep& sweep, const SweepObserver& observer);
 
 }  // namespace farsolve::client

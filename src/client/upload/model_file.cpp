@@ -18,7 +18,8 @@ void read_whole(const InputFile& file, std::byte* out) {
 
 }  // namespace
 
-ModelFile::ModelFile(const std::filesystem::path& program, const std::filesystem::path& data) {
+ModelFile::ModelFile(const std::filesystem::path& program, const std::filesystem::path& data)
+    : data_path_(data) {
   const InputFile program_file(program);
   const auto data_file = data.empty() ? nullptr : std::make_unique<InputFile>(data);
   program_size_ = program_file.size();

@@ -138,7 +138,8 @@ void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at, bool
   confirm();
   if (!is_off) return;
   probe("control.clock_corrected");
-  spdlog::warn("This machine's clock is {:+.0f} s off the cluster's time", -runtime_.clock_correction().count());
+  spdlog::warn("This machine's clock is {:+.0f} s off the cluster's time",
+               -runtime_.clock_correction().count());
 }
 
 }  // namespace farsolve::control

@@ -83,7 +83,8 @@ void Membership::State::compare_clocks() {
     const Index asked = live();
     const bool is_roster_known = history.current() != 0 && !history.awaits_founding();
     if (is_roster_known) clock_.consult(registry.workers());
-    changed.wait_for(is_roster_known ? kCompareClocksEvery : timing.beat / 4, [&] { return live() != asked; });
+    changed.wait_for(is_roster_known ? kCompareClocksEvery : timing.beat / 4,
+                     [&] { return live() != asked; });
   }
 }
 

@@ -1,0 +1,77 @@
+#include "client/formats/table_doubts.hpp"
+
+#include <algorithm>
+
+#include "client/formats/cells.hpp"
+
+namespace farsolve::client {
+namespace {
+
+bool is_digit(char c) { return '0' <= c && c <= '9'; }
+
+// A group of digits or a fraction may begin with a zero, and a number of its own does not.
+bool is_a_number_of_its_own(std::string_view cell) {
+  const bool is_padded = cell.size() > 1 && cell[0] == '0' && is_digit(cell[1]);
+  return !is_padded && (parse_cell(cell, '.') || parse_cell(cell, ','));
+}
+
+}  // namespace
+
+void FinerSplit::add_heading(std::string_view line) {
+  std::vector<std::string_view> cells;
+  split_into_cells(line, delimiter.sign, cells);
+  headings_ = line.find(", ") == line.npos ? std::ssize(cells) : 0;  // as in "load, kN"
+}
+
+void FinerSplit::add_row(std::string_view line, Index number, Index taken) {
+  if (!has_only_numbers_) return;
+  std::vector<std::string_view> cells;
+  split_into_cells(line, delimiter.sign, cells);
+  if (delimiter.sign != ' ' && line[line.find_last_not_of(' ')] == delimiter.sign) cells.emplace_back();
+  for (const std::string_view cell : cells) {
+    has_empty_cell_ |= cell.empty();
+    has_only_numbers_ &= cell.empty() || is_a_number_of_its_own(cell);
+  }
+  // The two parts of "1.5 -2j" are no two numbers.
+  has_only_numbers_ &= line.find_first_of("ij") == line.npos;
+  is_wrapped_ &= latest_ != 1;
+  latest_ = std::ssize(cells);
+  widest_ = std::max(widest_, latest_);
+  if (first_line == 0 && latest_ > taken) first_line = number;
+}
+
+bool FinerSplit::is_plausible() const {
+  if (!has_only_numbers_ || first_line == 0) return false;
+  return has_empty_cell_ || delimiter.sign == ' ' || headings_ == widest_ ||
+         (is_list_ && (is_wrapped_ || widest_ > 2));
+}
+
+void NumberLengths::add(std::string_view cell, char decimal_mark) {
+  if (++earlier_ == 1) least_ = last_;
+  least_ = std::min(least_, last_), most_ = std::max(most_, last_);
+  const std::size_t mark = cell.rfind(decimal_mark);
+  last_ = mark == cell.npos ? 0 : Index(cell.size() - mark - 1);
+}
+
+bool NumberLengths::last_is_a_stump() const {
+  // Typed numbers are short, and seldom all alike. The shortest that round-trip vary by a few digits.
+  constexpr Index kPrintedLength = 4, kManyAlike = 5, kFullLength = 12, kVariation = 4;
+  if (earlier_ < 1) return false;
+  if (least_ >= kFullLength && least_ - last_ > kVariation) return true;
+  const bool is_round_trip = kFullLength <= least_ && least_ <= 17 && earlier_ < kManyAlike;
+  const bool is_fixed = least_ == most_ && (least_ >= kPrintedLength || earlier_ >= kManyAlike);
+  return is_fixed && !is_round_trip && last_ < least_;
+}
+
+Index numbers_at_start_of(std::string_view line) {
+  constexpr std::string_view kBetween = " \t,;\"";
+  Index numbers = 0;
+  for (std::size_t at = 0; (at = line.find_first_not_of(kBetween, at)) != line.npos; ++numbers) {
+    const std::size_t first = line.find_first_not_of("(+-.\u2212", at);
+    if (first == line.npos || !is_digit(line[first])) break;
+    at = line.find_first_of(kBetween, at);
+  }
+  return numbers;
+}
+
+}  // namespace farsolve::client

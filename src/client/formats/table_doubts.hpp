@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string_view>
+
+#include "client/formats/array_name.hpp"
+#include "client/rows/files.hpp"
+
+// Signs that a table which can be read does not hold the numbers that its writer meant.
+namespace farsolve::client {
+
+// The way to split lines that a reading with fewer cells has passed over. It may be the true one although it
+// fails, since cells may be empty or lines wrapped.
+class FinerSplit {
+ public:
+  // A list has no length that would show a wrong reading.
+  FinerSplit(Mark delimiter, bool is_list) : delimiter(delimiter), is_list_(is_list) {}
+
+  void add_heading(std::string_view line);
+  // `taken` is how many cells the reading has found on the line.
+  void add_row(std::string_view line, Index number, Index taken);
+  bool is_plausible() const;
+
+  Mark delimiter;
+  Index first_line = 0;  // that it splits further
+
+ private:
+  bool is_list_;
+  bool has_only_numbers_ = true, has_empty_cell_ = false, is_wrapped_ = true;
+  Index headings_ = 0, widest_ = 0, latest_ = 0;
+};
+
+// Whether the last number of a column is shorter than its format allows.
+class NumberLengths {
+ public:
+  void add(std::string_view cell, char decimal_mark);
+  bool last_is_a_stump() const;
+
+ private:
+  Index earlier_ = -1;
+  Index last_ = 0, least_ = 0, most_ = 0;  // of the characters after the decimal mark
+};
+
+// A row that ends in a remark or a unit looks like a heading otherwise.
+Index numbers_at_start_of(std::string_view line);
+
+}  // namespace farsolve::client
