@@ -9,7 +9,7 @@ using client::Wanted;
 
 std::vector<Index> indices_in(const std::vector<std::string>& files) {
   if (files.empty()) return {};
-  return client::read_indices(*client::open_array(files[0], Wanted::rhs).value(), files[0]);
+  return client::read_indices(*client::open_array(files[0], Wanted::list).value(), files[0]);
 }
 
 std::unique_ptr<client::RowSource> entries_in(const std::vector<std::string>& files, Index columns) {

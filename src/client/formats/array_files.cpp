@@ -221,7 +221,7 @@ ArrayWriter::ArrayWriter(const std::string& name)
 
 void ArrayWriter::expect_x(Index n, Index cols) {
   check_columns(cols);
-  x_size_ = {n, cols};
+  if (!std::exchange(x_size_, std::pair(n, cols))) file_.check_again();
 }
 
 void ArrayWriter::check_columns(Index cols) const {
