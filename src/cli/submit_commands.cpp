@@ -67,7 +67,7 @@ void solve(Invocation& invocation, const Options& options) {
   const Input input(options);
   client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
   finish_with(output.file());
-  if (input.b) output.check_columns(input.b->cols());
+  if (input.b) output.expect_x(input.b->rows(), input.b->cols());
   for (const std::string& file : {options.model.value_or(""), options.data}) {
     if (std::error_code missing; std::filesystem::equivalent(file, output.file().name(), missing))
       misuse(fmt::format("{} is part of the model; write x to a file of its own", options.output));
@@ -99,7 +99,7 @@ void sweep(Invocation& invocation, const Options& options) {
   if (options.output.empty()) misuse("give the folder for the results");
   const Input input(options);
   const auto scales = open_scales(options),
-             parameters = client::open_array(options.parameters, Wanted::rhs).value();
+             parameters = client::open_array(options.parameters, Wanted::list).value();
   client::Sweep plan{submission_of(options), parameters.get(), options.output};
   plan.each.model = input.model.get(), plan.each.rhs = input.b.get(), plan.each.scales = scales.get();
   advise_on_interrupt(

@@ -83,7 +83,7 @@ Json submit(Call& call, const Json& given) {
   if (request.contains("A")) request["A"].emplace("shape", Json{order.b->rows(), order.b->rows()});
   const auto a = request.contains("A") ? open_input(call, request, "A", Wanted::matrix) : nullptr;
   const auto indices = [&](const char* name) {
-    return request.contains(name) ? client::read_indices(*open_input(call, request, name, Wanted::rhs), name)
+    return request.contains(name) ? client::read_indices(*open_input(call, request, name, Wanted::list), name)
                                   : std::vector<Index>();
   };
   const auto entries = [&](const char* name, Index columns) {
@@ -111,7 +111,7 @@ client::GroupObserver group_reporter(Call& call) {
 
 Json sweep(Call& call, const Json& request) {
   const Order order(call, request);
-  const auto parameters = open_input(call, request, "parameters", Wanted::rhs);
+  const auto parameters = open_input(call, request, "parameters", Wanted::list);
   return client::run_sweep(call.cluster(), {order.submission, parameters.get(), path_in(request, "folder")},
                            {reporter(call, request), group_reporter(call)});
 }

@@ -109,7 +109,8 @@ class Client:
             if job["state"] == "solved" and job.get("warning"):
                 warn_the_caller(f"parameter {job['parameter']}: {job['warning']}")
         return [Outcome(job["parameter"], job["state"], job["reason"],
-                        job["id"] and job_of(self._session, job), job["file"]) for job in jobs]
+                        job["id"] and job_of(self._session, job), job["file"], job.get("file_note", ""))
+                for job in jobs]
 
     def lu_factor(self, a: Numbers | Model, *, id: str | None = None, method: Method = "auto",
                   precision: Precision = "auto", panel_width: int | None = None,
