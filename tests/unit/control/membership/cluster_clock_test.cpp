@@ -13,6 +13,31 @@ class ClusterTime : public testing::Test {
     return time_s;
   }
 
+  double confirmed_time_of(const std::string& worker) {
+    return cluster.world.node(worker).runtime().confirmed_time_s();
+  }
+
+  // The worker comes back alone, with its clock so far off, and becomes the coordinator.
+  void cut_power_and_restart(const std::string& first, double error_s) {
+    for (const std::string& name : cluster.names) cluster.world.node(name).crash();
+    sleep_for(Seconds(100));
+    cluster.world.node(first).skew_clock(Seconds(error_s));
+    cluster.world.node(first).restart();
+    sleep_for(Seconds(30));
+    ASSERT_EQ(cluster.members(first).quorum().coordinator, first);
+  }
+  void restart_all_but(const std::string& first) {
+    for (const std::string& name : cluster.names) {
+      if (name != first) cluster.world.node(name).restart();
+    }
+  }
+  bool all_go_by(const std::string& sound) {
+    const double time_s = cluster.world.node(sound).runtime().unix_time_s();
+    return std::ranges::all_of(cluster.names, [&](const std::string& name) {
+      return std::abs(time_of(name) - time_s) < 3 && std::abs(confirmed_time_of(name) - time_s) < 3;
+    });
+  }
+
   Cluster cluster{1};
 };
 
@@ -53,6 +78,48 @@ TEST_F(ClusterTime, FollowsAJumpOnlyOnceMostClocksHaveMadeIt) {
     EXPECT_FALSE(eventually([&] { return !all_are_ahead_by(0); }, Seconds(30)));
     cluster.world.node(names[4]).skew_clock(Seconds(5 * kHourS));
     EXPECT_TRUE(eventually([&] { return all_are_ahead_by(5 * kHourS); }, Seconds(15)));
+  });
+}
+
+TEST_F(ClusterTime, IsNotThatOfOneWrongClockWhichComesBackFirst) {
+  cluster.run([&] {
+    sleep_for(Seconds(5));
+    for (const double error_s : {240 * kHourS, -240 * kHourS}) {
+      const std::string first = cluster.far_from(cluster.coordinator());
+      const double cut_s = time_of("d2");
+      cut_power_and_restart(first, error_s);
+      EXPECT_NEAR(confirmed_time_of(first), cut_s, 3) << "nothing expires, and nothing comes back";
+      EXPECT_GT(time_of(first), cut_s);
+      restart_all_but(first);
+      sleep_for(Seconds(8));
+      EXPECT_TRUE(all_go_by("d2")) << error_s;
+      cluster.world.node(first).skew_clock(Seconds(0));
+      sleep_for(Seconds(1));
+      EXPECT_FALSE(eventually([&] { return !all_go_by("d2"); }, Seconds(20))) << error_s;
+    }
+  });
+}
+
+TEST_F(ClusterTime, DoesNotKeepTheCorrectionOfAClockThatWasMended) {
+  cluster.run([&] {
+    for (const double error_s : {-240 * kHourS, 240 * kHourS}) {
+      const std::string mended = cluster.far_from(cluster.coordinator());
+      cluster.world.node(mended).skew_clock(Seconds(error_s));
+      sleep_for(Seconds(10));
+      cut_power_and_restart(mended, 0);
+      EXPECT_NEAR(time_of(mended), cluster.world.node(mended).runtime().unix_time_s(), 3);
+      restart_all_but(mended);
+      sleep_for(Seconds(8));
+      EXPECT_TRUE(all_go_by("d2")) << error_s;
+    }
+  });
+}
+
+TEST_F(ClusterTime, EndsNothingInTheMomentOfAJump) {
+  cluster.run([&] {
+    sleep_for(Seconds(5));
+    cluster.world.node("a1").skew_clock(Seconds(5 * kHourS));
+    EXPECT_NEAR(confirmed_time_of("a1"), time_of("d2"), 6);
   });
 }
 

@@ -1,0 +1,148 @@
+"""A file or an option means what its writer meant, or is refused."""
+
+import struct
+from pathlib import Path
+
+import farsolve
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+import scipy.io
+import scipy.sparse
+from common import BAD_INPUT, WAYWARD, new_id
+
+N = 6
+A = np.random.default_rng(1).standard_normal((N, N)) + 9 * np.eye(N)
+B = np.random.default_rng(2).standard_normal(N)
+
+
+@pytest.fixture
+def loads_in(cluster, scratch, monkeypatch):
+    """The b that a file is taken for, or the message of its refusal."""
+    def read(name):
+        reply = cluster.run("solve", "A.npy", name, output="x.npy")
+        return reply.stderr if reply.code == BAD_INPUT else (reply.checked(), A @ np.load("x.npy"))[1]
+
+    monkeypatch.chdir(scratch)
+    np.save("A.npy", A), np.save("b.npy", B)
+    return read
+
+
+def saved(text):
+    Path("numbers.txt").write_text(text)
+    return "numbers.txt"
+
+
+def printed(form):
+    return "\n".join(format(load, form) for load in B)
+
+
+@pytest.mark.parametrize("text, why", [
+    ("1200,350\n,800\n640,75\n950,40\n310,1100\n400,125\n", "several ways"),
+    ("1200,350\n800,\n640,75\n950,40\n310,1100\n400,125\n", "several ways"),
+    ("dead,wind\n1200,350\n800\n640,75\n950,40\n310,1100\n400,125\n", "several ways"),
+    ("120 350\n800\n640 175\n950 140\n310 110\n400 125\n", "several ways"),
+    (printed(".18e")[:-1], "truncated"), (printed(".18e")[:-12], "truncated"),
+    (printed(".2f")[:-1], "truncated"), (printed("")[:-9], "truncated")])
+def test_loads_that_may_mean_something_else_are_refused(loads_in, text, why):
+    assert why in str(loads_in(saved(text)))
+
+
+@pytest.mark.parametrize("text, loads", [
+    ("Kraft, kN\n1,5\n2\n3,25\n4\n5\n7\n", [1.5, 2, 3.25, 4, 5, 7]),
+    ("1 000\n2 500\n300\n4\n5\n7\n", [1000, 2500, 300, 4, 5, 7]),
+    ("1.5\n2.25\n3.5\n4.5\n5.5\n7", [1.5, 2.25, 3.5, 4.5, 5.5, 7]), (printed(".18e"), B), (printed(""), B)])
+def test_loads_that_can_mean_only_one_thing_are_read(loads_in, text, loads):
+    assert loads_in(saved(text)) == pytest.approx(loads)
+
+
+@pytest.mark.parametrize("remark", ["  # dead load", " kN", "!dead"])
+def test_a_first_load_case_with_a_remark_is_no_heading(loads_in, remark):
+    cases = "1.5 2 3 4 5 7{}\n2 2 2 2 2 2.5\n3 3 3 3 3 3.5\n"
+    assert "line 1" in str(loads_in(saved(cases.format(remark)) + ":order=F"))
+    assert loads_in(saved("3 load cases\n" + cases.format("")) + ":order=F").shape == (N, 3)
+
+
+@pytest.mark.parametrize("text, parameters", [
+    ("2.5  # first mode\n4.0\n", None), ("100Hz\n200\n", None), ("100 125 160\n200 250\n", None),
+    ("100,125,160\n200,250\n", None), ("100,125\n160\n", None), ("0\n2.5\n4.0\n", None),
+    ("2\n2.5\n4.0\n", None), ("0\n0.5\n1\n", [0, 0.5, 1]), ("2,5\n4\n6,3\n", [2.5, 4, 6.3]),
+    ("Modes of dam 2\n2.5\n4\n", [2.5, 4])])
+def test_a_sweep_has_all_its_parameters_and_no_others(cluster, loads_in, text, parameters):
+    Path("data").write_text("6 real")
+    reply = cluster.run("sweep", model=WAYWARD, data="data", parameters=saved(text), group=new_id(),
+                        output="out", json=True)
+    assert (None if reply.code == BAD_INPUT else [job["parameter"] for job in reply.json["jobs"]]) == parameters
+
+
+def test_the_headings_of_pandas_are_no_row_of_a_patch(cluster, loads_in):
+    def solve(*heading):
+        np.savetxt("I.csv", [0] * len(heading) + [2, 4], fmt="%d")
+        np.savetxt("R.csv", [*heading, *patched[[2, 4]]], fmt="%.17g", delimiter=",")
+        return cluster.run("solve", "b.npy", "--rows", "I.csv", "R.csv:order=C", matrix_of=base, output="x.npy")
+
+    base, patched = cluster.ask("solve", "A.npy", "b.npy", output="x.npy")["id"], A.copy()
+    patched[[2, 4]] += 1
+    assert solve(range(N)).code == BAD_INPUT
+    assert solve().code == 0 and patched @ np.load("x.npy") == pytest.approx(B)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "f4", "i2", "i4", "i8", "u2", "u4", "u8"])
+def test_what_netcdf_shows_as_missing_is_refused(loads_in, dtype):
+    loads = np.arange(N) + 3
+    with netCDF4.Dataset("loads.nc", "w") as file:
+        file.createDimension("dof", N)
+        for name, values in (("whole", loads), ("gappy", np.ma.masked_equal(loads, 5))):
+            file.createVariable(name, dtype, ("dof",), fill_value=False)[:] = values
+        marked = file.createVariable("marked", "f4", ("dof",))
+        marked[:] = np.where(loads == 5, -999.9, loads)
+        marked.setncattr("missing_value", -999.9)
+    assert loads_in("loads.nc:whole") == pytest.approx(loads)
+    assert "missing" in str(loads_in("loads.nc:gappy")) and "missing" in str(loads_in("loads.nc:marked"))
+
+
+@pytest.mark.parametrize("has_namesake", [False, True])
+def test_a_dataset_behind_links_is_the_one_that_h5py_shows(loads_in, configured, has_namesake):
+    with h5py.File("dam.h5", "w") as file:
+        file["cracked/K"], file["K" if has_namesake else "other"] = A, A + 1
+        file["cracked/K"].attrs["valid_min"] = -100
+    with h5py.File("study.h5", "w") as file:
+        file["model"], file["K"] = h5py.ExternalLink("dam.h5", "/"), h5py.SoftLink("/model/cracked/K")
+    with h5py.File("study.h5") as file:
+        assert A @ farsolve.solve(file["K"], B) == pytest.approx(B)
+
+
+def test_options_are_obeyed_or_refused(cluster, loads_in):
+    assert cluster.ask("example", "random", "010", "padded", seed="010") | {"A": 0, "b": 0} == \
+        cluster.ask("example", "random", 10, "plain", seed=10) | {"A": 0, "b": 0}
+    for output in ("x.csv:decimal=comma", "x.csv:delimiter=semicolon", "x.csv:columns=1", "-"):
+        assert cluster.run("solve", "A.npy", "b.npy", "-o", output).code == BAD_INPUT
+
+
+@pytest.mark.parametrize("form", ["csc", "coo"])
+def test_python_takes_sparse_loads(configured, form):
+    assert A @ farsolve.solve(A, scipy.sparse.csc_matrix(B[:, None]).asformat(form))[:, 0] == pytest.approx(B)
+
+
+def save_with_equals_sign():
+    with h5py.File("b.h5", "w") as file:
+        file["f=2.5/b"] = B
+
+
+def record(data):
+    return struct.pack("i", len(data)) + data + struct.pack("i", len(data))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are refused")
+@pytest.mark.parametrize("name, save", [
+    ("b.mat", lambda: scipy.io.savemat("b.mat", {"f": B})),
+    ("b.mat", lambda: scipy.io.savemat("b.mat", {"f": B[:, None]}, format="4")),
+    ("b.mat", lambda: scipy.io.savemat("b.mat", {"f": scipy.sparse.csc_matrix(B[:, None], dtype="f4")})),
+    ("b.h5:f=2.5/b", save_with_equals_sign),
+    ("b.dat:dtype=float64,records=2", lambda: Path("b.dat").write_bytes(record(b"") + record(B.tobytes()))),
+    ("numbers.txt", lambda: saved("".join(f"({load},0)\n" for load in B)))])
+def test_files_of_ordinary_programs_are_read(loads_in, name, save):
+    save()
+    loads = loads_in(name)
+    assert not isinstance(loads, str) and loads.ravel() == pytest.approx(B, rel=1e-6)

@@ -1,0 +1,91 @@
+"""No command replaces a user's input, or erases a result before its replacement exists."""
+
+import farsolve
+import h5py
+import numpy as np
+import pytest
+import scipy.io
+from common import BAD_INPUT, WAYWARD, new_id
+
+N = 20
+A = np.random.default_rng(1).standard_normal((N, N)) + 9 * np.eye(N)
+B = np.random.default_rng(2).standard_normal(N)
+
+
+@pytest.fixture(autouse=True)
+def _in_scratch(scratch, monkeypatch):
+    monkeypatch.chdir(scratch)
+    np.save("A.npy", A), np.save("b.npy", B), np.save("f.npy", [1.0, 2.0, 3.0])
+    (scratch / "data").write_text(f"{N} real")
+
+
+def contents(folder):
+    return {file.name: file.read_bytes() for file in folder.iterdir()}
+
+
+def save_hdf5(name):
+    with h5py.File(name, "w") as file:
+        file["x"] = A
+
+
+def test_x_replaces_an_earlier_x_of_any_shape_but_no_matrix(cluster, scratch):
+    job = cluster.ask("solve", "A.npy", "b.npy", output="x.npy")["id"]
+    np.save("R.npy", A[:2]), np.savetxt("A.csv", A, delimiter=","), A.tofile("A.bin")
+    scipy.io.mmwrite("A.mtx", A), save_hdf5("A.h5"), np.savez("A.npz", x=A), np.save("eye.npy", np.eye(N))
+    before = contents(scratch)
+    for name in ("A.npy", "R.npy", "A.csv", "A.bin", "A.mtx", "A.h5", "A.npz"):
+        assert cluster.run("solve", "b.npy", matrix_of=job, output=name).code == BAD_INPUT, name
+        assert cluster.run("result", job, output=name).code == BAD_INPUT, name
+    assert cluster.run("solve", "eye.npy", matrix_of=job, output="A.npy").code == BAD_INPUT
+    assert cluster.run("timeline", job, output="b.npy").code == BAD_INPUT
+    assert cluster.run("example", "random", N, ".").code == BAD_INPUT
+    assert contents(scratch) == before
+
+    cluster.ask("solve", "eye.npy", matrix_of=job, output="x.npy")
+    for name in 2 * ("x.npy", "x.csv", "x.bin", "x.mtx", "x.h5", "x.npz"):
+        cluster.ask("result", job, output=name)
+    assert A @ np.load("x.npy") == pytest.approx(B)
+    for n in (5, 6):
+        cluster.ask("example", "random", n, "example")
+    assert np.load("example/A.npy").shape == (6, 6)
+
+
+def test_a_groups_results_replace_only_themselves(cluster, scratch):
+    group, job = new_id(), new_id()
+    np.save(f"{job}.npy", B)
+    cluster.ask("solve", "A.npy", f"{job}.npy", id=job, group=group, output="x.npy")
+    assert cluster.run("result", group=group, output=".").code == BAD_INPUT
+    assert np.array_equal(np.load(f"{job}.npy"), B)
+    for _ in range(2):
+        cluster.ask("result", group=group, output="out")
+    assert A @ np.load(f"out/{job}.npy") == pytest.approx(B)
+
+
+def test_a_sweep_erases_a_result_only_once_it_has_replaced_it(cluster, scratch):
+    options = dict(model=WAYWARD, data="data", parameters="f.npy", group=new_id(), output="out")
+    cluster.ask("sweep", **options)
+    first = contents(scratch / "out")
+    assert cluster.run("sweep", "out/x-0001.npy", **options).code == BAD_INPUT
+    assert contents(scratch / "out") == first
+    assert cluster.run("sweep", entry_error=0.5, **options).code == 1
+    old = {f"{name}.old": x for name, x in first.items()}
+    assert contents(scratch / "out") == old
+
+    cluster.ask("sweep", "b.npy", **options)
+    second = contents(scratch / "out")
+    np.save("f.npy", [4.0])
+    cluster.ask("sweep", **options)
+    left = contents(scratch / "out").values()
+    assert second.pop("x-0000.npy") not in left and set(second.values()) < set(left)
+
+
+def test_an_outcome_gives_its_own_x_or_an_error(configured):
+    model, group = farsolve.Model(WAYWARD, "data"), new_id()
+    coarse = farsolve.sweep(model, [2, 8], group=group, folder="out")
+    own = [each.result() for each in coarse]
+    coarse[1].job.delete()
+    assert np.array_equal(coarse[1].result(), own[1])
+    farsolve.sweep(model, [4, 5], group=group, folder="out")
+    assert np.array_equal(coarse[0].result(), own[0])
+    with pytest.raises(farsolve.Error):
+        coarse[1].result()

@@ -1,0 +1,108 @@
+"""`farsolve init` keeps what it was not asked to change."""
+
+import shutil
+import tomllib
+
+import pytest
+from common import BAD_INPUT
+
+from farsolve_lab import farsolve
+
+SITES = {"east": ["e1", "e2"], "north": ["n1", "n2"], "south": ["s1", "s2"]}
+
+
+def init(folder, sites, *words, data_dir="/data"):
+    inventory = folder.parent / "inventory.toml"
+    inventory.write_text(f"data_dir = '{data_dir}'\n[sites]\n"
+                         + "".join(f"{site} = {hosts}\n" for site, hosts in sites.items()))
+    return farsolve("init", inventory, folder, *words, json=True)
+
+
+def plan(folder, sites, *words, **options):
+    """Each node's file, by its host and role."""
+    nodes = init(folder, sites, *words, **options).checked().json
+    files = [tomllib.loads((folder / f"nodes/{node['name']}.toml").read_text()) for node in nodes]
+    assert len({file["name"] for file in files}) == len(files)
+    return {(node["host"], file["role"]): file for node, file in zip(nodes, files)}
+
+
+def anew(old, name="new"):
+    (new := old.with_name(name)).mkdir()
+    for file in ("ca.pem", "ca.key", "client.toml"):
+        shutil.copy(old / file, new)
+    return new
+
+
+def places(nodes, wanted):
+    return {key: (nodes[key]["name"], nodes[key]["data_dir"]) for key in wanted}
+
+
+def values(nodes, setting):
+    return {file["settings"][setting] for file in nodes.values()}
+
+
+def test_every_node_keeps_its_name_and_folder_when_a_site_comes_and_goes(scratch):
+    plan(scratch / "old", SITES)
+    sites = SITES | {"east": ["e1", "e2", "e3"]}
+    before = plan(scratch / "old", sites, data_dir="/big")
+    assert before["e3", "worker"]["data_dir"] == "/big/worker7"
+    after = plan(anew(scratch / "old"), sites | {"central": ["c1", "c2"]}, data_dir="/other")
+    assert places(after, before) == places(before, before)
+    assert after["c1", "voter"]["data_dir"] == "/other/voter7"
+    plan(anew(scratch / "new", "third"), {"east": sites["east"], "west": ["w1", "w2"]})
+    assert places(plan(anew(scratch / "third", "fourth"), sites), before) == places(before, before)
+
+
+def test_nodes_whose_addresses_have_all_changed_keep_their_folders(scratch):
+    before = plan(scratch / "old", SITES)
+    moved = {site: [f"{host}.example" for host in hosts] for site, hosts in SITES.items()}
+    after = plan(anew(scratch / "old"), moved, data_dir="/other")
+    assert list(places(after, after).values()) == list(places(before, before).values())
+
+
+def test_a_worker_whose_file_is_lost_gets_it_back_and_no_other_host_its_name(scratch):
+    before = plan(scratch / "old", SITES)
+    (scratch / "old/nodes/worker6.toml").unlink()
+    assert plan(scratch / "old", SITES | {"south": ["s1", "s3"]})["s3", "worker"]["name"] == "worker7"
+    after = plan(scratch / "old", SITES | {"south": ["s1", "s2", "s3"]}, data_dir="/other")
+    assert places(after, before) == places(before, before)
+
+
+def test_settings_outlast_a_change_of_the_voters(scratch):
+    plan(scratch / "old", SITES, "--set=run_models=0", "--set=cache_retention_s=2592000.5")
+    large = scratch / "old/nodes/worker2.toml"
+    large.write_text(large.read_text().replace("threads = 1", "threads = 64"))
+    before = plan(scratch / "old", SITES)
+    after = plan(anew(scratch / "old"), SITES | {"west": ["w1"]}, "--set=disk_mb=900")
+    for key, file in before.items():
+        assert after[key]["settings"] == file["settings"] | {"disk_mb": 900}
+    assert values(after, "run_models") == {0} and values(after, "threads") == {1, 64}
+
+
+@pytest.mark.parametrize("chosen", [3, 4])
+def test_founding_workers_are_counted_only_if_nobody_has_chosen_them(scratch, chosen):
+    more = {site: [*hosts, f"{site}3"] for site, hosts in SITES.items()}
+    plan(scratch / "old", SITES, f"--set=founding_workers={chosen}")
+    assert values(plan(scratch / "old", more, "--renew"), "founding_workers") == {chosen}
+    assert values(plan(anew(scratch / "old"), more), "founding_workers") == {chosen}
+    assert values(plan(scratch / "old", more, "--set=founding_workers=0"), "founding_workers") == {5}
+
+
+def test_a_client_file_without_a_plan_is_brought_up_to_date_in_its_own_folder(scratch):
+    before = plan(scratch / "old", SITES, "--set=run_models=0", "--set=founding_workers=2")
+    client = scratch / "old/client.toml"
+    client.write_text(client.read_text().partition("[plan]")[0])
+    reply = init(anew(scratch / "old"), SITES)
+    assert reply.code == BAD_INPUT and "on the old folder" in reply.stderr
+    assert plan(scratch / "old", SITES) == before
+    assert values(plan(anew(scratch / "old", "third"), SITES), "run_models") == {0}
+
+
+def test_a_users_file_does_not_have_the_plan(cluster):
+    user = cluster.add_user("unplanned")
+    assert "endpoints" in user.config.read_text() and "data_dir" not in user.config.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="init writes out every default")
+def test_a_default_is_not_written_so_that_an_upgrade_can_change_it(scratch):
+    assert "max_running_jobs" not in plan(scratch / "old", SITES)["e1", "worker"]["settings"]
