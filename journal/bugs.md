@@ -324,3 +324,17 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1856 [Drains and removals at once passed the guard](1856-changes-at-once-passed-the-guard.md)
 - 1857 [The unit stopped a worker with its model](1857-the-unit-stopped-a-worker-with-its-model.md)
 - 1858 [`remove` left one site](1858-remove-left-one-site.md)
+- 2050 [One wrong clock ended pins](2050-one-wrong-clock-ended-pins.md)
+- 2051 [A mended clock expired every token](2051-a-mended-clock-expired-every-token.md)
+- 2052 [init parted nodes from their data](2052-init-parted-nodes-from-their-data.md)
+- 2053 [init turned guards off when the voters changed](2053-init-turned-guards-off-when-the-voters-changed.md)
+- 2054 [init counted a chosen founding_workers again](2054-init-counted-a-chosen-founding-workers-again.md)
+- 2055 [x replaced inputs that the command had not been given](2055-x-replaced-inputs-that-the-command-had-not-been-given.md)
+- 2056 [A sweep erased results before it had replaced them](2056-a-sweep-erased-results-before-it-had-replaced-them.md)
+- 2057 [An Outcome returned a later sweep's x](2057-an-outcome-returned-a-later-sweeps-x.md)
+- 2058 [Python solved the namesake of a linked dataset](2058-python-solved-the-namesake-of-a-linked-dataset.md)
+- 2059 [Text was read in one way because the true one failed](2059-text-was-read-in-one-way-because-the-true-one-failed.md)
+- 2060 [netCDF's missing entries were solved as numbers](2060-netcdfs-missing-entries-were-solved-as-numbers.md)
+- 2061 [A write through a memory map was not noticed](2061-a-write-through-a-memory-map-was-not-noticed.md)
+- 2062 [Options were taken for something else](2062-options-were-taken-for-something-else.md)
+- 2063 [Python refused a sparse b](2063-python-refused-a-sparse-b.md)
