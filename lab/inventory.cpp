@@ -120,9 +120,16 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   FormerPlan former = read_former_plan(client_file, earlier, inventory.data_dir);
   if (options.renew) std::ranges::for_each(earlier, [](NodeConfig& node) { node.tls = {}; });
 
+  Index workers = 0;
+  for (const Words& hosts : std::views::values(inventory.hosts_by_site)) workers += std::ssize(hosts);
+  // An `init` that was interrupted has left the new count in some files.
+  const auto was_counted = [&](Index value) {
+    return former.counted_founding_workers != 0 &&
+           (value == former.counted_founding_workers || value == workers / 2 + 1);
+  };
   // Each node has its own, since a file may have been edited to suit its machine.
   const auto updated = [&](Settings settings) {
-    if (settings.founding_workers == former.counted_founding_workers) settings.founding_workers = 0;
+    if (was_counted(settings.founding_workers)) settings.founding_workers = 0;
     return parse_settings(options.settings, settings);
   };
   const Settings common = !earlier.empty()        ? earlier.front().settings
@@ -131,7 +138,7 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   if (!earlier.empty() && updated(common).encrypt != common.encrypt)
     reject(options.folder, "`encrypt` cannot be changed for a cluster that exists; use a new folder");
   for (NodeConfig& node : earlier) node.settings = updated(node.settings);
-  const bool has_moved = is_rebuilt && has_every_host_changed(former, inventory);
+  const bool has_moved = has_every_host_changed(former, inventory);
   for (FormerNode& node : former.nodes) {
     node.settings = updated(node.settings);
     if (has_moved) node.host = kAnyHost;
@@ -143,7 +150,10 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
     for (const std::string& host : hosts) plan.add_worker(site, host, host);
   }
   // Nobody has chosen the layout of those that are left of a cluster, and its data is on all of them.
-  const bool are_survivors = is_rebuilt && exists(options.folder / "ca.key");
+  const bool none_is_new = std::ranges::all_of(plan.nodes(), [&](const NodeConfig& node) {
+    return node.role == Role::voter || std::ranges::count(former.nodes, node.name, &FormerNode::name) > 0;
+  });
+  const bool are_survivors = (is_rebuilt || none_is_new) && exists(options.folder / "ca.key");
   if (!are_survivors) check_growth(plan.nodes(), inventory, options);
   plan.write(options.folder, std::chrono::days(options.valid_days));
   return plan.nodes();

@@ -100,6 +100,11 @@ Plan::Plan(fs::path data_root, Settings settings, std::vector<NodeConfig> earlie
     note_as_taken(node.address);
     note_as_taken(node.api_address);
   }
+  // Their files are lost, or an `init` was interrupted before it wrote them.
+  for (const VoterConfig& voter : voters_) {
+    if (std::ranges::count(nodes_, voter.name, &NodeConfig::name) == 0)
+      add_named(Role::voter, voter.name, voter.site);
+  }
 }
 
 std::string Plan::new_name(Role role) const {
@@ -130,10 +135,15 @@ NodeConfig& Plan::add(Role role, const std::string& site, const std::string& hos
   const auto former = std::ranges::find_if(absent_, [&](const FormerNode& node) {
     return node.role == role && (node.host == host || node.host == kAnyHost);
   });
-  FormerNode node{role, new_name(role), host, data_root_ / new_name(role), settings_};
-  if (former != absent_.end()) node = *former, absent_.erase(former);
+  return add_named(role, former == absent_.end() ? new_name(role) : former->name, site);
+}
+
+NodeConfig& Plan::add_named(Role role, std::string name, const std::string& site) {
+  FormerNode node{role, name, {}, data_root_ / name, settings_};
+  if (const auto former = std::ranges::find(absent_, name, &FormerNode::name); former != absent_.end())
+    node = *former, absent_.erase(former);
   return nodes_.emplace_back(NodeConfig{
-      .name = node.name, .site = site, .role = role, .data_dir = node.data_dir, .settings = node.settings});
+      .name = name, .site = site, .role = role, .data_dir = node.data_dir, .settings = node.settings});
 }
 
 void Plan::add_voter(const std::string& site, const std::string& host) {

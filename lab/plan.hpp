@@ -35,6 +35,7 @@ class Plan {
 
  private:
   NodeConfig& add(Role role, const std::string& site, const std::string& host);
+  NodeConfig& add_named(Role role, std::string name, const std::string& site);
   Address next_address(const std::string& host, int first_port);
   void note_as_taken(const Address& address);
   std::string new_name(Role role) const;

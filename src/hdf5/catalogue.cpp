@@ -124,7 +124,45 @@ Kind kind_of(hid_t file, const std::string& path) {
   return holds_text(dataset) ? Kind::scalar_or_text : kind_by_size(size_of(dataset));
 }
 
+// For each side of a dataset, the address of the dimension that it lies along, or 0.
+std::vector<hobj_ref_t> dimensions_of(hid_t dataset) {
+  std::vector<hobj_ref_t> dimensions(size_of(dataset).size());
+  if (has(dataset, kUsersOfScale) && !dimensions.empty()) dimensions[0] = address_of(dataset);
+  if (!has(dataset, "DIMENSION_LIST")) return dimensions;
+  const Handle list(H5Aopen(dataset, "DIMENSION_LIST", H5P_DEFAULT)), type(H5Tvlen_create(H5T_STD_REF_OBJ));
+  std::vector<hvl_t> scales(dimensions.size());
+  if (H5Sget_simple_extent_npoints(Handle(H5Aget_space(list))) != std::ssize(scales) ||
+      H5Aread(list, type, scales.data()) < 0)
+    return dimensions;
+  for (std::size_t side = 0; side < scales.size(); ++side) {
+    if (scales[side].len > 0) dimensions[side] = *static_cast<hobj_ref_t*>(scales[side].p);
+    H5free_memory(scales[side].p);
+  }
+  return dimensions;
+}
+
 }  // namespace
+
+// netCDF gives an unlimited dimension the length of its longest variable, and shows the others with gaps.
+void check_fills_its_dimensions(hid_t file, const std::string& path) {
+  if (!has(file, "_NCProperties")) return;
+  const Handle dataset = open_object(file, path);
+  const std::vector<hobj_ref_t> own = dimensions_of(dataset);
+  const std::vector<Index> size = size_of(dataset);
+  std::vector<std::string> links;
+  list_links(file, links);
+  for (const std::string& link : links) {
+    const auto other = capture([&] { return open_object(file, link); });
+    if (!other || H5Iget_type(other.value()) != H5I_DATASET) continue;
+    const std::vector<hobj_ref_t> its = dimensions_of(other.value());
+    for (std::size_t side = 0; side < its.size(); ++side) {
+      const auto shared = std::ranges::find(own, its[side]);
+      if (its[side] != 0 && shared != own.end() && size[shared - own.begin()] < size_of(other.value())[side])
+        refuse("has '{}' with entries that are missing: it ends before '{}' along their dimension", path,
+               link);
+    }
+  }
+}
 
 std::vector<std::string> contents_of(hid_t file) {
   std::vector<std::string> contents;
@@ -153,14 +191,14 @@ std::optional<std::string> anything_but(hid_t file, const std::string& path) {
   return std::nullopt;
 }
 
-std::string only_candidate(hid_t file, bool matrix) {
+std::string only_candidate(hid_t file, bool matrix, bool lacks_matrix) {
   const std::vector<std::string> contents = contents_of(file);
   std::vector<Kind> kinds;
   for (const std::string& path : contents) {
     const auto kind = capture([&] { return kind_of(file, path); });
     kinds.push_back(kind ? kind.value() : Kind::unreadable);
   }
-  return only_candidate(contents, kinds, matrix).value();
+  return only_candidate(contents, kinds, matrix, lacks_matrix).value();
 }
 
 std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns) {

@@ -16,7 +16,7 @@ std::vector<std::string> contents_of(hid_t file);
 std::optional<std::string> anything_but(hid_t file, const std::string& path);
 
 // The only dataset that can be the matrix, or else the right-hand sides.
-std::string only_candidate(hid_t file, bool matrix);
+std::string only_candidate(hid_t file, bool matrix, bool lacks_matrix = false);
 
 // The only dataset that can be rows of A. Without `by_columns`, each lies as its writer means it.
 std::string only_rows(hid_t file, Index columns, std::optional<bool> by_columns);
@@ -31,5 +31,7 @@ bool lies_by_columns(hid_t file, const std::string& path);
 
 // Refuses what Octave only stores as integers: text, and the size of a cell or of an empty matrix.
 void check_octaves_numbers(hid_t file, const std::string& path);
+
+void check_fills_its_dimensions(hid_t file, const std::string& path);
 
 }  // namespace farsolve::hdf5

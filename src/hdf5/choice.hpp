@@ -38,10 +38,10 @@ inline Result<std::string> the_one(const std::vector<std::string>& candidates,
 
 // The only one that can be the matrix, or else the right-hand sides.
 inline Result<std::string> only_candidate(const std::vector<std::string>& contents,
-                                          const std::vector<Kind>& kinds, bool matrix) {
+                                          const std::vector<Kind>& kinds, bool matrix, bool lacks_matrix) {
   if (contents.size() == 1) return contents[0];
-  // One square is A. Of several, one may be b.
-  const bool squares_count = matrix || std::ranges::count(kinds, Kind::square) > 1;
+  // One square is A, if the file may have it. Of several, one may be b.
+  const bool squares_count = matrix || lacks_matrix || std::ranges::count(kinds, Kind::square) > 1;
   std::vector<std::string> candidates;
   for (std::size_t i = 0; i < contents.size(); ++i) {
     // What cannot be read may still be what the user means, so it stands in the way of a guess.

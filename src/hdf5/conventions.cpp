@@ -22,6 +22,18 @@ std::vector<double> numbers_in(hid_t dataset, const std::string& name, const cha
   return numbers;
 }
 
+// The two parts of each. A real mark may stand for an entry with no imaginary part, or for both parts.
+std::vector<double> complex_marks_in(hid_t dataset, const std::string& name, const char* key,
+                                     hid_t pair_type) {
+  if (!has(dataset, key)) return {};
+  const Handle attribute(H5Aopen(dataset, key, H5P_DEFAULT));
+  std::vector<double> parts(2 * checked(H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute)))));
+  if (H5Aread(attribute, pair_type, parts.data()) >= 0) return parts;
+  parts.clear();
+  for (const double mark : numbers_in(dataset, name, key)) parts.insert(parts.end(), {mark, 0, mark, mark});
+  return parts;
+}
+
 constexpr double kDefaultFillOfFloats = 0x1.ep122;
 
 // What netCDF stores for a missing entry without _FillValue, prefilled or not. Bytes have no such value.
@@ -47,7 +59,7 @@ bool Conventions::is_packed(hid_t dataset) {
   return has(dataset, "scale_factor") || has(dataset, "add_offset");
 }
 
-Conventions::Conventions(hid_t dataset, std::string name)
+Conventions::Conventions(hid_t dataset, std::string name, hid_t memory_type)
     : name_(std::move(name)), is_packed_(is_packed(dataset)) {
   const bool is_complex = H5Tget_class(Handle(H5Dget_type(dataset))) == H5T_COMPOUND;
   if (has(dataset, "_Unsigned"))
@@ -58,7 +70,13 @@ Conventions::Conventions(hid_t dataset, std::string name)
         "numbers; save the plain numbers without it",
         name_);
   }
-  if (is_complex) return;
+  if (is_complex) {
+    for (const char* key : {"missing_value", "_FillValue"}) {
+      const std::vector<double> parts = complex_marks_in(dataset, name_, key, memory_type);
+      for (std::size_t k = 0; k < parts.size(); k += 2) missing_pairs_.emplace_back(parts[k], parts[k + 1]);
+    }
+    return;
+  }
   const auto numbers = [&](const char* key, hssize_t count) {
     return numbers_in(dataset, name_, key, count);
   };
@@ -84,8 +102,18 @@ Conventions::Conventions(hid_t dataset, std::string name)
   least_ = as_float(least_), most_ = as_float(most_);
 }
 
+double Conventions::quantization_error(hid_t dataset) {
+  for (const double bits : numbers_in(dataset, "a dataset", "_QuantizeBitRoundNumberOfSignificantBits", 1))
+    return std::exp2(-bits);
+  for (const char* key :
+       {"_QuantizeBitGroomNumberOfSignificantDigits", "_QuantizeGranularBitRoundNumberOfSignificantDigits"}) {
+    for (const double digits : numbers_in(dataset, "a dataset", key, 1)) return 5 * std::pow(10., -digits);
+  }
+  return 0;
+}
+
 bool Conventions::has_limits() const {
-  return !missing_.empty() || !std::isinf(least_) || !std::isinf(most_);
+  return !missing_pairs_.empty() || !missing_.empty() || !std::isinf(least_) || !std::isinf(most_);
 }
 
 template <class Number>
@@ -102,10 +130,20 @@ void Conventions::check(std::span<char> elements) const {
   }
 }
 
+void Conventions::check_pairs(std::span<char> elements) const {
+  for (const std::complex<double> entry : as<std::complex<double>>(elements)) {
+    for (const std::complex<double> mark : missing_pairs_) {
+      if (entry == mark || entry == std::complex(as_float(mark.real()), as_float(mark.imag())))
+        refuse("has '{}' with entries that its fill value or missing_value marks as missing", name_);
+    }
+  }
+}
+
 void Conventions::apply(Element element, std::span<char> elements) const {
   element == Element::int64    ? check<std::int64_t>(elements)
   : element == Element::uint64 ? check<std::uint64_t>(elements)
                                : check<double>(elements);
+  if (!missing_pairs_.empty()) check_pairs(elements);
   if (!is_packed_) return;
   require(element == Element::float64, "packed numbers are read as float64");
   for (double& number : as<double>(elements)) number = number * scale_ + offset_;

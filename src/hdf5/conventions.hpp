@@ -1,5 +1,6 @@
 #pragma once
 
+#include <complex>
 #include <limits>
 #include <span>
 #include <vector>
@@ -14,9 +15,11 @@ namespace farsolve::hdf5 {
 class Conventions {
  public:
   // `name` is for messages.
-  Conventions(hid_t dataset, std::string name);
+  Conventions(hid_t dataset, std::string name, hid_t memory_type);
 
   static bool is_packed(hid_t dataset);
+  // The relative one that netCDF's `significant_digits` has left, or 0.
+  static double quantization_error(hid_t dataset);
   // Whether apply() does nothing.
   bool are_none() const { return !is_packed_ && !has_limits(); }
   // Turns what was read into what is meant, or refuses an entry that is missing.
@@ -26,8 +29,10 @@ class Conventions {
   bool has_limits() const;
   template <class Number>
   void check(std::span<char> elements) const;
+  void check_pairs(std::span<char> elements) const;
 
   std::string name_;
+  std::vector<std::complex<double>> missing_pairs_;
   std::vector<double> missing_;
   double least_ = -std::numeric_limits<double>::infinity(), most_ = -least_;
   bool is_packed_;

@@ -118,7 +118,8 @@ double rounding_of(hid_t dataset, const Description& description) {
   const double of_type = H5Tget_class(type) != H5T_INTEGER && has_floats_narrower_than<double>(type)
                              ? std::numeric_limits<float>::epsilon()
                              : 0;
-  return std::max(of_type, std::min(0.5, packing * std::sqrt(double(description.size[0]))));
+  return std::max(of_type, std::min(0.5, packing * std::sqrt(double(description.size[0])) +
+                                             Conventions::quantization_error(dataset)));
 }
 
 Pair grain_of(hid_t dataset, const Description& description, const std::string& name) {
@@ -238,8 +239,9 @@ Dataset::Dataset(Handle dataset, const std::string& name, bool by_columns)
     : dataset_(std::move(dataset)),
       description_(describe(dataset_, name, by_columns)),
       memory_type_(memory_type_of(dataset_, description_.element)),
-      conventions_(dataset_, name) {
-  if (conventions_.are_none()) description_.flat_offset = flat_offset_of(dataset_, memory_type_);
+      conventions_(dataset_, name, memory_type_) {
+  if (conventions_.are_none() && Conventions::quantization_error(dataset_) == 0)
+    description_.flat_offset = flat_offset_of(dataset_, memory_type_);
 }
 
 void Dataset::check_is_written(const std::string& name) const {

@@ -56,9 +56,11 @@ Handle open_file(const std::string& path) {
   return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, access));
 }
 
-// `wanted` is "matrix", "rhs", or the length of a share's rows and any order that was given, as in "500F".
+// `wanted` is "matrix", "rhs", "rhs apart" from A, or the length of a share's rows and any order that was
+// given, as in "500F".
 std::string guess(hid_t file, const std::string& wanted) {
-  if (wanted == "matrix" || wanted == "rhs") return only_candidate(file, wanted == "matrix");
+  if (wanted == "matrix" || wanted.starts_with("rhs"))
+    return only_candidate(file, wanted == "matrix", wanted == "rhs apart");
   std::optional<bool> by_columns;
   if (wanted.ends_with('F') || wanted.ends_with('C')) by_columns = wanted.ends_with('F');
   return only_rows(file, std::strtoll(wanted.c_str(), nullptr, 10), by_columns);
@@ -70,6 +72,7 @@ std::string guess(hid_t file, const std::string& wanted) {
   const Dataset dataset(open_dataset(file, name), name, lies_by_columns(file, name));
   check_octaves_numbers(file, name);
   dataset.check_is_written(name);
+  check_fills_its_dimensions(file, name);
   reply(&dataset.description(), sizeof(Description));
   for (std::vector<char> elements;;) {
     const auto selection = receive<Selection>();

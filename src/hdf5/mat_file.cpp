@@ -93,6 +93,8 @@ std::vector<double> with_its_zeros(const matvar_t& variable, const std::string& 
   const std::size_t rows = variable.dims[0], cols = variable.dims[1], parts = variable.isComplex ? 2 : 1;
   check(std::is_sorted(sparse.jc, sparse.jc + cols + 1) &&
         sparse.jc[cols] <= std::min(sparse.nir, sparse.ndata));
+  // matio casts the imaginary parts to the type that the real parts were stored in.
+  check(parts == 1 || variable.data_type == MAT_T_DOUBLE || sparse.jc[cols] == 0);
   const auto* const split = static_cast<const mat_complex_split_t*>(sparse.data);
   std::vector<double> numbers(rows * cols * parts);
   for (std::size_t col = 0; col < cols; ++col) {

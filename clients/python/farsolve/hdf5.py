@@ -25,16 +25,29 @@ def open_dataset(dataset: Any, name: str, open_files: ExitStack) -> Source:
     """h5py reads it, with whatever drivers and filters it has, unless it may mean more than it shows.
 
     The library also reads a large one that needs neither, which it does several times as fast."""
-    states_its_order = "MATLAB_class" in dataset.attrs or _is_octaves(dataset.file)
-    shows_all = not states_its_order and _is_plain(dataset)
+    shows_all = means_what_it_shows(dataset)
     path = None if shows_all and not _is_large_and_flat(dataset) else _path_in_its_file(dataset)
     if path is not None:
-        order = "" if states_its_order else ",order=C"
+        order = "" if _states_its_order(dataset) else ",order=C"
         return File(f"{_on_disk(dataset.file, open_files)}:{path}{order}")
     if shows_all:
         return Sliced(dataset, name)
     raise InvalidInput(f"{name} needs a path in its own file, without a comma or an equals sign; or give its "
                        "numbers as an array")
+
+
+def means_what_it_shows(dataset: Any) -> bool:
+    return not _states_its_order(dataset) and _is_plain(dataset)
+
+
+def shape_and_dtype(dataset: Any) -> tuple[tuple[int, ...], str]:
+    """Of what the library reads."""
+    shape = tuple(dataset.shape or ())
+    return shape[::-1] if _states_its_order(dataset) else shape, "c16" if dataset.dtype.kind in "cV" else "f8"
+
+
+def _states_its_order(dataset: Any) -> bool:
+    return "MATLAB_class" in dataset.attrs or _is_octaves(dataset.file)
 
 
 def _path_in_its_file(dataset: Any) -> str | None:
@@ -67,6 +80,7 @@ def _is_octaves(file: Any) -> bool:
 def _is_plain(dataset: Any) -> bool:
     """Numbers, all of which were written to this file."""
     if (dataset.shape is None or dataset.dtype.kind not in "biufc" or dataset.is_virtual or dataset.external
+            or (dataset.scaleoffset is not None and dataset.dtype.kind == "f")
             or NETCDF_MARKS.intersection([*dataset.attrs, *dataset.file.attrs])):
         return False
     if dataset.file.mode != "r":

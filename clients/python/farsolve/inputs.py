@@ -61,10 +61,19 @@ def open_patch(rows: Lines | None, cols: Lines | None, open_files: ExitStack) ->
     return sources
 
 
+def _as_block(given: Any) -> Any:
+    if hdf5.is_dataset(given) and not hdf5.means_what_it_shows(given):
+        raise InvalidInput(f"the block {given.name} of A may mean other numbers than h5py shows; if it does not, "
+                           "yield it as an array")
+    return given
+
+
 def open_matrix(given: Matrix, open_files: ExitStack, share: tuple[int, int] | None = None) -> Source:
     """All of A, or a share of that shape."""
-    if callable(given) or isinstance(given, Iterator):
-        return Yielded(given, share)
+    if callable(make := given):
+        return Yielded(lambda: map(_as_block, make()), share)
+    if isinstance(given, Iterator):
+        return Yielded(map(_as_block, given), share)
     source = _open(given, "A", open_files)
     if (shape := source.shape) is None:
         return source

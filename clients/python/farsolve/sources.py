@@ -75,13 +75,23 @@ class InMemory(Source):
         yield self._array[first_row:first_row + rows]
 
 
+def _rounding_by_netcdf(variable: Any) -> float:
+    """netCDF4 unpacks its variables, and the library sees no file. This is what it would find in one."""
+    if not hasattr(variable, "ncattrs") or not variable.shape:
+        return 0
+    if variable.dtype.kind in "iu" and {"scale_factor", "add_offset"}.intersection(variable.ncattrs()):
+        return min(0.5, math.sqrt(variable.shape[0]) / 256**variable.dtype.itemsize)
+    kept, mode = getattr(variable, "quantization", lambda: None)() or (math.inf, "")
+    return 2.0**-kept if mode == "BitRound" else 5 * 10.0**-kept
+
+
 class Sliced(Source):
     """Anything with a shape, a dtype and slices. It is asked for a slab at a time, as it may have chunks."""
 
     def __init__(self, array: Any, name: str) -> None:
         self._array, self._name, self._shape = array, name, tuple(array.shape)
         self._describe(name, array.dtype, self._shape, access="in_order" if name == "A" else "any_order")
-        self.description["rows_at_once"] = self._least_height()
+        self.description |= {"rows_at_once": self._least_height(), "rounding": _rounding_by_netcdf(array)}
         self._slab: Array = np.empty(0)
         self._slab_start = 0
 

@@ -79,6 +79,15 @@ void check_is_an_array(const InputFile& file) {
     refuse(file, "would be replaced whole, and it is no earlier x; remove it, or write to a file of its own");
 }
 
+void check_has_no_second_record(const InputFile& present) {
+  const auto file = std::make_shared<InputFile>(present.name());
+  for (const bool big_endian : {false, true}) {
+    if (capture([&] { fortran_records(file, big_endian, Counted{2, 2}); }))
+      refuse(present,
+             "would be replaced whole, and it holds several Fortran records; write x to a file of its own");
+  }
+}
+
 // Of a .npy file whose x has so many columns that it looks like a matrix.
 constexpr std::string_view kWideResultNote = "farsolve x";
 
@@ -166,7 +175,8 @@ void check_holds_one_thing(const InputFile& file) {
 Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wanted, Index columns) {
   return capture([&]() -> std::unique_ptr<RowSource> {
     ArrayName name = ArrayName::parse(text).value();
-    if (wanted == Wanted::list) name.is_list = true, wanted = Wanted::rhs;
+    name.is_list = wanted == Wanted::list, name.lacks_matrix = wanted == Wanted::rhs_apart;
+    if (wanted != Wanted::matrix) wanted = Wanted::rhs;
     const auto file = std::make_shared<const InputFile>(name.path);
     const bool is_large = file->size() > kMostReadTwice, times_tell_all = is_large && file->times_tell_all();
     if (is_large && !times_tell_all) file->make_mapped_writes_show();
@@ -204,6 +214,11 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
   });
 }
 
+bool name_one_file(const std::string& one, const std::string& other) {
+  std::error_code missing;
+  return equivalent(ArrayName::parse(one)->path, ArrayName::parse(other)->path, missing);
+}
+
 std::string note_in(const std::string& name) {
   const auto header = parse_npy_header(start_of(InputFile(ArrayName::parse(name)->path)));
   return header ? header->note : "";
@@ -217,6 +232,7 @@ ArrayWriter::ArrayWriter(const std::string& name)
         if (format_ == Format::npz) return check_npz_holds_only(present, name_.dataset);
         is_in_hdf5(format_) ? check_holds_only(present, name_.dataset) : check_holds_one_thing(present);
         check_is_an_array(present);
+        if (format_ == Format::raw) check_has_no_second_record(present);
       }) {}
 
 void ArrayWriter::expect_x(Index n, Index cols) {

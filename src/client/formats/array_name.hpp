@@ -10,9 +10,9 @@
 
 namespace farsolve::client {
 
-// What an array is wanted as. It tells the candidates in a file apart. A list, such as a sweep's parameters,
-// is read as b is, with ArrayName::is_list.
-enum class Wanted { matrix, rhs, list };
+// What an array is wanted as. It tells the candidates in a file apart. The last two are read as b is: a
+// list, such as a sweep's parameters, and a b whose A is given apart from its file.
+enum class Wanted { matrix, rhs, list, rhs_apart };
 
 enum class Format { npy, npz, raw, hdf5, matlab, matrix_market, csv, tab_separated, foreign };
 
@@ -61,7 +61,8 @@ struct ArrayName {
   // Only of tables of text.
   std::optional<char> delimiter = {}, decimal = {};
   std::optional<Counted> columns = {};
-  bool is_list = false;  // then nothing else says how long it is
+  bool is_list = false;       // then nothing else says how long it is
+  bool lacks_matrix = false;  // then a square dataset may be b
 };
 
 }  // namespace farsolve::client

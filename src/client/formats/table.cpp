@@ -18,16 +18,9 @@ constexpr std::size_t kLongestLine = 16 * kMiB, kMostQuoted = 40, kNumbersAtOnce
 
 constexpr Index kFewestToTell = 3, kAmpleToTell = 1 << 21;  // that numbers are labels
 
-// Such as #N/A, #DIV/0!, #NAME? and #WERT!, which begin as comments do.
-bool begins_with_spreadsheet_error(std::string_view line) {
-  const std::size_t end = line.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ/0", 1);
-  return line.starts_with("#N/A") ||
-         (line.starts_with('#') && end > 1 && end < line.size() && (line[end] == '!' || line[end] == '?'));
-}
-
 bool is_comment_or_blank(std::string_view line) {
   return line.find_first_not_of(" \t,;\"") == line.npos ||
-         (line.find_first_of("#%!") == line.find_first_not_of(" \t") && !begins_with_spreadsheet_error(line));
+         (line.find_first_of("#%!") == line.find_first_not_of(" \t") && !begins_with_missing_value(line));
 }
 
 // 0, 1, 2 and so on, as pandas heads columns that have no names.
@@ -95,7 +88,13 @@ class Reading {
       const bool is_ended = !text.at_end();
       if (is_ended) text.take();
       const bool is_empty_cell = cols == 1 && line == "\"\"";
-      if (is_comment_or_blank(line) && !is_empty_cell) continue;
+      if (is_comment_or_blank(line) && !is_empty_cell) {
+        const bool has_cells =
+            line.find_first_of(",;\t") != line.npos && line.find_first_of("#%!") == line.npos;
+        if (rows > 0 && has_cells && empty_row_ == 0) empty_row_ = line_;
+        continue;
+      }
+      has_gap_ = empty_row_ > 0;
       split_into_cells(line, delimiter_.sign, cells);
       // It would look like a row once columns= has left the index out.
       const bool heads_an_index = cells.size() > 1 && cells[0].empty() && !text.at_end() &&
@@ -160,6 +159,11 @@ class Reading {
         "has numbers on line {} that may be a heading or a load case, or other data; put # before a heading, "
         "or else mend the line, and put a heading of words above it",
         line);
+  }
+
+  void check_no_row_is_empty() const {
+    if (has_gap_)
+      refuse(*file_, "has only empty cells on line {}; write 0 in them, or remove the line", empty_row_);
   }
 
   // pandas heads a column with 0, and many programs begin a list with its length.
@@ -310,6 +314,8 @@ class Reading {
   bool first_is_unnamed_ = false;  // of the columns
   bool first_is_integer_ = false;  // of the cells, as they are written
   Index fractions_ = 0;
+  Index empty_row_ = 0;                           // its line
+  bool has_gap_ = false;                          // since rows follow that
   Index skipped_line_ = 0, numbers_skipped_ = 0;  // of the heading that begins with the most
   std::vector<FinerSplit> finer_splits_;
   NumberLengths lengths_;
@@ -359,6 +365,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
                                        ? columns > 0 && !name.by_columns.value_or(false)
                                        : name.is_list || name.by_columns.value_or(table.rows == 1);
   if (may_have_any_length && labels == 0) table.check_first_line_is_certain();
+  if (may_have_any_length) table.check_no_row_is_empty();
   if (name.is_list) table.check_list_begins_with_a_value();
   if (wanted == Wanted::rhs) table.check_each_heading_has_numbers();
   table.check_first_line_is_no_count();

@@ -63,12 +63,26 @@ bool NumberLengths::last_is_a_stump() const {
   return is_fixed && !is_round_trip && last_ < least_;
 }
 
+bool begins_with_missing_value(std::string_view text) {
+  constexpr std::string_view kWords[] = {"NA",   "N/A",  "n/a",     "<NA>", "null",
+                                         "NULL", "None", "missing", "#NV",  "#NB"};
+  const std::string_view cell = text.substr(0, text.find_first_of(" \t,;\""));
+  if (std::ranges::count(kWords, cell) > 0 || cell.starts_with("#N/")) return true;
+  const auto is_small = [](char c) { return 'a' <= c && c <= 'z'; };
+  if (cell.size() < 3 || cell[0] != '#' || std::ranges::any_of(cell, is_small) ||
+      parse_cell(cell.substr(1), '.'))
+    return false;
+  const std::string_view rest = text.substr(cell.size());
+  const bool numbers_follow = rest.size() > 1 && rest[0] != ' ' && (is_digit(rest[1]) || rest[1] == '-');
+  return cell.ends_with('!') || cell.ends_with('?') || numbers_follow;
+}
+
 Index numbers_at_start_of(std::string_view line) {
   constexpr std::string_view kBetween = " \t,;\"";
   Index numbers = 0;
   for (std::size_t at = 0; (at = line.find_first_not_of(kBetween, at)) != line.npos; ++numbers) {
     const std::size_t first = line.find_first_not_of("(+-.\u2212", at);
-    if (first == line.npos || !is_digit(line[first])) break;
+    if ((first == line.npos || !is_digit(line[first])) && !begins_with_missing_value(line.substr(at))) break;
     at = line.find_first_of(kBetween, at);
   }
   return numbers;

@@ -40,7 +40,10 @@ class NumberLengths {
   Index last_ = 0, least_ = 0, most_ = 0;  // of the characters after the decimal mark
 };
 
-// A row that ends in a remark or a unit looks like a heading otherwise.
+// Such as NA, or a spreadsheet's #N/A, #NV, #DIV/0! and #¡VALOR!, which begin as comments do.
+bool begins_with_missing_value(std::string_view text);
+
+// With missing values. A row that has them, or ends in a remark or a unit, looks like a heading otherwise.
 Index numbers_at_start_of(std::string_view line);
 
 }  // namespace farsolve::client
