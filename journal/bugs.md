@@ -338,3 +338,10 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 2061 [A write through a memory map was not noticed](2061-a-write-through-a-memory-map-was-not-noticed.md)
 - 2062 [Options were taken for something else](2062-options-were-taken-for-something-else.md)
 - 2063 [Python refused a sparse b](2063-python-refused-a-sparse-b.md)
+- 2064 [An interrupted init renamed every worker](2064-an-interrupted-init-renamed-every-worker.md)
+- 2065 [x replaced a file of several Fortran records](2065-x-replaced-a-file-of-several-fortran-records.md)
+- 2066 [Lines of missing values vanished](2066-lines-of-missing-values-vanished.md)
+- 2067 [More of netCDF's gaps were overlooked](2067-more-of-netcdfs-gaps-were-overlooked.md)
+- 2068 [Python lost what an open dataset means](2068-python-lost-what-an-open-dataset-means.md)
+- 2069 [A sparse b got other imaginary parts](2069-a-sparse-b-got-other-imaginary-parts.md)
+- 2070 [A vector was solved in place of n load cases](2070-a-vector-was-solved-in-place-of-n-load-cases.md)

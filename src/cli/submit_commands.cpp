@@ -19,6 +19,7 @@
 namespace farsolve::cli {
 namespace {
 
+using client::name_one_file;
 using client::RowSource;
 using client::Wanted;
 using Options = SubmitOptions;
@@ -44,7 +45,9 @@ struct Input {
     } else if (own_matrix) {
       a = client::open_array(options.files.front(), Wanted::matrix).value();
     }
-    if (!options.files.empty()) b = client::open_array(options.files.back(), Wanted::rhs).value();
+    const bool is_apart = options.files.size() == 2 && !name_one_file(options.files[0], options.files[1]);
+    if (!options.files.empty())
+      b = client::open_array(options.files.back(), is_apart ? Wanted::rhs_apart : Wanted::rhs).value();
   }
 
   std::shared_ptr<RowSource> a, b;
@@ -58,11 +61,6 @@ void submit(Invocation& invocation, const Options& options) {
   print_outcome(invocation, job, job_report(job));
 }
 
-bool same_file(const std::string& one, const std::string& other) {
-  std::error_code missing;
-  return equivalent(client::ArrayName::parse(one)->path, client::ArrayName::parse(other)->path, missing);
-}
-
 void solve(Invocation& invocation, const Options& options) {
   const Input input(options);
   client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
@@ -72,14 +70,15 @@ void solve(Invocation& invocation, const Options& options) {
     if (std::error_code missing; std::filesystem::equivalent(file, output.file().name(), missing))
       misuse(fmt::format("{} is part of the model; write x to a file of its own", options.output));
   }
-  if (options.files.size() == 2 && same_file(options.files.front(), options.output))
+  if (options.files.size() == 2 && name_one_file(options.files.front(), options.output))
     misuse(fmt::format("{} holds A; write x to a file of its own", options.output));
-  if (!options.files.empty() && same_file(options.files.back(), options.output))
+  if (!options.files.empty() && name_one_file(options.files.back(), options.output))
     misuse(fmt::format("{} holds b; write x to a file of its own", options.output));
-  if (options.scales && same_file(*options.scales, options.output))
+  if (options.scales && name_one_file(*options.scales, options.output))
     misuse(fmt::format("{} holds the scales; write x to a file of its own", options.output));
   for (const auto& files : {options.patch.rows, options.patch.cols}) {
-    if (std::ranges::any_of(files, [&](const std::string& file) { return same_file(file, options.output); }))
+    if (std::ranges::any_of(files,
+                            [&](const std::string& file) { return name_one_file(file, options.output); }))
       misuse(fmt::format("{} holds the patch; write x to a file of its own", options.output));
   }
   const auto cluster = connect(invocation);

@@ -65,7 +65,8 @@ def test_a_first_load_case_with_a_remark_is_no_heading(loads_in, remark):
 
 
 @pytest.mark.parametrize("text, parameters", [
-    ("2.5  # first mode\n4.0\n", None), ("100Hz\n200\n", None), ("100 125 160\n200 250\n", None),
+    ("2.5  # first mode\n4.0\n", None), ("100Hz\n200\n", None), ("NA\n2\n", None), ("#DIV/0!\n2\n", None),
+    ("100 125 160\n200 250\n", None),
     ("100,125,160\n200,250\n", None), ("100,125\n160\n", None), ("0\n2.5\n4.0\n", None),
     ("2\n2.5\n4.0\n", None), ("0\n0.5\n1\n", [0, 0.5, 1]), ("2,5\n4\n6,3\n", [2.5, 4, 6.3]),
     ("Modes of dam 2\n2.5\n4\n", [2.5, 4])])
@@ -111,6 +112,70 @@ def test_a_dataset_behind_links_is_the_one_that_h5py_shows(loads_in, configured,
         file["model"], file["K"] = h5py.ExternalLink("dam.h5", "/"), h5py.SoftLink("/model/cracked/K")
     with h5py.File("study.h5") as file:
         assert A @ farsolve.solve(file["K"], B) == pytest.approx(B)
+
+
+@pytest.mark.parametrize("line", [",,,,,", "#NV,1,2,3,4,5", "#¡VALOR!,1,2,3,4,5", "########,1,2,3,4,5"])
+def test_no_load_case_vanishes_from_the_middle_of_a_table(loads_in, line):
+    cases = "1.5,2,3,4,5,7\n{}\n3,3,3,3,3,3.5\n,,,,,\n"
+    assert "line 2" in str(loads_in(saved(cases.format(line)) + ":order=F"))
+    assert loads_in(saved(cases.format("#2.5,1,2,3,4,5")) + ":order=F").shape == (N, 2)
+
+
+def test_a_square_beside_a_vector_is_taken_for_a_only_if_it_is(cluster, loads_in):
+    np.savez("model.npz", square=A, vector=B)
+    assert "several datasets" in str(loads_in("model.npz"))
+    cluster.ask("solve", "model.npz", "model.npz", output="x.npy")
+    assert A @ np.load("x.npy") == pytest.approx(B)
+
+
+def test_netcdf_has_gaps_in_complex_and_short_variables_too(loads_in):
+    with netCDF4.Dataset("b.nc", "w") as file:
+        file.createDimension("i", N), file.createDimension("case", None)
+        pair = file.createCompoundType(np.dtype([("r", "f8"), ("i", "f8")]), "pair")
+        for name, last in (("marked", -9999 - 9999j), ("unmarked", 1j)):
+            loads = file.createVariable(name, pair, ("i",))
+            loads[:] = np.r_[B[:-1], last].view(pair.dtype)
+            loads.setncattr("missing_value", np.array([-9999 - 9999j]).view(pair.dtype))
+        for name, cases in (("long", 3), ("short", 2)):
+            file.createVariable(name, "f8", ("case", "i"))[:cases] = [B] * cases
+    assert "missing" in str(loads_in("b.nc:marked")) and "missing" in str(loads_in("b.nc:short,order=F"))
+    assert loads_in("b.nc:unmarked")[-1] == pytest.approx(1j) and loads_in("b.nc:long,order=F").shape == (N, 3)
+
+
+def test_sparse_imaginary_parts_are_not_cast_to_the_type_of_the_real_ones(loads_in):
+    def element(kind, data):
+        return struct.pack("<II", kind, len(data)) + data + bytes(-len(data) % 8)
+
+    def read(kind, real):
+        parts = [(6, struct.pack("<II", 0x805, N)), (5, struct.pack("<ii", N, 1)), (1, b"b"),
+                 (5, np.arange(N, dtype="i4").tobytes()), (5, struct.pack("<ii", 0, N)),
+                 (kind, real.tobytes()), (9, B.tobytes())]
+        Path("b.mat").write_bytes(b"MATLAB 5.0 MAT-file".ljust(116) + bytes(8) + b"\0\1IM"
+                                  + element(14, b"".join(element(*part) for part in parts)))
+        return loads_in("b.mat")
+
+    assert read(9, np.ones(N)).ravel() == pytest.approx(1 + 1j * B)
+    assert "full(b)" in str(read(2, np.ones(N, "u1")))
+
+
+def test_python_reads_an_open_dataset_as_it_would_its_file(loads_in, configured):
+    body = np.random.default_rng(0).random((60, 60)) / 7
+    body -= np.diag(body.sum(1))
+    with netCDF4.Dataset("model.nc", "w") as file:
+        file.createDimension("i", 60), file.createDimension("dof", N)
+        for name, sides, values in (("K", ("i", "i"), body), ("f", ("dof",), B)):
+            packed = file.createVariable(name, "i2", sides)
+            packed.scale_factor, packed.add_offset = np.ptp(values) / 65000, (values.max() + values.min()) / 2
+            packed[:] = values
+    with h5py.File("model.h5", "w") as file:
+        file.create_dataset("K", data=body, scaleoffset=6)
+    for opener, name in ((h5py.File, "model.h5"), (netCDF4.Dataset, "model.nc")):
+        with opener(name) as file, pytest.raises(np.linalg.LinAlgError):
+            farsolve.solve(file["K"], np.sin(np.arange(60)))
+    with h5py.File("model.nc") as file, farsolve.lu_factor(A) as lu:
+        assert A @ farsolve.lu_solve(lu, file["f"]) == pytest.approx(B, abs=1e-4)
+        with pytest.raises(farsolve.InvalidInput, match="other numbers"):
+            farsolve.solve(iter([file["K"]]), np.ones(60))
 
 
 def test_options_are_obeyed_or_refused(cluster, loads_in):

@@ -32,8 +32,9 @@ def test_x_replaces_an_earlier_x_of_any_shape_but_no_matrix(cluster, scratch):
     job = cluster.ask("solve", "A.npy", "b.npy", output="x.npy")["id"]
     np.save("R.npy", A[:2]), np.savetxt("A.csv", A, delimiter=","), A.tofile("A.bin")
     scipy.io.mmwrite("A.mtx", A), save_hdf5("A.h5"), np.savez("A.npz", x=A), np.save("eye.npy", np.eye(N))
+    (scratch / "two.bin").write_bytes(2 * (b"\x08\0\0\0" + B[:1].tobytes() + b"\x08\0\0\0"))
     before = contents(scratch)
-    for name in ("A.npy", "R.npy", "A.csv", "A.bin", "A.mtx", "A.h5", "A.npz"):
+    for name in ("A.npy", "R.npy", "A.csv", "A.bin", "A.mtx", "A.h5", "A.npz", "two.bin:records=1"):
         assert cluster.run("solve", "b.npy", matrix_of=job, output=name).code == BAD_INPUT, name
         assert cluster.run("result", job, output=name).code == BAD_INPUT, name
     assert cluster.run("solve", "eye.npy", matrix_of=job, output="A.npy").code == BAD_INPUT

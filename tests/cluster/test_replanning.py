@@ -68,6 +68,18 @@ def test_a_worker_whose_file_is_lost_gets_it_back_and_no_other_host_its_name(scr
     assert places(after, before) == places(before, before)
 
 
+@pytest.mark.parametrize("written", [1, 5])
+def test_an_interrupted_init_is_finished_by_the_next(scratch, written):
+    plan(scratch / "old", SITES)
+    survivors = {"north": SITES["north"], "south": ["s1"]}
+    whole = plan(anew(scratch / "old"), survivors)
+    (anew(scratch / "old", "cut") / "nodes").mkdir()
+    for file in sorted(scratch.glob("new/nodes/*"))[:written]:
+        shutil.copy(file, scratch / "cut/nodes")
+    finished = plan(scratch / "cut", survivors)
+    assert places(finished, finished) == places(whole, whole)
+
+
 def test_settings_outlast_a_change_of_the_voters(scratch):
     plan(scratch / "old", SITES, "--set=run_models=0", "--set=cache_retention_s=2592000.5")
     large = scratch / "old/nodes/worker2.toml"

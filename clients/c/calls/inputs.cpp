@@ -52,7 +52,9 @@ class CallersRows final : public RowSource {
   Index cols() const override { return is_vector() ? 1 : shape_.at(1); }
   bool is_vector() const override { return shape_.size() == 1; }
   Dtype dtype() const override { return dtype_; }
-  double rounding() const override { return input_.at("float32") ? kFloat32Rounding : 0; }
+  double rounding() const override {
+    return std::max(input_.at("float32") ? kFloat32Rounding : 0, input_.value("rounding", 0.0));
+  }
 
   Access access() const override {
     const std::string name = input_.value("access", "");

@@ -47,10 +47,19 @@ std::string path_in(const Json& request, const char* key) {
   return {bytes.begin(), bytes.end()};
 }
 
+Wanted kind_of_b(const Json& request) {
+  if (!request.contains("A") || !request["b"].contains("path")) return Wanted::rhs;
+  const bool are_together =
+      request["A"].contains("path") &&
+      client::name_one_file(path_in(request["A"], "path"), path_in(request["b"], "path"));
+  return are_together ? Wanted::rhs : Wanted::rhs_apart;
+}
+
 // What one job and a sweep have in common.
 struct Order {
   Order(Call& call, const Json& request) {
-    if (request.contains("b")) submission.rhs = (b = open_input(call, request, "b", Wanted::rhs)).get();
+    if (request.contains("b"))
+      submission.rhs = (b = open_input(call, request, "b", kind_of_b(request))).get();
     if (request.contains("scales"))
       submission.scales = (scales = open_input(call, request, "scales", Wanted::rhs)).get();
     if (request.contains("program")) {

@@ -4,15 +4,16 @@ from __future__ import annotations  # or help() would spell out every alias
 
 import weakref
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import NoReturn
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from .arrays import Array, as_array
+from .arrays import Array
 from .deadline import Deadline
 from .errors import Error, InvalidInput, concerning
+from .inputs import open_loads_of_known_shape
 from .job import Job, warn_the_caller
 from .session import Session
 from .sources import InMemory, Source
@@ -43,12 +44,9 @@ class Factors:
         deadline = Deadline(timeout)
         if not isinstance(trans, int | np.integer) or trans not in (0, 1, 2):
             raise InvalidInput(f"trans is 0, 1 or 2, and not {trans!r}")
-        loads = as_array(b, "b")
-        if loads.ndim not in (1, 2):
-            raise InvalidInput(f"b must be a vector or a matrix, and its shape is {loads.shape}")
-        source = InMemory(loads, "b")
-        x = np.empty(loads.shape, np.result_type(self.dtype, source.dtype))
-        with concerning(self.id, "It is safe to repeat the call."):
+        with ExitStack() as open_files, concerning(self.id, "It is safe to repeat the call."):
+            source = open_loads_of_known_shape(b, open_files)
+            x = np.empty(source.shape or (), np.result_type(self.dtype, source.dtype))
             reply = self._session.call("lu_solve", matrix=self._matrix, transpose="NTC"[trans], size=x.nbytes,
                                        sources={"b": source, "x": InMemory(x, "x")}, deadline=deadline)
             if reply["failed_job"] and (failure := Status.of(reply["failed_job"]).failure()):

@@ -9,6 +9,9 @@ import tempfile
 from contextlib import ExitStack, suppress
 from typing import Any
 
+import numpy as np
+
+from .arrays import COMPLEX, REAL
 from .errors import InvalidInput
 from .sources import SLAB_BYTES, File, PathLike, Sliced, Source
 
@@ -40,10 +43,11 @@ def means_what_it_shows(dataset: Any) -> bool:
     return not _states_its_order(dataset) and _is_plain(dataset)
 
 
-def shape_and_dtype(dataset: Any) -> tuple[tuple[int, ...], str]:
+def shape_and_dtype(dataset: Any) -> tuple[tuple[int, ...], np.dtype[Any]]:
     """Of what the library reads."""
     shape = tuple(dataset.shape or ())
-    return shape[::-1] if _states_its_order(dataset) else shape, "c16" if dataset.dtype.kind in "cV" else "f8"
+    dtype = COMPLEX if dataset.dtype.kind in "cV" else REAL
+    return shape[::-1] if _states_its_order(dataset) else shape, dtype
 
 
 def _states_its_order(dataset: Any) -> bool:

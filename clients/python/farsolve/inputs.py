@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from . import hdf5
-from .arrays import as_array
+from .arrays import Array, as_array
 from .errors import InvalidInput
 from .sources import Blocks, InMemory, PathLike, Sliced, Source, Yielded
 
@@ -44,6 +44,20 @@ def open_columns(given: Numbers, name: str, open_files: ExitStack) -> Source:
 def open_loads(b: Numbers | None, scales: Numbers | None, open_files: ExitStack) -> dict[str, Source]:
     given = {name: numbers for name, numbers in (("b", b), ("scales", scales)) if numbers is not None}
     return {name: open_columns(numbers, name, open_files) for name, numbers in given.items()}
+
+
+def open_loads_of_known_shape(b: ArrayLike, open_files: ExitStack) -> Source:
+    if not hdf5.is_dataset(b) or hdf5.means_what_it_shows(b):
+        return open_columns(b if hasattr(b, "ncattrs") else _with_a_side(as_array(b, "b")), "b", open_files)
+    source = open_columns(b, "b", open_files)
+    source.shape, source.dtype = hdf5.shape_and_dtype(b)
+    return source
+
+
+def _with_a_side(loads: Array) -> Array:
+    if not loads.ndim:
+        raise InvalidInput("b must be a vector or a matrix, and its shape is ()")
+    return loads
 
 
 def open_patch(rows: Lines | None, cols: Lines | None, open_files: ExitStack) -> dict[str, Source]:
