@@ -6,7 +6,7 @@ Found by a new independent check of the clients.
 
 **Cause.** One square dataset was always held to be A, even if A came from elsewhere.
 
-**Fix.** If A is given apart from b's file, a square is a candidate too, so the file needs a dataset's name.
+**Fix.** If A is given apart from b's file, a square is a candidate too, so the file needs a dataset's name. That alone refused `solve K2.npy model.h5`, which is ordinary, so a square that is named like a matrix is still taken for one.
 
 **Test.** `test_a_square_beside_a_vector_is_taken_for_a_only_if_it_is`.
 

@@ -65,7 +65,6 @@ void solve(Invocation& invocation, const Options& options) {
   const Input input(options);
   client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
   finish_with(output.file());
-  if (input.b) output.expect_x(input.b->rows(), input.b->cols());
   for (const std::string& file : {options.model.value_or(""), options.data}) {
     if (std::error_code missing; std::filesystem::equivalent(file, output.file().name(), missing))
       misuse(fmt::format("{} is part of the model; write x to a file of its own", options.output));
@@ -81,6 +80,7 @@ void solve(Invocation& invocation, const Options& options) {
                             [&](const std::string& file) { return name_one_file(file, options.output); }))
       misuse(fmt::format("{} holds the patch; write x to a file of its own", options.output));
   }
+  if (input.b) output.expect_x(input.b->rows(), input.b->cols());
   const auto cluster = connect(invocation);
   const Json queued = acknowledge(*cluster, options, input.a.get(), input.b.get(), input.model.get());
   // Once the job is acknowledged or has ended, no outage is a reason to give up.

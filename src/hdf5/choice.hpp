@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <regex>
 #include <span>
 #include <string>
 #include <vector>
@@ -36,12 +37,20 @@ inline Result<std::string> the_one(const std::vector<std::string>& candidates,
                listed(candidates.empty() ? contents : candidates));
 }
 
+inline bool is_named_like_a_matrix(const std::string& path) {
+  return std::regex_search(path, std::regex("(^|/)[AKHGMZ]($|[^a-z])|matrix|stiff", std::regex::icase));
+}
+
 // The only one that can be the matrix, or else the right-hand sides.
 inline Result<std::string> only_candidate(const std::vector<std::string>& contents,
                                           const std::vector<Kind>& kinds, bool matrix, bool lacks_matrix) {
   if (contents.size() == 1) return contents[0];
-  // One square is A, if the file may have it. Of several, one may be b.
-  const bool squares_count = matrix || lacks_matrix || std::ranges::count(kinds, Kind::square) > 1;
+  // One square is A, or if A is given apart, must be named like it. Of several, one may be b.
+  const auto square = std::ranges::find(kinds, Kind::square);
+  const bool is_in_doubt = lacks_matrix && square != kinds.end() &&
+                           std::ranges::count(kinds, Kind::oblong) > 0 &&
+                           !is_named_like_a_matrix(contents[square - kinds.begin()]);
+  const bool squares_count = matrix || is_in_doubt || std::ranges::count(kinds, Kind::square) > 1;
   std::vector<std::string> candidates;
   for (std::size_t i = 0; i < contents.size(); ++i) {
     // What cannot be read may still be what the user means, so it stands in the way of a guess.

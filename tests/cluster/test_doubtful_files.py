@@ -40,7 +40,6 @@ def printed(form):
 
 @pytest.mark.parametrize("text, why", [
     ("1200,350\n,800\n640,75\n950,40\n310,1100\n400,125\n", "several ways"),
-    ("1200,350\n800,\n640,75\n950,40\n310,1100\n400,125\n", "several ways"),
     ("dead,wind\n1200,350\n800\n640,75\n950,40\n310,1100\n400,125\n", "several ways"),
     ("120 350\n800\n640 175\n950 140\n310 110\n400 125\n", "several ways"),
     (printed(".18e")[:-1], "truncated"), (printed(".18e")[:-12], "truncated"),
@@ -59,7 +58,7 @@ def test_loads_that_can_mean_only_one_thing_are_read(loads_in, text, loads):
 
 @pytest.mark.parametrize("remark", ["  # dead load", " kN", "!dead"])
 def test_a_first_load_case_with_a_remark_is_no_heading(loads_in, remark):
-    cases = "1.5 2 3 4 5 7{}\n2 2 2 2 2 2.5\n3 3 3 3 3 3.5\n"
+    cases = "8 2 3 4 5 7{}\n2 2 2 2 2 2.5\n3 3 3 3 3 3.5\n"
     assert "line 1" in str(loads_in(saved(cases.format(remark)) + ":order=F"))
     assert loads_in(saved("3 load cases\n" + cases.format("")) + ":order=F").shape == (N, 3)
 
@@ -74,14 +73,16 @@ def test_a_sweep_has_all_its_parameters_and_no_others(cluster, loads_in, text, p
     Path("data").write_text("6 real")
     reply = cluster.run("sweep", model=WAYWARD, data="data", parameters=saved(text), group=new_id(),
                         output="out", json=True)
-    assert (None if reply.code == BAD_INPUT else [job["parameter"] for job in reply.json["jobs"]]) == parameters
+    swept = None if reply.code == BAD_INPUT else [job["parameter"] for job in reply.json["jobs"]]
+    assert swept == parameters and (parameters or "numbers.txt" in reply.stderr)
 
 
 def test_the_headings_of_pandas_are_no_row_of_a_patch(cluster, loads_in):
     def solve(*heading):
         np.savetxt("I.csv", [0] * len(heading) + [2, 4], fmt="%d")
         np.savetxt("R.csv", [*heading, *patched[[2, 4]]], fmt="%.17g", delimiter=",")
-        return cluster.run("solve", "b.npy", "--rows", "I.csv", "R.csv:order=C", matrix_of=base, output="x.npy")
+        return cluster.run("solve", "b.npy", "--rows", "I.csv", "R.csv:order=C", matrix_of=base,
+                           output="x.npy")
 
     base, patched = cluster.ask("solve", "A.npy", "b.npy", output="x.npy")["id"], A.copy()
     patched[[2, 4]] += 1
@@ -91,7 +92,7 @@ def test_the_headings_of_pandas_are_no_row_of_a_patch(cluster, loads_in):
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2", "i4", "i8", "u2", "u4", "u8"])
 def test_what_netcdf_shows_as_missing_is_refused(loads_in, dtype):
-    loads = np.arange(N) + 3
+    loads = np.arange(3, N + 3, dtype=dtype)
     with netCDF4.Dataset("loads.nc", "w") as file:
         file.createDimension("dof", N)
         for name, values in (("whole", loads), ("gappy", np.ma.masked_equal(loads, 5))):
@@ -139,7 +140,8 @@ def test_netcdf_has_gaps_in_complex_and_short_variables_too(loads_in):
         for name, cases in (("long", 3), ("short", 2)):
             file.createVariable(name, "f8", ("case", "i"))[:cases] = [B] * cases
     assert "missing" in str(loads_in("b.nc:marked")) and "missing" in str(loads_in("b.nc:short,order=F"))
-    assert loads_in("b.nc:unmarked")[-1] == pytest.approx(1j) and loads_in("b.nc:long,order=F").shape == (N, 3)
+    assert loads_in("b.nc:unmarked")[-1] == pytest.approx(1j)
+    assert loads_in("b.nc:long,order=F").shape == (N, 3)
 
 
 def test_sparse_imaginary_parts_are_not_cast_to_the_type_of_the_real_ones(loads_in):

@@ -38,6 +38,9 @@ def test_new_hosts_get_workers_and_the_old_nodes_stay_as_they_are(scratch: Path)
     assert after["worker7"]["tls"]["ca"] == before["client"]["ca"]
     assert after["worker7"]["settings"] == before["worker1"]["settings"] | {"founding_workers": 5}
     assert len(after["client"]["endpoints"]) == 8
+    old, new = ([node | {"settings": None} for node in each["client"].pop("plan")["nodes"]]
+                for each in (before, after))
+    assert new[:-2] == old
     for name in before:
         changing = "endpoints" if name == "client" else "settings"
         assert before[name] | {changing: None} == after[name] | {changing: None}

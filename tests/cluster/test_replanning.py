@@ -103,7 +103,8 @@ def test_founding_workers_are_counted_only_if_nobody_has_chosen_them(scratch, ch
 def test_a_client_file_without_a_plan_is_brought_up_to_date_in_its_own_folder(scratch):
     before = plan(scratch / "old", SITES, "--set=run_models=0", "--set=founding_workers=2")
     client = scratch / "old/client.toml"
-    client.write_text(client.read_text().partition("[plan]")[0])
+    text = client.read_text()
+    client.write_text(text[:text.find("[plan]")] + text[text.find("[[endpoints]]"):])
     reply = init(anew(scratch / "old"), SITES)
     assert reply.code == BAD_INPUT and "on the old folder" in reply.stderr
     assert plan(scratch / "old", SITES) == before

@@ -77,8 +77,8 @@ def open_patch(rows: Lines | None, cols: Lines | None, open_files: ExitStack) ->
 
 def _as_block(given: Any) -> Any:
     if hdf5.is_dataset(given) and not hdf5.means_what_it_shows(given):
-        raise InvalidInput(f"the block {given.name} of A may mean other numbers than h5py shows; if it does not, "
-                           "yield it as an array")
+        raise InvalidInput(f"the block {given.name} of A may mean other numbers than h5py shows; "
+                           "if it does not, yield it as an array")
     return given
 
 

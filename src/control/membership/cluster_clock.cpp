@@ -101,13 +101,16 @@ std::string ClusterClock::stamp() {
   return beat.SerializeAsString();
 }
 
+void ClusterClock::inherit(const Entry& own_beat) {
+  inherited_s_ = decode<pb::Heartbeat>(own_beat).clock_correction_s();
+  guess_after(own_beat);
+}
+
 // The machine's clock may have been mended since, or have gone wrong. So the earliest possible time is taken.
-void ClusterClock::inherit(const Entry& own_beat, const Entry& coordinators_beat) {
-  if (is_confirmed_) return;
-  last_confirmed_s_ = last_confirmed_in(coordinators_beat);
-  if (last_confirmed_s_ == 0) last_confirmed_s_ = last_confirmed_in(own_beat);
-  const double own_s = runtime_.unix_time_s();
-  const double corrected_s = own_s + decode<pb::Heartbeat>(own_beat).clock_correction_s();
+void ClusterClock::guess_after(const Entry& beat) {
+  if (is_confirmed_ || last_confirmed_in(beat) == 0) return;
+  last_confirmed_s_ = last_confirmed_in(beat);
+  const double own_s = runtime_.unix_time_s(), corrected_s = own_s + inherited_s_;
   const auto is_possible = [&](double time_s) { return time_s >= last_confirmed_s_ - 2 * kToleranceS; };
   const auto [early_s, late_s] = std::minmax(own_s, corrected_s);
   set_time(is_possible(early_s) ? early_s : is_possible(late_s) ? late_s : last_confirmed_s_);
@@ -118,9 +121,9 @@ void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at, bool
   const auto before =
       std::exchange(last_look_, Look{coordinators_beat.key, coordinators_beat.modified, asked_at, hint});
   const auto beat = decode<pb::Heartbeat>(coordinators_beat);
+  if (!hint) guess_after(coordinators_beat);
   if (beat.is_unconfirmed()) return void(in_doubt_ = false);
   const double stamped_s = beat.cluster_time_s();
-  if (!hint && stamped_s != 0) last_confirmed_s_ = stamped_s;
   keep_steady();
   // Only a beat that was written between two looks has a known age.
   if (!before || before->key != coordinators_beat.key || before->modified >= coordinators_beat.modified)

@@ -30,8 +30,8 @@ class ClusterClock {
 
   // The value of this worker's next heartbeat.
   std::string stamp();
-  // Given the last heartbeats of this worker's previous process and of the coordinator, which may be absent.
-  void inherit(const Entry& own_beat, const Entry& coordinators_beat);
+  // Given the last heartbeat of this worker's previous process, if any.
+  void inherit(const Entry& own_beat);
   // The coordinator's heartbeat, as read by a transaction that began at `asked_at`. A hint may be stale.
   void follow(const Entry& coordinators_beat, Instant asked_at, bool hint);
   // Hints disagree with this clock, or its correction is new: the next look should be a heartbeat.
@@ -48,11 +48,13 @@ class ClusterClock {
   // Of a clock that shows `time_s` over the steady one.
   double lead_of(double time_s) const { return time_s - Seconds(runtime_.now().time_since_epoch()).count(); }
   void set_time(double time_s);
+  void guess_after(const Entry& beat);
   void confirm();
 
   Runtime& runtime_;
   Rpc& rpc_;
-  double lead_s_;  // of this machine's clock
+  double lead_s_;           // of this machine's clock
+  double inherited_s_ = 0;  // the previous process's correction
   bool is_confirmed_ = false;
   double last_confirmed_s_ = 0;  // by any process, as far as this one knows
   std::optional<Look> last_look_;

@@ -178,7 +178,7 @@ Outcome Membership::State::write_heartbeat(std::vector<Read> reads) {
   };
   const bool is_first = last_beat_ == 0;
   const Outcome seen = write();
-  if (is_first) clock_.inherit(seen.single(own), seen.single(0));
+  if (is_first) clock_.inherit(seen.single(own));
   return seen.held || joined ? seen : write();  // this process's predecessor had left one
 }
 
