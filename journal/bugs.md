@@ -345,3 +345,6 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 2068 [Python lost what an open dataset means](2068-python-lost-what-an-open-dataset-means.md)
 - 2069 [A sparse b got other imaginary parts](2069-a-sparse-b-got-other-imaginary-parts.md)
 - 2070 [A vector was solved in place of n load cases](2070-a-vector-was-solved-in-place-of-n-load-cases.md)
+- 2071 [Python raised TypeError when the voters failed](2071-python-raised-typeerror-when-the-voters-failed.md)
+- 2072 [Python could not repeat a load case after its base was deleted](2072-python-could-not-repeat-a-load-case-after-its-base-was-deleted.md)
+- 2073 [init wrote a second file for a renamed worker](2073-init-wrote-a-second-file-for-a-renamed-worker.md)

@@ -204,7 +204,11 @@ std::vector<NodeConfig> read_planned_nodes(const fs::path& folder) {
   std::vector<NodeConfig> nodes;
   std::error_code none_yet;
   for (const auto& entry : fs::directory_iterator(node_config_file(folder, "").parent_path(), none_yet)) {
-    if (entry.path().extension() == ".toml") nodes.push_back(read_node_config(entry).value());
+    if (entry.path().extension() != ".toml") continue;
+    const fs::path own = node_config_file(folder, nodes.emplace_back(read_node_config(entry).value()).name);
+    if (own != entry.path())
+      throw Failure(
+          error(Code::invalid, "rename {} to {}, after its node", entry.path().string(), own.string()));
   }
   std::ranges::sort(nodes, {}, [](const NodeConfig& node) {
     return std::tuple(node.role == Role::worker, node.name.size(), node.name);

@@ -80,6 +80,18 @@ def test_an_interrupted_init_is_finished_by_the_next(scratch, written):
     assert places(finished, finished) == places(whole, whole)
 
 
+def test_a_worker_that_takes_anothers_name_has_one_file(scratch):
+    plan(scratch / "old", SITES)
+    sites = SITES | {"south": ["s1", "s3"]}
+    plan(anew(scratch / "old"), sites)
+    file = scratch / "new/nodes/worker7.toml"
+    file.write_text(file.read_text().replace("worker7", "worker6"))
+    assert "rename" in init(scratch / "new", sites, "--renew").stderr
+    file.rename(file.with_stem("worker6"))
+    for _ in range(2):
+        assert plan(scratch / "new", sites, "--renew")["s3", "worker"]["data_dir"] == "/data/worker6"
+
+
 def test_settings_outlast_a_change_of_the_voters(scratch):
     plan(scratch / "old", SITES, "--set=run_models=0", "--set=cache_retention_s=2592000.5")
     large = scratch / "old/nodes/worker2.toml"

@@ -131,13 +131,18 @@ class Job:
         options = job_options(method, precision, panel_width, transpose, conjugate, entry_error, keep, label,
                               group)
         options["matrix_of"] = self.id
-        with self._concerned():
-            status = self._status(deadline)
+        try:
+            with self._concerned():
+                n = self._status(deadline).n
+        except NoSuchJob as gone:
+            if id is None or "was deleted" not in str(gone):
+                raise
+            n = 0  # it may be a repetition, and a deleted id never has another matrix
         with ExitStack() as open_files:
             loads = open_loads(b, scales, open_files)
             patch = open_patch(rows, cols, open_files)
-            if (shape := loads["b"].shape) and shape[0] != status.n and not patch:
-                raise InvalidInput(f"b has the wrong length: it has {shape[0]} rows, and A has {status.n}")
+            if (shape := loads["b"].shape) and n not in (0, shape[0]) and not patch:
+                raise InvalidInput(f"b has the wrong length: it has {shape[0]} rows, and A has {n}")
             job = acknowledge(self._session, id, loads | patch, options, deadline)
         return job
 

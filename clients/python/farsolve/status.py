@@ -107,7 +107,7 @@ class Status:
     @staticmethod
     def of(document: Json) -> "Status":
         return _filled(Status, {**document, "document": document,
-                                "matrix": _filled(MatrixStatus, document["matrix"]),
+                                "matrix": _filled(MatrixStatus, document["matrix"] or {}),
                                 "attempts": [_filled(Attempt, each) for each in document["attempts"]],
                                 "recoveries": [_filled(Recovery, each) for each in document["recoveries"]]})
 
