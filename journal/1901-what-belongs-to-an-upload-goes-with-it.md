@@ -7,6 +7,7 @@ They took its shares, so a reader fetched their x. And a share that was made dur
 
 **Fix.** An upload has its own label and group, and the job shows its last upload's. A commit that states them, even as empty, decides.
 A share is for a *subject*, which stands for the numbers: [`readers.hpp`](../src/control/jobs/readers.hpp). A founding that finds the shares of a lost upload enters a job without uploads, which keeps them until it expires.
+Records are never collected, so at first every founding brought expired uploads back. An expiry now ends the shares on record first.
 
 **What stands for numbers that nobody has seen yet?**
 

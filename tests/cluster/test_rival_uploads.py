@@ -1,5 +1,7 @@
 """Before the commit an id is bound to nothing. What belongs to an upload goes with it."""
 
+import json
+from hashlib import sha256
 from pathlib import Path
 
 import c_library as c
@@ -101,3 +103,13 @@ def test_a_job_is_in_the_group_of_every_submission_that_succeeds(cluster: Cluste
     for job_id in loose, member:
         refusal = cluster.run("submit", system.a, system.b, id=job_id, group="other")
         assert refusal.code == TAKEN and "cannot join the group other" in refusal.stderr
+
+
+def test_a_load_case_that_is_refused_in_one_request_leaves_no_job(cluster: Cluster, scratch: Path) -> None:
+    cluster.solve(System.of(scratch, 1j * A, B), id=(base := new_id()))
+    document = json.dumps({"n": N, "matrix_of": base, "rhs_parts": [sha256(B.tobytes()).hexdigest()]})
+    path = f"/v1/jobs/{new_id()}"
+    body = B.tobytes() + document.encode()
+    refusal = cluster.request("POST", f"{path}/submit?document_bytes={len(document)}", body)
+    assert "dtype of that matrix" in refusal.json["message"]
+    assert cluster.request("GET", path).status == 404

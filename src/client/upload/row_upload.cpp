@@ -19,9 +19,10 @@ constexpr Seconds kSendersPoll{2}, kLongestRest{20};
 // waiting.
 constexpr Seconds kPromptReply{0.5};
 
-// One sender speaks for all.
-bool has_first_row(const RowUpload& upload) {
-  return upload.first_row == 0 && !upload.by_homes && upload.wanted(0, {});
+// Senders have origins of their own, so that of the first row stands for all. Those that go by the homes have
+// the whole matrix.
+bool speaks_for_all(const RowUpload& upload) {
+  return upload.by_homes || (upload.first_row == 0 && upload.wanted(0, {}));
 }
 
 class RowSender {
@@ -34,7 +35,7 @@ class RowSender {
                 {"matrix_rounding", upload.rows->rounding()},
                 {"user", upload.user},
                 {"run", upload.run},
-                {"origin", has_first_row(upload) ? upload.origin : ""},
+                {"origin", speaks_for_all(upload) ? upload.origin : ""},
                 {"rereadable", bool(upload.stay)},
                 {"by_homes", upload.by_homes}}),
         uploader_(cluster, upload.id, observer) {

@@ -36,13 +36,14 @@ void show_as_running(QueuePlace& place, const Allocation& allocation) {
 }  // namespace
 
 Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings,
-                       Admit admit, RunJob run_job)
+                       Admit admit, RunJob run_job, BeforeExpiry before_expiry)
     : runtime_(runtime),
       jobs_(jobs),
       membership_(membership),
       upload_expiry_(settings.upload_expiry_s),
       admit_(std::move(admit)),
       run_job_(std::move(run_job)),
+      before_expiry_(std::move(before_expiry)),
       scope_(runtime) {
   scope_.spawn([this] {
     membership_.stand_for_coordinator([this] {
@@ -213,7 +214,9 @@ void Dispatcher::expire_uploads() {
     for (const Upload& upload : uploads.value()) {
       const Instant since = earlier.contains(upload.touched) ? earlier.at(upload.touched) : now();
       first_seen[upload.touched] = since;
-      if (now() - since >= upload_expiry_ && jobs_.expire(upload)) probe("control.upload_expired");
+      if (now() - since < upload_expiry_) continue;
+      before_expiry_(upload.id);
+      if (jobs_.expire(upload)) probe("control.upload_expired");
     }
   }
 }

@@ -28,9 +28,11 @@ class Dispatcher {
   // somebody else has ended it. An error other than unavailable or fenced fails the job on its third
   // occurrence.
   using RunJob = std::function<Status(const Admission&)>;
+  using BeforeExpiry = std::function<void(const std::string& job_id)>;
 
-  Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings, Admit admit,
-             RunJob run_job);
+  Dispatcher(
+      Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings, Admit admit,
+      RunJob run_job, BeforeExpiry before_expiry = [](const std::string&) {});
 
   // A job has been `queued`, or some job has ended. Without this hint it is noticed a little later.
   void expect_change(const std::string& queued = {});
@@ -56,6 +58,7 @@ class Dispatcher {
   Seconds upload_expiry_;
   Admit admit_;
   RunJob run_job_;
+  BeforeExpiry before_expiry_;
   Instant eager_until_;
   Index news_ = 0;
   Signal told_;

@@ -281,7 +281,9 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
       note_lenders(lending, id, fresh);
       if (!shape.has_patch() && !lending.matrix().has_patched())
         note_factors(lending, *fresh.mutable_affinity(), settings_);
-      shape = shape.with_matrix(fresh.matrix().dtype());
+      const Dtype given = std::exchange(shape, shape.with_matrix(fresh.matrix().dtype())).dtype;
+      if (sender.is_whole && (shape.dtype != given || fresh.matrix().with_scales() > shape.has_scales))
+        throw Failure(error(Code::invalid, "b must have the dtype of that matrix, and scales if it has"));
       check_shape(shape).value();
     } else if (sender.model) {
       *fresh.mutable_matrix() = matrix_of_model(id, *sender.model);

@@ -15,6 +15,7 @@
 #include "node/ingest/uploads.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/promised_room.hpp"
+#include "node/jobs/upload_expiry.hpp"
 #include "node/uploads/acknowledger.hpp"
 #include "node/uploads/patched_input.hpp"
 #include "node/uploads/stored_input.hpp"
@@ -457,6 +458,7 @@ void Uploads::close_if(const std::string& id, const std::function<bool(const pb:
       const auto listing = std::ranges::find(uploads, id, &control::Upload::id);
       if (listing == uploads.end() || listing->claim.earlier_size() > 0) return;
       if (!is_refused(table_.get(id).value())) return;
+      end_shares_of_upload(table_, records_, id);
       table_.expire(*listing).value();
     }
   });

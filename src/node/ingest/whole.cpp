@@ -51,8 +51,6 @@ Result<pb::Job> Uploads::submit(const Submission& submission, const Buffer& numb
                                    submission.label.value_or(""), sender)
                                 .value();
     if (plan.job.state() != pb::UPLOADING) return commit(submission).value();
-    if (plan.job.dtype() != shape.dtype || plan.job.matrix().with_scales() > shape.has_scales)
-      throw Failure(error(Code::invalid, "b must have the dtype of that matrix, and scales if it has"));
 
     const pb::Job open_job = claims_.obtain(plan.job);
     if (open_job.state() != pb::UPLOADING) return commit(submission).value();

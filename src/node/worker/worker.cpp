@@ -14,6 +14,7 @@
 #include "node/jobs/lost_records.hpp"
 #include "node/jobs/matrix_keeper.hpp"
 #include "node/jobs/promised_room.hpp"
+#include "node/jobs/upload_expiry.hpp"
 #include "scheduler/schedule.hpp"
 
 namespace farsolve::node {
@@ -126,7 +127,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
         return scheduler::admit(queue, members_.workers(), config_.settings, cluster_profiler_.hardware(),
                                 background);
       },
-      [this](const control::Admission& admission) { return run_job(admission); });
+      [this](const control::Admission& admission) { return run_job(admission); },
+      [this](const std::string& id) { end_shares_of_upload(table_, records_, id); });
   acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
   news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
     if (const pb::Job& job = news.job(); control::is_paused(job))

@@ -58,5 +58,22 @@ TEST_P(Rivals, AtMostOneWinsAndWithItsOwnLabel) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rivals, testing::Range(0, 12));
 
+TEST(SharedUploads, OutliveTheVotersUntilTheyHaveExpired) {
+  Cluster cluster(1);
+  cluster.settings.upload_expiry_s = 300;
+  cluster.run([&] {
+    const auto after_losing_the_voters = [&] {
+      cluster.etcd.rebuild();
+      sleep_for(Seconds(120));
+      return cluster.at("a1", [](Worker& w) { return w.jobs().confirmed("job"); });
+    };
+    cluster.upload("a1", System("job", 20, 1)).value();
+    cluster.at("a1", [](Worker& w) { return w.jobs().share("job", "ann", true); }).value();
+    EXPECT_EQ(after_losing_the_voters()->shared_with_size(), 1);
+    sleep_for(Seconds(400));
+    EXPECT_FALSE(after_losing_the_voters());
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node
