@@ -37,7 +37,7 @@ const char* kind_of(Dtype dtype) { return dtype == pb::COMPLEX128 ? "complex" : 
 Error with_advice(Error refusal, const client::Submission& submission) {
   if (refusal.code == Code::incomplete && is_private_run(submission.run)) {
     refusal.message +=
-        ". Another handle's blocks count only if both have set the same issued run, with farsolve_set: " +
+        ". Another handle's blocks count only if both have set the same run, with farsolve_set: " +
         how_to_get_a_run(submission.id);
   }
   return refusal;
