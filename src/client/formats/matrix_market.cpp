@@ -184,11 +184,13 @@ std::unique_ptr<RowSource> read_sparse(const ByteSource& file, const Header& hea
   };
   std::vector<SparseRows::Entry> entries;
   bool has_side[2] = {};
+  Digits digits;
   for (Index left = words.next_integer(); left > 0; --left) {
     SparseRows::Entry entry{
         next_place(header.rows), next_place(header.cols), {words.next_real(header.integers)}};
     if (header.dtype == pb::COMPLEX128) entry.value[1] = words.next_real(false);
     entries.push_back(entry);
+    if (!header.integers) digits.add(entry.value);
     if (header.symmetry == Symmetry::general || entry.row == entry.col) continue;
     has_side[entry.row < entry.col] = true;
     if (has_side[0] && has_side[1])
@@ -196,7 +198,8 @@ std::unique_ptr<RowSource> read_sparse(const ByteSource& file, const Header& hea
     const auto signs = header.mirror_signs();
     entries.push_back({entry.col, entry.row, {signs[0] * entry.value[0], signs[1] * entry.value[1]}});
   }
-  return std::make_unique<SparseRows>(header.rows, header.cols, header.dtype, std::move(entries));
+  return std::make_unique<SparseRows>(header.rows, header.cols, header.dtype, std::move(entries),
+                                      digits.rounding_of_loads());
 }
 
 class MatrixMarketArray final : public StoredArray {
@@ -251,7 +254,8 @@ std::unique_ptr<RowSource> read_array(const ByteSource& file, const Header& head
   Digits digits;
   const auto entries = read_entries(file, header, words, name, digits);
   Encoding encoding = Encoding::named(name_of(header.dtype)).value();
-  if (wanted == Wanted::matrix && !header.integers) encoding.rounding = digits.rounding();
+  if (!header.integers)
+    encoding.rounding = wanted == Wanted::matrix ? digits.rounding() : digits.rounding_of_loads();
   if (name.by_columns == false) return open_flat(entries, {encoding, {header.rows, header.cols}});
   return rows_of(std::make_unique<MatrixMarketArray>(header, entries, encoding.rounding));
 }

@@ -401,7 +401,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   if (!reading.agrees_with(table)) refuse_as_changed(file.name());
   reading.check_no_finer_split_is_plausible();
   reading.check_last_number_is_whole();
-  if (wanted == Wanted::matrix) array.encoding.rounding = digits.rounding();
+  array.encoding.rounding = wanted == Wanted::matrix ? digits.rounding() : digits.rounding_of_loads();
   return open_flat(scratch, array);
 }
 
