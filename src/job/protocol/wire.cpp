@@ -32,11 +32,13 @@ wire::Growth encode(const lu::Growth& growth) {
   message.set_max_u(growth.max_u);
   message.set_max_multiplier(growth.max_multiplier);
   message.set_zero_pivot(growth.zero_pivot);
+  if (growth.zero_column) message.set_zero_column(*growth.zero_column);
   return message;
 }
 
 lu::Growth decode(const wire::Growth& growth) {
-  return {growth.max_u(), growth.max_multiplier(), growth.zero_pivot()};
+  return {growth.max_u(), growth.max_multiplier(), growth.zero_pivot(),
+          growth.has_zero_column() ? std::optional<Index>(growth.zero_column()) : std::nullopt};
 }
 
 namespace {

@@ -213,11 +213,11 @@ SquareLu<T>::SquareLu(View<const T> a)
 }
 
 template <Scalar T>
-bool SquareLu<T>::singular() const {
+std::optional<Index> SquareLu<T>::first_zero_pivot() const {
   for (Index k = 0; k < factors_.rows; ++k) {
-    if (factors_(k, k) == T(0)) return true;
+    if (factors_(k, k) == T(0)) return k;
   }
-  return false;
+  return std::nullopt;
 }
 
 template <Scalar T>

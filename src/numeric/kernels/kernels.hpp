@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/error.hpp"
@@ -37,7 +38,9 @@ class SquareLu {
   explicit SquareLu(View<const T> a);
 
   // Whether a pivot is exactly zero. Solving then gives infinities or NaNs.
-  bool singular() const;
+  bool singular() const { return first_zero_pivot().has_value(); }
+  // That column depends on those before it.
+  std::optional<Index> first_zero_pivot() const;
   double max_abs_u() const;
   // The size that this share of the pivots do not exceed.
   double pivot_quantile(double share) const;

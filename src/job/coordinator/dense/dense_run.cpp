@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "core/validation.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/checks.hpp"
+#include "job/worker/dense/factors.hpp"
 #include "job/worker/dense/snapshots.hpp"
 #include "scheduler/memory_model.hpp"
 
@@ -147,7 +149,21 @@ AttemptFailure DenseRun::get_ready_to_refine() {
   tracker_.wait([this] { return tracker_.log().steps() >= 2 * log_.layout().steps() / 3; });
   side_by_side(fetch_loads, gather);
   got_ready_.wait([this] { return doomed(job_journal_.attempt(), tracker_.growth()).has_value(); });
-  return *doomed(job_journal_.attempt(), tracker_.growth());
+  return *doom();
+}
+
+// A column with a zero pivot depends on those before it, so its unknown is one that moves.
+std::optional<AttemptFailure> DenseRun::doom() const {
+  const lu::Growth growth = tracker_.growth();
+  std::optional<AttemptFailure> failure = doomed(job_journal_.attempt(), growth);
+  const Index n = job_journal_.job().n(), column = growth.zero_column.value_or(-1);
+  if (failure && failure->final && is_below(column, n)) {
+    failure->detail += fmt::format(fmt::runtime(job_journal_.job().options().transpose()
+                                                    ? " Equation {} (counting from 0) follows from others."
+                                                    : " Unknown {} (counting from 0) is one that can move."),
+                                   column_order(job_journal_.attempt(), n)[column]);
+  }
+  return failure;
 }
 
 // What all workers are told alike.
@@ -251,7 +267,7 @@ std::optional<EpochRun::Ending> DenseRun::factor(const std::vector<wire::TileSta
                                                      carried_.moves, set_up_);
         }})
       .value();
-  if (auto attempt_failure = doomed(job_journal_.attempt(), tracker_.growth())) return *attempt_failure;
+  if (auto attempt_failure = doom()) return *attempt_failure;
   return ending;
 }
 
@@ -262,7 +278,7 @@ EpochRun::Ending DenseRun::refine() {
     return find_answer(system_.as_remote<E>(scaling(), log), log.fingerprint(log.steps()));
   });
   got_ready_.wait([this] { return gathered_; });
-  if (auto attempt_failure = doomed(job_journal_.attempt(), tracker_.growth())) return *attempt_failure;
+  if (auto attempt_failure = doom()) return *attempt_failure;
   return conclude(answer, tracker_.growth());
 }
 

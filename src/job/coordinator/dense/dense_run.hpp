@@ -36,6 +36,7 @@ class DenseRun final : public EpochRun {
   std::optional<Ending> factor(const std::vector<wire::TileState>& restarted);
   Ending factor_and_refine(const std::vector<wire::TileState>& restarted);
   AttemptFailure get_ready_to_refine();
+  std::optional<AttemptFailure> doom() const;
   Ending refine();
 
   DenseLog log_;

@@ -29,7 +29,7 @@ struct Trailer {
   std::uint64_t fingerprint;
   double max_u;
   double max_multiplier;
-  std::int64_t zero_pivot;
+  std::int64_t zero_pivot;  // 0 if there is none, and else 1, or 2 plus its column
 };
 
 std::uint64_t mark_of(const pb::Attempt& attempt) { return attempt.factors() + attempt.rounding_changes(); }
@@ -37,7 +37,8 @@ std::uint64_t mark_of(const pb::Attempt& attempt) { return attempt.factors() + a
 // For the tile as it is now. Its elements are still to be copied to the front.
 Buffer block_for(const Factors& factors, const lu::Tile& tile) {
   const Trailer trailer{mark_of(factors.attempt), factors.shard.log.fingerprint(tile.history()),
-                        tile.growth.max_u, tile.growth.max_multiplier, tile.growth.zero_pivot};
+                        tile.growth.max_u, tile.growth.max_multiplier,
+                        tile.growth.zero_pivot ? 2 + tile.growth.zero_column.value_or(-1) : 0};
   const Buffer bytes = Buffer::allocate(tile.elements.size() + Bytes(sizeof trailer));
   std::memcpy(bytes.data() + tile.elements.size(), &trailer, sizeof trailer);
   return bytes;
@@ -90,7 +91,8 @@ bool restore(const Services& services, Factors& factors, const store::BlockId& i
   state.set_retired(name.retired);
   state.set_fingerprint(trailer.fingerprint);
   return fill_tile(factors.shard, state, elements,
-                   {trailer.max_u, trailer.max_multiplier, trailer.zero_pivot != 0});
+                   {trailer.max_u, trailer.max_multiplier, trailer.zero_pivot != 0,
+                    trailer.zero_pivot > 1 ? std::optional<Index>(trailer.zero_pivot - 2) : std::nullopt});
 }
 
 }  // namespace

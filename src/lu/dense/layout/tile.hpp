@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 
 #include "lu/dense/layout/panel_log.hpp"
 #include "numeric/matrix.hpp"
@@ -12,11 +13,21 @@ struct Growth {
   double max_u = 0;
   double max_multiplier = 0;
   bool zero_pivot = false;
+  std::optional<Index> zero_column = {};  // the first that is known to have one, in the order of elimination
+
+  // Of a panel that begins at this column, and has counted its own from zero.
+  Growth from_column(Index first) const {
+    Growth placed = *this;
+    if (zero_column) *placed.zero_column += first;
+    return placed;
+  }
 
   void include(const Growth& other) {
     max_u = std::max(max_u, other.max_u);
     max_multiplier = std::max(max_multiplier, other.max_multiplier);
     zero_pivot |= other.zero_pivot;
+    if (other.zero_column && (!zero_column || *other.zero_column < *zero_column))
+      zero_column = other.zero_column;
   }
 };
 

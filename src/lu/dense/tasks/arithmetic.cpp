@@ -67,7 +67,7 @@ class TrsmOf final : public Arithmetic::Trsm {
     } else {
       a11_.solve_from_right(m);
     }
-    return {a11_.max_abs_u(), numeric::max_abs<T>(m), a11_.singular()};
+    return {a11_.max_abs_u(), numeric::max_abs<T>(m), a11_.singular(), a11_.first_zero_pivot()};
   }
 
  private:

@@ -123,7 +123,8 @@ Operation trsm(EngineState& state, Tile& tile, const Buffer& a11) {
     (*growths)[chunk] = prepare_trsm->get()->trsm(state.stripe_of(live, first + chunk));
   };
   const auto finish = [=, &state, &tile] {
-    for (const Growth& growth : *growths) tile.growth.include(growth);
+    for (const Growth& growth : *growths)
+      tile.growth.include(growth.from_column(state.layout.first_col(tile.step)));
     state.complete_step(tile);
     for (Index stripe = 0; stripe < stripes; ++stripe) state.supply_multipliers(tile, stripe);
   };

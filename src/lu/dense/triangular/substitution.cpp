@@ -63,7 +63,8 @@ Growth GatheredSlab<T>::finish(Index step) {
   }
   const View<const T> a11 = block(layout_.first_col(step), layout_.first_col(step + 1), step);
   const auto& lu = pivots_.try_emplace(step, a11).first->second;
-  return {.max_u = lu.max_abs_u(), .zero_pivot = lu.singular()};
+  return Growth{.max_u = lu.max_abs_u(), .zero_pivot = lu.singular(), .zero_column = lu.first_zero_pivot()}
+      .from_column(layout_.first_col(step));
 }
 
 // L has identities on its diagonal, and U has the steps' A11.
