@@ -3,10 +3,6 @@
 namespace farsolve::numeric {
 namespace {
 
-// If the scales are estimated, the promise holds even if some row has entries that are so many times larger
-// than any that were seen.
-constexpr double kMostUnseen = 1e4;
-
 // Within these powers of two, FP64 holds every product and square of a comparison, and is much the quicker.
 constexpr int kModestScale = 100;
 constexpr double kModestNorm = 0x1p200;
@@ -88,20 +84,24 @@ Wide Gate<E>::fit_into_range(Trial<E>& trial, std::span<E> x) const {
 
 template <Entry E>
 std::vector<Measurement<E>> Gate<E>::measure(std::span<Trial<E>* const> trials, Summation summation) const {
-  const Matrix<E> x(n_, std::ssize(trials));
+  const Index count = std::ssize(trials);
+  const bool wants_row_sums = system_.scaling.estimated && row_sums_.empty();
+  const Matrix<E> x(n_, count + wants_row_sums);
+  if (wants_row_sums) std::fill_n(x.column(count), n_, E(1));
   std::vector<Wide> units;
   system_.compute([&] {
-    for (Index k = 0; k < x.cols; ++k)
-      units.push_back(fit_into_range(*trials[k], std::span(x.column(k), n_)));
+    for (Index k = 0; k < count; ++k) units.push_back(fit_into_range(*trials[k], std::span(x.column(k), n_)));
   });
   const Products<E> products = system_.multiply(x, summation);
   const auto fits = [&](const auto& sum) { return sum.rows == n_ && sum.cols == x.cols; };
   require(fits(products.signed_sum) && fits(products.absolute_sum) &&
               (summation == Summation::working || fits(products.remainder)),
           "the products have the shape of x");
+  if (wants_row_sums && row_sums_.empty())
+    row_sums_.assign(products.absolute_sum.column(count), products.absolute_sum.column(count) + n_);
   std::vector<Measurement<E>> measurements;
   system_.compute([&] {
-    for (Index k = 0; k < x.cols; ++k) {
+    for (Index k = 0; k < count; ++k) {
       auto quick =
           has_modest_scales_ && units[k] == 1 ? compare<double>(*trials[k], products, k, 1) : std::nullopt;
       measurements.push_back(quick ? std::move(*quick) : *compare<Wide>(*trials[k], products, k, units[k]));
@@ -145,7 +145,9 @@ std::optional<Measurement<E>> Gate<E>::compare(const Trial<E>& trial, const Prod
     if (!unmended_rows_.empty()) {
       const Real factor = power<Real>(unmended_rows_[i]) * power<Real>(-rows_[i]);
       unmended_r.add(factor * (error + (products.remainder.cols == 0 ? kEpsilon * size : 0)));
-      unmended_c.add(factor * modulus(Number(trial.c[i])));
+      // An entry that no estimate has seen makes its row's load count for less.
+      const Real unseen = row_sums_.empty() ? 1 : std::max<Real>(1, factor * row_sums_[i] / 2);
+      unmended_c.add(factor * modulus(Number(trial.c[i])) / unseen);
     }
     if (error == 0) continue;
     const bool vanishes = size <= vanishing_size && error <= vanishing_residual;
@@ -170,23 +172,23 @@ std::optional<Measurement<E>> Gate<E>::compare(const Trial<E>& trial, const Prod
   const Wide rounding =
       std::clamp(std::sqrt(n_) / 6, 0.5, 25.0) * kEpsilon * std::sqrt(Wide(y.inf) * rounded_size);
   const Wide relative = std::max((r.inf + rounding) / c.inf, (r.two() + rounding) / c.two());
-  const Wide unmended = unmended_c.inf > 0 ? std::max<Wide>(unmended_r.inf / unmended_c.inf,
+  const Wide unmended = unmended_c.inf > 0                ? std::max<Wide>(unmended_r.inf / unmended_c.inf,
                                                             unmended_r.two() / unmended_c.two())
-                                           : 0;
-  result.errors = {
-      .normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
-      .unguarded = double(unguarded),
-      .guarded = double(guarded),
-      .componentwise = double(unguarded <= bound() ? unguarded : guarded),
-      .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
-      .residual = double(r.two()),
-      .relative_residual = double(relative),
-      .promised_residual = double(std::max(relative, unmended * (scaling.estimated ? kMostUnseen : 1))),
-      .size = double(y.inf),
-      .stiffness = double(r.two() / y.two()),
-      .largest_residual = double(r.inf),
-      .largest_terms = double(sizes.inf),
-      .has_vanishing_rows = any_vanishes};
+                        : c.inf > 0 && unmended_r.inf > 0 ? kInfinity
+                                                          : 0;
+  result.errors = {.normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
+                   .unguarded = double(unguarded),
+                   .guarded = double(guarded),
+                   .componentwise = double(unguarded <= bound() ? unguarded : guarded),
+                   .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
+                   .residual = double(r.two()),
+                   .relative_residual = double(relative),
+                   .promised_residual = double(std::max(relative, unmended)),
+                   .size = double(y.inf),
+                   .stiffness = double(r.two() / y.two()),
+                   .largest_residual = double(r.inf),
+                   .largest_terms = double(sizes.inf),
+                   .has_vanishing_rows = any_vanishes};
   return result;
 }
 

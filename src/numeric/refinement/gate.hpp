@@ -97,6 +97,8 @@ class Gate {
   const std::vector<int>&rows_ = system_.scaling.row_exponents, &cols_ = system_.scaling.col_exponents;
   const std::vector<int>& unmended_rows_ = system_.scaling.unmended_row_exponents;
   bool has_modest_scales_;
+  // If the scales are estimated: R·|A|·1, which bounds each row's largest entry. The first pass brings it.
+  mutable std::vector<double> row_sums_;
 };
 
 }  // namespace farsolve::numeric
