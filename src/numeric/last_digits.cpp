@@ -1,35 +1,48 @@
 #include "numeric/last_digits.hpp"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <charconv>
 #include <cmath>
 #include <cstdint>
 #include <limits>
+#include <set>
+#include <tuple>
 
 namespace farsolve::numeric {
 namespace {
 
-constexpr int kMostDecimals = 15, kMostBits = 48, kBitsOfSingle = 24, kDecimalsOfSingle = 8;
-constexpr int kMostZerosOfIntegers = 2;
-constexpr std::ptrdiff_t kFewestNumbers = 4;
+constexpr double kNever = std::numeric_limits<double>::infinity(), kDecimalsPerBit = 0.30103;
+constexpr int kMostDecimals = 15, kBitsOfSingle = 24, kDecimalsOfSingle = 9;
+// One number in ten thousand is so short by chance, and one in a million is a stray.
+constexpr int kShort = 12, kStray = 10;
+constexpr std::size_t kMostFormats = 3;
 // Up to one exact number in five is short by chance, and one of a matrix's many thousand parts is enough.
-constexpr std::size_t kSampled = 32, kMostNonzero = 4096, kMostSearched = 1 << 20;
+constexpr std::size_t kSampled = 32, kMostNonzero = 1024, kMostSearched = 1 << 18;
 
 // The powers of the base that a number's first and last digit stand for, zeros apart.
 struct Places {
-  int first, last;
+  int first = 0, last = 0;
 
   int length() const { return first - last + 1; }
 };
 
-// Of the shortest text that gives it back.
-Places decimal_places(double magnitude) {
+// Of the shortest text that gives it back, unless a precision is given.
+Places places_in_text(double magnitude, auto... precision) {
   char text[32] = {};
-  std::to_chars(text, std::end(text), magnitude, std::chars_format::scientific);
-  const char* const e = std::ranges::find(text, 'e');
-  const int first = std::atoi(e + 1);
-  return {first, first - std::max(0, int(e - text) - 2)};
+  std::to_chars(text, std::end(text), magnitude, std::chars_format::scientific, precision...);
+  const char* end = std::ranges::find(text, 'e');
+  const int first = std::atoi(end + 1);
+  while (end[-1] == '0') --end;
+  return {first, first - std::max(0, int(end - text) - 2)};
+}
+
+Places decimal_places(double magnitude) {
+  const Places exact = places_in_text(magnitude);
+  if (exact.length() <= kMostDecimals) return exact;
+  const Places nearly = places_in_text(magnitude, kMostDecimals - 1);
+  return nearly.length() <= kShort ? nearly : exact;
 }
 
 Places binary_places(double magnitude) {
@@ -37,101 +50,131 @@ Places binary_places(double magnitude) {
   return {first, first - 52 + std::countr_zero(std::uint64_t(std::scalbn(magnitude, 52 - first)))};
 }
 
-// The shortest one that holds some numbers.
-class Format {
- public:
-  Format(int base, const std::vector<double>& magnitudes) : base_(base) {
-    for (const double magnitude : magnitudes)
-      places_.push_back(base == 10 ? decimal_places(magnitude) : binary_places(magnitude));
-    length_ = std::ranges::max(places_, {}, &Places::length).length();
-    finest_ = std::ranges::min(places_, {}, &Places::last).last;
-    for (const Places& places : places_) {
-      if (places.length() == length_) ++(places.last == finest_ ? longest_at_finest_ : longest_elsewhere_);
-    }
-    // With fixed places too, the largest number may end in a zero, and so be no longer than smaller ones.
-    is_fixed_ = longest_elsewhere_ == 0 || !is_filled();
-  }
-
-  int length() const { return length_; }
-  bool is_fixed() const { return is_fixed_; }
-  bool is_of_integers() const {
-    return finest_ >= 0 && finest_ <= kMostZerosOfIntegers && longest_at_finest_ > 4 * longest_elsewhere_;
-  }
-  // Nine in ten numbers that were rounded to it need its last decimal, and nearly as many one of its last
-  // three bits.
-  bool is_filled() const {
-    const auto count = std::ranges::count_if(
-        places_, [&](const Places& places) { return places.last < last_of(places) + (base_ == 10 ? 1 : 3); });
-    return length_ <= (base_ == 10 ? kMostDecimals : kMostBits) && count >= kFewestNumbers &&
-           2 * count >= std::ssize(places_);
-  }
-  double unit_of(std::size_t number) const { return std::pow(double(base_), last_of(places_[number])); }
-
- private:
-  int last_of(const Places& places) const { return is_fixed() ? finest_ : places.first - length_ + 1; }
-
-  int base_;
-  std::vector<Places> places_;
-  int length_, finest_;
-  bool is_fixed_ = false;
-  std::size_t longest_at_finest_ = 0, longest_elsewhere_ = 0;
-};
-
-// Text gives a single back from its fewest digits, and so has other numbers.
-bool may_stand_for_a_single(double magnitude) {
-  if (magnitude > std::numeric_limits<float>::max()) return false;
+bool may_stand_for_a_single(double magnitude, const Places& decimal) {
+  if (magnitude > std::numeric_limits<float>::max() || decimal.length() < kDecimalsOfSingle - 5) return false;
   const double single = float(magnitude);
-  return single != 0 && std::abs(single - magnitude) <= 0.501 * std::pow(10., decimal_places(magnitude).last);
+  return single != 0 && std::abs(single - magnitude) <= 0.501 * std::pow(10., decimal.last);
+}
+
+bool begins_with_short_ones(std::span<const double> numbers, std::size_t fewest) {
+  std::vector<double> seen;
+  std::size_t short_ones = 0, nonzero = 0;
+  for (const double number : numbers.first(std::min(numbers.size(), kMostSearched))) {
+    if (number == 0) continue;
+    if (++nonzero > kMostNonzero || seen.size() == kSampled || seen.size() - short_ones > kSampled / 4) break;
+    const double magnitude = std::abs(number);
+    const bool is_small_integer = magnitude < 1e4 && magnitude == std::floor(magnitude);
+    if (!std::isfinite(magnitude) || is_small_integer || std::ranges::count(seen, magnitude) > 0) continue;
+    seen.push_back(magnitude);
+    short_ones += decimal_places(magnitude).length() <= kMostDecimals ||
+                  binary_places(magnitude).length() <= kBitsOfSingle;
+  }
+  return short_ones >= fewest && 4 * short_ones >= 3 * seen.size();
 }
 
 }  // namespace
 
 bool looks_rounded(std::span<const double> numbers) {
-  std::vector<double> seen;
-  std::size_t short_ones = 0, nonzero = 0;
-  for (const double number : numbers.first(std::min(numbers.size(), kMostSearched))) {
-    if (number == 0) continue;
-    if (++nonzero > kMostNonzero || seen.size() == kSampled) break;
-    const double magnitude = std::abs(number);
-    if (!std::isfinite(magnitude) || std::ranges::count(seen, magnitude) > 0) continue;
-    seen.push_back(magnitude);
-    const Places places = decimal_places(magnitude);
-    const bool is_integer = places.last >= 0 && places.first < 4;
-    short_ones += !is_integer &&
-                  (places.length() <= kMostDecimals || binary_places(magnitude).length() <= kBitsOfSingle);
-  }
-  return short_ones > 1 && 4 * short_ones >= 3 * seen.size();
+  return std::ranges::any_of(std::array{0., 0.29, 0.53, 0.83}, [&](double share) {
+    return begins_with_short_ones(numbers.subspan(std::size_t(share * double(numbers.size()))),
+                                  share == 0 ? 1 : kSampled / 2);
+  });
 }
 
-LastDigits last_digits_of(std::span<const double> numbers) {
-  std::vector<double> magnitudes;
-  for (const double number : numbers) {
-    if (number != 0 && std::isfinite(number)) magnitudes.push_back(std::abs(number));
-  }
-  std::ranges::sort(magnitudes);
-  magnitudes.erase(std::ranges::unique(magnitudes).begin(), magnitudes.end());
-  if (magnitudes.empty()) return {};
-  const Format decimal(10, magnitudes);
-  std::vector<double> bits = magnitudes;
-  if (decimal.length() >= kDecimalsOfSingle && std::ranges::all_of(bits, may_stand_for_a_single)) {
-    for (double& magnitude : bits) magnitude = float(magnitude);
-  }
-  const Format binary(2, bits);
-  // Large singles are integers too.
-  if (decimal.is_of_integers() && (binary.length() != kBitsOfSingle || binary.is_fixed())) return {};
+struct Formats::Number {
+  std::array<Places, kBases> places;
+  double decimals = kNever;  // that it takes at least
+  double log10 = 0;
+};
 
-  const std::size_t middle = magnitudes.size() / 2;
-  const bool is_binary =
-      binary.is_filled() && (!decimal.is_filled() || binary.unit_of(middle) > decimal.unit_of(middle));
-  const Format& format = is_binary ? binary : decimal;
-  if (!format.is_filled()) return {};
-  LastDigits digits{.is_fixed = format.is_fixed()};
-  for (const double number : numbers) {
-    const auto found = std::ranges::lower_bound(magnitudes, std::abs(number));
-    digits.units.push_back(
-        number == 0 || found == magnitudes.end() ? 0 : format.unit_of(found - magnitudes.begin()));
+Formats::Number Formats::analyse(double magnitude, Base first, Base last) {
+  Number number;
+  const Places decimal = first == kBinary && last == kBinary ? Places() : decimal_places(magnitude);
+  for (int base = first; base <= last; ++base) {
+    const bool as_single = base == kSingleAsText && may_stand_for_a_single(magnitude, decimal);
+    const Places places = number.places[base] =
+        base == kDecimal ? decimal : binary_places(as_single ? float(magnitude) : magnitude);
+    number.decimals = std::min(number.decimals, places.length() * (base == kDecimal ? 1 : kDecimalsPerBit));
   }
-  return digits;
+  return number;
+}
+
+int Formats::zeros_of(const Number& number, const Format& format) {
+  const Places& places = number.places[format.base];
+  return format.is_fixed ? places.last - format.digits : format.digits - places.length();
+}
+
+// Infinitely many, unless the format is filled. Nine in ten numbers that were rounded to it need its last
+// decimal, and nearly as many one of its last three bits. A few short numbers are typed ones.
+double Formats::digits_to_write(std::span<const Number> numbers, const Format& format) {
+  constexpr double kForAnException = 3;
+  double all = 0, in_filling = 0;
+  int held = 0, filling = 0;
+  for (const Number& number : numbers) {
+    const int zeros = zeros_of(number, format);
+    const Places& places = number.places[format.base];
+    const double per_digit = format.base == kDecimal ? 1 : kDecimalsPerBit,
+                 decimals = (places.length() + zeros) * per_digit;
+    all += zeros < 0 ? number.decimals + kForAnException : number.log10 - (places.last - zeros) * per_digit;
+    held += zeros >= 0;
+    if (zeros >= 0 && zeros < (format.base == kDecimal ? 1 : 3)) ++filling, in_filling += decimals;
+  }
+  const bool are_enough = filling >= 4 || in_filling >= (filling == 1 ? 4 : 8);
+  return are_enough && 2 * filling >= held ? all : kNever;
+}
+
+// Each format is the one in which the numbers that are left take the fewest digits.
+Formats::Formats(std::span<const double> magnitudes) {
+  std::vector<Number> numbers;
+  for (const double magnitude : magnitudes)
+    numbers.emplace_back(analyse(magnitude, kDecimal, kSingleAsText)).log10 = std::log10(magnitude);
+  const auto is_over = [](int most) {
+    return [most](const Number& number) { return number.decimals > most; };
+  };
+  if (8 * std::ranges::count_if(numbers, is_over(kMostDecimals)) > std::ssize(numbers)) {
+    std::erase_if(numbers, is_over(kShort));
+    if (numbers.size() < 4 + magnitudes.size() / 500) std::erase_if(numbers, is_over(kStray));
+    if (numbers.size() < 2) return;
+  }
+  std::erase_if(numbers, is_over(kMostDecimals));
+
+  while (formats_.size() < kMostFormats) {
+    std::set<std::tuple<Base, bool, int>> candidates;  // a fixed one comes first, and wins a tie
+    for (const Number& number : numbers) {
+      for (const Base base : {kDecimal, kBinary}) {
+        candidates.insert({base, false, number.places[base].last});
+        candidates.insert({base, true, number.places[base].length()});
+      }
+    }
+    candidates.insert({kSingleAsText, true, kBitsOfSingle});
+    double fewest = kNever;
+    Format best{};
+    for (const auto& [base, floats, digits] : candidates) {
+      const Format format{base, !floats, digits};
+      if (const double needed = digits_to_write(numbers, format); needed < fewest)
+        fewest = needed, best = format;
+    }
+    if (fewest == kNever) return;
+    formats_.push_back(best);
+    std::erase_if(numbers, [&](const Number& number) {
+      return zeros_of(number, best) >= 0 || number.decimals > kShort;
+    });
+  }
+}
+
+LastDigit Formats::last_digit_of(double magnitude) const {
+  constexpr int kMostZerosOfIntegers = 2;
+  for (int count = 0; const Format& format : formats_) {
+    const Number number = analyse(magnitude, format.base, format.base);
+    const int zeros = zeros_of(number, format), last = number.places[format.base].last - zeros;
+    if (++count; zeros < 0) continue;
+    const bool is_decimal = format.base == kDecimal;
+    return {.unit = is_decimal ? std::pow(10., last) : std::scalbn(1., last),
+            .format = count,
+            .zeros = is_decimal ? zeros : int(zeros * kDecimalsPerBit),
+            .is_whole = format.is_fixed && last >= 0 && last <= kMostZerosOfIntegers};
+  }
+  return {.is_stray = !empty() && decimal_places(magnitude).length() <= kStray};
 }
 
 }  // namespace farsolve::numeric

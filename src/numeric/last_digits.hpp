@@ -3,19 +3,47 @@
 #include <span>
 #include <vector>
 
-// What numbers show of how they were rounded: to so many decimal or binary digits, or places.
+// What numbers show of how they were shortened: to so many decimal or binary digits, or places. The noise
+// that a sum or a change of units leaves in the last bits of a short decimal is overlooked.
 namespace farsolve::numeric {
 
-// Whether most of a small sample have fewer digits than float64, and are not just integers. It takes
-// microseconds.
+// Whether most numbers, in one of a few small samples, have fewer digits than float64, and are not just
+// integers. It takes microseconds.
 bool looks_rounded(std::span<const double> numbers);
 
-struct LastDigits {
-  // For each number, one unit in its last digit. There are none if the numbers look exact: they have all the
-  // digits of float64, are integers, are few, or are mostly shorter than the longest.
-  std::vector<double> units;
-  bool is_fixed = false;  // the units are all the same
+struct LastDigit {
+  double unit = 0;        // or zero, if no format holds the number
+  int format = 0;         // counts from 1
+  int zeros = 0;          // with which it ends in that format, in decimal digits
+  bool is_whole = false;  // the format is that of integers
+  bool is_stray = false;  // it is short, though in no format
 };
-LastDigits last_digits_of(std::span<const double> numbers);
+
+// The formats that many of some numbers fill to the last digit.
+class Formats {
+ public:
+  // They are all different, and above zero.
+  explicit Formats(std::span<const double> magnitudes);
+
+  bool empty() const { return formats_.empty(); }
+  LastDigit last_digit_of(double magnitude) const;
+
+ private:
+  // Text gives a single back from its fewest digits, and so has other numbers.
+  enum Base { kDecimal, kBinary, kSingleAsText, kBases };
+  struct Number;
+  struct Format {
+    Base base;
+    bool is_fixed;
+    int digits;  // the place of the last one if it is fixed, and else their number
+  };
+
+  static Number analyse(double magnitude, Base first, Base last);
+  // With how many zeros it ends, which is negative if it is too long.
+  static int zeros_of(const Number& number, const Format& format);
+  static double digits_to_write(std::span<const Number> numbers, const Format& format);
+
+  std::vector<Format> formats_;  // each is of numbers that are too long for those before it
+};
 
 }  // namespace farsolve::numeric

@@ -44,6 +44,7 @@ class Coordinator {
         stand_aside_(std::move(stand_aside)) {}
 
   void run(std::optional<pb::Job> appointed) {
+    carried_.confirm_entries = std::bind_front(&ModelReferee::confirm, &referee_);
     for (Index failures = 0;;) {
       JobJournal job_journal(services_, appointed ? *std::exchange(appointed, std::nullopt) : begin_epoch());
       if (!std::exchange(begun_, true)) take_over(job_journal.job());

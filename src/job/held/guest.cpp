@@ -133,7 +133,9 @@ void Guest::serve(const HeldSystem& system) {
   for (;;) {
     changed_.wait([this] { return ticket_ != nullptr; });
     const std::shared_ptr<Ticket> ticket = ticket_;
-    ticket->outcome = system(ticket->request, ticket->b);
+    const HeldAnswer answer = system(ticket->request, ticket->b);
+    referee_.confirm(job_);
+    ticket->outcome = answer;
     ticket_.reset();
     changed_.notify();
   }

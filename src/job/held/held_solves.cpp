@@ -56,7 +56,6 @@ class HeldSolves::Host {
     const auto place = admit(request.user(), std::max(b.size(), kLeastCost));
     With<wire::SolvedHeld> reply;
     b.empty() ? greet(request, reply.message) : solve(request, b, reply);
-    offload(Lane::io, [&] { reply.message.set_result_sha256(sha256(reply.payload.view())); });
     return reply;
   }
 
@@ -91,6 +90,7 @@ class HeldSolves::Host {
     if (!is_ready) check_may_be_guest(request);
     reply.set_resident(is_ready.has_value());
     reply.set_ready(is_ready.value_or(true));
+    reply.set_result_sha256(sha256(std::string_view()));
   }
 
   // The gate cannot see damage to b, so its digest is checked last.
@@ -109,6 +109,7 @@ class HeldSolves::Host {
     probe(reply.message.resident() ? "held.resident_answered" : "held.guest_answered");
     describe(found->findings, *reply.message.mutable_accuracy());
     reply.message.set_passes(found->findings.passes);
+    reply.message.set_result_sha256(found->x_sha256);
     reply.payload = found->x;
   }
 

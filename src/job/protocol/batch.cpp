@@ -58,7 +58,16 @@ void describe(const numeric::Findings& findings, pb::Accuracy& accuracy) {
   accuracy.set_condition_estimate(findings.condition_estimate);
   accuracy.set_refinement_steps(findings.refinement_steps);
   accuracy.set_log2_inverse_norm(findings.log2_inverse_norm);
+  accuracy.set_judged_entry_error(findings.judged.of_matrix);
+  accuracy.set_judged_doubt(unsigned(findings.judged.scrutiny));
   accuracy.set_warning(findings.warning);
+}
+
+numeric::Certificate certificate_in(const pb::Accuracy& accuracy) {
+  return {
+      accuracy.condition_estimate(),
+      accuracy.log2_inverse_norm(),
+      {.of_matrix = accuracy.judged_entry_error(), .scrutiny = numeric::Scrutiny(accuracy.judged_doubt())}};
 }
 
 With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
@@ -84,7 +93,8 @@ RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
            .condition_estimate = accuracy.condition_estimate(),
            .log2_inverse_norm = accuracy.log2_inverse_norm(),
            .refinement_steps = accuracy.refinement_steps(),
-           .passes = batch.message.passes()},
+           .passes = batch.message.passes(),
+           .judged = certificate_in(accuracy).judged},
           batch.payload,
           batch.message.checksum_change(),
           batch.message.is_kept()};

@@ -30,6 +30,7 @@ struct RefinedBatch {
 With<wire::RefinedBatch> encode(const RefinedBatch& batch);
 RefinedBatch decode(const With<wire::RefinedBatch>& batch);
 void describe(const numeric::Findings& findings, pb::Accuracy& accuracy);
+numeric::Certificate certificate_in(const pb::Accuracy& accuracy);
 
 // Of the numbers from `place` on. The checksums of an array's pieces add up, however it is cut.
 std::uint64_t additive_checksum(std::span<const double> numbers, Index place);

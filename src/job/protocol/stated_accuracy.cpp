@@ -8,12 +8,31 @@
 namespace farsolve::job {
 
 numeric::EntryErrors entry_errors_of(const pb::Job& job) {
-  if (job.matrix().has_entry_error()) return {job.matrix().entry_error(), job.matrix().entry_error()};
-  const numeric::EntryErrors least;
-  return {
-      std::max(least.of_matrix, rounding_of(job.matrix())),
-      std::max(least.of_rhs, job.options().rhs_float32() ? kFloat32Rounding : job.options().rhs_rounding()),
-      job.matrix().looks_rounded()};
+  using numeric::Scrutiny;
+  constexpr double kExact = 1e-15;
+  const pb::StoredMatrix& matrix = job.matrix();
+  const pb::JobOptions& options = job.options();
+  const double stated = matrix.has_entry_error() ? matrix.entry_error() : numeric::EntryErrors().of_matrix;
+  const bool is_exact = matrix.has_entry_error() && stated <= kExact;
+  numeric::EntryErrors errors{stated, stated, Scrutiny::none};
+  if (!is_exact) {
+    errors.of_matrix = std::max(stated, rounding_of(matrix));
+    errors.scrutiny =
+        matrix.looks_rounded() || matrix.has_computed() ? Scrutiny::short_numbers : Scrutiny::usual;
+  }
+  if (!is_exact || !options.has_entry_error())
+    errors.of_rhs = std::max(stated, options.rhs_float32() ? kFloat32Rounding : options.rhs_rounding());
+  return errors;
+}
+
+void copy_entry_errors(const pb::Job& from, pb::Job& to) {
+  pb::StoredMatrix& matrix = *to.mutable_matrix();
+  pb::JobOptions& options = *to.mutable_options();
+  const numeric::EntryErrors errors = entry_errors_of(from);
+  matrix.set_rounding(errors.of_matrix);
+  matrix.set_looks_rounded(errors.scrutiny == numeric::Scrutiny::short_numbers);
+  options.set_rhs_rounding(errors.of_rhs);
+  if (from.matrix().has_entry_error()) matrix.set_entry_error(from.matrix().entry_error());
 }
 
 std::vector<double> read_scales(store::Store& store, const pb::Job& job) {

@@ -7,7 +7,12 @@
 // What the user has said of a job's numbers.
 namespace farsolve::job {
 
+// Every verdict takes them from here. Of a stated error and the rounding of the numbers' form, the coarser
+// wins. Only a statement that the entries are exact overrules their form and their digits, and only for the
+// numbers that were there when it was made: not for a later b, or a later patch.
 numeric::EntryErrors entry_errors_of(const pb::Job& job);
+// Gives `to`, which says nothing of them yet, the same ones.
+void copy_entry_errors(const pb::Job& from, pb::Job& to);
 
 // The n scales of a job that has them, which are stored behind its b. Throws Failure.
 std::vector<double> read_scales(store::Store& store, const pb::Job& job);

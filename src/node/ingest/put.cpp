@@ -243,12 +243,12 @@ store::Redundancy Uploads::store_part(const Admitted& to, const Part& part, cons
   const store::BlockId block{bucket_of(job, kind, to.upload.number), part.index, part.digest};
   if (job.state() != pb::UPLOADING && !known_input_.may_have(job, block)) throw Failure(taken(part.job_id));
 
+  if (kind != "rhs") note_rounding(to, part);  // first, since a part that is stored is not sent again
   const store::Redundancy redundancy = redundancy_for(job, kind, to.upload.number);
   const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy,
                                   store::Precedence::usual, part.checksum);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(stall(job, to.upload.number));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
-  if (kind != "rhs") note_rounding(to, part);
   hold_to_quota(to, part.bytes.size());
   claims_.resume(job);
   return redundancy;

@@ -81,7 +81,10 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   *job.mutable_options() = submission.options;
   pb::StoredMatrix& matrix = *job.mutable_matrix() = input.matrix;
   if (submission.matrix_of.empty()) {
-    matrix.set_rounding(submission.matrix_rounding.value_or(rounding_of(sealed)));
+    // A commit speaks only for the parts that it names.
+    const bool is_its_own = submission.matrix_rounding && !submission.assembled;
+    matrix.set_rounding(
+        std::max(submission.matrix_rounding.value_or(0), is_its_own ? 0 : rounding_of(sealed)));
     matrix.set_fingerprint(submission.fingerprint);
   }
   if (sealed.looks_rounded()) matrix.set_looks_rounded(true);

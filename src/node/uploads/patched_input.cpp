@@ -6,6 +6,7 @@
 #include "core/api/accuracy.hpp"
 #include "core/api/job_id.hpp"
 #include "core/repeated_field.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 #include "matrix/patches/chain.hpp"
 
 namespace farsolve::node {
@@ -68,11 +69,10 @@ pb::StoredMatrix patched_matrix(store::Store& store, const Submission& submissio
   pb::StoredMatrix made = patch.laid_over(base.matrix(), base.n(), std::move(listings).value(),
                                           patch_number(submission.job_id, submission.upload));
   assign(made.mutable_patched()->mutable_lenders(), lenders_after(base, submission.job_id));
-  // What was stated of the base's entries does not vouch for these.
-  const double rounding = submission.matrix_rounding.value_or(0);
-  made.set_rounding(std::max(rounding_of(made), rounding));
+  // The base's entries keep their error, but what was stated of them does not vouch for the new matrix.
+  made.set_rounding(std::max(job::entry_errors_of(base).of_matrix, submission.matrix_rounding.value_or(0)));
   made.clear_float32();
-  if (made.has_entry_error()) made.set_entry_error(std::max(made.entry_error(), rounding));
+  made.clear_entry_error();
   return made;
 }
 

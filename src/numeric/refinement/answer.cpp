@@ -61,8 +61,8 @@ class Search {
       Refinement<E>::refine(tools_, batch_);
       certificate = system_.await_certificate();
     }
-    const bool certified = certificate && system_.low_precision() &&
-                           certificate->condition < doubtful_condition(system_) &&
+    const bool certified = certificate && certificate->serves(system_.entry_errors) &&
+                           system_.low_precision() && certificate->condition < doubtful_condition(system_) &&
                            !is_within_errors(certificate->condition);
     if (certified) {
       answer_.condition_estimate = certificate->condition;
@@ -144,7 +144,7 @@ class Search {
       candidates.push_back({&batch[k].trial(), batch[k].best().errors, system_.rhs_of(columns[k])});
     }
     if (solved()) judge_forward_errors(candidates);
-    if (solved() && first && system_.entry_errors.looks_rounded) judge_last_digits();
+    if (solved() && first) judge_last_digits();
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
       if (solved() && candidate.errors.size >= kSuspectSize) warn_of_huge_x(candidate);
@@ -382,7 +382,7 @@ class Search {
   InverseNorms inverse_;
   std::string null_vector_;  // of the probe's solution, in which the weakest directions stand out
   bool sound_ = false;       // the factors are as good as their precision allows
-  Answer<E> answer_{{.verdict = Verdict::solved}};
+  Answer<E> answer_{{.verdict = Verdict::solved, .judged = system_.entry_errors}};
 };
 
 // All other findings rest on exact products alone.

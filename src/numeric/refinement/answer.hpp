@@ -29,6 +29,9 @@ struct Findings {
   double log2_inverse_norm = 0;
   Index refinement_steps = 0;
   Index passes = 0;  // products with the stored A
+  EntryErrors judged = {};
+
+  Certificate certificate() const { return {condition_estimate, log2_inverse_norm, judged}; }
 };
 
 template <Entry E>

@@ -15,6 +15,11 @@ inline constexpr Bytes kMostDirectionBytes = 256 * kMiB;
 struct Certificate {
   double condition = 0;
   double log2_inverse_norm = 0;  // of W·S⁻¹, which may be out of FP64's range
+  EntryErrors judged = {};       // it is held in spite of these. Those of b play no part.
+
+  bool serves(const EntryErrors& errors) const {
+    return judged.of_matrix >= errors.of_matrix && judged.scrutiny >= errors.scrutiny;
+  }
 };
 
 template <Entry E>

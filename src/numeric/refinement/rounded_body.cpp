@@ -1,193 +1,284 @@
 #include "numeric/refinement/rounded_body.hpp"
 
+#include <map>
+#include <numeric>
 #include <random>
-#include <set>
 
-#include "numeric/last_digits.hpp"
+#include "numeric/refinement/line_sums.hpp"
 #include "numeric/refinement/null_vector.hpp"
+#include "numeric/refinement/soft_motions.hpp"
 
 namespace farsolve::numeric {
 namespace {
 
-constexpr Index kLeastOrder = 5;
-constexpr Index kMotions = 14;  // those of two bodies, and the next
-constexpr Index kColumns = 24;
-// Between the k softest motions and the next. A random matrix has a gap of g with a chance of about g^−k².
-constexpr double kGap = 20, kGapAfterOneOddMotion = 1e4;
+constexpr Index kLeastOrder = 3, kLeastOrderForGaps = 5;
+constexpr double kLeastCondition = 20;
+// Noise that sums can tell from true entries leaves ‖S⁻¹‖ at least so many times √n.
+constexpr double kLeastSoftness = 100;
+constexpr Index kFewestLines = 24, kMostLines = 96, kMostEntries = 2'000'000, kPicked = 4;
 constexpr double kDeviations = 4;
-// Rounding would move so many sums all one way with a chance of 2⁻¹⁵.
-constexpr Index kFewestSupports = 16;
+constexpr double kCancelled = 0.05;  // a sum, beside that of the magnitudes
 
-// Returns the length that each column has beside those before it.
+// Then the gap lies beyond those that were found.
 template <Entry E>
-std::vector<double> orthonormalise(const Matrix<E>& a) {
-  std::vector<double> lengths;
-  for (Index k = 0; k < a.cols; ++k) {
-    const std::span column(a.column(k), a.rows);
-    for (Index earlier = 0; earlier < 2 * k; ++earlier) {
-      const E* const other = a.column(earlier % k);
-      E along = 0;
-      for (Index i = 0; i < a.rows; ++i) along += conjugate(other[i]) * column[i];
-      for (Index i = 0; i < a.rows; ++i) column[i] -= along * other[i];
-    }
-    lengths.push_back(norm2<E>(column));
-    for (E& entry : column) entry = std::isnormal(lengths[k]) ? entry / lengths[k] : E(0);
-  }
-  return lengths;
+bool may_be_of_many_bodies(const SoftMotions<E>& motions) {
+  return motions.compliances.back() >= 1e5;
 }
 
+// A's own rows, or its columns: the sums of all, and the entries of some.
 template <Entry E>
-struct SoftMotions {
-  std::vector<double> compliances;  // about the largest singular values of S⁻¹
-  Vector<E> softest;
+struct Side {
+  std::vector<double> motion;   // how much each takes part
+  std::vector<Wide> scales;     // that S gives them
+  std::vector<Wide> sums = {};  // of both parts, if they are complex
+  std::map<Index, bool> is_drawn = {};
+  Matrix<E> entries = {};  // a column for each of those
+  LineSums found = {};
+
+  Side(const Vector<E>& moving, std::span<const int> exponents, std::uint64_t seed) {
+    std::vector<double> weights;
+    for (const E entry : moving)
+      motion.push_back(modulus(entry)), weights.push_back(std::norm(entry) + 1e-300);
+    for (const int exponent : exponents) scales.push_back(wide_power_of_two(exponent));
+    const Index wanted = std::clamp(kMostEntries / std::ssize(moving), kFewestLines, kMostLines);
+    std::mt19937_64 random(seed);
+    std::discrete_distribution<Index> draw(weights.begin(), weights.end());
+    for (Index tries = 0; tries < 8 * wanted && std::ssize(is_drawn) < wanted; ++tries)
+      is_drawn[draw(random)] = true;
+  }
+
+  Wide scaled_sum(Index i) const { return worst<Wide>(0, std::abs(sums[i]) * scales[i]); }
+
+  // Those that hold most, the softest motion or any. Returns whether one is new.
+  bool pick_holding_lines() {
+    const std::size_t before = is_drawn.size();
+    std::vector<Index> order(sums.size());
+    std::iota(order.begin(), order.end(), 0);
+    const std::span picked = std::span(order).first(std::min(kPicked, std::ssize(order)));
+    for (const bool by_motion : {false, true}) {
+      std::ranges::partial_sort(order, order.begin() + std::ssize(picked), std::greater(), [&](Index i) {
+        return scaled_sum(i) * (by_motion ? motion[i] + 1e-300 : 1);
+      });
+      for (const Index i : picked) is_drawn.emplace(i, false);
+    }
+    return is_drawn.size() > before;
+  }
+
+  // Unit vectors for its lines, and one more column.
+  Matrix<E> selection() const {
+    const auto units = Matrix<E>::zeros(std::ssize(motion), std::ssize(is_drawn) + 1);
+    for (Index k = 0; const auto& [i, drawn] : is_drawn) units(i, k++) = 1;
+    return units;
+  }
+
+  std::span<const double> numbers(Index k) const {
+    return as_reals(std::span(entries.column(k), entries.rows));
+  }
+
+  void judge() {
+    std::vector<SampledLine> lines;
+    for (const auto& [i, drawn] : is_drawn) lines.push_back({numbers(std::ssize(lines)), drawn});
+    found = judge_sums(lines);
+  }
+
+  // In a line that moves. The far field of a small support leaves tiny sums of either sign too.
+  bool has_more_than_noise() const {
+    Wide noise = 0;
+    for (Index k = 0; const auto& [i, drawn] : is_drawn)
+      noise = std::max(noise, found.kinds[k++] == LineSums::noise ? scaled_sum(i) : 0);
+    const double peak = std::ranges::max(motion);
+    for (Index i = 0; i < std::ssize(sums); ++i) {
+      if (motion[i] > 1e-3 * peak && scaled_sum(i) > 10 * noise) return true;
+    }
+    return false;
+  }
+
+  // Of the sampled lines' sums, each beside its magnitudes.
+  Wide median_share() const {
+    std::vector<Wide> shares;
+    for (Index k = 0; k < entries.cols; ++k) {
+      Wide sum = 0, moduli = 0;
+      for (const double number : numbers(k)) sum += number, moduli += std::abs(number);
+      shares.push_back(worst<Wide>(0, std::abs(sum) / moduli));
+    }
+    std::ranges::sort(shares);
+    return shares.empty() ? kInfinity : shares[shares.size() / 2];
+  }
 };
 
-// By inverse iteration on a block.
 template <Entry E>
-SoftMotions<E> soft_motions(const RemoteSystem<E>& system) {
-  const Index n = system.n(), width = std::min(kMotions, n);
-  const Vector<E> start = random_vector<E>(n * width, system.seed);
-  Matrix<E> block = Matrix<E>::copy_of(View<const E>{start.data(), n, width, n});
-  SoftMotions<E> motions;
-  for (const Op op : {Op::plain, Op::adjoint, Op::plain}) {
-    block = Matrix<E>::copy_of(system.solve(op, block));
-    system.compute([&] { motions.compliances = orthonormalise(block); });
-  }
-  std::ranges::sort(motions.compliances, std::greater(), [](double length) { return worst(0., length); });
-  motions.softest.assign(block.column(0), block.column(0) + n);
-  return motions;
-}
-
-// Many unknowns move, and all one way.
-template <Entry E>
-bool is_translation(const Scaling& scaling, const Vector<E>& y) {
-  decltype(widened(E())) sum = 0;
-  Wide moduli = 0, squares = 0;
-  for (Index j = 0; j < std::ssize(y); ++j) {
-    const auto x = widened(y[j]) * wide_power_of_two(scaling.weight_exponent(j));
-    sum += x, moduli += std::abs(x), squares += std::norm(x);
-  }
-  return std::abs(sum) >= 0.95 * moduli && moduli * moduli >= std::min(8., 0.95 * double(y.size())) * squares;
-}
-
-template <Entry E>
-bool stand_apart(const Scaling& scaling, const SoftMotions<E>& motions) {
-  for (std::size_t k = 1; k < motions.compliances.size(); ++k) {
-    const bool is_odd = k == 1 && !is_translation(scaling, motions.softest);
-    if (motions.compliances[k - 1] >= (is_odd ? kGapAfterOneOddMotion : kGap) * motions.compliances[k])
-      return true;
-  }
-  // Coarse rounding spreads a solid's six motions out, up to the many that are all alike.
-  const std::vector<double>& all = motions.compliances;
-  return std::ssize(all) == kMotions && all[2] >= kGap * all[6] && all[6] <= 2 * all.back();
-}
-
-// Some of A's own columns, drawn by how far their unknowns move.
-template <Entry E>
-class Columns {
+class Inspection {
  public:
-  Columns(const RemoteSystem<E>& system, const Vector<E>& motion) : scaling_(system.scaling), n_(system.n()) {
-    std::vector<double> weights;
-    for (const E entry : motion) weights.push_back(std::norm(entry) + 1e-300);
-    std::mt19937_64 random(system.seed);
-    std::discrete_distribution<Index> draw(weights.begin(), weights.end());
-    std::set<Index> drawn;
-    for (Index tries = 0; tries < 8 * kColumns && std::ssize(drawn) < kColumns; ++tries)
-      drawn.insert(draw(random));
-    indices_.assign(drawn.begin(), drawn.end());
+  Inspection(const RemoteSystem<E>& system, const SoftMotions<E>& motions, const InverseNorms& inverse)
+      : system_(system),
+        motions_(motions),
+        // Low-precision factors hold the body by their own errors.
+        compliance_(std::max(motions.compliances[0], system.low_precision() ? inverse.scaled / 2 : 0)) {}
 
-    // A product with a unit vector is exact, and so are the scales.
-    const auto units = Matrix<E>::zeros(n_, count() + 1);
-    for (Index k = 0; k < count(); ++k) units(indices_[k], k) = 1;
-    std::fill_n(units.column(count()), n_, E(1));
-    const Matrix<E> scaled = system.multiply(units, Summation::working).signed_sum;
-    system.compute([&] {
-      for (Index k = 0; k < count(); ++k) {
-        for (Index i = 0; i < n_; ++i)
-          entries_.push_back(E(widened(scaled(i, k)) * wide_power_of_two(-scaling_.row_exponents[i])));
-      }
-      for (Index i = 0; i < n_; ++i) {
-        const auto sum = widened(scaled(i, count())) * wide_power_of_two(-scaling_.row_exponents[i]);
-        row_sums_.push_back(std::real(sum) + std::imag(sum));
-      }
-      digits_ = last_digits_of(as_reals(std::span(entries_)));
-      for (Index k = 0; !digits_.units.empty() && k < count(); ++k) add(k);
-    });
-  }
+  // The stiffness that errors give the softest motion, if that may be all it has.
+  std::optional<double> run() {
+    const bool rows_cancel = fetch_columns();
+    if (!has_gap_ && !may_be_of_many_bodies(motions_) && columns_.found.formats[0].empty()) return {};
+    const bool columns_cancel = columns_.median_share() < kCancelled;
+    std::optional<double> stiffness = has_gap_ ? held_by_last_digits() : std::nullopt;
+    if (!stiffness && !rows_cancel && !columns_cancel) return {};
 
-  // Rounding leaves different columns different sums. Supports change only a few.
-  bool are_exact() const {
-    const auto is_common = [&](const Column& one) {
-      const Index others = std::ranges::count_if(different_, [&](const Column& other) {
-        return std::abs(one.sum - other.sum) > 1e-3 * one.least_unit;
-      });
-      return (one.sum == 0 || different_.size() >= 4) && others <= std::ssize(different_) / 12;
-    };
-    return different_.empty() || std::ranges::any_of(different_, is_common) || rows_are_exact();
-  }
-
-  // The most that rounding may have added to a motion's, in S.
-  double stiffness_of_rounding() const {
-    // The errors of different columns mostly cancel, but a mesh may have symmetries that so few do not show.
-    const double left = std::ssize(different_) < count() ? 1 : std::sqrt(std::max(4 / double(n_), 0.01));
-    double sum = 0;
-    for (const Column& column : different_)
-      sum += digits_.is_fixed ? std::min(column.worst, kDeviations * left * column.deviation + column.bias)
-                              : column.worst;
-    return sum / double(different_.size());
+    if (system_.multiply_adjoint) fetch_rows();
+    if (rows_.found.show_no_errors || columns_.found.show_no_errors) stiffness.reset();
+    if (!stiffness) stiffness = held_by_sums(rows_, columns_);
+    if (!stiffness && columns_cancel) {
+      if (columns_.pick_holding_lines()) fetch_columns();
+      stiffness = held_by_sums(columns_, rows_);
+    }
+    return rows_.found.are_orderly || columns_.found.are_orderly ? std::nullopt : stiffness;
   }
 
  private:
-  struct Column {
-    Wide sum = 0, squares = 0;  // of its numbers
-    double least_unit = kInfinity;
-    double worst = 0, deviation = 0, bias = 0;  // of the sum of its errors, in S
-  };
+  static Wide both_parts(E entry) { return Wide(std::real(entry)) + std::imag(entry); }
 
-  Index count() const { return std::ssize(indices_); }
-
-  // Rounding scatters the sums of different rows too. In a Markov chain they are all the same, or many are
-  // zero and the others have one sign.
-  bool rows_are_exact() const {
-    if (!digits_.is_fixed || different_.size() < 4) return false;
-    const double noise = 1e-3 * different_.front().least_unit;
-    const auto [least, most] = std::ranges::minmax(row_sums_);
-    const Index zeros = std::ranges::count_if(row_sums_, [&](Wide sum) { return std::abs(sum) < noise; });
-    return most - least < noise ||
-           ((least > -noise || most < noise) && 8 * zeros >= n_ && n_ - zeros >= kFewestSupports);
+  // A product with a unit vector is exact, and so are the scales. Returns whether the rows' numbers mostly
+  // cancel.
+  bool fetch_columns() {
+    const Matrix<E> x = columns_.selection();
+    const Index count = x.cols - 1;
+    std::fill_n(x.column(count), n_, E(1));
+    const Products<E> products = system_.multiply(x, Summation::working);
+    double cancelling = 0;
+    system_.compute([&] {
+      columns_.entries = Matrix<E>(n_, count), rows_.sums.clear();
+      for (Index k = 0; k < count; ++k) {
+        for (Index i = 0; i < n_; ++i)
+          columns_.entries(i, k) = E(widened(products.signed_sum(i, k)) / rows_.scales[i]);
+      }
+      for (Index i = 0; i < n_; ++i) {
+        rows_.sums.push_back(both_parts(products.signed_sum(i, count)) / rows_.scales[i]);
+        if (rows_.scaled_sum(i) < kCancelled * products.absolute_sum(i, count))
+          cancelling += std::norm(motions_.load[i]);
+      }
+      columns_.judge();
+    });
+    return cancelling > 0.5;
   }
 
-  void add(Index k) {
-    const auto numbers = as_reals(std::span(entries_));
-    Column column;
-    Index faint = 0, nonzero = 0;
-    for (Index at = k * n_ * kRealsIn<E>; at < (k + 1) * n_ * kRealsIn<E>; ++at) {
-      const double unit = digits_.units[at];
-      if (unit == 0) continue;
-      const double error = std::scalbn(
-          unit / 2, scaling_.row_exponents[at / kRealsIn<E> % n_] + scaling_.col_exponents[indices_[k]]);
-      column.sum += numbers[at], column.squares += Wide(numbers[at]) * numbers[at];
-      column.least_unit = std::min(column.least_unit, unit);
-      column.worst += error, column.deviation += error * error / 3;
-      ++nonzero, faint += std::abs(numbers[at]) < 3.5 * unit;
+  void fetch_rows() {
+    const Matrix<E> y = (rows_.pick_holding_lines(), rows_.selection());
+    const Index count = y.cols - 1;
+    const Wide least = std::ranges::min(rows_.scales);
+    for (Index i = 0; i < n_; ++i) y(i, count) = double(least / rows_.scales[i]);
+    const Matrix<E> products = system_.multiply_adjoint(y);
+    system_.compute([&] {
+      rows_.entries = Matrix<E>(n_, count);
+      for (Index k = 0; const auto& [i, drawn] : rows_.is_drawn) {
+        for (Index j = 0; j < n_; ++j)
+          rows_.entries(j, k) =
+              E(widened(conjugate(products(j, k))) / (rows_.scales[i] * columns_.scales[j]));
+        ++k;
+      }
+      for (Index j = 0; j < n_; ++j)
+        columns_.sums.push_back(both_parts(conjugate(products(j, count))) / (least * columns_.scales[j]));
+      rows_.judge();
+    });
+  }
+
+  // A sum acts like a spring to the ground.
+  std::optional<double> held_by_sums(const Side<E>& side, const Side<E>& other) const {
+    if (side.sums.empty() || side.found.kinds.empty()) return {};
+    // True entries scatter too. Noise would have spoilt the other side's sums as much.
+    const bool may_be_noise =
+        (has_gap_ || may_be_of_many_bodies(motions_)) && !is_smooth(side.sums) &&
+        !side.has_more_than_noise() &&
+        (std::ranges::any_of(other.found.kinds,
+                             [](LineSums::Kind kind) { return kind >= LineSums::rounding; }) ||
+         other.median_share() > 10 * side.median_share());
+    Wide largest = 0;
+    bool has_support = false;
+    for (Index k = 0; const auto& [i, drawn] : side.is_drawn) {
+      const LineSums::Kind kind = side.found.kinds[k++];
+      const bool is_error = kind == LineSums::rounding || (kind == LineSums::noise && may_be_noise);
+      if (is_error) largest = std::max(largest, side.scaled_sum(i));
+      has_support |= !is_error && kind != LineSums::zero;
     }
-    column.deviation = std::sqrt(column.deviation);
-    // Entries of about one unit, as a far field has, do not round up and down alike.
-    if (2 * faint > nonzero) column.bias = column.worst / 2;
-    if (std::abs(column.sum) < 1e-3 * column.least_unit) column.sum = 0;
-    const auto is_alike = [&](const Column& other) {
-      return std::abs(other.squares - column.squares) <= 1e-15 * column.squares;
-    };
-    if (std::ranges::none_of(different_, is_alike)) different_.push_back(column);
+    decltype(widened(E())) stiffness = 0;
+    Wide variance = 0;
+    for (Index i = 0; i < n_; ++i) {
+      if (side.scaled_sum(i) > 1.01 * largest) continue;
+      const auto spring = widened(conjugate(motions_.load[i]) * motions_.softest[i]) *
+                          (rows_.scales[i] * side.sums[i] * columns_.scales[i]);
+      stiffness += spring, variance += std::norm(spring);
+    }
+    const Wide by_chance = has_gap_ ? std::sqrt(variance) : 0;
+    if (largest == 0 || (has_support && (std::abs(stiffness) + by_chance) * motions_.compliances[0] < 0.5))
+      return {};
+    return double(largest);
   }
 
-  const Scaling& scaling_;
-  const Index n_;
-  std::vector<Index> indices_;
-  Vector<E> entries_;  // column after column
-  std::vector<Wide> row_sums_;
-  LastDigits digits_;
-  std::vector<Column> different_;  // in more than their order
+  // As a coefficient of a differential equation is.
+  static bool is_smooth(std::span<const Wide> sums) {
+    Index changes = 0;
+    for (std::size_t i = 1; i < sums.size(); ++i) changes += (sums[i] < 0) != (sums[i - 1] < 0);
+    const Index below = std::ranges::count_if(sums, [](Wide sum) { return sum < 0; });
+    return 4 * changes < std::min(below, std::ssize(sums) - below);
+  }
+
+  // This serves motions of any shape, such as a turn about the only support.
+  std::optional<double> held_by_last_digits() const {
+    if (!columns_.found.look_shortened) return {};
+    std::vector<double> deviations;
+    const double peak = std::ranges::max(rows_.motion);
+    double most = 0, weights = 0;
+    std::array<E, kShortenings.size()> means{};
+    system_.compute([&] {
+      for (Index k = -1; const auto& [j, drawn] : columns_.is_drawn) {
+        const std::span<const double> numbers = columns_.numbers(++k);
+        double variance = 0;
+        for (Index at = 0; at < std::ssize(numbers); ++at) {
+          if (!std::isnormal(numbers[at])) continue;
+          const Index i = at / kRealsIn<E>;
+          const double unit = double(columns_.found.formats[k].last_digit_of(std::abs(numbers[at])).unit *
+                                     rows_.scales[i] * columns_.scales[j]);
+          E part = 0;
+          as_reals(std::span(&part, 1))[at % kRealsIn<E>] = unit;
+          const double felt = unit * rows_.motion[i] / peak;
+          most += felt / 2, variance += felt * felt / 12;
+          for (const Shortening way : kShortenings)
+            means[int(way)] +=
+                mean_error(way, numbers[at]) * part * conjugate(motions_.load[i]) * motions_.softest[j];
+        }
+        deviations.push_back(std::sqrt(variance)), weights += std::norm(motions_.softest[j]);
+      }
+    });
+    const double count = double(deviations.size());
+    // The errors of different columns mostly cancel, but a mesh may have symmetries that so few do not show.
+    const double left = has_twins() ? 1 : std::clamp(2 * peak, 0.1, 1.);
+    const double by_chance =
+        std::min(most, kDeviations * left * std::reduce(deviations.begin(), deviations.end())) / count;
+    for (const E sum : means) {
+      // What is cut off adds up. Coarse cuts would leave a sound model stiffer than this one is.
+      const double mean = modulus(sum) / weights;
+      const bool is_too_soft = mean > 1e-4 && (mean / 2 - by_chance) * motions_.compliance > 1;
+      if (!is_too_soft && (1.5 * mean + by_chance) * compliance_ >= 1) return mean + by_chance;
+    }
+    return {};
+  }
+
+  // Whether two of the columns differ only in their order.
+  bool has_twins() const {
+    std::vector<Wide> squares(columns_.entries.cols);
+    for (Index k = 0; k < columns_.entries.cols; ++k) {
+      for (const Wide number : columns_.numbers(k)) squares[k] += number * number;
+    }
+    std::ranges::sort(squares);
+    return std::ranges::adjacent_find(squares, [](Wide a, Wide b) { return b - a <= 1e-15 * b; }) !=
+           squares.end();
+  }
+
+  const RemoteSystem<E>& system_;
+  const SoftMotions<E>& motions_;
+  const double compliance_;
+  const Index n_ = system_.n();
+  const bool has_gap_ = motions_.stand_apart && n_ >= kLeastOrderForGaps;
+  Side<E> rows_{motions_.load, system_.scaling.row_exponents, system_.seed};
+  Side<E> columns_{motions_.softest, system_.scaling.col_exponents, system_.seed};
 };
 
 }  // namespace
@@ -195,15 +286,20 @@ class Columns {
 template <Entry E>
 std::optional<RoundedBody> find_rounded_body(const Tools<E>& tools, const InverseNorms& inverse) {
   const RemoteSystem<E>& system = tools.system;
-  if (system.n() < kLeastOrder || system.scaling.norm1 * inverse.scaled < kGap) return {};
-  const SoftMotions<E> motions = soft_motions(tools.corrector.sharpened());
-  if (!stand_apart(system.scaling, motions)) return {};
-  const Columns<E> columns(system, motions.softest);
-  if (columns.are_exact()) return {};
-  // Low-precision factors hold the body by their own errors.
-  const double compliance = std::max(motions.compliances[0], system.low_precision() ? inverse.scaled / 2 : 0);
-  if (compliance * columns.stiffness_of_rounding() < 1) return {};
-  return RoundedBody{columns.stiffness_of_rounding(), describe_null_vector<E>(motions.softest)};
+  const Scrutiny scrutiny = system.entry_errors.scrutiny;
+  if (scrutiny == Scrutiny::none || system.n() < kLeastOrder ||
+      system.scaling.norm1 * inverse.scaled < kLeastCondition ||
+      (scrutiny == Scrutiny::usual && inverse.scaled < kLeastSoftness * std::sqrt(system.n())))
+    return {};
+  const SoftMotions<E> motions =
+      soft_motions(tools.corrector.sharpened(), inverse.scaled / std::sqrt(system.n()));
+  const bool may_translate = motions.include_translation || motions.compliances.back() >= kLeastCondition;
+  if (!motions.stand_apart && !may_be_of_many_bodies(motions) &&
+      !(may_translate && scrutiny == Scrutiny::short_numbers))
+    return {};
+  const std::optional<double> rounding = Inspection<E>(system, motions, inverse).run();
+  if (!rounding) return {};
+  return RoundedBody{*rounding, describe_null_vector<E>(motions.softest)};
 }
 
 #define INSTANTIATE(E) \

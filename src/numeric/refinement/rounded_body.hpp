@@ -3,9 +3,9 @@
 #include "numeric/refinement/condition.hpp"
 #include "numeric/refinement/refinement.hpp"
 
-// Short numbers may be rounded or exact, and no file says which. Taking them all for rounded would refuse
-// many sound systems. So their last digits count for one question only: are they all that holds a floating
-// body?
+// Short numbers may be rounded or exact, long ones may be noisy, and no file says which. Taking them all for
+// inexact would refuse many sound systems. So errors that only the numbers show count for one question: are
+// they all that holds a floating body?
 namespace farsolve::numeric {
 
 struct RoundedBody {
@@ -13,9 +13,11 @@ struct RoundedBody {
   std::string moving;  // from describe_null_vector()
 };
 
-// Finds one if a few motions are far softer than all others, as chance would not make them, and the rounding
-// of the columns that they move can account for their stiffness. It takes three solves, and for such motions
-// a pass.
+// Finds one if the sums of the rows, or of the columns, are errors that give the softest motion its stiffness
+// (see line_sums.hpp). Or if a few motions are far softer than all others, as chance would not make them, and
+// the last digits of the columns that they move can account for that.
+// It takes nothing unless the system's Scrutiny asks for it, then three solves, and for such motions up to
+// three passes.
 template <Entry E>
 std::optional<RoundedBody> find_rounded_body(const Tools<E>& tools, const InverseNorms& inverse);
 

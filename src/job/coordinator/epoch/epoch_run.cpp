@@ -30,7 +30,7 @@ std::optional<numeric::Certificate> certificate_from(const std::optional<pb::Job
   if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
   if (owner->attempts().rbegin()->scales() != job.attempts().rbegin()->scales()) return std::nullopt;
   if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
-  return numeric::Certificate{owner->accuracy().condition_estimate(), owner->accuracy().log2_inverse_norm()};
+  return certificate_in(owner->accuracy());
 }
 
 }  // namespace
@@ -179,6 +179,9 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   remote.multiply = [this](numeric::View<const E> x, numeric::Summation summation) {
     return count_pass(), matrix_.multiply(x, summation);
   };
+  remote.multiply_adjoint = [this, scaling = remote.scaling](numeric::View<const E> y) {
+    return count_pass(), matrix_.multiply_adjoint(scaling, y, numeric::Summation::working).signed_sum;
+  };
   run_in_fibers(remote);
   remote.certificate = certificate_;
   remote.seed = job_journal_.attempt().factors();  // drawn after the commit, and the same in every epoch
@@ -212,6 +215,7 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     passengers_->driver_is_done();
   };
   side_by_side(search, serve_passengers);
+  carried_.confirm_entries(job);
   return findings;
 }
 

@@ -46,6 +46,8 @@ struct Carried {
   std::optional<RightHandSides> rhs;
   // For a guest, in place of those. It does not return.
   std::function<void(const HeldSystem&)> serve_guest;
+  // Between the gate and any answer: see ModelReferee::confirm(). Throws Failure.
+  std::function<void(const pb::Job&)> confirm_entries = [](const pb::Job&) {};
 };
 
 // Carried::rhs holds a verified x.

@@ -33,6 +33,7 @@ class Answerer {
     numeric::RemoteSystem<E> system = system_for(job);
     std::optional<numeric::Certificate>& certificate = certificates_[request.transpose()];
     numeric::Findings findings{.verdict = Verdict::solved};
+    std::uint64_t checksum_change = 0;
     for (Index first = 0; first < job.rhs_count();) {
       const auto grant = services_.refinement_memory.acquire(job, attempt, job.rhs_count() - first);
       const Index top = first * width, bottom = top + grant.rhs_count * width;
@@ -46,14 +47,28 @@ class Answerer {
       offload(Lane::io, [&] {
         numeric::transpose<E>(Matrix<E>(batch.x, columns.rows, columns.cols), x.row_range(top, bottom));
       });
-      certificate = {batch.findings.condition_estimate, batch.findings.log2_inverse_norm};
+      certificate = batch.findings.certificate();
+      checksum_change += batch.checksum_change;
       findings = worst_of(findings, batch.findings);
       first += grant.rhs_count;
     }
-    return {findings, x.buffer()};
+    const Index place = request.first_rhs() * numbers_per_entry(job.dtype());
+    return {findings, x.buffer(), confirm(b, x.buffer(), place, checksum_change)};
   }
 
  private:
+  // The gate has seen copies. So the digest of x counts only if this b and this x are what it saw and passed.
+  static Digest confirm(const Buffer& b, const Buffer& x, Index place, std::uint64_t checksum_change) {
+    Digest digest;
+    offload(Lane::io, [&] {
+      digest = sha256(x.view());
+      checksum_change -=
+          additive_checksum(x.as<const double>(), place) - additive_checksum(b.as<const double>(), place);
+    });
+    if (checksum_change != 0) throw Failure(error(Code::corrupt, "the host's copy of b or x was damaged"));
+    return digest;
+  }
+
   // The job that would do the same.
   pb::Job load_case(const wire::SolveHeld& request) const {
     pb::Job job = job_;

@@ -11,6 +11,7 @@ namespace farsolve::job {
 struct HeldAnswer {
   numeric::Findings findings;
   Buffer x = {};  // laid out like b, if it is solved
+  Digest x_sha256 = {};
 };
 
 // Answers one request after another, with the search, the gate and the verdict of a job. It fails with

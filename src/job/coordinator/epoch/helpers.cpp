@@ -66,10 +66,7 @@ Helpers::Helpers(const Services& services, WorkerGroup& worker_group, const pb::
   shape.set_rhs_count(job.rhs_count());
   shape.set_dtype(job.dtype());
   shape.mutable_matrix()->set_dtype(job.matrix().dtype());
-  const numeric::EntryErrors errors = entry_errors_of(job);
-  shape.mutable_matrix()->set_rounding(errors.of_matrix);
-  if (job.matrix().has_entry_error()) shape.mutable_matrix()->set_entry_error(job.matrix().entry_error());
-  shape.mutable_options()->set_rhs_rounding(errors.of_rhs);
+  copy_entry_errors(job, shape);
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
     for (const wire::RhsRange& rhs_range : worker_group.surviving()[worker].iterates())
       backups_[decode(rhs_range)].push_back(worker);

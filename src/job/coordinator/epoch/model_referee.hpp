@@ -22,6 +22,10 @@ class ModelReferee {
   void watch(const pb::Job& job);
   // Before each epoch: judges what ended the last. Waits in a fiber, and throws Failure.
   Ruling rule(const pb::Job& job);
+  // The rows that were verified may come from several kinds of processor. This has one kind evaluate the
+  // others' too, so that x answers a matrix that some one processor gives. Waits in a fiber, and throws
+  // Failure.
+  void confirm(const pb::Job& job);
   // Until then, every ruling voids the attempt.
   void note_voided() { voids_attempt_ = false; }
   // Bars those that cannot run the program, or give other bits. Throws Failure if none is left.
@@ -31,6 +35,7 @@ class ModelReferee {
   struct Claim {
     std::string worker;
     std::uint64_t checksum;
+    std::set<std::uint64_t> processors = {};  // that are known to give it
   };
   struct Dispute {
     Index part;
@@ -39,6 +44,8 @@ class ModelReferee {
 
   void hear(const pb::ModelReport& report);
   void hear_fault(const std::string& worker, const pb::ModelFault& fault);
+  std::uint64_t processor_of(const std::string& worker) const;
+  Result<With<pb::ModelTrial>> ask(const Member& worker, const pb::Job& job, Index part) const;
   bool is_fit(const Member& worker, const pb::Job& job) const;
   std::map<std::string, std::uint64_t> ask_all(const pb::Job& job, Index part);
   bool settle(const pb::Job& job, const Dispute& dispute);

@@ -4,6 +4,7 @@
 #include "core/runtime/log.hpp"
 #include "core/validation.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 #include "job/worker/dense/factors.hpp"
 
 namespace farsolve::job {
@@ -96,7 +97,9 @@ void RightHandSides::refine_all(numeric::RemoteSystem<E> system, const pb::Job& 
                                          services_.refinement_memory.most_rhs(job, *job.attempts().rbegin()))
                               : count_;
   for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
-    if (solved_ > 0) probe("solve.later_batch"), system.certificate = certificate();
+    if (solved_ > 0) probe("solve.later_batch"), system.certificate = findings_.certificate();
+    // Helpers take the certificate that they are sent for one that serves the job.
+    if (system.certificate && !system.certificate->serves(entry_errors_of(job))) system.certificate.reset();
     if (count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
       refine_on(*helpers, width, system, job);
     } else {
@@ -154,8 +157,9 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Rem
       refine_next(system, job, 1, &helpers, [&] { may_begin = true, changed.notify(); });
     }
     time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_ + 1));
-    findings_.verdict == Verdict::solved ? helpers.certify(system.certificate.value_or(certificate()))
-                                         : changed.notify();
+    findings_.verdict == Verdict::solved
+        ? helpers.certify(system.certificate.value_or(findings_.certificate()))
+        : changed.notify();
   };
   const auto refine_others = [&] {
     changed.wait([&] { return may_begin; });

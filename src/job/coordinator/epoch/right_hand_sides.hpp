@@ -39,9 +39,6 @@ class RightHandSides {
  private:
   void check_each_block(const std::function<bool(Index, const Buffer&)>& accept);
   void await_load();
-  numeric::Certificate certificate() const {
-    return {findings_.condition_estimate, findings_.log2_inverse_norm};
-  }
   std::deque<RhsRange> unsolved(Index width) const;
   template <numeric::Entry E>
   void refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most, Helpers* helpers,

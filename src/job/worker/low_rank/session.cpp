@@ -4,6 +4,7 @@
 #include "core/probe.hpp"
 #include "job/protocol/packed_columns.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "job/protocol/stated_accuracy.hpp"
 #include "job/worker/low_rank/distributed_copy.hpp"
 #include "job/worker/low_rank/strip_tiles.hpp"
 
@@ -225,10 +226,13 @@ RefinedBatch Session::refine(const wire::RefineBatch& request, Buffer b) {
           .signed_sum;
     };
     if (fine) system.fine = fine->as_remote<E>();
+    const auto for_this_job = [&](numeric::Certificate sent) {
+      return sent.judged = entry_errors_of(job), sent;
+    };
     if (request.has_condition()) {
-      system.certificate = {request.condition(), request.log2_inverse_norm()};
+      system.certificate = for_this_job({request.condition(), request.log2_inverse_norm()});
     } else {
-      system.await_certificate = [&] { return lane.await_certificate(); };
+      system.await_certificate = [&] { return for_this_job(lane.await_certificate()); };
     }
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);

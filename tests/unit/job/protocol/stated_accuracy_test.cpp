@@ -14,5 +14,29 @@ TEST(StatedAccuracy, AJobThatWasStoredWithMarksOfSinglePrecisionKeepsThem) {
   EXPECT_EQ(entry_errors_of(job).of_rhs, 0x1p-23);
 }
 
+TEST(StatedAccuracy, TheCoarserErrorWinsUnlessTheseVeryNumbersAreCalledExact) {
+  using numeric::Scrutiny;
+  pb::Job job;
+  job.mutable_matrix()->set_rounding(1e-7);
+  job.mutable_options()->set_rhs_rounding(1e-5);
+  const auto expect = [&](double of_matrix, double of_rhs, Scrutiny scrutiny) {
+    pb::Job copy;
+    copy_entry_errors(job, copy);
+    for (const numeric::EntryErrors& errors : {entry_errors_of(job), entry_errors_of(copy)})
+      EXPECT_EQ(std::tie(errors.of_matrix, errors.of_rhs, errors.scrutiny),
+                std::tie(of_matrix, of_rhs, scrutiny));
+  };
+  expect(1e-7, 1e-5, Scrutiny::usual);
+  job.mutable_matrix()->set_entry_error(1e-6);
+  expect(1e-6, 1e-5, Scrutiny::usual);
+  job.mutable_matrix()->set_entry_error(1e-9);
+  job.mutable_matrix()->mutable_computed();
+  expect(1e-7, 1e-5, Scrutiny::short_numbers);
+  job.mutable_matrix()->set_entry_error(0);
+  expect(0, 1e-5, Scrutiny::none);
+  job.mutable_options()->set_entry_error(0);
+  expect(0, 0, Scrutiny::none);
+}
+
 }  // namespace
 }  // namespace farsolve::job

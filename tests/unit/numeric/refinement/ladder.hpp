@@ -82,6 +82,11 @@ class Ladder {
 
   Answer<E> judge(RemoteSystem<E> system) const {
     system.entry_errors = options_.entry_errors;
+    system.multiply_adjoint = [this, scaling = system.scaling](View<const E> y) {
+      AdjointProducts<E> products(scaling, y);
+      products.add_rows({0, a_.n}, 0, a_);
+      return products.sums().signed_sum;
+    };
     if (!options_.transpose) return find_answer(system, b_);
     const auto multiply = [this](View<const E> y, Summation summation) {
       AdjointProducts<E> products(of_stored_, y, summation);

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "numeric/refinement/gate.hpp"
+
+namespace farsolve::numeric {
+
+// The few motions that S resists least.
+template <Entry E>
+struct SoftMotions {
+  std::vector<double> compliances;  // about the largest singular values of S⁻¹
+  // Unit vectors, with S⁻¹·load = compliance·softest.
+  Vector<E> softest, load;
+  double compliance = 0;
+  bool stand_apart = false;  // some are far softer than all others, as chance would not make them
+  bool include_translation = false;
+};
+
+// By inverse iteration on a block, in three solves. Rough factors may know nothing of a compliance that
+// refinement has shown.
+template <Entry E>
+SoftMotions<E> soft_motions(const RemoteSystem<E>& system, double least_compliance);
+
+}  // namespace farsolve::numeric

@@ -1,0 +1,99 @@
+"""The errors of A's and b's entries reach the verdict on every path, and no verdict serves other errors."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import farsolve
+from farsolve_lab import Cluster, System
+from farsolve_lab.system import Array
+
+pytestmark = [pytest.mark.usefixtures("configured"), pytest.mark.filterwarnings("ignore")]
+
+
+def floating(n: int) -> Array:
+    springs = np.triu(np.random.default_rng(n).uniform(1, 10, (n, n)), 1)
+    springs += springs.T
+    return np.asarray(np.diag(springs.sum(1)) - springs)
+
+
+def ill_conditioned(n: int) -> Array:
+    u, v = (np.linalg.qr(each)[0] for each in np.random.default_rng(1).standard_normal((2, n, n)))
+    return np.asarray(u * np.logspace(0, -8.4, n) @ v)
+
+
+def state_of(job: farsolve.Job) -> str:
+    job.wait()
+    return job.status().state
+
+
+@pytest.mark.parametrize("stated", [2e-16, 1e-13])
+def test_what_was_stated_earlier_does_not_hide_the_rounding_of_a_later_b(cluster: Cluster, stated: float) -> None:
+    a = ill_conditioned(100)
+    base = farsolve.submit(a, b := a.sum(axis=1), entry_error=stated)
+    base.wait()
+    for solve in base.solve, farsolve.Client(cluster.config).lu_attach(base.id).solve:
+        assert np.allclose(solve(b), 1, atol=1e-5)
+        with pytest.raises(np.linalg.LinAlgError):
+            solve(b.astype("f4"))
+
+
+def test_a_stated_error_does_not_hide_a_coarser_one() -> None:
+    assert state_of(farsolve.submit(floating(60).round(3), np.eye(60)[0], entry_error=1e-12)) == "failed"
+    assert farsolve.submit(np.eye(3, dtype="f4"), np.ones(3), entry_error=1e-12).status().entry_error == 2.0**-23
+
+
+def test_what_was_stated_earlier_does_not_vouch_for_a_patch() -> None:
+    a, b, rows = floating(60), np.eye(60)[-1], np.arange(10)
+    held = a + 100 * np.diag(np.arange(60) < 10)
+    base = farsolve.submit(held, b, entry_error=2e-16)
+    assert np.allclose(base.solve(b, rows=(rows, held[rows].round(5))), np.linalg.solve(held, b))
+    assert state_of(base.submit(b, rows=(rows, a[rows].round(5)))) == "failed"
+
+
+def test_an_exact_row_does_not_hide_the_rounding_of_the_others() -> None:
+    a, b = floating(80), np.eye(80)[0]
+    base = farsolve.submit(np.trunc(a * 1e4) / 1e4, b)
+    assert state_of(base) == state_of(base.submit(b, rows=([5], a[5:6]))) == "failed"
+
+
+@pytest.mark.parametrize("header", ["", "array real general\n60 1", "coordinate real general\n60 1 60"])
+def test_loads_in_text_have_the_error_of_their_digits(cluster: Cluster, scratch: Path, header: str) -> None:
+    system = System.of(scratch, a := ill_conditioned(60), b := a.sum(axis=1))
+    for digits, code in (17, 0), (6, 1):
+        lines = [f"{f'{i} 1 ' * ('coordinate' in header)}{load:.{digits - 1}e}\n" for i, load in enumerate(b, 1)]
+        file = scratch / ("b.mtx" if header else "b.csv")
+        file.write_text(f"%%MatrixMarket matrix {header}\n" * bool(header) + "".join(lines))
+        assert cluster.run("solve", system.a, file, output=system.x).code == code
+    assert np.allclose(np.load(system.x), 1, atol=1e-5)
+
+
+def test_a_load_case_that_shares_passes_keeps_its_own_verdict() -> None:
+    refused = farsolve.submit(floating(700).round(1), b := np.eye(700)[0])
+    assert state_of(refused) == "failed"
+    vouched = refused.submit(b, entry_error=2e-16)
+    assert state_of(vouched) == "solved"
+    lenders = [vouched if i % 4 else refused for i in range(1, 41)]
+    with ThreadPoolExecutor(12) as pool:
+        jobs = list(pool.map(lambda i: lenders[i].submit(b * (i + 1)), range(len(lenders))))
+    assert [state_of(job) for job in jobs] == [state_of(lender) for lender in lenders]
+
+
+def test_an_exact_markov_chain_of_which_few_states_absorb_is_solved() -> None:
+    steps = np.random.default_rng(0).multinomial(1000, np.full(300, 1 / 300), 300)
+    steps[[0, 1], steps[:2].argmax(axis=1)] -= 1
+    chain = (1000 * np.eye(300) - steps) / 1000
+    assert np.allclose(farsolve.solve(chain, np.ones(300)), np.linalg.solve(chain, np.ones(300)))
+
+
+@pytest.mark.parametrize("loose", [range(0, 10), range(130, 140), range(290, 300)])
+def test_a_zero_pivot_names_an_unknown_that_moves(loose: range) -> None:
+    a = np.diag([0.0 if i in loose else 2.1e8 for i in range(300)])
+    for i in range(299):
+        a[i:i + 2, i:i + 2] += 2.1e8 * ((i in loose) == (i + 1 in loose)) * np.array([[1, -1], [-1, 1]])
+    with pytest.raises(farsolve.SingularMatrix, match="zero pivot") as refusal:
+        farsolve.solve(a, np.ones(300), panel_width=32)
+    assert [int(each) in loose for each in re.findall(r"Unknown (\d+)", str(refusal.value))] == [True]

@@ -1,0 +1,259 @@
+// Floating bodies that only the errors of their numbers hold, and sound systems that look like them.
+#include <gmock/gmock.h>
+
+#include "tests/unit/numeric/refinement/short_numbers.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+using Seed = std::uint64_t;
+using Draw = std::function<Problem(Seed)>;
+using Change = std::function<double(double)>;
+
+void expect_all(bool is_solved, const std::string& name, const Draw& draw) {
+  EXPECT_EQ(count_of_others(is_solved, name, draw), 0) << name;
+}
+
+Problem changed(
+    const Problem& problem, const Change& change,
+    const std::function<bool(Index, Index)>& is_chosen = [](Index, Index) { return true; }) {
+  for (Index i = 0; i < problem.n; ++i) {
+    for (Index j = 0; j < problem.n; ++j) {
+      if (is_chosen(i, j) && problem.a(i, j) != 0) problem.a(i, j) = change(problem.a(i, j));
+    }
+  }
+  return problem;
+}
+
+Problem turned_over(Problem problem) { return problem.stored = transposed<double>(problem.stored), problem; }
+
+Change to_decimals(int decimals, double (*shorten)(double) = std::round) {
+  return [shorten, power = std::pow(10., decimals)](double x) { return shorten(x * power) / power; };
+}
+
+Change cut_to_digits(int digits) {
+  return [digits](double x) {
+    const std::string text = fmt::format("{:+.16e}", x);
+    return std::stod(text.substr(0, digits + 2) + text.substr(text.find('e')));
+  };
+}
+
+double through_single(double x) { return float(x); }
+
+// Bars in a plane, from each node to the next six. Without supports it can also turn.
+Problem truss(Index nodes, Seed seed) {
+  const Problem problem = network(2 * nodes, 0, seed);
+  const Matrix<double> places = gaussian(2, nodes, seed);
+  for (Index p = 0; p < nodes; ++p) {
+    for (Index q = p + 1; q < std::min(nodes, p + 7); ++q) {
+      for (Index k = 0; k < 4; ++k) {
+        const Index i = k / 2, j = k % 2;
+        const double entry = (places(i, p) - places(i, q)) * (places(j, p) - places(j, q));
+        problem.a(2 * p + i, 2 * p + j) += entry, problem.a(2 * q + i, 2 * q + j) += entry;
+        problem.a(2 * p + i, 2 * q + j) -= entry, problem.a(2 * q + i, 2 * p + j) -= entry;
+      }
+    }
+  }
+  return problem;
+}
+
+const std::pair<const char*, Draw> kFloating[] = {
+    {"a chain", [](Seed seed) { return network(order_for(seed), 1, seed); }},
+    {"a band", [](Seed seed) { return network(order_for(seed), 5, seed); }},
+    {"a full net", [](Seed seed) { return network(order_for(seed), 1000, seed); }},
+    {"a truss", [](Seed seed) { return truss(order_for(seed) / 2, seed); }},
+    {"a body", [](Seed seed) { return Problem("unsupported-balanced", order_for(seed), seed); }},
+    {"a body's transpose",
+     [](Seed seed) { return turned_over(Problem("unsupported-balanced", order_for(seed), seed)); }}};
+
+TEST(CutNumbers, DoNotHoldAFloatingBody) {
+  const std::pair<const char*, Change> cuts[] = {
+      {"cut to 4 decimals", to_decimals(4, std::trunc)},
+      {"cut to 7 decimals", to_decimals(7, std::trunc)},
+      {"rounded down", to_decimals(5, std::floor)},
+      {"rounded up", to_decimals(6, std::ceil)},
+      {"cut to 4 digits", cut_to_digits(4)},
+      {"cut to 9 digits", cut_to_digits(9)},
+      {"cut to 20 bits", [](double x) { return std::bit_cast<double>(std::bit_cast<Seed>(x) >> 33 << 33); }}};
+  for (const auto& [body, draw] : kFloating) {
+    for (const auto& [how, cut] : cuts)
+      expect_all(false, fmt::format("{}, {}", body, how),
+                 [draw = draw, cut = cut](Seed seed) { return changed(draw(seed), cut); });
+  }
+  expect_all(false, "a net, cut to integers", [](Seed seed) {
+    return changed(network(order_for(seed), 8, seed), [](double x) { return std::trunc(1e6 * x); });
+  });
+}
+
+TEST(CutNumbers, DoNotHoldAMotionThatIsNoTranslation) {
+  for (const auto shorten : std::initializer_list<double (*)(double)>{std::round, std::trunc}) {
+    expect_all(false, "a net with a unit diagonal", [&](Seed seed) {
+      const Problem net = network(order_for(seed), 20, seed), scaled = network(net.n, 0, seed);
+      for (Index i = 0; i < net.n; ++i) {
+        for (Index j = 0; j < net.n; ++j) scaled.a(i, j) = net.a(i, j) / std::sqrt(net.a(i, i) * net.a(j, j));
+      }
+      return changed(scaled, to_decimals(6, shorten));
+    });
+    expect_all(false, "a truss on one pin", [&](Seed seed) {
+      const Problem pinned = truss(order_for(seed) / 2, seed);
+      pinned.a(0, 0) += 100, pinned.a(1, 1) += 100;
+      return changed(pinned, to_decimals(8, shorten));
+    });
+  }
+}
+
+TEST(MixedNumbers, DoNotHoldAFloatingBody) {
+  const std::pair<const char*, std::function<bool(Index, Index)>> choices[] = {
+      {"all but one row", [](Index i, Index) { return i != 0; }},
+      {"every other row", [](Index i, Index) { return i % 2 == 1; }},
+      {"all but a patch", [](Index i, Index j) { return i >= 5 && j >= 5; }},
+      {"all but the diagonal", [](Index i, Index j) { return i != j; }}};
+  const std::pair<const char*, Change> forms[] = {{"single", through_single},
+                                                  {"cut", to_decimals(5, std::trunc)}};
+  for (const auto& body : kFloating) {
+    for (const auto& choice : choices) {
+      for (const auto& form : forms) {
+        expect_all(false, fmt::format("{}, {} {}", body.first, choice.first, form.first),
+                   [&](Seed seed) { return changed(body.second(seed), form.second, choice.second); });
+      }
+    }
+    expect_all(false, fmt::format("{}, in two formats", body.first), [&](Seed seed) {
+      return changed(changed(body.second(seed), to_decimals(9)), to_decimals(4),
+                     [](Index i, Index) { return i % 3 == 1; });
+    });
+  }
+  for (const Index reach : {3, 1000}) {
+    for (const bool is_row : {true, false}) {
+      expect_all(false, fmt::format("springs to {}, one {} rounded", reach, is_row ? "row" : "column"),
+                 [&](Seed seed) {
+                   return changed(network(order_for(seed), reach, seed), forms[seed / 2 % 2].second,
+                                  [&](Index i, Index j) { return (is_row ? i : j) == 17; });
+                 });
+    }
+  }
+}
+
+TEST(NumbersWithAllTheirDigits, DoNotHoldAFloatingBodyByTheirNoise) {
+  for (const auto& body : kFloating) {
+    expect_all(false, fmt::format("{}, with noise", body.first),
+               [&](Seed seed) { return with_noise(body.second(seed), 1e-7, seed); });
+    expect_all(false, fmt::format("{}, single in other units", body.first), [&](Seed seed) {
+      return changed(body.second(seed), [](double x) { return through_single(x) / 9.81; });
+    });
+    expect_all(false, fmt::format("{}, cut and in thousands", body.first), [&](Seed seed) {
+      return changed(changed(body.second(seed), to_decimals(6, std::trunc)),
+                     [](double x) { return x * 1e-3; });
+    });
+  }
+}
+
+TEST(ShortenedNumbers, DoNotHoldMoreBodiesThanTheVerdictFollowsMotions) {
+  const std::pair<const char*, Change> forms[] = {
+      {"single", through_single},
+      {"cut", to_decimals(4, std::trunc)},
+      {"single in other units", [](double x) { return through_single(x) / 9.81; }}};
+  for (const auto& form : forms) {
+    expect_all(false, fmt::format("many bodies, {}", form.first), [&](Seed seed) {
+      Problem all("dominant", 10, seed);
+      for (Index k = 0; all.n < 250; ++k) {
+        all = side_by_side(all, seed / 2 % 2 ? network(12, 5, 99 * seed + k)
+                                             : Problem("unsupported-unbalanced", 48, 99 * seed + k));
+      }
+      return changed(all, form.second);
+    });
+  }
+}
+
+TEST(ShortenedNumbers, OfAHeldBodyAreSolved) {
+  const std::pair<const char*, Change> forms[] = {
+      {"cut", to_decimals(6, std::trunc)},
+      {"rounded", to_decimals(5)},
+      {"single in other units", [](double x) { return through_single(x) / 9.81; }}};
+  for (const auto& form : forms) {
+    for (const Index reach : {1, 5, 1000}) {
+      for (const Index held : {1, 1000}) {
+        expect_all(true, fmt::format("springs to {}, {} held, {}", reach, held, form.first), [&](Seed seed) {
+          const Problem net = network(order_for(seed), reach, seed);
+          for (Index i = 0; i < std::min(held, net.n); ++i) net.a(i, i) += held == 1 ? 5 : 0.01;
+          return changed(net, form.second, [&](Index i, Index) { return seed % 4 < 2 || i % 3 > 0; });
+        });
+      }
+    }
+  }
+  for (const char* family : {"dam", "bridge", "thin-walled"}) {
+    expect_all(true, fmt::format("{}, cut", family),
+               [&](Seed seed) { return changed(Problem(family, order_for(seed), seed), cut_to_digits(7)); });
+  }
+}
+
+TEST(NumbersWithAllTheirDigits, OfAWeaklyHeldBodyAreSolved) {
+  for (const auto& body : kFloating) {
+    for (const Index every : {1, 2}) {
+      expect_all(true, fmt::format("{}, on weak springs under one in {}", body.first, every), [&](Seed seed) {
+        const Problem problem = body.second(seed);
+        const Matrix<double> springs = gaussian(problem.n, 1, seed);
+        for (Index i = 0; i < problem.n / every; ++i) problem.a(i, i) *= 1 + 1e-7 * std::abs(springs(i, 0));
+        return problem;
+      });
+    }
+  }
+}
+
+TEST(NumbersWithAllTheirDigits, OfABodyOnThreeSmallSupportsAreSolved) {
+  expect_all(true, "a body on three nodes", [](Seed seed) {
+    const Problem body("unsupported-unbalanced", 3 * order_for(seed), seed);
+    for (const Index node : {Index(0), body.n / 9, body.n / 4}) {
+      for (Index j = 3 * node; j < 3 * node + 3; ++j) {
+        for (Index i = 0; i < body.n; ++i) body.a(i, j) = i == j;
+      }
+    }
+    return body;
+  });
+}
+
+// I − P, with P in so many parts of one. Each state leads to the next `reach`, and loses `leak` parts.
+Problem markov_chain(Index n, int decimals, Index reach, Seed seed,
+                     const std::function<Index(Index, std::mt19937_64&)>& leak) {
+  const Problem problem = network(n, 0, seed);
+  const double parts = std::pow(10., decimals);
+  std::mt19937_64 random(seed);
+  for (Index i = 0; i < n; ++i) {
+    problem.a(i, i) = problem.b(i, 0) = 1;
+    for (Index part = leak(i, random); double(part) < parts; ++part)
+      problem.a(i, (i + 1 + Index(random() % std::min(reach, n))) % n) -= 1 / parts;
+  }
+  const Problem chain = seed / 6 % 2 ? turned_over(problem) : problem;
+  return changed(chain, to_decimals(decimals));
+}
+
+TEST(ShortNumbers, OfMarkovChainsWithAnyLeaksAreSolved) {
+  const std::pair<const char*, std::function<Index(Index, std::mt19937_64&)>> leaks[] = {
+      {"one state leaks", [](Index i, auto&) { return i == 0; }},
+      {"three leak", [](Index i, auto&) { return i < 3 ? 1 + i : 0; }},
+      {"all leak alike", [](Index, auto&) { return 1; }},
+      {"all leak at random", [](Index, auto& random) { return Index(random() % 6); }}};
+  for (const auto& leak : leaks) {
+    for (const int decimals : {2, 3}) {
+      for (const Index reach : {3, 6, 1000}) {
+        expect_all(true, fmt::format("a chain of {} decimals to {}, {}", decimals, reach, leak.first),
+                   [&](Seed seed) {
+                     return markov_chain(30 + order_for(seed), decimals, reach, seed, leak.second);
+                   });
+      }
+    }
+  }
+}
+
+TEST(Certificate, ServesOnlyTheErrorsThatItWasJudgedFor) {
+  const Problem body = saved_as("{:.3e}", network(100, 1000, 1));
+  RemoteSystem<double> system = body.factored<float>();
+  system.entry_errors.scrutiny = Scrutiny::none;
+  const Answer<double> vouched_for = find_answer(system, body.b);
+  ASSERT_EQ(vouched_for.verdict, Verdict::solved);
+  system.certificate = vouched_for.certificate();
+  system.entry_errors.scrutiny = Scrutiny::short_numbers;
+  EXPECT_EQ(find_answer(system, body.b).verdict, Verdict::undetermined);
+}
+
+}  // namespace
+}  // namespace farsolve::numeric

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <random>
+
+#include "numeric/last_digits.hpp"
+#include "tests/unit/numeric/refinement/ladder.hpp"
+#include "tests/unit/numeric/refinement/supports.hpp"
+
+// Systems whose numbers are short, and how often their verdicts are wrong.
+namespace farsolve::numeric {
+
+// A format of fmt's, or "single", or "single as text".
+inline Problem saved_as(std::string_view form, const Problem& problem) {
+  for (double& number : problem.stored.buffer().as<double>()) {
+    number = form == "single"           ? float(number)
+             : form == "single as text" ? std::stod(fmt::format("{}", float(number)))
+                                        : std::stod(fmt::format(fmt::runtime(form), number));
+  }
+  return problem;
+}
+
+// Each unknown is joined to so many after it, by springs of 1 to 10 that are multiples of `step`, if there is
+// one.
+inline Problem network(Index n, Index reach, std::uint64_t seed, double step = 0) {
+  const Problem problem(n);
+  std::fill_n(problem.stored.data, n * n, 0);
+  std::mt19937_64 random(seed);
+  for (Index i = 0; i < n; ++i) {
+    problem.b(i, 0) = (i == 0) - (i == n - 1);
+    for (Index j = i + 1; j < std::min(n, i + 1 + reach); ++j) {
+      double spring = 1 + 9 * double(random() >> 11) * 0x1p-53;
+      if (step > 0) spring = step * std::round(spring / step);
+      problem.a(i, j) = problem.a(j, i) = -spring, problem.a(i, i) += spring, problem.a(j, j) += spring;
+    }
+  }
+  return problem;
+}
+
+// A worker looks at each part. Here all of the matrix is one.
+inline Verdict verdict_on(const Problem& problem, std::uint64_t way) {
+  const bool is_short = looks_rounded(problem.stored.buffer().as<const double>());
+  const EntryErrors errors{.scrutiny = is_short ? Scrutiny::short_numbers : Scrutiny::usual};
+  return climb_ladder(problem, {.transpose = way % 2 == 1,
+                                .low_rank = way % 3 > 0,
+                                .entry_errors = errors,
+                                .fine_copy = way % 3 > 1})
+      .verdict;
+}
+
+// Of the systems that `draw` gives. FARSOLVE_DRAWS asks for more than the usual, from FARSOLVE_FIRST_DRAW on.
+inline Index count_of_others(bool is_solved, std::string_view name,
+                             const std::function<Problem(std::uint64_t)>& draw) {
+  const char* const asked = std::getenv("FARSOLVE_DRAWS");
+  const char* const from = std::getenv("FARSOLVE_FIRST_DRAW");
+  const std::uint64_t first = from ? std::atoi(from) : asked ? 1001 : 1, draws = asked ? std::atoi(asked) : 6;
+  Index others = 0;
+  for (std::uint64_t seed = first; seed < first + draws; ++seed)
+    others += (verdict_on(draw(seed), seed) == Verdict::solved) != is_solved;
+  if (asked) fmt::print("{}: {} of {} {}\n", name, others, draws, is_solved ? "refused" : "solved");
+  return others;
+}
+
+inline Index order_for(std::uint64_t seed) { return 30 + Index(seed * 37 % 170); }
+
+}  // namespace farsolve::numeric
