@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "core/validation.hpp"
+#include "matrix/models/in_turn.hpp"
 #include "matrix/models/models.hpp"
 
 namespace farsolve::job {
@@ -35,8 +36,66 @@ void ModelReferee::hear(const pb::ModelReport& report) {
   }
   changed_.notify();
   if (trouble_) throw Failure({Code::unavailable, *trouble_});
-  for (int i = 0; i < report.parts_size(); ++i)
-    first_claims_.try_emplace(report.parts(i), Claim{report.worker(), report.checksums(i)});
+  const std::uint64_t processor = processor_of(report.worker());
+  for (int i = 0; i < report.parts_size(); ++i) {
+    first_claims_.try_emplace(report.parts(i), Claim{report.worker(), report.checksums(i)})
+        .first->second.processors.insert(processor);
+  }
+}
+
+std::uint64_t ModelReferee::processor_of(const std::string& worker) const {
+  const std::vector<Member> workers = services_.directory.workers();
+  const auto member = std::ranges::find(workers, worker, &Member::name);
+  return member == workers.end() ? 0 : member->processor;
+}
+
+Result<With<pb::ModelTrial>> ModelReferee::ask(const Member& worker, const pb::Job& job, Index part) const {
+  pb::TryModel request;
+  *request.mutable_model() = job.matrix().computed();
+  request.set_n(job.n());
+  request.set_dtype(job.matrix().dtype());
+  request.set_part(part);
+  return services_.rpc.call<pb::ModelTrial>(worker.address, request,
+                                            matrix::longest_call(services_.settings));
+}
+
+void ModelReferee::confirm(const pb::Job& job) {
+  constexpr Index kMostAsked = 4;
+  if (first_claims_.empty()) return;
+  const auto parts_unknown_to = [this](std::uint64_t processor) {
+    std::vector<Index> parts;
+    for (const auto& [part, claim] : first_claims_) {
+      if (!claim.processors.contains(processor)) parts.push_back(part);
+    }
+    return parts;
+  };
+  for (const std::uint64_t processor : first_claims_.begin()->second.processors) {
+    if (parts_unknown_to(processor).empty()) return;
+  }
+  std::map<std::uint64_t, std::vector<Member>> kinds;
+  for (const Member& worker : services_.directory.workers()) {
+    if (worker.live && is_fit(worker, job)) kinds[worker.processor].push_back(worker);
+  }
+  if (kinds.empty()) throw Failure(error(Code::unavailable, "no live worker can run the model"));
+  const std::vector<Member> alike =
+      std::ranges::max_element(kinds, {}, [](const auto& kind) { return kind.second.size(); })->second;
+  const std::vector<Index> parts = parts_unknown_to(alike[0].processor);
+  for_each_index(std::ssize(parts), std::ssize(alike), [&](Index k) {
+    std::vector<Member> asked;
+    std::vector<Address> addresses;
+    for (Index i = 0; i < kMostAsked; ++i) {
+      const std::size_t place = (i == 0 ? std::uint64_t(k) : services_.runtime.random()) % alike.size();
+      addresses.push_back(asked.emplace_back(alike[place]).address);
+    }
+    const auto evaluate = [&](Index i) {
+      const pb::ModelTrial trial = ask(asked[i], job, parts[k])->message;
+      pb::ModelReport report;
+      report.set_worker(asked[i].name);
+      if (trial.has_fault()) return *report.mutable_fault() = trial.fault(), report;
+      return report.add_parts(parts[k]), report.add_checksums(trial.checksum()), report;
+    };
+    hear(matrix::first_in_turn(services_.rpc, addresses, kTimeForStragglers, evaluate).value());
+  }).value();
 }
 
 void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& fault) {
