@@ -193,23 +193,25 @@ bool scatter_too_little(const Lines& lines) {
 bool come_from(const Lines& lines, Shortening shortening) {
   if (lines.empty()) return true;
   Wide off = 0, leeway = 0, squares = 0;
-  Index within = 0, zeros = 0;
+  Lines explained;
+  Index zeros = 0;
   for (const Line* line : lines) {
     if (!line->may_come_from(shortening)) continue;
-    ++within, zeros += line->sum == 0;
+    explained.push_back(line), zeros += line->sum == 0;
     if (line->variance == 0) continue;
     const Wide own = line->sum - line->mean(shortening),
                beyond = std::max<Wide>(0, std::abs(own) - line->leeway(shortening));
     off += own / std::sqrt(line->variance), squares += beyond * beyond / line->variance;
     leeway += (line->leeway(shortening) + std::abs(line->mean(shortening)) / 10) / std::sqrt(line->variance);
   }
-  if (chance_of_scatter(std::max(1., double(squares / Wide(2 * within))), double(within)) < kHardlyForScatter)
+  const Index within = std::ssize(explained);
+  if (4 * within < 3 * std::ssize(lines) ||
+      chance_of_scatter(std::max(1., double(squares / Wide(2 * within))), double(within)) < kHardlyForScatter)
     return false;
   // Whole numbers count as exact, unless nearly all their sums speak against it.
   if (lines[0]->is_whole && (within < 8 || 3 * zeros > within)) return false;
-  return 4 * within >= 3 * std::ssize(lines) &&
-         std::abs(off) <= leeway + kDeviationsOfMean * std::sqrt(Wide(within)) &&
-         !too_many_are_equal(lines, shortening);
+  return std::abs(off) <= leeway + kDeviationsOfMean * std::sqrt(Wide(within)) &&
+         !too_many_are_equal(explained, shortening);
 }
 
 // Returns the most that it may be, beside a line's magnitudes, or zero if there is none.

@@ -118,7 +118,7 @@ class Inspection {
   // The stiffness that errors give the softest motion, if that may be all it has.
   std::optional<double> run() {
     const bool rows_cancel = fetch_columns();
-    if (!has_gap_ && !may_be_of_many_bodies(motions_) && columns_.found.formats[0].empty()) return {};
+    if (!has_soft_ones_ && columns_.found.formats[0].empty()) return {};
     const bool columns_cancel = columns_.median_share() < kCancelled;
     std::optional<double> stiffness = has_gap_ ? held_by_last_digits() : std::nullopt;
     if (!stiffness && !rows_cancel && !columns_cancel) return {};
@@ -185,8 +185,7 @@ class Inspection {
     if (side.sums.empty() || side.found.kinds.empty()) return {};
     // True entries scatter too. Noise would have spoilt the other side's sums as much.
     const bool may_be_noise =
-        (has_gap_ || may_be_of_many_bodies(motions_)) && !is_smooth(side.sums) &&
-        !side.has_more_than_noise() &&
+        has_soft_ones_ && !is_smooth(side.sums) && !side.has_more_than_noise() &&
         (std::ranges::any_of(other.found.kinds,
                              [](LineSums::Kind kind) { return kind >= LineSums::rounding; }) ||
          other.median_share() > 10 * side.median_share());
@@ -206,7 +205,7 @@ class Inspection {
                           (rows_.scales[i] * side.sums[i] * columns_.scales[i]);
       stiffness += spring, variance += std::norm(spring);
     }
-    const Wide by_chance = has_gap_ ? std::sqrt(variance) : 0;
+    const Wide by_chance = has_soft_ones_ ? 2 * std::sqrt(variance) : 0;
     if (largest == 0 || (has_support && (std::abs(stiffness) + by_chance) * motions_.compliances[0] < 0.5))
       return {};
     return double(largest);
@@ -277,6 +276,7 @@ class Inspection {
   const double compliance_;
   const Index n_ = system_.n();
   const bool has_gap_ = motions_.stand_apart && n_ >= kLeastOrderForGaps;
+  const bool has_soft_ones_ = has_gap_ || may_be_of_many_bodies(motions_);
   Side<E> rows_{motions_.load, system_.scaling.row_exponents, system_.seed};
   Side<E> columns_{motions_.softest, system_.scaling.col_exponents, system_.seed};
 };
