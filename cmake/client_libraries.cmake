@@ -11,6 +11,10 @@ target_include_directories(stand_in PUBLIC .)
 set_target_properties(stand_in PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
 add_library(farsolve_lapack SHARED clients/lapack/lapacke.cpp clients/lapack/real_lapack.cpp clients/lapack/routines.cpp)
 add_library(farsolve_scalapack SHARED clients/scalapack/routines.cpp)
+add_library(farsolve_keep_lapack SHARED clients/lapack/keep_lapack.cpp)
+set_target_properties(farsolve_keep_lapack PROPERTIES SOVERSION 0)
+target_link_libraries(farsolve_lapack PRIVATE -Wl,--push-state,--no-as-needed farsolve_keep_lapack -Wl,--pop-state)
+target_link_options(farsolve_lapack PRIVATE LINKER:--undefined=lsamen_)
 foreach(library farsolve_lapack farsolve_scalapack)
   target_link_libraries(${library} PRIVATE stand_in farsolve_shared)
   set_target_properties(${library} PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN
@@ -21,7 +25,7 @@ add_library(farsolve_fortran STATIC clients/fortran/farsolve.f90)
 set_target_properties(farsolve_fortran PROPERTIES COMPILE_OPTIONS "-Wall;-Werror;-std=f2018;-frecursive"
                       Fortran_MODULE_DIRECTORY ${CMAKE_BINARY_DIR}/include/farsolve)
 
-set(libraries farsolve_shared farsolve_static farsolve_lapack farsolve_scalapack farsolve_fortran)
+set(libraries farsolve_shared farsolve_static farsolve_keep_lapack farsolve_lapack farsolve_scalapack farsolve_fortran)
 set_target_properties(${libraries} PROPERTIES POSITION_INDEPENDENT_CODE ON)
 set_target_properties(${libraries} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib
                       ARCHIVE_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)

@@ -489,6 +489,19 @@ paths:
           description: The verified result.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/pin:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Renews or ends the pin of a solved or failed job on its matrix, and makes no job. Any other job stays as it is.
+      description: A matrix that was a cache first gets its parity back, and counts against the quota again. One that is gone is `not_found`.
+      parameters:
+        - {$ref: "#/components/parameters/input"}
+        - {name: keep, in: query, description: "For at least so long from now, such as 12h. `none` ends the pin.", schema: {type: string}}
+        - {name: held, in: query, description: "With 1, the matrix stays after the pin's end for as long as there is room.", schema: {type: integer, enum: [0, 1]}}
+        - {name: can_send, in: query, description: "With 1, a job whose own matrix is gone answers `takes_parts`. Submit it again as it was, and repeat this.", schema: {type: integer, enum: [0, 1]}}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/solve:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:

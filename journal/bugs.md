@@ -348,3 +348,15 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 2071 [Python raised TypeError when the voters failed](2071-python-raised-typeerror-when-the-voters-failed.md)
 - 2072 [Python could not repeat a load case after its base was deleted](2072-python-could-not-repeat-a-load-case-after-its-base-was-deleted.md)
 - 2073 [init wrote a second file for a renamed worker](2073-init-wrote-a-second-file-for-a-renamed-worker.md)
+- 2000 [The stand-ins deleted the only copy of a matrix](2000-the-stand-ins-deleted-the-only-copy.md)
+- 2001 [A living program lost its matrix to an outage or its quota of jobs](2001-a-living-program-lost-its-pin.md)
+- 2002 [A repeated factorisation stored nothing, and a load case kept nothing](2002-a-repeated-factorisation-stored-nothing.md)
+- 2003 [A failed call of a stand-in destroyed A](2003-a-failed-call-destroyed-a.md)
+- 2004 [`p?gesv` overwrote A and kept only a cache](2004-pgesv-kept-only-a-cache.md)
+- 2005 [A saved handle or a pickle reached another matrix](2005-a-saved-handle-reached-another-matrix.md)
+- 2006 [Determinants of 0, or of the wrong sign, under the stand-in](2006-determinants-under-the-stand-in.md)
+- 2007 [A program with 64-bit integers got a 32-bit LAPACK](2007-a-64-bit-program-got-a-32-bit-lapack.md)
+- 2008 [LAPACK's drivers dropped the stand-in's INFO](2008-drivers-dropped-our-info.md)
+- 2009 [A Python program crashed as it exited](2009-python-crashed-at-its-exit.md)
+- 2010 [Three faults of a handle that factors](2010-three-small-faults-of-handles.md)
+- 2011 [What held factors deleted too soon, or ignored](2011-what-held-factors-deleted-or-ignored.md)

@@ -23,6 +23,9 @@ inline void check(bool holds, const char* otherwise) {
 // Before the first connection. It does its work once.
 void prepare_process();
 
+// Returns once no other thread is under a ForkGuard. Each then stays at its next one until the process ends.
+void halt_other_threads();
+
 // The caller's rounding mode would change the numbers that are read from a reply, such as the time that tells
 // one job from another. So a call, and each thread that it starts, has the default one, and no traps.
 class OwnArithmetic {

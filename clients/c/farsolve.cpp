@@ -2,6 +2,8 @@
 
 #pragma GCC visibility push(default)
 #include "clients/c/farsolve.h"
+
+#include "clients/c/calls/farsolve_calls.h"
 #pragma GCC visibility pop
 
 #include <pthread.h>
@@ -20,15 +22,18 @@
 namespace farsolve::c_library {
 namespace {
 
-// So that no small number, such as a variable that was never set, is a handle.
-constexpr farsolve_job kFirstHandle = 0x6661727300000001;
 constexpr Index kLargestStride = Index(1) << 38;
+
+// Each process counts from its own, so that one which was saved in a file, or sent to another process, names
+// no job there. No small number, such as a variable that was never set, is a handle.
+farsolve_job first_handle() {
+  std::random_device random;
+  return std::uniform_int_distribution(farsolve_job(1) << 60, farsolve_job(7) << 60)(random);
+}
 
 class Handles {
  public:
-  explicit Handles(farsolve_job first) : first_(first), next_(first) {}
-
-  farsolve_job next() const { return next_; }
+  explicit Handles(const Handles* of_parent) : of_parent_(of_parent) {}
 
   template <class Open>
   void add(farsolve_job* handle, Open open) {
@@ -37,6 +42,7 @@ class Handles {
     check_headroom(0);
     std::shared_ptr<OpenJob> job = open();
     const std::lock_guard lock(mutex_);
+    if (first_ == 0) first_ = next_ = first_handle();
     jobs_[next_] = std::move(job);
     *handle = next_++;
   }
@@ -57,28 +63,33 @@ class Handles {
   Jobs::iterator find(farsolve_job handle) {
     const auto found = jobs_.find(handle);
     if (found != jobs_.end()) return found;
-    check(handle >= kFirstHandle && handle < next_, "that is not the handle of a job");
-    check(handle >= first_, "the job's handle is from before a fork; open its id again in this process");
-    throw Failure({Code::invalid, "the job's handle has been closed"});
+    check(!has_issued(handle), "the job's handle has been closed");
+    for (const Handles* earlier = of_parent_; earlier; earlier = earlier->of_parent_)
+      check(!earlier->has_issued(handle),
+            "the job's handle is from before a fork; open its id again in this process");
+    throw Failure({Code::invalid,
+                   "that is not the handle of a job in this process; a later run finds a job by its id"});
   }
 
+  bool has_issued(farsolve_job handle) const { return handle >= first_ && handle < next_; }
+
+  const Handles* const of_parent_;
   std::mutex mutex_;
   Jobs jobs_;
-  const farsolve_job first_;
-  farsolve_job next_;
+  farsolve_job first_ = 0, next_ = 0;
 };
 
 // Never destroyed: threads may outlive main(). A forked child has none of its parent's jobs' threads, and
 // would wait for them for ever.
 Handles* own_handles = nullptr;
 [[maybe_unused]] const int registered = pthread_atfork(nullptr, nullptr, [] {
-  if (own_handles) own_handles = new Handles(own_handles->next());
+  if (own_handles) own_handles = new Handles(own_handles);
 });
 
 Handles& handles() {
   prepare_process();
   const ForkGuard guard;
-  [[maybe_unused]] static const bool made = (own_handles = new Handles(kFirstHandle));
+  [[maybe_unused]] static const bool made = (own_handles = new Handles(nullptr));
   return *own_handles;
 }
 
@@ -163,6 +174,15 @@ void deliver(const client::HeldAnswer& answer, const Numbers& x) {
   const auto overflows = [](double number) { return std::abs(number) > std::numeric_limits<float>::max(); };
   if (std::ranges::any_of(answer.x.as<const double>(), overflows))
     throw Failure({Code::failed, "x is too large for single precision"});
+  for (Index j = 0; j < answer.cols; ++j) {
+    double largest = 0;
+    for (Index i = 0; i < answer.rows; ++i) {
+      for (Index part = 0; part < numbers_per_entry(answer.dtype); ++part)
+        largest = std::max(largest, std::abs(answer.view().at(i, j)[part]));
+    }
+    if (largest > 0 && largest < std::numeric_limits<float>::min())
+      throw Failure({Code::failed, "x is too small for single precision"});
+  }
   copy_entries<float>(answer.view(), x.view);
 }
 
@@ -186,9 +206,8 @@ Json solved(OpenJob& job, std::optional<Seconds> timeout) {
 int factor(farsolve_job job, const farsolve_array* a) {
   return as_code([&] {
     const std::shared_ptr<OpenJob> open = handles()[job];
-    open->factor(a ? std::function([a] { return numbers_of(*a); }) : nullptr);
-    solved(*open, {});
-    open->get_ready();
+    const Json ended = open->factor(a ? std::function([a] { return numbers_of(*a); }) : nullptr);
+    if (ended.at("state") != "solved") throw_ending(*open, ended);
   });
 }
 
@@ -366,6 +385,10 @@ int farsolve_solve(farsolve_job job, farsolve_array a, farsolve_array b, farsolv
 int farsolve_lu_factor(farsolve_job job, farsolve_array a) { return factor(job, &a); }
 
 int farsolve_factor(farsolve_job job) { return factor(job, nullptr); }
+
+int farsolve_hold_only_copy(int64_t job, int pin_outlasts_handle) {
+  return as_code([&] { handles()[job]->hold_only_copy(pin_outlasts_handle); });
+}
 
 int farsolve_lu_solve(farsolve_job job, int trans, farsolve_array b, farsolve_array x) {
   return as_code([&] {

@@ -144,7 +144,8 @@ int farsolve_result(farsolve_job job, farsolve_array x);
  * second after blocks or patches. They return once A is saved and factored, or is found FARSOLVE_SINGULAR.
  *
  * If the id was made up, A is deleted when the handle is closed or the program exits. After a crash it stays
- * for the option `keep`, by default 12h. With an id of yours it stays for `keep`, by default 7d. */
+ * pinned for the option `keep`, by default 12h. With an id of yours it is pinned while the handle is open,
+ * and for at least `keep`, by default 7d. */
 int farsolve_lu_factor(farsolve_job job, farsolve_array a);
 int farsolve_factor(farsolve_job job);
 /* Solves A x = b, A^T x = b or A^H x = b, for a `trans` of 'N', 'T' or 'C'. The job may be any whose matrix

@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <thread>
 
+#include "clients/c/entry.hpp"
+
 namespace farsolve {
 namespace {
 
@@ -62,6 +64,8 @@ void see_to_the_thread_s_end() {
 }
 
 }  // namespace
+
+void c_library::halt_other_threads() { before_fork(); }
 
 ForkGuard::ForkGuard() {
   see_to_the_thread_s_end();

@@ -1,5 +1,6 @@
 #include "clients/c/leases.hpp"
 
+#include <openssl/crypto.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -8,36 +9,46 @@
 
 #include "client/held/factor.hpp"
 #include "client/jobs.hpp"
+#include "clients/c/forked_children.hpp"
 #include "core/api/keep.hpp"
 #include "core/fork_guard.hpp"
 
 namespace farsolve::c_library {
 namespace {
 
-constexpr Seconds kTimeToDelete{5};
-// Of the time for which the matrix is pinned. So a long outage does not let it expire.
+constexpr Seconds kTimeToPart{5}, kLookForChildren{0.25};
+// Of the time for which the matrix is pinned.
 constexpr double kUntilRenewal = 1.0 / 4, kUntilRetry = 1.0 / 100;
 
 class Lease {
  public:
-  Lease(std::string id, std::string keep, Connect connect)
-      : id_(std::move(id)), keep_(std::move(keep)), connect_(std::move(connect)) {}
+  Lease(const LeaseTerms& terms, Connect connect) : terms_(terms), connect_(std::move(connect)) {}
 
-  // Whatever goes wrong, the matrix expires in the end.
   void run() noexcept {
-    const auto is_over = [this](Seconds wait) {
-      std::unique_lock lock(mutex_);
-      return changed_.wait_for(lock, wait, [this] { return is_ending_; });
-    };
-    for (double share = kUntilRenewal; !is_over(share * time_);)
-      share = succeeds([this] { renew(); }) ? kUntilRenewal : kUntilRetry;
-    bool is_done = try_to_delete();
     std::unique_lock lock(mutex_);
-    has_ended_ = true;
+    Instant due = in(terms_.first_renewal.value_or(kUntilRenewal * time_));
+    while (!changed_.wait_until(lock, due, [this] { return is_ending_; })) {
+      lock.unlock();
+      due = renew([this] { return renewer_; });
+      lock.lock();
+    }
     lock.unlock();
-    changed_.notify_all();
-    for (Seconds left = time_; !is_done && left > Seconds(0); left -= kTimeToDelete)
-      std::this_thread::sleep_for(kTimeToDelete), is_done = try_to_delete();
+    while (parting_ == Parting::unpin && children_->may_live()) {
+      let_the_caller_go();
+      if (in({}) >= due) due = renew(connect_);
+      std::this_thread::sleep_for(kLookForChildren);
+    }
+    // Whatever goes wrong, the pin lapses in the end.
+    for (const Instant lapse = in(time_); !try_to_part() && in({}) < lapse;)
+      let_the_caller_go(), std::this_thread::sleep_for(kTimeToPart);
+    let_the_caller_go();
+  }
+
+  // Only before end().
+  void set_parting(Parting parting) {
+    const std::lock_guard lock(mutex_);
+    parting_ = parting;
+    if (parting == Parting::unpin && !children_) children_.emplace();
   }
 
   void end() {
@@ -53,53 +64,44 @@ class Lease {
   }
 
  private:
+  static Instant in(Seconds time) { return Instant(std::chrono::steady_clock::now()) + time; }
+
   static bool succeeds(const auto& step) try { return step(), true; } catch (const std::exception&) {
     return false;
   }
 
+  void let_the_caller_go() {
+    const std::lock_guard lock(mutex_);
+    has_ended_ = true;
+    changed_.notify_all();
+  }
+
+  // Returns when to do it again.
+  Instant renew(const auto& connect) {
+    const auto ask = [&] { client::pin(*connect(), terms_.id, terms_.input, {terms_.keep, true}).value(); };
+    return in(succeeds(ask) ? kUntilRenewal * time_ : std::min(kUntilRetry * time_, LeaseTerms::kSoon));
+  }
+
   // Returns false if that is worth repeating.
-  bool try_to_delete() {
+  bool try_to_part() {
+    if (parting_ == Parting::nothing) return true;
     return succeeds([this] {
-      const auto erase = [cluster = connect_()](const std::string& id) {
-        const auto erased = client::erase(*cluster, id);
-        if (!erased && erased.error().code == Code::unavailable) throw Failure(erased.error());
-      };
-      erase(id_);
-      for (const std::string& id : renewals_) erase(id);
+      const auto pin = parting_ == Parting::unpin ? client::Pin{"none", true} : client::Pin{.held = false};
+      const auto done = parting_ == Parting::erase ? client::erase(*connect_(), terms_.id)
+                                                   : client::pin(*connect_(), terms_.id, terms_.input, pin);
+      if (!done && done.error().code == Code::unavailable) done.value();
     });
   }
 
-  // A matrix stays for the longest time that any job asks for, and one that waits in the queue holds it too.
-  void renew() {
-    const auto is_pending = [this](const std::string& id) {
-      const auto job = client::status(*renewer_, id);
-      return job && job->at("state") != "uploading" && !client::has_ended(job.value());
-    };
-    if (is_pending(renewals_.empty() ? id_ : renewals_.back())) return;
-    const client::Json factored = client::status(*renewer_, id_).value();
-    if (factored.at("state") != "solved") return;
-    const client::RowsInMemory zeros = client::no_load(factored.at("n"));
-    const client::Submission renewal{.id = renewals_.emplace_back(client::generate_job_id()),
-                                     .matrix_of = id_,
-                                     .rhs = &zeros,
-                                     .label = "keeps the matrix of " + id_,
-                                     .keep = keep_};
-    client::submit(*renewer_, renewal, {}).value();
-    std::erase_if(renewals_, [&](const std::string& id) {
-      if (id == renewal.id) return false;
-      const auto erased = client::erase(*renewer_, id);
-      return erased || erased.error().code == Code::not_found;
-    });
-  }
-
-  const std::string id_, keep_;
+  const LeaseTerms terms_;
   const Connect connect_;
-  const Seconds time_{parse_keep(keep_).value()};
+  const Seconds time_{parse_keep(terms_.keep).value()};
   const std::shared_ptr<client::Failover> renewer_ = connect_();
-  std::vector<std::string> renewals_;  // the ids of the load cases that may pin it too
 
   std::mutex mutex_;
   std::condition_variable changed_;
+  Parting parting_ = Parting::nothing;
+  std::optional<ForkedChildren> children_;
   bool is_ending_ = false, has_ended_ = false;
 };
 
@@ -117,7 +119,7 @@ void with_leases(const std::function<void(Leases&)>& change) {
 }
 
 void end_all(const Leases& leases) {
-  const Instant deadline = Instant(std::chrono::steady_clock::now()) + kTimeToDelete;
+  const Instant deadline = Instant(std::chrono::steady_clock::now()) + kTimeToPart;
   for (const auto& [id, lease] : leases) lease->end();
   for (const auto& [id, lease] : leases) lease->await_end(deadline);
 }
@@ -129,14 +131,21 @@ void end_at_exit() noexcept try {
 } catch (const std::bad_alloc&) {
 }
 
+// As the library is loaded, so that the program's own handlers and destructors come first, and may still
+// solve. OpenSSL's cleanup then comes later, or never.
+[[gnu::constructor(101)]] void see_to_the_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  std::atexit(end_at_exit);
+}
+
 }  // namespace
 
-void take_lease(const std::string& id, const std::string& keep, const Connect& connect) {
-  const auto lease = std::make_shared<Lease>(id, keep, connect);
+void take_lease(const std::string& name, const LeaseTerms& terms, const Connect& connect) {
+  const auto lease = std::make_shared<Lease>(terms, connect);
   with_leases([&](Leases& leases) {
-    [[maybe_unused]] static const int registered = std::atexit(end_at_exit);
-    if (leases.contains(id)) return;
-    Leases entry{{id, lease}};
+    if (leases.contains(name)) return leases[name]->set_parting(terms.parting);
+    lease->set_parting(terms.parting);
+    Leases entry{{name, lease}};
     std::thread([lease] {
       sigset_t all;  // the program's signals are for its own threads
       ::sigfillset(&all), ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
@@ -146,9 +155,10 @@ void take_lease(const std::string& id, const std::string& keep, const Connect& c
   });
 }
 
-bool end_lease(const std::string& id) {
+bool end_lease(const std::string& name, std::optional<Parting> parting) {
   Leases ended;
-  with_leases([&](Leases& leases) { ended.insert(leases.extract(id)); });
+  with_leases([&](Leases& leases) { ended.insert(leases.extract(name)); });
+  if (parting && !ended.empty()) ended[name]->set_parting(*parting);
   end_all(ended);
   return !ended.empty();
 }

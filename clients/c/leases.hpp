@@ -2,16 +2,34 @@
 
 #include "client/http/failover.hpp"
 
-// The factored matrices that this process has given no name. Nobody else can free them, so each is pinned for
-// a time that a thread renews while the process lives. They are deleted when it exits, and expire if it
-// crashes. A forked child has none of its parent's.
+// The factored matrices that this process holds. Each is pinned for a time, which a thread renews. A pin that
+// lapses all the same leaves a cache, which the next renewal pins again. Leases end when the process exits. A
+// forked child has none of its parent's.
 namespace farsolve::c_library {
 
 using Connect = std::function<std::shared_ptr<client::Failover>()>;
 
-// The job need not exist yet. Does nothing if it has a lease already. Throws Failure.
-void take_lease(const std::string& id, const std::string& keep, const Connect& connect);
-// Deletes the job, and waits a few seconds at most for that. Returns whether it had a lease.
-bool end_lease(const std::string& id);
+// What the end of a lease does.
+enum class Parting {
+  erase,   // deletes the job, which has no name for anybody to come back to
+  expire,  // lets the matrix go with its pin
+  unpin,   // makes it a cache, once the children that were forked meanwhile have ended too
+  nothing,
+};
+
+struct LeaseTerms {
+  static constexpr Seconds kSoon{60};
+
+  std::string id;
+  std::string input;  // empty if the job need not exist yet
+  std::string keep;
+  Parting parting;
+  std::optional<Seconds> first_renewal = {};  // if the pin is not new
+};
+
+// If there is one of that name already, it only gets the new parting. Throws Failure.
+void take_lease(const std::string& name, const LeaseTerms& terms, const Connect& connect);
+// Waits a few seconds at most for the parting. Returns whether there was such a lease.
+bool end_lease(const std::string& name, std::optional<Parting> parting = {});
 
 }  // namespace farsolve::c_library

@@ -7,18 +7,60 @@
 
 namespace farsolve::c_library {
 
-void OpenJob::factor(const std::function<Numbers()>& checked_a) {
-  const Endpoints endpoints = endpoints_;
-  const auto connect = [endpoints] {
+Json OpenJob::factor(const std::function<Numbers()>& checked_a) {
+  if (const std::lock_guard lock(mutex_); submission_.transpose)
+    throw Failure({Code::invalid, "a factorisation takes no transpose; give 'T' or 'C' to each solve"});
+  const std::string keep = keep_for_factors();
+  if (id_is_made_up_ && !has_offered_loads_) lease({id_, "", keep, Parting::erase});
+  const Status committed = capture([&] { commit_without_loads(checked_a); });
+  // Another process has committed it with loads.
+  if (!committed && committed.error().code == Code::conflict && !committed_)
+    end_lease(lease_, Parting::nothing);
+  committed.value();
+  const Json job = wait({});
+  if (job.at("state") != "solved") return job;
+
+  lease({id_, job.at("input_sha256"), keep, id_is_made_up_ ? Parting::erase : Parting::expire});
+  client::pin_factored(cluster_, job, {keep, true}, [&] {
+    if (blocks_ && !checked_a) takes_blocks_ = true, blocks_->send_again_what_is_put();
+    commit_without_loads(checked_a);
+  });
+  client::HeldMatrix matrix = client::HeldMatrix::of(job);
+  client::get_ready(cluster_, matrix);
+  const std::lock_guard lock(mutex_);
+  held_ = matrix;
+  return job;
+}
+
+void OpenJob::hold_only_copy(bool pin_outlasts_handle) {
+  const Parting parting = pin_outlasts_handle ? Parting::nothing : Parting::unpin;
+  if (committed_) {
+    const client::HeldMatrix matrix = held_matrix();
+    const std::string keep = keep_for_factors();
+    if (has_offered_loads_) client::pin_factored(cluster_, matrix.document(), {keep, true}, nullptr);
+    return lease({id_, matrix.input, keep, parting});
+  }
+  // A pin that is there already is another process's. If none can be had, the cache still serves.
+  const Json job = status();
+  const bool is_pinned = job.at("matrix").is_null() || job["matrix"].at("pinned");
+  lease({id_, client::HeldMatrix::of(job).input, client::kKeepOwn, is_pinned ? Parting::nothing : parting,
+         is_pinned ? LeaseTerms::kSoon : Seconds(0)});
+}
+
+std::string OpenJob::keep_for_factors() {
+  const std::lock_guard lock(mutex_);
+  return client::keep_for_factors(submission_.keep, id_is_made_up_ ? client::kKeepOwn : client::kKeepNamed);
+}
+
+void OpenJob::lease(const LeaseTerms& terms) {
+  take_lease(lease_, terms, [endpoints = endpoints_] {
     return std::make_shared<client::Failover>(endpoints.all, endpoints.login,
                                               client::Failover::Reach::any_worker);
-  };
-  {
-    const std::lock_guard lock(mutex_);
-    submission_.keep =
-        client::keep_for_factors(submission_.keep, id_is_made_up_ ? client::kKeepOwn : client::kKeepNamed);
-    if (id_is_made_up_) take_lease(id_, submission_.keep, connect);
-  }
+  });
+}
+
+void OpenJob::commit_without_loads(const std::function<Numbers()>& checked_a) {
+  const std::shared_ptr<void> until_it_returns(nullptr, [this](void*) { is_factoring_ = false; });
   is_factoring_ = true;
   if (model_ && !checked_a) return commit_model();
   client::RowsInMemory zeros = client::no_load(order());
@@ -42,15 +84,13 @@ client::HeldMatrix OpenJob::held_matrix() {
   return client::HeldMatrix::of(wait({}));
 }
 
-void OpenJob::get_ready() {
-  client::HeldMatrix matrix = held_matrix();
-  client::get_ready(cluster_, matrix);
-  const std::lock_guard lock(mutex_);
-  held_ = matrix;
-}
-
 client::HeldAnswer OpenJob::solve(const client::RowSource& b, Trans trans) {
   client::HeldMatrix matrix = held_matrix();
+  if (awaits_commit_ && !takes_blocks_) {  // the other senders of a run set them too
+    throw Failure({Code::invalid,
+                   "a solve has the entry_error and the scales of its factorisation; set them before that, "
+                   "or on a job from farsolve_open_on"});
+  }
   client::HeldAnswer answer = client::solve_held(cluster_, matrix, b, trans);
   const std::lock_guard lock(mutex_);
   held_ = matrix;

@@ -78,6 +78,7 @@ void note_failure_in(std::atomic<bool>& failed, Step step) {
 OpenJob::OpenJob(const std::string& id)
     : id_(id.empty() ? client::generate_job_id() : id),
       id_is_made_up_(id.empty()),
+      lease_(client::generate_job_id()),
       cluster_(endpoints_.all, endpoints_.login, client::Failover::Reach::any_worker),
       submission_{.id = id_, .least_memory = kRhsMemory} {}
 
@@ -198,7 +199,7 @@ void OpenJob::flush() {
 }
 
 void OpenJob::close() {
-  if (id_is_made_up_ && end_lease(id_)) return;
+  if (end_lease(lease_)) return;
   if (!takes_blocks_) return;
   blocks_->flush();
   if (!blocks_->has_blocks() || broken_off_ || commit_failed_) return;
@@ -233,7 +234,7 @@ void OpenJob::set(std::string_view option, const std::string& value) {
     const char* const end = value.data() + value.size();
     if (std::from_chars(value.data(), end, entry_error).ptr != end || !check_entry_error(entry_error))
       refuse("entry_error is a number from 0 to under 1, such as 1e-6, and not '{}'", value);
-    submission_.entry_error = entry_error;
+    if (std::exchange(submission_.entry_error, entry_error) != entry_error) awaits_commit_ = true;
   } else if (option == "transpose") {
     parse_trans(value).value();
     submission_.transpose = value != "N";
@@ -269,7 +270,7 @@ void OpenJob::set_scales(const client::RowSource& scales) {
   const auto copy = std::make_shared<client::RowsInMemory>(std::ssize(numbers), 1, true);
   std::ranges::copy(numbers, copy->numbers().begin());
   const std::lock_guard lock(mutex_);
-  scales_ = copy;
+  scales_ = copy, awaits_commit_ = true;
 }
 
 // Until it is committed, the job, if there is one, may have other numbers.
@@ -318,6 +319,11 @@ void OpenJob::try_to_commit(const std::optional<ArrayView>& b, const client::Row
   if (b && (b->rows == 0 || b->cols == 0)) refuse("b is empty: it is {} x {}", b->rows, b->cols);
   const auto rhs = b ? std::make_unique<client::ViewedRows>(*b) : nullptr;
   client::Submission submission = (std::lock_guard(mutex_), submission_);
+  if (is_factoring_) {
+    submission.keep = keep_for_factors();
+  } else if (!committed_) {
+    has_offered_loads_ = true, end_lease(lease_, Parting::nothing);
+  }
   const auto scales = (std::lock_guard(mutex_), scales_);
   submission.rhs = rhs.get(), submission.scales = scales.get();
   submission.was_admitted = blocks_.has_value();
@@ -347,7 +353,7 @@ void OpenJob::try_to_commit(const std::optional<ArrayView>& b, const client::Row
     });
     if (job) {
       const std::lock_guard lock(mutex_);
-      input_ = job->at("input_sha256");
+      input_ = job->at("input_sha256"), awaits_commit_ = false;
       break;
     }
     if (takes_blocks_ && job.error().code == Code::incomplete) blocks_->send_again_what_is_put();
@@ -423,7 +429,7 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
 
 void OpenJob::end(Result<Json> (*how)(client::Failover&, const std::string& id)) {
   const Json job = how(cluster_, id_).value();
-  if (how == client::erase) end_lease(id_);
+  if (how == client::erase) end_lease(lease_, Parting::nothing);
   // A job that had ended stays as it is, so the handle's blocks must still be compared with it.
   const std::string state = job.is_object() ? job.value("state", "") : "";
   if (state != "solved" && state != "failed") takes_blocks_ = false;

@@ -6,6 +6,7 @@
 #include "client/rows/viewed_rows.hpp"
 #include "client/upload/block_upload.hpp"
 #include "client/upload/model_file.hpp"
+#include "clients/c/leases.hpp"
 
 namespace farsolve::c_library {
 
@@ -63,9 +64,10 @@ class OpenJob {
   void commit_whole(const std::function<std::pair<Numbers, ArrayView>()>& checked_a_and_b);
   void commit_model();  // with its own b
 
-  // These three are in open_factors.cpp. The first is in place of a commit, and `checked_a` may be empty.
-  void factor(const std::function<Numbers()>& checked_a);
-  void get_ready();
+  // These three are in open_factors.cpp. The first is in place of a commit, and `checked_a` may be empty. It
+  // returns the job once that has ended.
+  Json factor(const std::function<Numbers()>& checked_a);
+  void hold_only_copy(bool pin_outlasts_handle);  // see farsolve_calls.h
   client::HeldAnswer solve(const client::RowSource& b, Trans trans);
 
   Json status();
@@ -89,6 +91,9 @@ class OpenJob {
 
   client::BlockUpload& blocks();
   Index order();
+  void commit_without_loads(const std::function<Numbers()>& checked_a);
+  std::string keep_for_factors();
+  void lease(const LeaseTerms& terms);
   client::HeldMatrix held_matrix();
   void check_place(const StridedRange& rows, const StridedRange& columns);
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
@@ -98,6 +103,7 @@ class OpenJob {
 
   const std::string id_;
   const bool id_is_made_up_;
+  const std::string lease_;  // the name of the one that it may take
   const Endpoints endpoints_;
   std::string lender_;  // of the matrix, as the service spells its id
   client::Failover cluster_;
@@ -108,6 +114,8 @@ class OpenJob {
   std::atomic<bool> broken_off_ = false;  // the latest block has failed
   std::atomic<bool> stays_ = false;
   std::atomic<bool> is_factoring_ = false;
+  std::atomic<bool> has_offered_loads_ = false;  // in a commit, whose job must outlive the handle
+  std::atomic<bool> awaits_commit_ = false;      // an entry error or scales, which only a commit heeds
   std::atomic<bool> committed_ = false;
   std::atomic<bool> commit_failed_ = false;  // so the job, if there is one, may have other numbers
 

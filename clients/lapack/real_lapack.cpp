@@ -3,16 +3,24 @@
 #include <dlfcn.h>
 #include <link.h>
 
+#include <algorithm>
+#include <atomic>
 #include <string>
 #include <vector>
 
 #include "clients/stand_in/conventions.hpp"
+
+// See keep_lapack.cpp. Nothing refers to it, so only a linker looks for it.
+asm(".globl lsamen_");
 
 namespace farsolve::lapack {
 namespace {
 
 constexpr const char* kUsualLibraries[] = {"liblapack.so.3", "libflexiblas.so.3", "libopenblas.so.0",
                                            "liblapacke.so.3"};
+
+// From then on, the library that is found among those loaded may be ours.
+std::atomic<bool> has_guessed = false;
 
 Dl_info library_with(const void* address) {
   Dl_info library{};
@@ -48,9 +56,10 @@ void* hidden_by_us(const std::string& symbol, const void* caller) {
   for (const std::string& library : loaded_libraries()) {
     if (void* const found = symbol_in(library.c_str(), symbol)) return found;
   }
-  // The linker drops a LAPACK of which the program uses only our routines.
+  // Some linkers drop a LAPACK of which the program uses only our routines.
   if (const char* const stated = std::getenv("FARSOLVE_LAPACK"); stated && *stated)
     return symbol_in(stated, symbol, RTLD_LOCAL);
+  has_guessed = true;
   for (const char* const library : kUsualLibraries) {
     if (void* const found = symbol_in(library, symbol, RTLD_LOCAL)) return found;
   }
@@ -78,8 +87,31 @@ RealRoutine RealRoutine::find(const char* name, const void* caller) {
           caller,
           address,
           integers,
+          has_guessed,
           from.dli_fname && std::strstr(from.dli_fname, "/_umath_linalg."),
-          routine == "dsgesv_" || routine == "zcgesv_"};
+          from.dli_fname && std::strstr(from.dli_fname, "/liboctave."),
+          routine == "dsgesv_" || routine == "zcgesv_",
+          address && from.dli_fbase == library_with(address).dli_fbase};
+}
+
+// A size of 64 bits is aligned, and its upper half has only its sign. One that is not so settles it.
+const RealRoutine& RealRoutine::suiting(std::initializer_list<const void*> sizes) const {
+  static std::atomic<bool> are_narrow = false;
+  const auto is_narrow = [](const void* size) {
+    return reinterpret_cast<uintptr_t>(size) % 8 != 0 || Integers{8}.read(size) != Integers{4}.read(size);
+  };
+  if (!is_a_guess || !address) return *this;
+  if (!are_narrow && std::ranges::any_of(sizes, is_narrow)) are_narrow = true;
+  if (are_narrow && integers.bytes == 4) return *this;
+  stand_in::end_program(
+      name,
+      "the program has no LAPACK of its own, so nothing shows how wide its integers are; link it "
+      "again with LAPACK after farsolve's library, or name that in FARSOLVE_LAPACK");
+}
+
+void RealRoutine::raise_error(int64_t number) const {
+  if (void* const xerbla = symbol_in(library_with(caller).dli_fname, "xerbla_"))
+    RealRoutine{.address = xerbla}(name, &number, std::strlen(name));
 }
 
 void RealRoutine::report_missing() const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <initializer_list>
 
 namespace farsolve::lapack {
 
@@ -31,13 +32,19 @@ struct RealRoutine {
   }
   void operator()(auto... arguments) const { call<void>(arguments...); }
   [[noreturn]] void report_missing() const;
+  // Ends the program if its integers, such as these sizes, may be wider than the routine's.
+  const RealRoutine& suiting(std::initializer_list<const void*> sizes) const;
+  // By the caller's XERBLA, as LAPACK does for a bad argument.
+  void raise_error(int64_t number) const;
 
   const char* name = nullptr;
   const void* caller = nullptr;
   void* address = nullptr;
   Integers integers;
-  bool is_for_numpy = false;
+  bool is_a_guess = false;  // the program has not loaded or named its library
+  bool is_for_numpy = false, is_for_octave = false;
   bool is_for_mixed_precision = false;  // the caller is LAPACK's dsgesv or zcgesv
+  bool is_for_lapack = false;           // or any of its routines
 };
 
 // One thread's latest finds for one name. A search takes longer than a small factorisation.

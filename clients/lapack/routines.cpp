@@ -10,6 +10,7 @@
 
 #include "clients/lapack/real_lapack.hpp"
 #include "clients/stand_in/conventions.hpp"
+#include "clients/stand_in/driver.hpp"
 #include "clients/stand_in/factors.hpp"
 
 namespace farsolve::lapack {
@@ -21,39 +22,38 @@ using In = const void*;                // an integer
 using Out = void*;                     // one or more
 constexpr std::size_t kOneLetter = 1;  // Fortran passes a text's length after all the arguments
 
-int send_and_factor(const char* name, const farsolve_array& a, farsolve_job& job) {
+int send_and_factor(const char* name, const farsolve_array& a, Marks marks, farsolve_job& job) {
   const bool is_real = a.type == FARSOLVE_REAL || a.type == FARSOLVE_REAL_SINGLE;
-  for (int round = 1;; ++round, ::sleep(1)) {
+  for (int rounds = 0;; ::sleep(1)) {
     int code =
-        job ? FARSOLVE_OK : farsolve_open(nullptr, a.rows, is_real ? FARSOLVE_REAL : FARSOLVE_COMPLEX, &job);
+        job ? FARSOLVE_OK
+            : farsolve_open(marks.job_id().c_str(), a.rows, is_real ? FARSOLVE_REAL : FARSOLVE_COMPLEX, &job);
     if (code == FARSOLVE_OK) code = farsolve_set(job, "label", name);
+    if (code == FARSOLVE_OK) code = farsolve_set(job, "keep", Factors::kKeep);
     if (code == FARSOLVE_OK) code = farsolve_lu_factor(job, a);
-    if (!is_outage(code) || (round >= kRounds && !Factors::were_ever_held())) return code;
+    const bool waits = is_outage(code) && Factors::were_ever_held();
+    if (!waits && ((!is_outage(code) && !is_over_quota(code)) || ++rounds == kRounds)) return code;
     say(name, (std::string("trying again: ") + farsolve_message()).c_str());
   }
 }
 
-// Returns INFO. A is the third argument, and becomes marks whatever happens: not all programs look at INFO.
+// Returns INFO. A is the third argument. No LAPACK would give these pivots, and yet they are safe as indices.
 int64_t factor(const RealRoutine& real, const farsolve_array& a, Out pivots) {
   Factors::release_superseded();
-  for (int64_t i = 0; i < a.rows; ++i) real.integers.write(pivots, i + 1, i);
+  for (int64_t i = 0; i < a.rows; ++i) real.integers.write(pivots, 1, i);
+  const Marks marks = Marks::fresh();
   farsolve_job job = 0;
-  char id[kLongestId];
-  int code = send_and_factor(real.name, a, job);
-  if (code == FARSOLVE_OK) code = farsolve_get(job, "id", id, sizeof id);
-  if (code == FARSOLVE_OK) return Factors::hold(a, a.rows, id, job), 0;
-
-  say(real.name, farsolve_message());
+  int code = send_and_factor(real.name, a, marks, job);
+  if (code != FARSOLVE_OK) say(real.name, farsolve_message());
+  code = Factors::secure(real.name, job, code);
   const bool is_to_blame = code == FARSOLVE_INVALID && !is_finite(a);
-  if (code != FARSOLVE_UNAVAILABLE) farsolve_delete(job);
-  farsolve_close(job);
-  Marks().put_in(a);
-  return is_to_blame ? -3 : info_for(code, a.rows);
+  Factors::conclude(code, marks, a, a.rows, job);
+  return is_to_blame ? -3 : info_for(code);
 }
 
 std::shared_ptr<Factors> factors_in(const char* name, const farsolve_array& a) {
   const Marks marks = Marks::read(a);
-  if (auto factors = Factors::find(marks, a.rows, a.type); factors && marks.are_all_of(a)) return factors;
+  if (marks.are_all_of(a)) return Factors::find(name, marks, a, a.rows);
   say(name, kUnknownFactors);
   return nullptr;
 }
@@ -63,9 +63,26 @@ int64_t solve(const char* name, char trans, const farsolve_array& a, int positio
   const auto factors = factors_in(name, a);
   const int code = factors ? factors->solve(name, trans, b) : FARSOLVE_INVALID;
   if (code == FARSOLVE_OK) return 0;
-  const int64_t info = !factors ? -position : !is_finite(b) ? -(position + 3) : info_for(code, a.rows);
+  const int64_t info = !factors ? -position : !is_finite(b) ? -(position + 3) : info_for(code);
   fill_with_nans(b);
   return info;
+}
+
+// Every INFO of ours leaves through here.
+void report(const RealRoutine& real, Out info, int64_t outcome) {
+  real.integers.write(info, outcome);
+  if (outcome == 0 || Driver::hear(outcome)) return;
+  if (real.is_for_lapack)
+    end_program(real.name, "a routine of LAPACK has called it, and would go on as if all were well");
+  // Octave takes any INFO for a determinant of 0, and numpy for a singular matrix.
+  if (real.is_for_octave || (real.is_for_numpy && outcome != kInfoRefused)) real.raise_error(-outcome);
+}
+
+// One of LAPACK's routines that call ours and drop their INFO.
+void drive(const RealRoutine& real, Out info, auto... arguments) {
+  const Driver driver;
+  real(arguments...);
+  if (driver.info() != 0) real.integers.write(info, driver.info());
 }
 
 template <class T, int kType>
@@ -81,9 +98,9 @@ struct Routines {
     // LAPACK solves nearly all that we call singular, so a program that ignores INFO would take B for x.
     if (outcome != 0) fill_with_nans(loads);
     if (outcome == 0 && loads.cols > 0) outcome = solve(real.name, 'N', matrix, 3, loads);
-    // numpy throws the factors away. Its process may end by _exit, as in a pool, which frees nothing.
-    if (real.is_for_numpy) fill_with_nans(matrix), Factors::release_superseded();
-    real.integers.write(info, outcome);
+    // numpy has given us a copy of its A, and throws the factors away.
+    if (real.is_for_numpy) Factors::discard(matrix);
+    report(real, info, outcome);
   }
 
   void getrf(In m, In n, T* a, In lda, Out pivots, Out info) const {
@@ -92,10 +109,9 @@ struct Routines {
     // verdict may refuse as too rough, and would take their NaNs for convergence.
     if (!is_large(matrix) || real.is_for_numpy || real.is_for_mixed_precision)
       return real(m, n, a, lda, pivots, info);
-    // Callers take a positive INFO for a pivot of zero: SciPy's determinant is then 0, and ?gesvx reads that
-    // column. From ?gesvx, N + 1 even says that there is an x.
     const int64_t outcome = factor(real, matrix, pivots);
-    real.integers.write(info, outcome > matrix.rows ? -3 : outcome);
+    if (outcome == 0) warn_of_pivots(real.name);
+    report(real, info, outcome);
   }
 
   void getrs(const char* trans, In n, In nrhs, T* a, In lda, In pivots, T* b, In ldb, Out info) const {
@@ -109,7 +125,7 @@ struct Routines {
     real.integers.write(info, -bad);  // OpenBLAS only prints it
     if (bad != 0 || loads.cols == 0 || !is_marked(lu))
       return real(trans, n, nrhs, a, lda, pivots, b, ldb, info, kOneLetter);
-    real.integers.write(info, solve(real.name, *trans, lu, 4, loads));
+    report(real, info, solve(real.name, *trans, lu, 4, loads));
   }
 
   void gecon(const char* norm, In n, T* a, In lda, const Real* a_norm, Real* rcond, void* work, void* more,
@@ -119,19 +135,18 @@ struct Routines {
       return real(norm, n, a, lda, a_norm, rcond, work, more, info, kOneLetter);
     *rcond = std::numeric_limits<Real>::quiet_NaN();
     const auto factors = factors_in(real.name, lu);
-    if (!factors || std::isnan(*a_norm)) return real.integers.write(info, factors ? -5 : -3);
+    if (!factors || std::isnan(*a_norm)) return report(real, info, factors ? -5 : -3);
     Real inverse_norm = 0;
     const int code = estimate_inverse_norm(*factors, lu.rows, is_one_of(*norm, "Ii"), inverse_norm);
     if (code == FARSOLVE_OK) *rcond = 1 / inverse_norm / *a_norm;
-    if (code == FARSOLVE_SINGULAR) *rcond = 0;
-    real.integers.write(info, code == FARSOLVE_SINGULAR ? 0 : info_for(code, lu.rows));
+    report(real, info, info_for(code));
   }
 
   void getri(In n, T* a, In lda, In pivots, void* work, In work_size, Out info) const {
     if (real.integers.read(work_size) == kQuery || !is_marked(array(a, n, n, lda)))
       return real(n, a, lda, pivots, work, work_size, info);
     say(real.name, kNoFactors);
-    real.integers.write(info, -2);
+    report(real, info, -2);
   }
 
   farsolve_array array(T* numbers, In rows, In cols, In leading) const {
@@ -141,7 +156,7 @@ struct Routines {
   static bool is_legal(const farsolve_array& a) {
     return a.rows >= 0 && a.cols >= 0 && a.col_stride >= a.rows;
   }
-  static bool is_marked(const farsolve_array& a) { return is_legal(a) && Marks::begin(a); }
+  static bool is_marked(const farsolve_array& a) { return is_legal(a) && Factors::stands_in(a); }
   static bool is_large(const farsolve_array& a) {
     return a.rows >= stated_from_n().value_or(kDefaultFromN) && a.rows == a.cols && is_legal(a) &&
            a.cols >= Marks::fewest_columns(kType);
@@ -171,24 +186,38 @@ struct Routines {
 
 }  // namespace
 
-#define FARSOLVE_CALL(p, T, type, routine) Routines<T, type>{FARSOLVE_REAL_ROUTINE(#p #routine)}.routine
+// Octave's errors are exceptions, which pass through these.
+#define FARSOLVE_CALL(p, T, type, routine, ...) \
+  Routines<T, type>{FARSOLVE_REAL_ROUTINE(#p #routine).suiting({__VA_ARGS__})}.routine
 
-#define FARSOLVE_ROUTINES(p, T, Real, type)                                                                  \
-  void p##gesv_(In n, In nrhs, T* a, In lda, Out ipiv, T* b, In ldb, Out info) noexcept {                    \
-    FARSOLVE_CALL(p, T, type, gesv)(n, nrhs, a, lda, ipiv, b, ldb, info);                                    \
-  }                                                                                                          \
-  void p##getrf_(In m, In n, T* a, In lda, Out ipiv, Out info) noexcept {                                    \
-    FARSOLVE_CALL(p, T, type, getrf)(m, n, a, lda, ipiv, info);                                              \
-  }                                                                                                          \
-  void p##getrs_(const char* trans, In n, In nrhs, T* a, In lda, In ipiv, T* b, In ldb, Out info) noexcept { \
-    FARSOLVE_CALL(p, T, type, getrs)(trans, n, nrhs, a, lda, ipiv, b, ldb, info);                            \
-  }                                                                                                          \
-  void p##gecon_(const char* norm, In n, T* a, In lda, Real* anorm, Real* rcond, void* work, void* more,     \
-                 Out info) noexcept {                                                                        \
-    FARSOLVE_CALL(p, T, type, gecon)(norm, n, a, lda, anorm, rcond, work, more, info);                       \
-  }                                                                                                          \
-  void p##getri_(In n, T* a, In lda, In ipiv, void* work, In lwork, Out info) noexcept {                     \
-    FARSOLVE_CALL(p, T, type, getri)(n, a, lda, ipiv, work, lwork, info);                                    \
+#define FARSOLVE_ROUTINES(p, T, Real, type)                                                                \
+  void p##gesv_(In n, In nrhs, T* a, In lda, Out ipiv, T* b, In ldb, Out info) {                           \
+    FARSOLVE_CALL(p, T, type, gesv, n, nrhs, lda, ldb)(n, nrhs, a, lda, ipiv, b, ldb, info);               \
+  }                                                                                                        \
+  void p##getrf_(In m, In n, T* a, In lda, Out ipiv, Out info) {                                           \
+    FARSOLVE_CALL(p, T, type, getrf, m, n, lda)(m, n, a, lda, ipiv, info);                                 \
+  }                                                                                                        \
+  void p##getrs_(const char* trans, In n, In nrhs, T* a, In lda, In ipiv, T* b, In ldb, Out info) {        \
+    FARSOLVE_CALL(p, T, type, getrs, n, nrhs, lda, ldb)(trans, n, nrhs, a, lda, ipiv, b, ldb, info);       \
+  }                                                                                                        \
+  void p##gecon_(const char* norm, In n, T* a, In lda, Real* anorm, Real* rcond, void* work, void* more,   \
+                 Out info) {                                                                               \
+    FARSOLVE_CALL(p, T, type, gecon, n, lda)(norm, n, a, lda, anorm, rcond, work, more, info);             \
+  }                                                                                                        \
+  void p##getri_(In n, T* a, In lda, In ipiv, void* work, In lwork, Out info) {                            \
+    FARSOLVE_CALL(p, T, type, getri, n, lda, lwork)(n, a, lda, ipiv, work, lwork, info);                   \
+  }                                                                                                        \
+  void p##gesvx_(In fact, In trans, In n, In nrhs, Out a, In lda, Out af, In ldaf, Out ipiv, Out equed,    \
+                 Out r, Out c, Out b, In ldb, Out x, In ldx, Out rcond, Out ferr, Out berr, Out work,      \
+                 Out more, Out info) {                                                                     \
+    drive(FARSOLVE_REAL_ROUTINE(#p "gesvx").suiting({n, nrhs, lda, ldaf, ldb, ldx}), info, fact, trans, n, \
+          nrhs, a, lda, af, ldaf, ipiv, equed, r, c, b, ldb, x, ldx, rcond, ferr, berr, work, more, info,  \
+          kOneLetter, kOneLetter, kOneLetter);                                                             \
+  }                                                                                                        \
+  void p##gerfs_(In trans, In n, In nrhs, In a, In lda, In af, In ldaf, In ipiv, In b, In ldb, Out x,      \
+                 In ldx, Out ferr, Out berr, Out work, Out more, Out info) {                               \
+    drive(FARSOLVE_REAL_ROUTINE(#p "gerfs").suiting({n, nrhs, lda, ldaf, ldb, ldx}), info, trans, n, nrhs, \
+          a, lda, af, ldaf, ipiv, b, ldb, x, ldx, ferr, berr, work, more, info, kOneLetter);               \
   }
 
 #pragma GCC visibility push(default)

@@ -1,9 +1,9 @@
 function lu = farsolve_lu_factor(A, varargin)
 %FARSOLVE_LU_FACTOR Factors A on the cluster that FARSOLVE_CONFIG names, for FARSOLVE_LU_SOLVE.
 %   LU = FARSOLVE_LU_FACTOR(A) returns once A is saved and factored. LU has its id, n and condition_estimate.
-%   A is deleted from the cluster when the last copy of LU is cleared, or 12 hours after a crash.
+%   A is deleted from the cluster when the last copy of LU is cleared. After a crash its pin lasts 12 hours.
 %
-%   It takes the options of FARSOLVE. With an 'id', A stays for 'keep', by default '7d', or until
+%   It takes the options of FARSOLVE but 'transpose'. With an 'id', A stays for 'keep', by default '7d', or until
 %   FARSOLVE_LU_FREE. LU = FARSOLVE_LU_FACTOR(ID) finds it again.
 
   [id, options] = split_options(varargin);

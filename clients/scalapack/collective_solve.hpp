@@ -15,65 +15,66 @@
 namespace farsolve::scalapack {
 
 using c_library::kOutOfMemory;
-using stand_in::Factors, stand_in::is_finite, stand_in::kLongestId, stand_in::kRounds;
+using stand_in::Factors, stand_in::is_finite, stand_in::kRounds, stand_in::Marks;
 
 // Every process makes every call, and gets the same code from it.
 class CollectiveSolve {
  public:
   CollectiveSolve(const Grid& grid, const Submatrix& a, const Submatrix& b, const char* name)
       : grid_(grid), a_(a), b_(b), name_(name) {}
-  ~CollectiveSolve() { farsolve_close(job_); }
 
-  // These three return INFO. The first two overwrite A with marks once the cluster has saved it, or is done
-  // with one that is not to be kept.
-  int send_and_solve() {
-    if (grid_.largest(!make_room_for_b())) return info_for(FARSOLVE_FAILED);
-    exchange_b(Way::to_root);
-    if (const int code = send(); code != FARSOLVE_OK) return info_for(code);
-    const int code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
+  // These two return INFO. The first is p?gesv, or for a b without columns p?getrf.
+  int factor_and_solve() {
+    int code = grid_.largest(make_room_for_b() ? FARSOLVE_OK : FARSOLVE_FAILED);
+    if (code == FARSOLVE_OK) exchange_b(Way::to_root), code = send();
+    if (code == FARSOLVE_OK && b_.cols > 0) code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
+    const bool wants_only_x = stated_keep() == "none";
+    if (!wants_only_x)
+      code = grid_.largest(grid_.is_root() ? Factors::secure(name_, job_, code, !stated_keep().empty())
+                                           : FARSOLVE_OK);
     if (code == FARSOLVE_OK) exchange_b(Way::from_root);
-    Factors::hold(a_.share(grid_), a_.rows, id_.data(), 0);
-    return info_for(code);
+    const int info = info_for(code);
+    if (!grid_.is_root() || (wants_only_x && code == FARSOLVE_OK)) farsolve_close(std::exchange(job_, 0));
+    Factors::conclude(code, marks_, a_.share(grid_), a_.rows, job_);
+    return info;
   }
 
-  // For a b without columns.
-  int send_and_factor() {
-    const int code = send();
-    if (code == FARSOLVE_OK)
-      Factors::hold(a_.share(grid_), a_.rows, id_.data(), grid_.is_root() ? std::exchange(job_, 0) : 0);
-    return info_for(code);
-  }
-
-  int solve_on(Factors& factors, char trans) {
+  // Only the root has the factors.
+  int solve_on(Factors* factors, char trans) {
     if (grid_.largest(!make_room_for_b())) return info_for(FARSOLVE_FAILED);
     exchange_b(Way::to_root);
-    const int code = grid_.largest(grid_.is_root() ? factors.solve(name_, trans, whole_b()) : FARSOLVE_OK);
+    const int code = grid_.largest(grid_.is_root() ? factors->solve(name_, trans, whole_b()) : FARSOLVE_OK);
     if (code == FARSOLVE_OK) exchange_b(Way::from_root);
     return info_for(code);
   }
-
-  bool is_saved() const { return is_saved_; }
 
  private:
+  static constexpr int kLongestRun = 128;
   enum class Way { to_root, from_root };
+  enum class Trouble { none, outage, passing, lasting };
+
+  // For p?gesv only. Without it, A is pinned for as long as the program may need it.
+  std::string stated_keep() const {
+    const char* const keep = b_.cols == 0 ? nullptr : std::getenv("FARSOLVE_KEEP");
+    return keep ? keep : "";
+  }
 
   int send() {
     Factors::release_superseded();
-    int code = submit();
-    for (int round = 1; is_worth_repeating(code, round); ++round) {
+    double key = grid_.is_root() ? double(Marks::fresh().key) : 0;
+    grid_.broadcast(&key, 1);
+    marks_ = {uint64_t(key)};
+    for (int rounds = 0;;) {
+      trouble_ = Trouble::none;
+      const int code = submit();
+      const auto trouble = Trouble(grid_.largest(int(trouble_)));
+      // An outage that is waited out uses up no round, since what it has lost must then be sent again.
+      const bool waits =
+          trouble == Trouble::outage && b_.cols == 0 && grid_.largest(Factors::were_ever_held());
+      if (code == FARSOLVE_OK || trouble == Trouble::lasting || (!waits && ++rounds == kRounds)) return code;
       if (grid_.is_root()) say("trying again, and sending whatever is missing");
-      if (code == FARSOLVE_UNAVAILABLE) ::sleep(1);
-      code = submit();
+      if (code != FARSOLVE_INCOMPLETE) ::sleep(1);
     }
-    if (code != FARSOLVE_OK && grid_.is_root() && !commit_in_doubt_) farsolve_delete(job_);
-    is_saved_ = code == FARSOLVE_OK;
-    return code;
-  }
-
-  // A p?gesv that gives up leaves A to the program. A p?getrf does not.
-  bool is_worth_repeating(int code, int round) const {
-    if (round < kRounds) return code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE;
-    return b_.cols == 0 && !grid_.largest(!stand_in::is_outage(code) || !Factors::were_ever_held());
   }
 
   int info_for(int code) const {
@@ -81,7 +82,7 @@ class CollectiveSolve {
     if (code == FARSOLVE_INVALID && suspect_ != 0 &&
         grid_.largest(!is_finite((suspect_ == 3 ? a_ : b_).share(grid_))))
       return -suspect_;
-    return int(stand_in::info_for(code, a_.rows));
+    return stand_in::info_for(code);
   }
 
   void say(const char* sentence) const {
@@ -89,10 +90,13 @@ class CollectiveSolve {
   }
 
   // A code that is worth another round gives way to one that is not.
-  int agree(int code) const {
-    if (code != FARSOLVE_OK) say(farsolve_message());
+  int agree(int code) {
     constexpr int kFinal = 100;
-    const bool passing = code == FARSOLVE_OK || code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE;
+    if (code == FARSOLVE_OK) return grid_.largest(code) % kFinal;
+    say(farsolve_message());
+    const bool passing =
+        code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE || stand_in::is_over_quota(code);
+    trouble_ = stand_in::is_outage(code) ? Trouble::outage : passing ? Trouble::passing : Trouble::lasting;
     return grid_.largest(passing ? code : kFinal + code) % kFinal;
   }
 
@@ -140,34 +144,32 @@ class CollectiveSolve {
 
   int commit() const { return b_.cols == 0 ? farsolve_factor(job_) : farsolve_commit(job_, whole_b()); }
 
-  void broadcast(std::array<char, kLongestId>& text) const {
-    std::array<double, kLongestId> letters;
+  void broadcast(std::array<char, kLongestRun>& text) const {
+    std::array<double, kLongestRun> letters;
     std::ranges::copy(text, letters.begin());
-    grid_.broadcast(letters.data(), kLongestId);
+    grid_.broadcast(letters.data(), kLongestRun);
     std::ranges::transform(letters, text.begin(), [](double letter) { return char(letter); });
   }
 
-  // The root makes up the id, and gets the run.
+  // The root opens it first, and gets the run.
   int open() {
-    std::array<char, kLongestId> run{};
-    const auto open_once = [&](const char* id) {
-      int code = job_ ? FARSOLVE_OK : farsolve_open(id, a_.rows, a_.type, &job_);
-      // With a pin, a p?getrs after p?gesv never finds A gone. It is off, since the job outlives the program,
-      // and most want only x. Turn it on for p?getrs (journal/1100). p?getrf's handle pins A by itself.
-      const char* const wanted = b_.cols == 0 ? nullptr : std::getenv("FARSOLVE_KEEP");
-      const std::string_view keep = wanted ? wanted : "";
-      if (code == FARSOLVE_OK && !keep.empty()) code = farsolve_set(job_, "keep", wanted);
+    std::array<char, kLongestRun> run{};
+    const auto open_once = [&] {
+      int code = job_ ? FARSOLVE_OK : farsolve_open(marks_.job_id().c_str(), a_.rows, a_.type, &job_);
+      const std::string keep = stated_keep();
+      if (code == FARSOLVE_OK)
+        code = farsolve_set(job_, "keep", keep.empty() ? Factors::kKeep : keep.c_str());
+      if (code == FARSOLVE_OK) code = farsolve_set(job_, "label", name_);
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "stays", "yes");
       // Otherwise a p?getrs may follow, so A may be overwritten only once the cluster has saved it.
       if (code == FARSOLVE_OK && keep == "none") code = farsolve_set(job_, "until", "ended");
       if (code != FARSOLVE_OK) return code;
-      return id ? farsolve_set(job_, "run", run.data()) : farsolve_get(job_, "run", run.data(), run.size());
+      return !grid_.is_root() ? farsolve_set(job_, "run", run.data())
+                              : farsolve_get(job_, "run", run.data(), run.size());
     };
-    if (const int code = agree(grid_.is_root() ? open_once(nullptr) : FARSOLVE_OK); code != FARSOLVE_OK)
-      return code;
-    if (grid_.is_root()) farsolve_get(job_, "id", id_.data(), id_.size()), farsolve_set(job_, "label", name_);
-    broadcast(id_), broadcast(run);
-    return agree(open_once(id_.data()));
+    if (const int code = agree(grid_.is_root() ? open_once() : FARSOLVE_OK); code != FARSOLVE_OK) return code;
+    broadcast(run);
+    return agree(grid_.is_root() ? FARSOLVE_OK : open_once());
   }
 
   int put_a() const {
@@ -198,11 +200,11 @@ class CollectiveSolve {
   const Submatrix &a_, &b_;
   const char* const name_;
   farsolve_job job_ = 0;
-  std::array<char, kLongestId> id_{};
-  bool is_saved_ = false;
-  std::vector<double> whole_b_;   // at the root, and later x; elsewhere one column
-  int suspect_ = 0;               // the argument that the library is being given
-  bool commit_in_doubt_ = false;  // the latest may have gone through, so it alone is repeated
+  Marks marks_;
+  Trouble trouble_ = Trouble::none;  // that this process has met in this round
+  std::vector<double> whole_b_;      // at the root, and later x; elsewhere one column
+  int suspect_ = 0;                  // the argument that the library is being given
+  bool commit_in_doubt_ = false;     // the latest may have gone through, so it alone is repeated
 };
 
 }  // namespace farsolve::scalapack

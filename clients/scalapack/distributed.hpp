@@ -22,6 +22,11 @@ void Cdgebr2d(int context, const char* scope, const char* topology, int m, int n
 namespace farsolve::scalapack {
 
 struct Descriptor {
+  // Then every other one of these is the upper half of the one before.
+  bool has_wide_integers() const {
+    return type == 1 && context == 0 && tile_cols == 0 && first_grid_col == 0 && cols <= 0;
+  }
+
   int type, context, rows, cols, tile_rows, tile_cols, first_grid_row, first_grid_col, leading;
 };
 

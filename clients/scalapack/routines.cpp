@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "clients/scalapack/collective_solve.hpp"
+#include "clients/stand_in/driver.hpp"
 
 namespace farsolve::scalapack {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 using namespace stand_in;
 
 using In = const int&;  // Fortran takes everything by reference
+using Any = void*;
 
 Submatrix submatrix(const char* routine, double* local, int row, int col, int rows, int cols,
                     const int* descriptor) {
@@ -32,41 +34,46 @@ int check_arguments(const char* name, const Grid& grid, const Submatrix& a, cons
 
 // With a b that has no columns, this is p?getrf.
 int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) {
+  if (a.layout.has_wide_integers())
+    end_program(name, "its integers must have 32 bits, and this program's have 64");
   const Grid grid(a.layout.context);
   if (grid.row < 0) return -602;
   if (const int info = check_arguments(name, grid, a, b, 1); info != 0 || a.rows == 0) return info;
-  CollectiveSolve solve(grid, a, b, name);
-  const int info = b.cols == 0 ? solve.send_and_factor() : solve.send_and_solve();
-  if (!solve.is_saved() && b.cols > 0) return info;
-  // A p?getrs will follow, and not all programs look at INFO first.
-  if (!solve.is_saved()) Marks().put_in(a.share(grid));
+  const int info = CollectiveSolve(grid, a, b, name).factor_and_solve();
+  // ScaLAPACK solves nearly all that we refuse, so a program that ignores INFO would take B for x.
+  if (info != 0) fill_with_nans(b.share(grid));
+  // No ScaLAPACK would give these pivots, and yet they are safe as indices.
   const Share rows = a.row_share(grid);
-  for (int64_t i = rows.first_local(); i < rows.end_local(); ++i)
-    pivots[i] = a.first_row + int(rows.index_of(i));
+  std::fill(pivots + rows.first_local(), pivots + rows.end_local(), a.first_row);
+  if (info == 0 && b.cols == 0 && grid.is_root()) warn_of_pivots(name);
   return info;
 }
 
 // Every process gets the same answer.
 bool is_marked(const Submatrix& a) {
+  if (a.layout.has_wide_integers()) return false;
   const Grid grid(a.layout.context);
-  return grid.row >= 0 &&
-         grid.largest(a.rows > 0 && a.bad_argument(grid, 1) == 0 && Marks::begin(a.share(grid)));
+  if (grid.row < 0) return false;
+  const bool is_legal = a.rows > 0 && a.bad_argument(grid, 1) == 0;
+  // One process's share of true factors may be as it was in A.
+  return grid.largest(is_legal && Marks::begin(a.share(grid))) ||
+         !grid.largest(!is_legal || !Factors::stands_in(a.share(grid)));
 }
 
-// Those whose marks, all of them and unchanged, are `a`. Every process gets them, or none does.
-std::shared_ptr<Factors> factors_in(const Grid& grid, const Submatrix& a) {
+// Those that are all of `a`, unchanged. Every process gets them, or none does.
+std::optional<Marks> marks_in(const Grid& grid, const Submatrix& a) {
   // Some processes may hold nothing.
   constexpr int kHalf = Marks::kKeyBits / 2;
   const uint64_t own = Marks::read(a.share(grid)).key;
   const uint64_t high = grid.largest(int(own >> kHalf)), low = grid.largest(int(own % (1 << kHalf)));
   const Marks marks{high << kHalf | low};
-  const auto factors = Factors::find(marks, a.rows, a.type);
-  return grid.largest(!factors || !marks.are_all_of(a.share(grid))) ? nullptr : factors;
+  return grid.largest(!marks.are_all_of(a.share(grid))) ? std::nullopt : std::optional(marks);
 }
 
 // Returns INFO, given the position of the argument.
 int refuse(const char* name, const Submatrix& a, int position, const char* why) {
   if (Grid(a.layout.context).is_root()) say(name, why);
+  Driver::hear(-position);
   return -position;
 }
 
@@ -74,11 +81,14 @@ int getrs(const char* name, char trans, const Submatrix& a, const Submatrix& b) 
   const Grid grid(a.layout.context);
   if (!is_one_of(trans, "NTCntc")) return refuse(name, a, 1, "argument 1 has an illegal value");
   if (const int info = check_arguments(name, grid, a, b, 2); info != 0 || b.cols == 0) return info;
-  const auto factors = factors_in(grid, a);
-  const int info = factors ? CollectiveSolve(grid, a, b, name).solve_on(*factors, trans)
-                           : refuse(name, a, 4, kUnknownFactors);
+  const auto marks = marks_in(grid, a);
+  const auto factors = marks && grid.is_root() ? Factors::find(name, *marks, a.share(grid), a.rows) : nullptr;
+  const int info = !marks ? refuse(name, a, 4, kUnknownFactors)
+                   : grid.largest(factors != nullptr)
+                       ? CollectiveSolve(grid, a, b, name).solve_on(factors.get(), trans)
+                       : -4;
   // ScaLAPACK's own cannot fail, so few programs look at its INFO.
-  if (info != 0) fill_with_nans(b.share(grid));
+  if (info != 0) fill_with_nans(b.share(grid)), Driver::hear(info);
   return info;
 }
 
@@ -90,47 +100,69 @@ void pass_on(const char* name, Arguments... arguments) {
   reinterpret_cast<void (*)(Arguments...)>(theirs)(arguments...);
 }
 
+// One of ScaLAPACK's routines that call ours and drop their INFO.
+void drive(const char* name, int& info, auto... arguments) {
+  const Driver driver;
+  pass_on(name, arguments...);
+  if (driver.info() != 0) info = driver.info();
+}
+
 }  // namespace
 
 // The real and the complex routines differ only in their names. A letter's length is Fortran's last argument.
 // p?gesv passes on only if it is told to, so that a program with no other call may have a static ScaLAPACK.
-#define FARSOLVE_ROUTINES(p)                                                                             \
-  void p##gesv_(In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv, double* b, In ib,   \
-                In jb, const int* descb, int& info) {                                                    \
-    if (n >= 0 && n < stated_from_n().value_or(0))                                                       \
-      return pass_on(#p "gesv", &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info);         \
-    info = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                  \
-                submatrix(#p, b, ib, jb, n, nrhs, descb));                                               \
-  }                                                                                                      \
-  void p##getrf_(In m, In n, double* a, In ia, In ja, const int* desca, int* ipiv, int& info) {          \
-    if (m != n || n < stated_from_n().value_or(kDefaultFromN))                                           \
-      return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info);                               \
-    info = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                 \
-                submatrix(#p, a, ia, ja, n, 0, desca));                                                  \
-  }                                                                                                      \
-  void p##getrs_(const char* trans, In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv, \
-                 double* b, In ib, In jb, const int* descb, int& info) {                                 \
-    const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                          \
-    if (!is_marked(lu))                                                                                  \
-      return pass_on(#p "getrs", trans, &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info,  \
-                     sizeof *trans);                                                                     \
-    info = getrs(#p "getrs", *trans, lu, submatrix(#p, b, ib, jb, n, nrhs, descb));                      \
-  }                                                                                                      \
-  void p##getri_(In n, double* a, In ia, In ja, const int* desca, int* ipiv, void* work, In lwork,       \
-                 void* more, In lmore, int& info) {                                                      \
-    const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                          \
-    if (lwork == kQuery || lmore == kQuery || !is_marked(lu))                                            \
-      return pass_on(#p "getri", &n, a, &ia, &ja, desca, ipiv, work, &lwork, more, &lmore, &info);       \
-    info = refuse(#p "getri", lu, 2, kNoFactors);                                                        \
-  }                                                                                                      \
-  void p##gecon_(const char* norm, In n, double* a, In ia, In ja, const int* desca, double* anorm,       \
-                 double* rcond, void* work, In lwork, void* more, In lmore, int& info) {                 \
-    const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                          \
-    if (lwork == kQuery || lmore == kQuery || !is_marked(lu))                                            \
-      return pass_on(#p "gecon", norm, &n, a, &ia, &ja, desca, anorm, rcond, work, &lwork, more, &lmore, \
-                     &info, sizeof *norm);                                                               \
-    info = refuse(#p "gecon", lu, 3, kNoFactors);                                                        \
-    *rcond = std::numeric_limits<double>::quiet_NaN();                                                   \
+// p?gesvx needs p?gecon, and so gets ScaLAPACK's own factors.
+#define FARSOLVE_ROUTINES(p)                                                                                 \
+  void p##gesv_(In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv, double* b, In ib,       \
+                In jb, const int* descb, int& info) {                                                        \
+    if (n >= 0 && n < stated_from_n().value_or(0))                                                           \
+      return pass_on(#p "gesv", &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info);             \
+    info = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                      \
+                submatrix(#p, b, ib, jb, n, nrhs, descb));                                                   \
+  }                                                                                                          \
+  void p##getrf_(In m, In n, double* a, In ia, In ja, const int* desca, int* ipiv, int& info) {              \
+    if (m != n || n < stated_from_n().value_or(kDefaultFromN) || Driver::is_running())                       \
+      return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info);                                   \
+    info = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                     \
+                submatrix(#p, a, ia, ja, n, 0, desca));                                                      \
+  }                                                                                                          \
+  void p##getrs_(const char* trans, In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv,     \
+                 double* b, In ib, In jb, const int* descb, int& info) {                                     \
+    const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                              \
+    if (!is_marked(lu))                                                                                      \
+      return pass_on(#p "getrs", trans, &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info,      \
+                     sizeof *trans);                                                                         \
+    info = getrs(#p "getrs", *trans, lu, submatrix(#p, b, ib, jb, n, nrhs, descb));                          \
+  }                                                                                                          \
+  void p##getri_(In n, double* a, In ia, In ja, const int* desca, int* ipiv, void* work, In lwork,           \
+                 void* more, In lmore, int& info) {                                                          \
+    const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                              \
+    if (lwork == kQuery || lmore == kQuery || !is_marked(lu))                                                \
+      return pass_on(#p "getri", &n, a, &ia, &ja, desca, ipiv, work, &lwork, more, &lmore, &info);           \
+    info = refuse(#p "getri", lu, 2, kNoFactors);                                                            \
+  }                                                                                                          \
+  void p##gecon_(const char* norm, In n, double* a, In ia, In ja, const int* desca, double* anorm,           \
+                 double* rcond, void* work, In lwork, void* more, In lmore, int& info) {                     \
+    const Submatrix lu = submatrix(#p, a, ia, ja, n, n, desca);                                              \
+    if (lwork == kQuery || lmore == kQuery || !is_marked(lu))                                                \
+      return pass_on(#p "gecon", norm, &n, a, &ia, &ja, desca, anorm, rcond, work, &lwork, more, &lmore,     \
+                     &info, sizeof *norm);                                                                   \
+    info = refuse(#p "gecon", lu, 3, kNoFactors);                                                            \
+    *rcond = std::numeric_limits<double>::quiet_NaN();                                                       \
+  }                                                                                                          \
+  void p##gesvx_(Any fact, Any trans, Any n, Any nrhs, Any a, Any ia, Any ja, Any desca, Any af, Any iaf,    \
+                 Any jaf, Any descaf, Any ipiv, Any equed, Any r, Any c, Any b, Any ib, Any jb, Any descb,   \
+                 Any x, Any ix, Any jx, Any descx, Any rcond, Any ferr, Any berr, Any work, Any lwork,       \
+                 Any more, Any lmore, int& info) {                                                           \
+    drive(#p "gesvx", info, fact, trans, n, nrhs, a, ia, ja, desca, af, iaf, jaf, descaf, ipiv, equed, r, c, \
+          b, ib, jb, descb, x, ix, jx, descx, rcond, ferr, berr, work, lwork, more, lmore, &info,            \
+          sizeof(char), sizeof(char), sizeof(char));                                                         \
+  }                                                                                                          \
+  void p##gerfs_(Any trans, Any n, Any nrhs, Any a, Any ia, Any ja, Any desca, Any af, Any iaf, Any jaf,     \
+                 Any descaf, Any ipiv, Any b, Any ib, Any jb, Any descb, Any x, Any ix, Any jx, Any descx,   \
+                 Any ferr, Any berr, Any work, Any lwork, Any more, Any lmore, int& info) {                  \
+    drive(#p "gerfs", info, trans, n, nrhs, a, ia, ja, desca, af, iaf, jaf, descaf, ipiv, b, ib, jb, descb,  \
+          x, ix, jx, descx, ferr, berr, work, lwork, more, lmore, &info, sizeof(char));                      \
   }
 
 #pragma GCC visibility push(default)

@@ -17,15 +17,18 @@ namespace farsolve::stand_in {
 inline constexpr int64_t kDefaultFromN = 20'000;
 // How often A is handed over, if the cluster is out of reach or loses some of it.
 inline constexpr int kRounds = 8;
-inline constexpr int kLongestId = 128;
 inline constexpr int kQuery = -1;  // as a workspace's size, it asks only how much is needed
+
+// INFO if the cluster has failed, and if the verdict has refused. Callers take a positive one for a pivot of
+// zero, or from ?gesvx even for an x. These two name no argument either.
+inline constexpr int kInfoFailed = -1000, kInfoRefused = -2000;
 
 inline constexpr char kNoFactors[] =
     "A holds no factors, since they are in the cluster. To factor it here, set FARSOLVE_FROM_N above its "
     "order";
 inline constexpr char kUnknownFactors[] =
-    "A stands for no factors in the cluster. Those serve only after a factorisation that has succeeded, in "
-    "the same run, and with all of A as it was left. A must stay in memory during later factorisations";
+    "A stands for no factors in the cluster. Those serve only after a factorisation that has succeeded, with "
+    "all of A as it was left, and on the same cluster for the same user";
 
 inline bool is_one_of(char letter, std::string_view letters) { return letters.find(letter) != letters.npos; }
 
@@ -51,13 +54,25 @@ inline std::optional<int64_t> stated_from_n() {
   return stated;
 }
 
-inline int64_t info_for(int code, int64_t n) {
-  return code == FARSOLVE_OK ? 0 : code == FARSOLVE_SINGULAR ? n : n + 1;
+inline int info_for(int code) {
+  return code == FARSOLVE_OK ? 0 : code == FARSOLVE_SINGULAR ? kInfoRefused : kInfoFailed;
 }
 
 // Of this thread's latest call.
 inline bool is_outage(int code) {
   return code == FARSOLVE_UNAVAILABLE && farsolve_message() != std::string_view(c_library::kOutOfMemory);
+}
+
+// Likewise. Another of the user's jobs may be about to end.
+inline bool is_over_quota(int code) {
+  return code == FARSOLVE_NOT_FOUND && std::strstr(farsolve_message(), "a quota of");
+}
+
+// No NaN comes of counting the swaps and the negative pivots.
+inline void warn_of_pivots(const char* routine) {
+  [[maybe_unused]] static const bool once =
+      (say(routine, "the factors are in the cluster; A and IPIV do not even give the determinant's sign"),
+       true);
 }
 
 }  // namespace farsolve::stand_in

@@ -3,58 +3,129 @@
 #include <unistd.h>
 
 #include <map>
+#include <mutex>
+#include <set>
 
+#include "clients/c/calls/farsolve_calls.h"
 #include "clients/stand_in/conventions.hpp"
 
 namespace farsolve::stand_in {
 namespace {
 
-std::atomic<bool> has_held_any = false;
+// A matrix that is too small to search for is pinned until it has been idle through so many factorisations.
+constexpr int64_t kLongestUnseen = 64;
+
+std::atomic<bool> has_held_any = false, has_failed = false;
+std::atomic<int64_t> factorisations = 0;
 std::mutex table_mutex;
-// By key. It is never destroyed: other threads may outlive main(), and libfarsolve frees what is left.
-auto& table = *new std::map<uint64_t, std::shared_ptr<Factors>>;
+// They are never destroyed: other threads may outlive main(), and libfarsolve unpins what is left.
+auto& table = *new std::map<uint64_t, std::shared_ptr<Factors>>;  // by key
+// The checksums of the arrays that a failure has left as they were, by their rows and columns.
+auto& unfactored = *new std::map<std::pair<int64_t, int64_t>, std::set<uint64_t>>;
+
+bool is_saved(int code) { return code == FARSOLVE_OK || code == FARSOLVE_SINGULAR; }
+
+int through_any_outage(const char* routine, const auto& call) {
+  int code;
+  for (; is_outage(code = call()); ::sleep(1))
+    say(routine, (std::string("trying again: ") + farsolve_message()).c_str());
+  if (code != FARSOLVE_OK) say(routine, farsolve_message());
+  return code;
+}
+
+bool has_matrix(const char* routine, farsolve_job handle, int64_t n, int type) {
+  const auto says = [&](const char* field, const std::string& value) {
+    char text[32];
+    const auto get = [&] { return farsolve_get(handle, field, text, sizeof text); };
+    return through_any_outage(routine, get) == FARSOLVE_OK && text == value;
+  };
+  const bool is_real = type == FARSOLVE_REAL || type == FARSOLVE_REAL_SINGLE;
+  return says("n", std::to_string(n)) && says("matrix_dtype", is_real ? "float64" : "complex128");
+}
 
 }  // namespace
 
-Factors::Factors(const farsolve_array& a, int64_t n, const char* id, farsolve_job handle)
-    : id_(id),
-      n_(n),
+Factors::Factors(const farsolve_array& a, int64_t n, farsolve_job handle)
+    : n_(n),
       type_(a.type),
       footprint_{a.data, column_bytes(a), column_bytes(a) * a.cols},
       handle_(handle),
-      process_(handle ? ::getpid() : 0) {}
+      process_(::getpid()),
+      used_at_(factorisations.load()) {}
 
 Factors::~Factors() {
   if (process_ == ::getpid()) farsolve_close(handle_);
 }
 
-void Factors::hold(const farsolve_array& a, int64_t n, const char* id, farsolve_job handle) {
-  has_held_any = true;
-  const Marks marks = Marks::of_job(id);
-  marks.put_in(a);  // first, or another thread could find them gone
-  try {
-    const auto factors = std::make_shared<Factors>(a, n, id, handle);
-    const std::lock_guard lock(table_mutex);
-    if (table.try_emplace(marks.key, factors).second) return;
-  } catch (const std::bad_alloc&) {
-  }
-  Marks().put_in(a);  // they must not stand for another job
+int Factors::secure(const char* routine, farsolve_job handle, int code, bool pin_outlasts_program) {
+  if (!is_saved(code)) return code;
+  const int held =
+      through_any_outage(routine, [&] { return farsolve_hold_only_copy(handle, pin_outlasts_program); });
+  return held == FARSOLVE_OK ? code : held;
 }
 
-std::shared_ptr<Factors> Factors::find(Marks marks, int64_t n, int type) {
+void Factors::conclude(int code, Marks marks, const farsolve_array& a, int64_t n, farsolve_job handle) {
+  if (code == FARSOLVE_OK) {
+    has_held_any = true;
+    marks.put_in(a);  // first, or another thread could find them gone
+    if (handle) enter(marks, a, n, handle);
+    return;
+  }
+  if (is_saved(code)) {
+    Marks().put_in(a);
+  } else {
+    const uint64_t checksum = checksum_of(a);
+    (std::lock_guard(table_mutex), unfactored[{a.rows, a.cols}].insert(checksum));
+    has_failed = true;
+    if (handle && code != FARSOLVE_UNAVAILABLE && code != FARSOLVE_CONFLICT) farsolve_delete(handle);
+  }
+  farsolve_close(handle);
+}
+
+std::shared_ptr<Factors> Factors::enter(Marks marks, const farsolve_array& a, int64_t n,
+                                        farsolve_job handle) try {
+  const auto factors = std::make_shared<Factors>(a, n, handle);
   const std::lock_guard lock(table_mutex);
-  const auto found = table.find(marks.key);
-  return found != table.end() && found->second->n_ == n && found->second->type_ == type ? found->second
-                                                                                        : nullptr;
+  std::shared_ptr<Factors>& entry = table.try_emplace(marks.key, factors).first->second;
+  return entry->process_ == ::getpid() ? entry : entry = factors;
+} catch (const std::bad_alloc&) {
+  return nullptr;  // the marks find their job all the same
+}
+
+bool Factors::stands_in(const farsolve_array& a) {
+  if (Marks::begin(a)) return true;
+  if (!has_failed) return false;
+  if (const std::lock_guard lock(table_mutex); !unfactored.contains({a.rows, a.cols})) return false;
+  const uint64_t checksum = checksum_of(a);
+  const std::lock_guard lock(table_mutex);
+  return unfactored.at({a.rows, a.cols}).contains(checksum);
+}
+
+std::shared_ptr<Factors> Factors::find(const char* routine, Marks marks, const farsolve_array& a, int64_t n) {
+  std::shared_ptr<Factors> factors;
+  if (const std::lock_guard lock(table_mutex); table.contains(marks.key)) factors = table.at(marks.key);
+  if (marks.key != 0 && (!factors || factors->process_ != ::getpid())) {
+    farsolve_job handle = 0;
+    const auto attach = [&] { return farsolve_attach(marks.job_id().c_str(), &handle); };
+    const bool is_found = through_any_outage(routine, attach) == FARSOLVE_OK &&
+                          has_matrix(routine, handle, n, a.type) &&
+                          secure(routine, handle, FARSOLVE_OK) == FARSOLVE_OK;
+    factors = is_found ? enter(marks, a, n, handle) : (farsolve_close(handle), nullptr);
+  }
+  if (!factors || factors->n_ != n || factors->type_ != a.type) return say(routine, kUnknownFactors), nullptr;
+  factors->used_at_ = factorisations.load();
+  return factors;
 }
 
 void Factors::release_superseded() try {
+  const int64_t now = ++factorisations;
   const auto all = (std::lock_guard(table_mutex), table);
   for (const auto& entry : all) {
     const Marks marks{entry.first};
     const Factors& factors = *entry.second;
-    if (may_be_in_memory(factors.footprint_,
-                         [&](uint64_t bytes) { return marks.include(factors.type_, bytes); }))
+    const Finding found = search_memory(factors.footprint_,
+                                        [&](uint64_t bytes) { return marks.include(factors.type_, bytes); });
+    if (found == Finding::present || (found == Finding::unknown && now - factors.used_at_ <= kLongestUnseen))
       continue;
     const std::lock_guard lock(table_mutex);
     table.erase(marks.key);
@@ -62,26 +133,19 @@ void Factors::release_superseded() try {
 } catch (const std::bad_alloc&) {  // they stay until the next time
 }
 
+void Factors::discard(const farsolve_array& a) {
+  if (!Marks::begin(a)) return;
+  const auto entry = (std::lock_guard(table_mutex), table.extract(Marks::read(a).key));
+  if (entry) farsolve_delete(entry.mapped()->handle_);
+}
+
 bool Factors::were_ever_held() { return has_held_any; }
 
 int Factors::solve(const char* routine, char trans, const farsolve_array& b, Warn warn) {
-  int code;
-  for (; is_outage(code = solve_once(trans, b)); ::sleep(1))
-    say(routine, (std::string("trying again: ") + farsolve_message()).c_str());
-  if (code != FARSOLVE_OK) say(routine, farsolve_message());
+  const int code = through_any_outage(routine, [&] { return farsolve_lu_solve(handle_, trans, b, b); });
   if (code == FARSOLVE_OK && *farsolve_message() && warn == Warn::once && !has_warned_.exchange(true))
     say(routine, (std::string("warning: ") + farsolve_message()).c_str());
   return code;
-}
-
-int Factors::solve_once(char trans, const farsolve_array& b) {
-  std::unique_lock lock(mutex_);
-  if (process_ != ::getpid()) {
-    if (const int code = farsolve_attach(id_.c_str(), &handle_); code != FARSOLVE_OK) return code;
-    process_ = ::getpid();
-  }
-  lock.unlock();
-  return farsolve_lu_solve(handle_, trans, b, b);
 }
 
 }  // namespace farsolve::stand_in

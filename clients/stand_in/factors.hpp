@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "clients/stand_in/marks.hpp"
@@ -14,22 +13,35 @@ namespace farsolve::stand_in {
 
 // Factors that the cluster holds, found by the marks that stand for them. Any thread may make any call.
 //
-// LAPACK has no call that frees factors, and an array's address says nothing: LAPACKE and SciPy factor every
-// matrix in a temporary one. So factors are held for as long as their marks are anywhere in the program's
-// memory (journal/1615).
+// The cluster has the only copy of such a matrix, and LAPACK has no call that says when it is done with one.
+// So:
+//  1. A is overwritten only by conclude(), and only once the cluster has saved it.
+//  2. A matrix whose marks the program has seen is never deleted. It is pinned while they are in this
+//  process's memory,
+//     or a child that was forked meanwhile lives. After that it stays while there is room, and a solve pins
+//     it again.
 class Factors {
  public:
-  // Overwrites `a`, which is this process's share of the saved matrix of job `id`, with marks.
-  // Takes over `handle`, which may be 0.
-  static void hold(const farsolve_array& a, int64_t n, const char* id, farsolve_job handle);
-  // Nothing if the marks stand for no matrix of that order and type.
-  static std::shared_ptr<Factors> find(Marks marks, int64_t n, int type);
-  // Closes the handles of those whose marks are gone.
+  static constexpr char kKeep[] = "12h";  // after a crash
+
+  // For the process that has committed the job, and whose wait for it has given `code`. Returns that, or why
+  // the matrix cannot be held.
+  static int secure(const char* routine, farsolve_job handle, int code, bool pin_outlasts_program = false);
+  // For every process, with the code of secure() and its share of A. Takes over `handle`, which is 0 in the
+  // others.
+  static void conclude(int code, Marks marks, const farsolve_array& a, int64_t n, farsolve_job handle);
+  // Whether conclude() has left `a`, so that it has no factors.
+  static bool stands_in(const farsolve_array& a);
+  // For marks that are all of `a`. Says why, if they stand for no matrix of that order and type.
+  static std::shared_ptr<Factors> find(const char* routine, Marks marks, const farsolve_array& a, int64_t n);
+  // Unpins those whose marks have left the memory.
   static void release_superseded();
+  // Deletes a matrix whose marks the program will never see.
+  static void discard(const farsolve_array& a);
   // Then the program is set up rightly and well under way, and its factorisations wait through any outage.
   static bool were_ever_held();
 
-  Factors(const farsolve_array& a, int64_t n, const char* id, farsolve_job handle);
+  Factors(const farsolve_array& a, int64_t n, farsolve_job handle);
   ~Factors();
 
   // Overwrites b with x, or says why not. The program no longer has A, so this waits through any outage.
@@ -38,16 +50,15 @@ class Factors {
   int solve(const char* routine, char trans, const farsolve_array& b, Warn warn = Warn::once);
 
  private:
-  int solve_once(char trans, const farsolve_array& b);
+  static std::shared_ptr<Factors> enter(Marks marks, const farsolve_array& a, int64_t n, farsolve_job handle);
 
-  const std::string id_;
   const int64_t n_;
   const int type_;
   const Footprint footprint_;
+  const farsolve_job handle_;
+  const pid_t process_;  // whose handle it is
+  std::atomic<int64_t> used_at_;
   std::atomic<bool> has_warned_ = false;
-  std::mutex mutex_;
-  farsolve_job handle_;
-  pid_t process_;  // whose handle it is; 0 without one
 };
 
 }  // namespace farsolve::stand_in

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <bit>
 #include <cstring>
+#include <random>
 #include <system_error>
 #include <thread>
 #include <vector>
@@ -90,9 +91,12 @@ void fill(const farsolve_array& a, const auto& bits_for_column) {
 
 }  // namespace
 
-Marks Marks::of_job(std::string_view id) {
-  return {std::max<uint64_t>(1, std::hash<std::string_view>()(id) & kDouble.digit_mask())};
+Marks Marks::fresh() {
+  std::random_device random;
+  return {std::uniform_int_distribution<uint64_t>(1, kDouble.digit_mask())(random)};
 }
+
+std::string Marks::job_id() const { return "lu-" + std::to_string(key); }
 
 Marks Marks::read(const farsolve_array& a) {
   const Format& format = format_of(a.type);
@@ -124,12 +128,20 @@ bool Marks::are_all_of(const farsolve_array& a) const {
 bool Marks::include(int type, uint64_t bytes) const {
   const Format& format = format_of(type);
   for (int j = 0; j < format.digits; ++j) {
-    if (format.load(&bytes) == format.mark(key, j)) return true;
+    if (format.load(&bytes) == format.mark(key, j) || bytes >> 32 == format.mark(key, j)) return true;
   }
   return false;
 }
 
 int64_t column_bytes(const farsolve_array& a) { return a.rows * entry_bytes(a.type); }
+
+uint64_t checksum_of(const farsolve_array& a) {
+  std::atomic<uint64_t> sum = 0;
+  all_columns(a, [&](const char* column, int64_t j) {
+    return sum += std::hash<std::string_view>()({column, std::size_t(column_bytes(a))}) * (2 * j + 1), true;
+  });
+  return sum;
+}
 
 bool is_finite(const farsolve_array& a) {
   const Format& format = format_of(a.type);

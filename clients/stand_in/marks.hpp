@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
+#include <string>
 
 #include "clients/c/farsolve.h"
 
@@ -16,7 +16,7 @@ namespace farsolve::stand_in {
 struct Marks {
   static constexpr int kKeyBits = 44;
 
-  static Marks of_job(std::string_view id);
+  static Marks fresh();
   // Those that `a` would have, by its first row. Of an empty array, the key is 0.
   static Marks read(const farsolve_array& a);
   // Whether `a` begins with any mark, even one that has been computed with.
@@ -24,15 +24,18 @@ struct Marks {
   // A float has room for only a part of the key, so the columns take turns.
   static int fewest_columns(int type);
 
+  // So they find their job from any process, and in a later run.
+  std::string job_id() const;
   void put_in(const farsolve_array& a) const;
   bool are_all_of(const farsolve_array& a) const;
-  // Whether these eight bytes begin with one of them.
+  // Whether these eight bytes have one of them.
   bool include(int type, uint64_t bytes) const;
 
   uint64_t key = 0;  // 0 stands for a factorisation that has failed
 };
 
 int64_t column_bytes(const farsolve_array& a);
+uint64_t checksum_of(const farsolve_array& a);
 bool is_finite(const farsolve_array& a);
 void fill_with_nans(const farsolve_array& a);
 

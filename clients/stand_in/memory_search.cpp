@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <cstring>
 #include <fstream>
+#include <random>
 #include <string>
 #include <vector>
 
@@ -44,29 +45,32 @@ std::vector<Mapping> own_mappings() {
   return file.eof() ? mappings : std::vector<Mapping>();
 }
 
-// Counts the samples that are parts off those that are `lacking`, and returns whether none is. The kernel
-// reads them, since the memory may be unmapped meanwhile.
-bool may_be_within(uintptr_t begin, uintptr_t end, int64_t stride, int64_t& lacking,
-                   const std::function<bool(uint64_t)>& is_part) {
+// Counts the samples that are parts off those that are `lacking`, until none is. The kernel reads them, since
+// the memory may be unmapped meanwhile. Each lies anywhere in its stride, or among interleaved arrays all
+// could meet the same one.
+Finding search_within(uintptr_t begin, uintptr_t end, int64_t stride, int64_t& lacking,
+                      const std::function<bool(uint64_t)>& is_part) {
+  thread_local std::minstd_rand random;
+  std::uniform_int_distribution<uintptr_t> place(0, stride / sizeof(uint64_t) - 1);
   uint64_t samples[kSamplesAtOnce];
   iovec places[kSamplesAtOnce];
   for (uintptr_t next = begin; next < end && lacking > 0;) {
     int asked = 0;
     for (uintptr_t at = next; at < end && asked < kSamplesAtOnce; at += stride)
-      places[asked++] = {reinterpret_cast<void*>(at), sizeof *samples};
+      places[asked++] = {reinterpret_cast<void*>(at + place(random) * sizeof *samples), sizeof *samples};
     const iovec into{samples, sizeof samples};
     const ssize_t bytes = ::process_vm_readv(::gettid(), &into, 1, places, asked, 0);
-    if (bytes < 0 && errno != EFAULT) return true;
+    if (bytes < 0 && errno != EFAULT) return Finding::unknown;
     const int got = bytes < 0 ? 0 : int(bytes / sizeof *samples);
     lacking -= std::count_if(samples, samples + got, std::cref(is_part));
     next += (got + (got < asked)) * stride;
   }
   ::explicit_bzero(samples, sizeof samples);  // or the next search would find these
-  return lacking <= 0;
+  return lacking <= 0 ? Finding::present : Finding::absent;
 }
 
-bool may_be_anywhere(const Footprint& array, int64_t stride, int64_t lacking,
-                     const std::function<bool(uint64_t)>& is_part) {
+Finding search_everywhere(const Footprint& array, int64_t stride, int64_t lacking,
+                          const std::function<bool(uint64_t)>& is_part) {
   std::vector<Mapping> mappings = own_mappings();
   // One mapping has much of a copy, or the copy fills several.
   std::erase_if(mappings, [&](const Mapping& each) {
@@ -74,25 +78,28 @@ bool may_be_anywhere(const Footprint& array, int64_t stride, int64_t lacking,
   });
   int64_t samples = 0;
   for (const Mapping& each : mappings) samples += each.size() / stride;
-  if (mappings.empty() || samples > kMostSamples) return true;
+  if (mappings.empty() || samples > kMostSamples) return Finding::unknown;
   for (const Mapping& each : mappings) {
-    if (may_be_within(each.begin, each.end, stride, lacking, is_part)) return true;
+    const Finding found = search_within(each.begin, each.end, stride, lacking, is_part);
+    if (found != Finding::absent) return found;
   }
-  return false;
+  return Finding::absent;
 }
 
 }  // namespace
 
-bool may_be_in_memory(const Footprint& array, const std::function<bool(uint64_t)>& is_part) {
+Finding search_memory(const Footprint& array, const std::function<bool(uint64_t)>& is_part) {
   const int64_t stride = array.line_bytes / 2 / sizeof(uint64_t) * sizeof(uint64_t);
-  if (stride == 0 || array.bytes == 0) return true;
+  if (stride == 0 || array.bytes == 0) return Finding::unknown;
   const auto origin = reinterpret_cast<uintptr_t>(array.origin);
   // Less than a quarter is a remnant, as around a smaller matrix in the same workspace.
   const int64_t enough = std::max<int64_t>(1, array.bytes / stride / 4);
-  if (int64_t lacking = enough; may_be_within(origin, origin + array.bytes, stride, lacking, is_part))
-    return true;
+  int64_t lacking = enough;
+  Finding found = search_within(origin, origin + array.bytes, stride, lacking, is_part);
   // Twice, since another thread may move it to where the first search has been.
-  return may_be_anywhere(array, stride, enough, is_part) || may_be_anywhere(array, stride, enough, is_part);
+  for (int round = 0; round < 2 && found == Finding::absent; ++round)
+    found = search_everywhere(array, stride, enough, is_part);
+  return found;
 }
 
 }  // namespace farsolve::stand_in

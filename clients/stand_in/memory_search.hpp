@@ -8,12 +8,15 @@ namespace farsolve::stand_in {
 // An array that lay at `origin`, and that may since have been copied, transposed, overwritten or freed.
 struct Footprint {
   const void* origin;
-  int64_t line_bytes;  // that are consecutive in any copy
+  int64_t line_bytes;
   int64_t bytes;
 };
 
-// False only if this process has no copy of it in its memory. `is_part` knows any eight of its bytes.
-// It looks at two places for each line that would fit, and so at very little of the memory.
-bool may_be_in_memory(const Footprint& array, const std::function<bool(uint64_t)>& is_part);
+enum class Finding { present, absent, unknown };
+
+// Whether this process has a copy of it in its memory, which says nothing of files or other processes.
+// `is_part` knows any eight of its bytes. It looks at two places for each line that would fit, and so at very
+// little.
+Finding search_memory(const Footprint& array, const std::function<bool(uint64_t)>& is_part);
 
 }  // namespace farsolve::stand_in

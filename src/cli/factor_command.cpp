@@ -31,8 +31,17 @@ void factor(Invocation& invocation, SubmitOptions options) {
   Index n = a ? a->rows() : options.n;
   if (options.run && n == 0) n = client::status(*cluster, *options.id)->at("n");
   const client::RowsInMemory zeros = client::no_load(n);
-  const Json saved = acknowledge(*cluster, options, a.get(), model && n == 0 ? nullptr : &zeros, model.get());
-  report_ending(invocation, follow(*cluster, saved.at("id"), "x.npy", saved.at("input_sha256")));
+  const auto submit = [&] {
+    return acknowledge(*cluster, options, a.get(), model && n == 0 ? nullptr : &zeros, model.get());
+  };
+  const Json saved = submit();
+  options.id = saved.at("id");
+  Json job = follow(*cluster, saved.at("id"), "x.npy", saved.at("input_sha256"));
+  const bool can_send = a && a->access() != client::RowSource::Access::once;
+  if (job.at("state") == "solved")
+    job = client::pin_factored(*cluster, job, {options.keep},
+                               can_send ? std::function<void()>(submit) : nullptr);
+  report_ending(invocation, job);
 }
 
 }  // namespace

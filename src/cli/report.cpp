@@ -65,7 +65,8 @@ std::string matrix_summary(const Json& job) {
   const Json matrix = job.value("matrix", Json());
   if (matrix.is_null() || job.at("state") == "uploading") return "";
   if (!matrix.at("stored")) return "no longer stored";
-  if (matrix.at("kept_until_s").is_null()) return "stored while a job needs it";
+  if (matrix.at("kept_until_s").is_null())
+    return "stored while a job needs it, or for a program while there is room";
   return fmt::format("stored until {:%F %R} UTC{}",
                      fmt::gmtime(std::time_t(number_in(matrix, "kept_until_s"))),
                      matrix.at("pinned") ? "" : ", if there is room");

@@ -112,12 +112,12 @@ def test_a_program_renews_its_pin_until_it_ends(cluster: Cluster) -> None:
     assert cluster.run("status", name).code == NO_SUCH_JOB
 
 
-def test_the_matrix_of_a_crashed_program_expires(cluster: Cluster) -> None:
+def test_the_pin_of_a_crashed_program_lapses_and_leaves_a_cache(cluster: Cluster) -> None:
     with program_with_factors("2s") as (program, name):
         program.kill()
-    wait_until(lambda: not cluster.status(name)["matrix"]["stored"], "the matrix to expire", every_s=1)
-    with pytest.raises(farsolve.NoSuchJob):
-        farsolve.lu_attach(name).solve(np.ones(50))
+    wait_until(lambda: not cluster.status(name)["matrix"]["pinned"], "the pin to lapse", every_s=1)
+    assert np.allclose(farsolve.lu_attach(name).solve(np.ones(50)), 1)
+    assert cluster.status(name)["matrix"] == {"stored": True, "pinned": False, "kept_until_s": None}
 
 
 @pytest.mark.parametrize("dtype", [float, np.complex64])

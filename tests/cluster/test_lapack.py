@@ -62,7 +62,7 @@ def test_factors_that_lapacke_has_moved_and_transposed_are_kept(cluster: Cluster
     assert outcome.stdout == "nan -8 1 81.0\nnan -2 0.5 25.0\n"
 
 
-def test_scipy_keeps_the_factors_that_it_has_and_frees_the_others(cluster: Cluster, scratch: Path) -> None:
+def test_scipy_keeps_the_factors_that_it_has_and_unpins_the_others(cluster: Cluster, scratch: Path) -> None:
     user = cluster.add_user(f"u{uuid.uuid4().hex[:8]}")
     run_python(scratch, """
         from concurrent.futures import ThreadPoolExecutor
@@ -70,7 +70,7 @@ def test_scipy_keeps_the_factors_that_it_has_and_frees_the_others(cluster: Clust
         first = first[0].copy("C"), first[1]
         for scale in 2, 3:
             assert np.allclose(sl.lu_solve(sl.lu_factor(scale * a), scale * a @ x), x)
-            assert [job["matrix"]["pinned"] for job in jobs()] == [True, True]
+            assert [job["matrix"]["pinned"] for job in jobs()] == [True, *(scale - 2) * [False], True]
         if os.fork() == 0:
             raise SystemExit(not np.allclose(sl.lu_solve(first, a @ x), x))
         assert os.wait()[1] == 0
@@ -84,10 +84,9 @@ def test_scipy_keeps_the_factors_that_it_has_and_frees_the_others(cluster: Clust
             assert info == 0 and 0.999 < rcond * exact < 2
         np.save("factors.npy", first[0])
         """, user.config)
-    assert not [job for job in user.run("list", json=True).json if "/" not in job["id"]]
-    assert "in the same run" in run_python(scratch, """
-        with pytest.raises(ValueError):
-            sl.lu_solve((np.load("factors.npy"), np.arange(300)), x)
+    run_python(scratch, """
+        assert [(job["matrix"]["stored"], job["matrix"]["pinned"]) for job in jobs()] == 3 * [(True, False)]
+        assert np.allclose(sl.lu_solve((np.load("factors.npy"), np.arange(300)), a @ x), x)
         """, user.config)
 
 
@@ -98,7 +97,7 @@ def test_neither_a_remnant_in_a_workspace_nor_numpy_keeps_a_matrix(cluster: Clus
             workspace[:n, :n] = a[:n, :n]
             fortran(ctypes.CDLL(None).dgetrf_, n, n, workspace, 300, np.zeros(n, "i4"), 0)
         assert np.allclose(np.linalg.solve(a, a @ x), x)
-        assert [job["n"] for job in jobs()] == [280]
+        assert [(job["n"], job["matrix"]["pinned"]) for job in jobs()] == [(300, False), (280, True)]
         """, cluster.add_user(f"u{uuid.uuid4().hex[:8]}").config)
 
 
@@ -108,7 +107,7 @@ def test_without_a_cluster_small_orders_work_and_no_large_one_seems_to(scratch: 
         assert np.allclose(sl.solve(small, small @ x[:19]), x[:19])
         assert np.allclose(sl.inv(small), np.linalg.inv(small)) and np.linalg.det(small) > 0
         lu, pivots, found, info = sl.lapack.dgesv(a, x)
-        assert info == 301 and np.isnan(found).all() and np.isnan(lu).all()
+        assert info == -1000 and np.isnan(found).all() and (lu == a).all()
         found, info = sl.lapack.dgetrs(lu, pivots, x)
         assert info == -4 and np.isnan(found).all() and np.linalg.det(np.eye(300)) == 1
         *_, found, _, _, _, info = sl.lapack.dgesvx(a, x)
@@ -133,7 +132,7 @@ def test_a_program_gets_its_x_after_the_cluster_has_lost_its_power_and_a_disk(ne
         assert np.allclose(sl.lu_solve(lu, a @ x), x)
         farsolve("delete", jobs()[0]["id"])
         found, info = sl.lapack.dgetrs(*lu, x)
-        assert info == 301 and np.isnan(found).all()
+        assert info == -1000 and np.isnan(found).all()
         """, cluster.config)
 
 
@@ -152,6 +151,6 @@ def test_a_sweep_that_is_under_way_waits_for_the_quorum(new_cluster: NewCluster,
         os.dup2(terminal, 2)
         farsolve("local", "restart", "{cluster.folder}", *{cluster.voters()})
         assert all("trying again" in line for line in tries) and np.allclose(found.result(), x)
-        while len(jobs()) > 1:  # the first was let go during the outage
+        while jobs()[0]["matrix"]["pinned"]:  # the first was let go during the outage
             sleep(0.5)
         """, cluster.config)

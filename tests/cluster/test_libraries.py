@@ -138,11 +138,11 @@ def test_one_program_gets_the_same_answers_from_scalapack_and_after_relinking() 
     for name in ("real", "complex", "tiny", "empty"):
         assert ours[name][0] == theirs[name][0] == 0
         np.testing.assert_allclose(ours[name][1], theirs[name][1], rtol=0, atol=1e-9)
-    assert (theirs["singular"][0], ours["singular"][0]) == (7, 40)
+    assert (theirs["singular"][0], ours["singular"][0]) == (7, -2000)
     assert ours["negative"][0] == theirs["negative"][0] == -2
     assert ours["nan"][0] == -3
     for name in ("singular", "nan"):
-        np.testing.assert_allclose(ours[name][1], gesv_entries(40, 41)[:, 40])  # b is left as it was
+        assert np.isnan(ours[name][1]).all()
     both = gesv_entries(101, 106)
     np.testing.assert_allclose(ours["unaligned"][1], np.linalg.solve(both[:, :101], both[:, 101:]).T.ravel(),
                                rtol=0, atol=1e-9)
@@ -162,7 +162,7 @@ def test_after_the_stand_in_a_program_gets_the_right_x_or_an_error_and_nans() ->
         assert ours[name][0] == 0 and ours[name][1] == pytest.approx(theirs[name][1])
 
 
-def test_getrf_holds_a_large_matrix_in_the_cluster_until_the_program_ends(
+def test_getrf_pins_a_large_matrix_in_the_cluster_until_the_program_ends(
         cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     user = cluster.add_user(f"u{uuid.uuid4().hex[:8]}")
     monkeypatch.setenv("FARSOLVE_CONFIG", str(user.config))
@@ -173,8 +173,9 @@ def test_getrf_holds_a_large_matrix_in_the_cluster_until_the_program_ends(
         assert ours[name][0] == 0 and abs(ours[name][1]) < 1e-9, name
     for name, info in {"own-gecon": -3, "own-getri": -2, "after-singular": -4}.items():
         assert ours[name][0] == info and np.isnan(ours[name][1]), name
-    assert ours["singular"][0] == 21
-    assert not [job for job in user.run("list", json=True).json if "/" not in job["id"]]
+    assert ours["singular"][0] == -2000
+    left = [job["matrix"] for job in user.run("list", json=True).json if "/" not in job["id"]]
+    assert left == 3 * [{"stored": True, "pinned": False, "kept_until_s": None}]
 
 
 def test_the_stand_in_can_pin_the_matrix_that_it_overwrites(cluster: Cluster) -> None:
@@ -194,8 +195,8 @@ def test_the_stand_in_sets_info_and_says_why_if_it_has_no_cluster() -> None:
 def test_the_stand_in_blames_no_argument_for_a_job_that_is_too_large() -> None:
     build = f"cc {CALLERS}/gesv_refused.c $(pkg-config --cflags --libs farsolve-scalapack farsolve)"
     outcome = run(f"{build} && ./a.out")
-    assert outcome.stdout.split() == ["2", "-8", "-3"] and "b is too large" in outcome.stderr
-    assert run(f"{build} -DNO_ROOM_FOR_A && ./a.out").stdout.split() == ["2", "2", "-3"]
+    assert outcome.stdout.split() == ["-1000", "-8", "-3"] and "b is too large" in outcome.stderr
+    assert run(f"{build} -DNO_ROOM_FOR_A && ./a.out").stdout.split() == ["-1000", "-1000", "-3"]
 
 
 def run_in_a_process_of_its_own(script: str) -> None:

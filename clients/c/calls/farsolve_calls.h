@@ -1,11 +1,13 @@
-/* The part of libfarsolve.so that the Python package uses. The package carries its own copy of the library,
- * so this may change with any release, and it is not installed.
+/* The part of libfarsolve.so that the Python package and the stand-ins use. The package carries its own copy
+ * of the library, so this may change with any release, and it is not installed.
  *
  * An interpreter must get control back to see its signals, and its users' code must run in their own thread.
  * So a call works in threads of the library's, and calls nothing back: its caller asks what comes next.
  * Results and messages are as in farsolve.h. Requests and events are JSON. */
 #ifndef FARSOLVE_CALLS_H
 #define FARSOLVE_CALLS_H
+
+#include <stdint.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -32,6 +34,12 @@ int farsolve_call_next(farsolve_call* call, double seconds, const char** event);
 void farsolve_call_stop(farsolve_call* call);
 /* Stops it too. */
 void farsolve_call_free(farsolve_call* call);
+
+/* For the stand-ins, whose program has no other copy of the matrix. `job` is a handle of farsolve.h, to a
+ * solved job. The matrix is pinned while the handle is open, or a child lives that was forked meanwhile. If
+ * the pin outlasts the handle, it then runs its time. After the pin, the matrix stays for as long as there is
+ * room. */
+int farsolve_hold_only_copy(int64_t job, int pin_outlasts_handle);
 
 #ifdef __cplusplus
 }

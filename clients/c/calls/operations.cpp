@@ -229,16 +229,20 @@ Json factor(Call& call, const Json& request) {
   if (a) submission.matrix = a.get(), submission.rhs = &zeros;
   submission.keep = client::keep_for_factors(
       submission.keep, submission.id_is_generated ? client::kKeepOwn : client::kKeepNamed);
-  if (submission.id_is_generated) {
+  const auto hold = [&](const std::string& input, Parting parting) {
     const auto held = call.hold_memory();  // or its caller could leave, and never end it
-    take_lease(submission.id, submission.keep,
+    take_lease(text(request, "lease"), {submission.id, input, submission.keep, parting},
                std::bind_front(&Client::connect, call.client().shared_from_this()));
-  }
+  };
+  if (submission.id_is_generated) hold("", Parting::erase);
   Json named = request;
   const auto observer = client::getting_ready(call.cluster(), reporter(call, request));
-  named["input"] = client::submit(call.cluster(), submission, observer)->at("input_sha256");
+  const auto send = [&] { return client::submit(call.cluster(), submission, observer).value(); };
+  named["input"] = send().at("input_sha256");
   Json job = wait(call, named);
   if (job.at("state") != "solved") return job;
+  if (!submission.id_is_generated) hold(job.at("input_sha256"), Parting::expire);
+  job = client::pin_factored(call.cluster(), job, {submission.keep, true}, send);
   client::HeldMatrix matrix = client::HeldMatrix::of(job);
   client::get_ready(call.cluster(), matrix);
   job.update(matrix.document());
@@ -258,7 +262,7 @@ Json lu_solve(Call& call, const Json& request) {
   return {{"matrix", matrix.document()}, {"warning", answer.warning}, {"failed_job", answer.failed_job}};
 }
 
-Json free_own(Call&, const Json& request) { return end_lease(text(request, "id")); }
+Json free_own(Call&, const Json& request) { return end_lease(text(request, "lease")); }
 
 Json cancel(Call& call, const Json& request) {
   return client::cancel(call.cluster(), text(request, "id")).value();

@@ -2,6 +2,7 @@
 
 from __future__ import annotations  # or help() would spell out every alias
 
+import hashlib
 import weakref
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
@@ -12,9 +13,9 @@ from numpy.typing import ArrayLike
 
 from .arrays import Array
 from .deadline import Deadline
-from .errors import Error, InvalidInput, concerning
+from .errors import Error, InvalidInput, NoSuchJob, concerning
 from .inputs import open_loads_of_known_shape
-from .job import Job, warn_the_caller
+from .job import Job, job_with_input, warn_the_caller
 from .session import Session
 from .sources import InMemory, Source
 from .status import Json, Status
@@ -25,19 +26,23 @@ class Factors:
 
     It unpacks as SciPy's `lu, piv`, which serve only lu_solve. A pickled copy does not keep the matrix."""
 
+    _has_result = False  # its job had loads, and so has an x
+
     def __init__(self, session: Session, job: Json) -> None:
         self.id: str = job["id"]
         self.n: int = job["n"]
         self.dtype = np.dtype(job["matrix_dtype"])
         self.condition_estimate: float = job["condition_estimate"]
         self._session = session
+        zeros = bytes(self.n * np.dtype(job["dtype"]).itemsize)
+        self._has_result = job["result_sha256"] != hashlib.sha256(zeros).hexdigest()
         self._matrix = {key: job[key] for key in ("input_sha256", "n", "matrix_dtype", "hosts") if key in job}
         self._matrix["id"] = f"{job['owner']}/{self.id.rpartition('/')[2]}"  # whoever unpickles it
 
     @property
     def job(self) -> Job:
         """The job that factored it, to share it or to patch it."""
-        return Job(self._session, self._matrix["id"])
+        return job_with_input(self._session, self._matrix["id"], self._matrix["input_sha256"])
 
     def solve(self, b: ArrayLike, trans: int = 0, *, timeout: float | None = None) -> Array:
         """As farsolve.lu_solve."""
@@ -57,15 +62,21 @@ class Factors:
         return x
 
     def free(self) -> None:
-        """Deletes the matrix and its factors, even if they have a name. So does the end of a `with`."""
-        if not self._session.call("end_lease", id=self.id):
-            self._session.call("delete", id=self._matrix["id"])
+        """Deletes the matrix and its factors, even if they have a name. So does the end of a `with`.
+
+        Neither deletes an attached job that has an x of its own."""
+        if self._has_result:
+            raise InvalidInput(f"job {self.id} has a result, which would go too; job.delete() deletes both")
+        if not self._session.call("end_lease", lease=self.id):
+            with suppress(NoSuchJob):  # whatever has its id here is another matrix
+                self.job.delete()
 
     def __enter__(self) -> Factors:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self.free()
+        if not self._has_result:
+            self.free()
 
     def __iter__(self) -> Iterator[Factors]:
         return iter((self, self))
@@ -77,9 +88,9 @@ class Factors:
         return f"<farsolve.Factors {self.id}>"
 
 
-def _end_lease(session: Session, id: str) -> None:
+def _end_lease(session: Session, lease: str) -> None:
     with suppress(Error):  # it expires anyway
-        session.call("end_lease", id=id)
+        session.call("end_lease", lease=lease)
 
 
 def factors_of(session: Session, job: Json) -> Factors:
@@ -90,16 +101,16 @@ def factors_of(session: Session, job: Json) -> Factors:
 
 def factor(session: Session, id: str | None, sources: dict[str, Source], options: Json,
            deadline: Deadline) -> Factors:
-    name = session.call("new_id") if id is None else id
+    lease = session.call("new_id")
+    name = lease if id is None else id
     try:
         with concerning(name, "It is safe to repeat the call."):
             factors = factors_of(session, session.call(
                 "factor", id=name, id_is_generated=id is None, sources=sources, deadline=deadline,
-                progress=session.progress, **options))
+                lease=lease, progress=session.progress, **options))
     except BaseException:
-        if id is None:
-            _end_lease(session, name)
+        _end_lease(session, lease)
         raise
-    if id is None:
-        weakref.finalize(factors, _end_lease, session, name).atexit = False  # the library sees to that
+    factors._has_result = False  # nobody has asked for that of a model's own loads
+    weakref.finalize(factors, _end_lease, session, lease).atexit = False  # the library sees to that
     return factors

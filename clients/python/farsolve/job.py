@@ -252,6 +252,11 @@ def job_of(session: Session, document: Json) -> Job:
     return Job(session, document["id"], _Origin.of(document))
 
 
+def job_with_input(session: Session, name: str, input_sha256: str) -> Job:
+    """The session may be that of another cluster, whose job of that name is then not this one."""
+    return _reopen_job(session, name, "", _Origin(name, 0, input_sha256))
+
+
 def warn_the_caller(message: str) -> None:
     """Python shows a warning once for each place, so the place must be in the user's code."""
     level, frame = 1, inspect.currentframe()

@@ -20,7 +20,8 @@ def lu_factor(a: Numbers | Model, overwrite_a: bool = False, check_finite: bool 
     """Factors A on the cluster, and returns once it is saved there. Raises LinAlgError if it is singular.
 
     Without an `id`, the matrix is deleted with the result, or when the program ends. After a crash it stays
-    for `keep`, by default "12h". With an `id` it stays for `keep`, by default "7d", and lu_attach finds it.
+    pinned for `keep`, by default "12h". With an `id` it is pinned while the result lives, and for at least
+    `keep`, by default "7d", and lu_attach finds it.
 
     `a` is never overwritten, and always checked. Client.lu_factor has the other options."""
     return Client(progress=progress).lu_factor(a, id=id, keep=keep, **options)

@@ -60,7 +60,7 @@ class MatrixStatus:
         if not self.stored:
             return "not stored"
         if self.kept_until_s is None:
-            return "stored while a job needs it"
+            return "stored while a job needs it, or for a program while there is room"
         return time.strftime("stored until %Y-%m-%d %H:%M UTC", time.gmtime(self.kept_until_s))
 
 

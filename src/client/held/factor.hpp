@@ -18,4 +18,20 @@ inline std::string keep_for_factors(const std::string& asked, const char* otherw
   return asked.empty() ? otherwise : asked;
 }
 
+// What a solved job is to do with its matrix from now on. What is left out stays as it is.
+struct Pin {
+  std::string keep = {};  // see parse_keep()
+  std::optional<bool> held =
+      {};  // a program may come back for it, so it stays after that while there is room
+  bool can_send = false;
+};
+
+// Returns the job. It takes none from the quota. `input` may be empty.
+Result<Json> pin(Failover& cluster, const std::string& id, const std::string& input, const Pin& wanted);
+
+// The last step of every factorisation, since the job may be an old one whose matrix is gone. Returns the job
+// once the matrix is saved and pinned, through any outage. `submit_again` may be empty. Throws Failure.
+Json pin_factored(Failover& cluster, const Json& solved, Pin wanted,
+                  const std::function<void()>& submit_again);
+
 }  // namespace farsolve::client

@@ -132,9 +132,22 @@ class Requests {
   Json latest_;  // of the replies
 };
 
+void solve_by(Failover& cluster, const Submission& submission, HeldAnswer& answer) {
+  constexpr Seconds kPollInterval{2};
+  const std::string input = submit(cluster, submission, {})->at("input_sha256");
+  const auto ignore = [](const Json&) {};
+  const Json job =
+      wait_until_ended(cluster, submission.id, kPollInterval, ignore, Instant::max(), input).value();
+  if (job.at("state") != "solved") return void(answer.failed_job = job);
+  answer.warning = job.at("warning");
+  stream_result(cluster, job, [&](Bytes offset, std::string_view piece) {
+    if (offset + std::ssize(piece) > answer.x.size()) throw Failure(unexpected_reply());
+    std::memcpy(answer.x.data() + offset, piece.data(), piece.size());
+  }).value();
+}
+
 void solve_as_job(Failover& cluster, const HeldMatrix& matrix, const RowSource& b, Trans trans,
                   HeldAnswer& answer) {
-  constexpr Seconds kPollInterval{2};
   status(cluster, matrix.id, {}, matrix.input).value();
   const Submission submission{.id = generate_job_id(),
                               .matrix_of = matrix.id,
@@ -144,20 +157,9 @@ void solve_as_job(Failover& cluster, const HeldMatrix& matrix, const RowSource& 
                               .conjugate = trans == Trans::conjugate,
                               .label = "lu_solve",
                               .only_needs_result = true};
-  const std::string input = submit(cluster, submission, {})->at("input_sha256");
-  const auto ignore = [](const Json&) {};
-  const Json job =
-      wait_until_ended(cluster, submission.id, kPollInterval, ignore, Instant::max(), input).value();
-  if (job.at("state") == "solved") {
-    answer.warning = job.at("warning");
-    stream_result(cluster, job, [&](Bytes offset, std::string_view piece) {
-      if (offset + std::ssize(piece) > answer.x.size()) throw Failure(unexpected_reply());
-      std::memcpy(answer.x.data() + offset, piece.data(), piece.size());
-    }).value();
-  } else {
-    answer.failed_job = job;
-  }
-  std::ignore = erase(cluster, submission.id);
+  const Status outcome = capture([&] { solve_by(cluster, submission, answer); });
+  std::ignore = erase(cluster, submission.id);  // after a failure too, or it would take the quota
+  outcome.value();
 }
 
 }  // namespace

@@ -56,6 +56,7 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
   if (has_ended(before.state())) {
     pb::Job allowed = before;
     *allowed.mutable_shared_with() = after.shared_with();
+    if (after.has_pin()) *allowed.mutable_pin() = after.pin();
     if (after.contested()) allowed.set_contested(true);
     if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
     if (!after.acknowledgement_unrecorded()) allowed.clear_acknowledgement_unrecorded();

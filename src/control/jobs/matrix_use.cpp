@@ -42,11 +42,21 @@ std::optional<pb::Matrix> record_by(const pb::Job& job) {
   return record;
 }
 
-// A commit, an acknowledgement, and the end of a request for parts each follow a look at every part.
+// A reader's load case does not decide how long another user's numbers stay.
+bool leaves_cache(const pb::Job& job) {
+  if (job.options().has_keep_s() || pins_matrix(job) || job.state() == pb::DELETED) return false;
+  const auto is_own = [&](const std::string& lender) { return owner_of(lender) == owner_of(job.id()); };
+  return has_brought_matrix(job) || (!job.matrix_of().empty() && job.state() != pb::UPLOADING &&
+                                     std::ranges::all_of(lenders_of(job), is_own));
+}
+
+// A commit, an acknowledgement, a new pin, and the end of a request for parts each follow a look at every
+// part.
 bool has_checked_matrix(const pb::Job& before, const pb::Job& after) {
   return before.input_digest() != after.input_digest() ||
          before.matrix().bucket() != after.matrix().bucket() ||
          is_acknowledged(before) < is_acknowledged(after) ||
+         (before.pin().unchecked() > after.pin().unchecked() && pins_matrix(after)) ||
          (before.takes_parts_again() > after.takes_parts_again() && !has_given_up_room(after));
 }
 
@@ -128,10 +138,13 @@ bool restores_matrix(const pb::Job& job) {
 }
 
 bool pins_matrix(const pb::Job& job) {
-  return job.options().keep_s() > 0 && (is_acknowledged(job) || awaits_acknowledgement(job));
+  const bool asks = job.has_pin() ? job.pin().until_s() > 0 : job.options().keep_s() > 0;
+  return asks && (is_acknowledged(job) || awaits_acknowledgement(job));
 }
 
-double pinned_until_s(const pb::Job& job) { return job.timing().ended_at_s() + job.options().keep_s(); }
+double pinned_until_s(const pb::Job& job) {
+  return job.has_pin() ? job.pin().until_s() : job.timing().ended_at_s() + job.options().keep_s();
+}
 
 pb::Durability durability_to_be_saved(const pb::Job& job) {
   return has_ended(job.state()) && !pins_matrix(job) && !job.has_patch() ? pb::TWO_SITES : pb::PARITY;
@@ -151,18 +164,21 @@ std::optional<pb::MatrixUse> use_of(const pb::Job& job) {
   use.set_since_s(has_ended(job.state()) ? job.timing().ended_at_s() : job.timing().created_at_s());
   if (use.phase() == pb::MatrixUse::UNACKNOWLEDGED)
     use.set_awaited_since_s(std::max(use.since_s(), job.parts_requested_at_s()));
-  if (pins_matrix(job)) use.set_pinned_for_s(job.options().keep_s());
+  if (pins_matrix(job))
+    use.set_pinned_for_s(job.has_pin() ? pinned_until_s(job) - use.since_s() : job.options().keep_s());
+  use.set_held(job.pin().held());
   for (const std::uint64_t patch : patches_of(job)) use.add_patches(patch);
   for (const pb::Upload& upload : job.uploads()) {
     if (uploading && job.has_patch()) use.add_patches(patch_number(job.id(), upload.number()));
   }
-  use.set_caches(has_brought_matrix(job) && !job.options().has_keep_s() && job.state() != pb::DELETED);
-  if (use.phase() == pb::MatrixUse::DONE && !use.caches() && !pins_matrix(job)) return std::nullopt;
+  use.set_caches(leaves_cache(job));
+  if (use.phase() == pb::MatrixUse::DONE && !use.caches() && !use.held() && !pins_matrix(job))
+    return std::nullopt;
   return use;
 }
 
 Matrix as_used_by(const pb::Job& job, Matrix matrix) {
-  if (!matrix.record) matrix.record = record_by(job);
+  if (!matrix.record && !job.pin().unchecked()) matrix.record = record_by(job);
   matrix.uses.erase(job.id());
   if (const auto use = use_of(job)) matrix.uses[job.id()] = *use;
   return with_patches(in_upload(std::move(matrix), upload_of(job.matrix())), patches_of(job));

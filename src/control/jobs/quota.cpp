@@ -211,7 +211,7 @@ Result<pb::Job> rewrite_within_quota(KeyValue& etcd, const pb::User& owner, cons
     const std::string had_borrowed = borrowed_bucket(draft.job);
     edit(draft);
     const pb::Charge after = charge_of(draft.job);
-    const bool rises = is_new || after.stored_bytes() > before.stored_bytes();
+    const bool rises = is_new || sum_of({after}).stored_bytes() > sum_of({before}).stored_bytes();
     const std::string borrowed = borrowed_bucket(draft.job);
     const bool borrows = owner.max_stored_bytes() > 0 && !borrowed.empty() && borrowed != had_borrowed;
     if (rises) check_room(owner, sum_of(charges_of(etcd, owner.name(), id), after), after, is_new);

@@ -55,6 +55,7 @@ pb::Job record_of_shares(const pb::Job& job) {
   shares.set_id(job.id());
   shares.mutable_timing()->set_created_at_s(job.timing().created_at_s());
   *shares.mutable_shared_with() = job.shared_with();
+  if (job.has_pin()) *shares.mutable_pin() = job.pin();
   shares.set_subject(job.subject());
   *shares.mutable_other_readers() = job.other_readers();
   if (is_acknowledged(job) || has_ended(job.state())) return shares;

@@ -52,7 +52,8 @@ Retention of_patch(const BucketName& name, const Matrix& root, const Settings& s
 
 // The others could only ask for more.
 Tenure tenure_by_some_uses(const std::string& id, const Look& look, const Settings& settings) {
-  return tenure_of(matrix_in(look({some_of_matrix(id)}).reads[0]), settings, time_for_expiry_s());
+  const Outcome seen = look({some_of_matrix(id), {KeyRange::only(kServedAtKey)}});
+  return tenure_of(matrix_in(seen.reads[0], seen.single(1)), settings, time_for_expiry_s());
 }
 
 // Of what serves only those who come back to the job's matrix.
@@ -60,9 +61,11 @@ Retention beside_matrix(const pb::Job& job, const Look& look, const Settings& se
   if (job.state() == pb::DELETED || job.input_digest().empty()) return Retention::drop;
   if (job.matrix().has_computed() && tenure_by_some_uses(matrix_id_of(job), look, settings).stored)
     return Retention::cache;
-  const Outcome seen = look({{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(matrix_id_of(job))}});
-  const Tenure tenure =
-      tenure_of(with_patches(matrix_in(seen.reads[1]), patches_of(job)), settings, time_for_expiry_s());
+  const Outcome seen = look({{KeyRange::only(kMatricesAgreeKey)},
+                             {keys_of_matrix(matrix_id_of(job))},
+                             {KeyRange::only(kServedAtKey)}});
+  const Tenure tenure = tenure_of(with_patches(matrix_in(seen.reads[1], seen.single(2)), patches_of(job)),
+                                  settings, time_for_expiry_s());
   return tenure.stored || seen.single(0).value != kMatricesAgree ? Retention::cache : Retention::drop;
 }
 
@@ -102,14 +105,17 @@ Retention judge(const BucketName& name, const Look& look, const Settings& settin
     return Retention::keep;
   std::vector<Read> reads{{KeyRange::only(kJobs.key(name.job_id))}};
   if (is_matrix)
-    reads.insert(reads.end(), {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}});
+    reads.insert(
+        reads.end(),
+        {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(name.job_id)}, {KeyRange::only(kServedAtKey)}});
   const Outcome seen = look(reads);
   const auto record = decode<pb::JobRecord>(seen.single(0));
   if (!is_matrix) return of_job(name, record, look, settings);
   if (seen.single(1).value != kMatricesAgree)
     throw Failure(error(Code::unavailable, "The records of the matrices are being restored."));
-  if (name.kind == "patch") return of_patch(name, matrix_in(seen.reads[2]), settings);
-  return of_matrix(name, record, matrix_in(seen.reads[2]), settings);
+  const Matrix matrix = matrix_in(seen.reads[2], seen.single(3));
+  if (name.kind == "patch") return of_patch(name, matrix, settings);
+  return of_matrix(name, record, matrix, settings);
 }
 
 }  // namespace

@@ -39,6 +39,7 @@ std::string name_of_entries(const pb::StoredMatrix& matrix) {
 }
 
 Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) {
+  if (matrix.served_at_s) time_s = std::min(time_s, *matrix.served_at_s + kLeastOutageS);
   const bool whole = matrix.record && matrix.record->state() == pb::Matrix::WHOLE;
   Tenure tenure{.unreadable = whole && matrix.record->unreadable()};
   for (const auto& [job, use] : matrix.uses) {
@@ -48,12 +49,13 @@ Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s) 
     const bool pins = use.pinned_for_s() > 0 && (in_time || waits);
     const bool will_ask_again = use.phase() == pb::MatrixUse::WITHOUT_ROOM;
 
-    Retention asked = will_ask_again || (whole && in_time) ? Retention::cache : Retention::drop;
+    Retention asked =
+        will_ask_again || (whole && (in_time || use.held())) ? Retention::cache : Retention::drop;
     if (!will_ask_again && (waits || pins || use.phase() == pb::MatrixUse::UNRECORDED))
       asked = use.needs() == pb::PARITY ? Retention::keep : Retention::keep_copies;
     tenure.retention = std::min(tenure.retention, asked);
     if (!whole) continue;
-    tenure.stored |= waits || in_time || will_ask_again;
+    tenure.stored |= waits || in_time || use.held() || will_ask_again;
     tenure.pinned |= pins && !will_ask_again;
     if (in_time) tenure.kept_until_s = std::max(tenure.kept_until_s.value_or(until_s), until_s);
   }

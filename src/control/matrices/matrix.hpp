@@ -15,11 +15,12 @@
 //
 // Invariants:
 //  1. A use is a function of its job, and is written in the job's transaction. A model's go once their time
-//  is over.
+//  is over, and a load case's cache once many later ones outlast it.
 //  2. A record becomes whole, or more durable, only with a job that has just checked every part.
 //  3. It becomes less only while no use holds the matrix.
 //  4. A worker erases pieces only after the record says so, or once the time of every use is over.
 //  5. A record is whole only if what it lets workers erase leaves every part readable.
+//  6. Time ends a use only while the cluster serves, and never frees a matrix that a program holds.
 // So if a stored matrix lacks a part, that part is on a silent disk or was lost. It was not evicted.
 //
 // A patched matrix has no record. Its jobs use the root, and their uses list the patches. So a patch stays as
@@ -33,10 +34,14 @@ bool is_model_id(const std::string& id);
 // Equal for the jobs that have the same entries but for their patches, and so may share factors.
 std::string name_of_entries(const pb::StoredMatrix& matrix);
 
+// A longer time without a sign that the cluster serves is an outage.
+inline constexpr double kLeastOutageS = 5;
+
 struct Matrix {
   std::optional<pb::Matrix> record;
   std::map<std::string, pb::MatrixUse> uses = {};  // by job
   std::set<std::uint64_t> evicted_patches = {};
+  std::optional<double> served_at_s = {};  // see kServedAtKey
 };
 
 // What a matrix's record and uses come to at one time.

@@ -31,6 +31,23 @@ void take(const Entry& entry, SeenMatrix& matrix) {
   }
 }
 
+// Their keys.
+std::set<std::string> outlasted_uses(const std::string& id, const Matrix& matrix) {
+  constexpr Index kCachesKept = 64;
+  std::map<std::vector<std::uint64_t>, std::multimap<double, std::string, std::greater<>>> by_patches;
+  for (const auto& [job, use] : matrix.uses) {
+    if (use.phase() == pb::MatrixUse::DONE && use.caches() && !use.held())
+      by_patches[{use.patches().begin(), use.patches().end()}].emplace(use.since_s(), job);
+  }
+  std::set<std::string> keys;
+  for (const auto& [patches, latest_first] : by_patches) {
+    for (Index count = 0; const auto& [since_s, job] : latest_first) {
+      if (++count > kCachesKept && job != id) keys.insert(use_key(id, job));
+    }
+  }
+  return keys;
+}
+
 }  // namespace
 
 KeyRange keys_of_matrix(const std::string& id) { return KeyRange::under(key_of(id, "")); }
@@ -47,22 +64,34 @@ void put_use(const std::string& id, const std::string& job_id, const pb::MatrixU
   transaction.puts.push_back({key_of(id, kUsed), ""});
 }
 
-SeenMatrix matrix_in(const std::vector<Entry>& entries) {
+std::optional<double> served_at_in(const Entry& entry) {
+  double time_s = 0;
+  std::from_chars(entry.value.data(), entry.value.data() + entry.value.size(), time_s);
+  return time_s > 0 ? std::optional(time_s) : std::nullopt;
+}
+
+SeenMatrix matrix_in(const std::vector<Entry>& entries, const Entry& served_at) {
   SeenMatrix matrix;
+  matrix.served_at_s = served_at_in(served_at);
   for (const Entry& entry : entries) take(entry, matrix);
   return matrix;
 }
 
 SeenMatrix MatrixTable::get(const std::string& id) {
-  const Outcome seen =
-      etcd_.commit({.reads = {{KeyRange::only(kMatricesAgreeKey)}, {keys_of_matrix(id)}}}).value();
+  const Outcome seen = etcd_
+                           .commit({.reads = {{KeyRange::only(kMatricesAgreeKey)},
+                                              {keys_of_matrix(id)},
+                                              {KeyRange::only(kServedAtKey)}}})
+                           .value();
   if (seen.single(0).value != kMatricesAgree)
     throw Failure(error(Code::unavailable, "the record of the matrix of job {} is being restored", id));
-  return matrix_in(seen.reads[1]);
+  return matrix_in(seen.reads[1], seen.single(2));
 }
 
 SeenMatrix MatrixTable::peek(const std::string& id) {
-  return matrix_in(etcd_.peek({is_model_id(id) ? some_of_matrix(id) : Read{keys_of_matrix(id)}})->reads[0]);
+  const Read own = is_model_id(id) ? some_of_matrix(id) : Read{keys_of_matrix(id)};
+  const Outcome seen = etcd_.peek({own, {KeyRange::only(kServedAtKey)}}).value();
+  return matrix_in(seen.reads[0], seen.single(1));
 }
 
 std::map<std::string, SeenMatrix> MatrixTable::list() {
@@ -127,6 +156,20 @@ void MatrixTable::forget_spent_uses(const std::string& id, const Settings& setti
     }
     more = !forget.erasures.empty() && etcd_.commit(forget)->held;
   }
+}
+
+void MatrixTable::forget_outlasted_uses(const std::string& id, const Matrix& hint) {
+  if (outlasted_uses(id, hint).empty()) return;
+  const std::vector<Entry> entries = etcd_.commit({.reads = {{keys_of_matrix(id)}}})->reads[0];
+  const std::set<std::string> keys = outlasted_uses(id, matrix_in(entries));
+  Transaction forget;
+  for (const Entry& entry : entries) {
+    if (!keys.contains(entry.key)) continue;
+    forget.conditions.push_back({entry.key, entry.modified});
+    forget.erasures.push_back(KeyRange::only(entry.key));
+    if (forget.erasures.size() == kErasuresAtOnce) etcd_.commit(std::exchange(forget, {})).value();
+  }
+  if (!forget.erasures.empty()) etcd_.commit(forget).value();
 }
 
 void MatrixTable::forget_if_unused(const std::string& id) {

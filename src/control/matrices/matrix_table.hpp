@@ -15,6 +15,11 @@ namespace farsolve::control {
 // writes jobs by other means than job_record.hpp erases it.
 inline constexpr char kMatricesAgreeKey[] = "matrices", kMatricesAgree[] = "agree";
 
+// When the cluster was last seen to serve, in decimal. After an outage the matrices' time stands still there,
+// until every pin has been made longer by it.
+inline constexpr char kServedAtKey[] = "served-at";
+std::optional<double> served_at_in(const Entry& entry);
+
 KeyRange keys_of_matrix(const std::string& id);
 // Its record and its first uses. The model of a sweep may have ten thousand.
 Read some_of_matrix(const std::string& id);
@@ -28,8 +33,8 @@ struct SeenMatrix : Matrix {
   Revision record_revision = 0, uses_revision = 0;
 };
 
-// From the entries of keys_of_matrix(). Throws Failure.
-SeenMatrix matrix_in(const std::vector<Entry>& entries);
+// From the entries of keys_of_matrix(), and that of kServedAtKey. Throws Failure.
+SeenMatrix matrix_in(const std::vector<Entry>& entries, const Entry& served_at = {});
 
 // Calls wait in a fiber, and throw Failure.
 class MatrixTable {
@@ -53,6 +58,8 @@ class MatrixTable {
   bool record_look(const std::string& id, const SeenMatrix& seen, Gaps gaps, const Settings& settings);
   // Every job of every sweep leaves one on its model.
   void forget_spent_uses(const std::string& id, const Settings& settings);
+  // Every load case leaves one on its matrix, and every job reads them all.
+  void forget_outlasted_uses(const std::string& id, const Matrix& hint);
   void forget_if_unused(const std::string& id);
 
  private:

@@ -93,6 +93,7 @@ class Api {
 
   // In held_route.cpp.
   HttpReply solve(const HttpRequest&);
+  HttpReply pin(const HttpRequest&);
 
   // In user_routes.cpp.
   HttpReply me(const HttpRequest&);

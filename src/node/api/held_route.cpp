@@ -1,10 +1,14 @@
-// The route for a solve on held factors.
+// The routes for held factors: a solve, and the pin of their matrix.
+
+#include <fmt/ranges.h>
 
 #include "core/api/accuracy.hpp"
 #include "core/api/held.hpp"
+#include "core/api/keep.hpp"
 #include "core/api/parts.hpp"
 #include "job/held/held_solves.hpp"
 #include "node/api/api.hpp"
+#include "node/uploads/pinning.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -16,8 +20,19 @@ constexpr Bytes kLeastCost = 256 * kKiB;
 constexpr std::size_t kMostHeldJobs = 256;
 constexpr Bytes kLargestBody = std::max(kMostHeldBytes, kMaxOrder * 2 * kNumberBytes);
 
+// One that was ignored would give the x of another system, or the pin of another time.
+void refuse_other_parameters(const HttpRequest& request, const std::set<std::string>& known) {
+  for (const auto& [name, value] : request.query) {
+    if (!known.contains(name))
+      throw Failure(
+          error(Code::invalid, "this request takes only the parameters {}", fmt::join(known, ", ")));
+  }
+}
+
 // Without its job.
 SolveHeld order_in(const HttpRequest& request) {
+  refuse_other_parameters(
+      request, {"input", "sha256", "rhs_count", "first_rhs", "host", "dtype", "transpose", "rhs_rounding"});
   SolveHeld order;
   order.set_user(request.caller.name);
   order.set_rhs_count(parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")));
@@ -79,6 +94,22 @@ Json document_of(const SolvedHeld& solved, const std::vector<Member>& hosts) {
 }
 
 }  // namespace
+
+HttpReply Api::pin(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  refuse_other_parameters(request, {"input", "keep", "held", "can_send"});
+  PinOrder order{.can_send = parameter(request, "can_send") == "1",
+                 .check_client_waits = request.check_client_waits};
+  if (request.query.contains("input")) order.input = parse_digest(parameter(request, "input"));
+  if (request.query.contains("keep")) order.keep_s = parse_keep(parameter(request, "keep")).value();
+  if (request.query.contains("held"))
+    order.held = parse_number<Index>("held", parameter(request, "held")) != 0;
+  worker_.members().quorum().check().value();
+  const pb::Job job = pin_matrix({worker_.table(), worker_.store(), worker_.members(), worker_.records(),
+                                  worker_.jobs(), worker_.config().settings},
+                                 id, order);
+  return reply_with(job_document(worker_.jobs().view(job), request.caller));
+}
 
 // The solve begins on what this worker last knew of the job, beside the round that confirms it. Nothing of
 // the solve, not even a failure, leaves before that round has.

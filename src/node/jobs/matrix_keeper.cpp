@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "control/jobs/pins.hpp"
 #include "core/api/parts.hpp"
 #include "core/api/patched_matrix.hpp"
 #include "core/validation.hpp"
@@ -93,6 +94,7 @@ void announce_expiries(control::MatrixTable& matrices, store::Store& store, cons
   };
   for (const auto& [id, matrix] : matrices.list()) {
     if (!matrix.record) continue;
+    if (!control::is_model_id(id)) matrices.forget_outlasted_uses(id, matrix);
     if (has_changed(matrix)) store.reconsider(matrix.record->stored().bucket());
     std::set<std::uint64_t> patches;
     for (const auto& [job, use] : matrix.uses) patches.insert(use.patches().begin(), use.patches().end());
@@ -133,6 +135,22 @@ void keep_matrices(const control::Membership& members, control::JobTable& table,
     const auto recorded = capture([&] { return sweep(table.matrices(), store, members, settings); });
     if (recorded && recorded.value()) swept = latest, swept_at = now();
     sleep_for(kRestAfterSweep);
+  }
+}
+
+void keep_pins_through_outages(const control::Membership& members, control::JobTable& table,
+                               Records& records) {
+  constexpr Seconds kInterval{control::kLeastOutageS / 3};
+  for (Scope recording;; sleep_for(kInterval)) {
+    if (!members.is_coordinator() || !members.quorum().check()) continue;
+    const std::vector<Member> workers = members.workers();
+    if (2 * std::ranges::count(workers, true, &Member::live) < std::ssize(workers)) continue;
+    const auto ids = capture([&] { return control::note_service(table); });
+    if (!ids || ids->empty()) continue;
+    recording.spawn([&records, ids] {
+      for (const std::string& id : ids.value())
+        std::ignore = records.secure_shares(id, [](const pb::Job&) { return true; });
+    });
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
+#include "node/jobs/records.hpp"
 #include "store/store.hpp"
 
 // Compares the matrices' records with the disks. Calls wait in a fiber.
@@ -19,5 +20,9 @@ std::map<std::string, control::SeenMatrix> matrices_with_gaps(control::MatrixTab
 // a matrix's time is over.
 [[noreturn]] void keep_matrices(const control::Membership& members, control::JobTable& table,
                                 store::Store& store, const Settings& settings);
+
+// As the coordinator, says again and again that the cluster serves. See control::note_service().
+[[noreturn]] void keep_pins_through_outages(const control::Membership& members, control::JobTable& table,
+                                            Records& records);
 
 }  // namespace farsolve::node

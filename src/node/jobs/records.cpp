@@ -30,7 +30,7 @@ using control::state_to_record;
 
 // The same bytes whoever writes it, and whenever.
 pb::Job record_of(pb::Job job) {
-  job.clear_shared_with();  // they have records of their own
+  job.clear_shared_with(), job.clear_pin();  // they have records of their own
   if (job.state() == pb::RUNNING || job.state() == pb::QUEUED) {
     job.set_state(pb::QUEUED);
     control::resume(job);

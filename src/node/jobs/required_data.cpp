@@ -103,7 +103,7 @@ void RequiredData::read_changes(Reading reading) {
       if ((by_job_[job.id()] = required_by(job)).empty()) by_job_.erase(job.id());
       pins_.erase(job.id());
       if (control::pins_matrix(job) && control::is_acknowledged(job) && control::has_ended(job.state()) &&
-          check_shape(shape_of(job)))
+          !job.pin().unchecked() && check_shape(shape_of(job)))
         pins_[job.id()] = {control::pinned_until_s(job), matrix_of(job)};
       provisional_.erase(job.id());
       if (job.has_provisional() && !control::has_ended(job.state())) provisional_.insert(job.id());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/etcd/keys.hpp"
+#include "control/jobs/pins.hpp"
 #include "control/jobs/readers.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
@@ -206,6 +207,7 @@ class Restorer {
     if (job.state() == pb::DELETED || latest.job.timing().created_at_s() != job.timing().created_at_s())
       return;
     outcome_.items.push_back(item_of(latest));
+    if (latest.job.has_pin()) amendments_.emplace_back(job.id(), control::restoring(latest.job.pin()));
     auto readers = control::readers_on_record(latest.job, job);
     const auto is_unlisted = [&](const std::string& reader) {
       return listed && std::ranges::count(listed->shared_with(), reader) == 0;

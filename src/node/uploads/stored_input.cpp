@@ -375,6 +375,12 @@ Status secure_model(store::Store& store, const Directory& directory, const Submi
       [&] { InputCheck(store, directory, submission, store::Redundancy::full).secure_own_model(); });
 }
 
+Status secure_matrix_of(store::Store& store, const Directory& directory, const pb::Job& job) {
+  const Submission without_b{.job_id = job.id(), .shape = shape_of(job), .matrix_of = job.id()};
+  return capture(
+      [&] { secure_input(store, directory, without_b, job.matrix(), store::Redundancy::full).value(); });
+}
+
 Result<StoredInput> secure_again(store::Store& store, const Directory& directory, const pb::Job& job,
                                  const std::optional<std::vector<Digest>>& matrix_parts,
                                  store::Redundancy redundancy, Bytes* wan_bytes) {

@@ -40,7 +40,10 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
 // Only the file of the submission's model.
 Status secure_model(store::Store& store, const Directory& directory, const Submission& submission);
 
-// The same for a job that has been committed. With `matrix_parts`, its client can send them again.
+// Only the matrix of a job that has ended, with its patches, and with parity.
+Status secure_matrix_of(store::Store& store, const Directory& directory, const pb::Job& job);
+
+// As secure_input(), for a job that has been committed. With `matrix_parts`, its client can send them again.
 Result<StoredInput> secure_again(store::Store& store, const Directory& directory, const pb::Job& job,
                                  const std::optional<std::vector<Digest>>& matrix_parts,
                                  store::Redundancy redundancy, Bytes* wan_bytes = nullptr);

@@ -144,6 +144,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   scope_.spawn([this] { review_pauses_while_coordinator(); });
   scope_.spawn([this] { count_newcomers_while_coordinator(); });
   scope_.spawn([this] { keep_matrices(members_, table_, store_, config_.settings); });
+  scope_.spawn([this] { keep_pins_through_outages(members_, table_, records_); });
 }
 
 Worker::~Worker() = default;

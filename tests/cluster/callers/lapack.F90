@@ -19,7 +19,7 @@ program lapack
   b(:n, :) = matmul(whole, x)
   call GESV(n, 2, a, lda, pivots, b, ldb, info)
   call expect_x("gesv")
-  call expect(all(a(n + 1:, :) == 7) .and. all(pivots == [(i, i=1, n), -1]), "what lies beside A and the pivots")
+  call expect(all(a(n + 1:, :) == 7) .and. all(pivots == [(1, i=1, n), -1]), "what lies beside A and the pivots")
   copy = a(:n, :)
 
   a(:n, :) = 2*whole
@@ -59,7 +59,7 @@ program lapack
 
   a(:n, :) = 1
   call GESV(n, 2, a, lda, pivots, b, ldb, info)
-  call expect(info == n .and. is_nan(b(1, 1)), "a singular matrix")
+  call expect(info == -2000 .and. is_nan(b(1, 1)), "a singular matrix")
   b = 7
   call GETRS("N", n, 2, a, lda, pivots, b, ldb, info)
   call expect(info == -4 .and. is_nan(b(1, 1)), "a solve after that")

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "control/etcd/keys.hpp"
+#include "node/uploads/pinning.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -67,6 +68,12 @@ class Matrices : public testing::Test {
     EXPECT_TRUE(eventually([&] { return status(id).is_acknowledged(); }));
   }
 
+  Result<pb::Job> pin(const PinOrder& order) {
+    return cluster.at("a1", [&](Worker& w) {
+      const PinServices services{w.table(), w.store(), w.members(), w.records(), w.jobs(), cluster.settings};
+      return capture([&] { return pin_matrix(services, "job", order); });
+    });
+  }
   JobView status(const std::string& id) {
     return cluster.at("a1", [&](Worker& w) { return w.jobs().status(id); }).value();
   }
@@ -102,6 +109,7 @@ class Matrices : public testing::Test {
     for (const std::string& name : names) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
   }
 
+  static constexpr std::array kWorkers{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
   static constexpr std::size_t kParts = 32;
   static constexpr Bytes kX = 160 * kNumberBytes, kA = 160 * kX;
   Cluster cluster{1};
@@ -292,6 +300,61 @@ TEST_F(Matrices, APinOutlivesAMinorityAtItsAcknowledgementAndThenFullDisks) {
     sleep_for(Seconds(2000));
     EXPECT_EQ(charged(), kX);
     EXPECT_FALSE(matrix().stored);
+    EXPECT_TRUE(parts_go());
+  });
+}
+
+TEST_F(Matrices, AnOutageRunsNoPinDown) {
+  cluster.run([&] {
+    solve("over", 50);
+    const double until_s = solve("job", 300).timing().ended_at_s() + 300;
+    sleep_for(Seconds(100));
+    for (const char* name : kWorkers) cluster.world.node(name).crash();
+    sleep_for(Seconds(2000));
+    for (const char* name : kWorkers) cluster.world.node(name).restart();
+    sleep_for(Seconds(150));
+    EXPECT_EQ(parts().size(), kParts);
+    EXPECT_TRUE(matrix().pinned);
+    EXPECT_NEAR(matrix().kept_until_s.value_or(0), until_s + 2000, 30);
+    EXPECT_EQ(charged(), kA + 2 * kX);
+    EXPECT_FALSE(matrix("over").stored);
+    sleep_for(Seconds(80));
+    EXPECT_TRUE(parts_go());
+  });
+}
+
+TEST_F(Matrices, AProgramsLapsedPinIsACacheThatGetsItsParityBackWithTheNext) {
+  cluster.run([&] {
+    solve("job", 100);
+    pin({.keep_s = 100, .held = true}).value();
+    sleep_for(Seconds(1500));
+    EXPECT_TRUE(matrix().stored && !matrix().pinned);
+    EXPECT_EQ(charged(), kX);
+    wipe({"b1", "c1"});
+    sleep_for(Seconds(60));
+    pin({.keep_s = 1000}).value();
+    EXPECT_TRUE(std::ranges::all_of(parts(), &store::Holding::protected_fully));
+    EXPECT_EQ(charged(), kA + kX);
+    fill_for_a_while({kWorkers.begin(), kWorkers.end()});
+    EXPECT_EQ(parts().size(), kParts);
+    pin({.keep_s = 0}).value();
+    fill_for_a_while({kWorkers.begin(), kWorkers.end()});
+    EXPECT_EQ(pin({.keep_s = 1000}).error().code, Code::not_found);
+    EXPECT_FALSE(matrix().stored);
+    EXPECT_EQ(charged(), kX);
+  });
+}
+
+TEST_F(Matrices, ALoadCaseKeepsItsMatrixAsACacheForItsOwnTime) {
+  cluster.run([&] {
+    solve("job");
+    sleep_for(Seconds(600));
+    const pb::Job load_case = solve("case", {}, "job");
+    erase("job");
+    sleep_for(Seconds(700));
+    EXPECT_EQ(matrix("case").kept_until_s, load_case.timing().ended_at_s() + 1000);
+    EXPECT_EQ(parts().size(), kParts);
+    sleep_for(Seconds(300));
     EXPECT_TRUE(parts_go());
   });
 }

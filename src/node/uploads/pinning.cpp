@@ -1,0 +1,121 @@
+#include "node/uploads/pinning.hpp"
+
+#include "control/jobs/pins.hpp"
+#include "core/api/patched_matrix.hpp"
+#include "node/uploads/stored_input.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// A pin with less left may be over by the time that its renewal is written.
+constexpr double kLongestWriteS = 30;
+
+class Pinning : PinServices {
+ public:
+  Pinning(const PinServices& services, const std::string& id, const PinOrder& order)
+      : PinServices(services), order_(order), job_(table.get(id).value()) {}
+
+  pb::Job run() {
+    check_is_meant(job_);
+    records.have_secured(job_).value();
+    if (job_.state() == pb::CANCELLED || !control::is_done(job_)) return job_;
+    if (order_.keep_s > 0 || order_.held == true) {
+      hold();
+    } else {
+      write_order();
+    }
+    const double changed_at_s = job_.pin().changed_at_s();
+    const auto is_decided = [&](const pb::Job& job) {
+      return job.state() == pb::DELETED || job.pin().changed_at_s() >= changed_at_s;
+    };
+    // First, since on full disks it is the end of this pin that makes room for its record.
+    if (!(order_.keep_s > 0)) have_reconsidered();
+    records.secure_shares(job_.id(), is_decided).value();
+    return job_;
+  }
+
+ private:
+  void check_is_meant(const pb::Job& job) const {
+    if (job.state() == pb::DELETED) throw Failure(error(Code::not_found, "job {} was deleted", job.id()));
+    if (job.input_digest() == order_.input.value_or(job_.input_digest())) return;
+    throw Failure(error(Code::conflict, "the id {} is taken by a job with other data than the request means",
+                        job.id()));
+  }
+
+  void update(const std::function<void(pb::Job&)>& change) {
+    const auto checked = [&](pb::Job& job) { return check_is_meant(job), change(job), Status(); };
+    job_ = table.update(job_.id(), checked).value();
+  }
+
+  void write_order(bool is_in_doubt = false) {
+    update([&](pb::Job& job) {
+      order_.check_client_waits();
+      const double now_s = this_runtime().cluster_time_s();
+      pb::Pin& pin = control::pin_to_change(job);
+      if (order_.held) pin.set_held(*order_.held);
+      if (order_.keep_s == 0) pin.clear_until_s();
+      if (!(order_.keep_s > 0)) return;
+      if (is_in_doubt || pin.until_s() < now_s + kLongestWriteS) pin.set_unchecked(true);
+      pin.set_until_s(std::max(pin.until_s(), std::max(now_s, job.timing().ended_at_s()) + *order_.keep_s));
+    });
+  }
+
+  void hold() {
+    const control::SeenMatrix seen = table.matrices().get(control::matrix_id_of(job_));
+    if (!jobs.check_matrix_is_stored(job_, seen)) return ask_for_parts();
+    write_order(seen.record && seen.record->unreadable());
+    if (!job_.pin().unchecked() || !control::pins_matrix(job_)) return;
+    const Status secured = secure_matrix_of(store, directory, job_);
+    if (secured) {
+      return update([](pb::Job& job) {
+        if (control::pins_matrix(job))
+          control::pin_to_change(job).clear_unchecked(), control::stop_taking_parts(job);
+      });
+    }
+    const Code code = secured.error().code;
+    if (code == Code::not_found || code == Code::corrupt) return ask_for_parts();
+    if (code == Code::no_space) make_room();
+    throw Failure({Code::unavailable, secured.error().message});
+  }
+
+  void ask_for_parts() {
+    const std::string id = job_.id();
+    if (!order_.can_send || control::matrix_id_of(job_) != id) {
+      // Another client may be sending it.
+      if (job_.pin().unchecked() && control::pins_matrix(job_) && !control::restores_matrix(job_))
+        update([](pb::Job& job) {
+          control::pin_to_change(job).clear_until_s(), job.mutable_pin()->clear_held();
+        });
+      throw Failure(
+          error(Code::not_found, "the matrix of job {} is no longer stored; factor it under a new id", id));
+    }
+    // Its record has not heard that the time was over, and the pin would show it as stored.
+    for (bool is_recorded = false; !is_recorded;) {
+      const control::SeenMatrix seen = table.matrices().get(id);
+      is_recorded = !seen.record || table.matrices().record_look(
+                                        id, seen, control::MatrixTable::Gaps::on_all_workers, settings);
+    }
+    write_order(true);
+    update([](pb::Job& job) { control::request_parts(job); });
+    make_room();
+  }
+
+  void make_room() { store.make_room(store.bytes_per_worker(shape_of(job_).stored_size())); }
+
+  void have_reconsidered() {
+    store.reconsider(job_.matrix().bucket());
+    for (const std::uint64_t patch : control::patches_of(job_))
+      store.reconsider(patch_bucket(job_.matrix(), patch));
+  }
+
+  const PinOrder& order_;
+  pb::Job job_;
+};
+
+}  // namespace
+
+pb::Job pin_matrix(const PinServices& services, const std::string& id, const PinOrder& order) {
+  return Pinning(services, id, order).run();
+}
+
+}  // namespace farsolve::node

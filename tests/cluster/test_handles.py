@@ -1,0 +1,120 @@
+"""A handle, a saved struct or a pickle reaches only its own job, and harms no other."""
+
+import hashlib
+import pickle
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import c_library as c
+import numpy as np
+import pytest
+from common import NewCluster, new_id
+
+import farsolve
+from farsolve_lab import Cluster, program
+
+pytestmark = pytest.mark.usefixtures("configured")
+
+
+def test_octave_refuses_a_loaded_lu_and_a_transposed_factorisation(
+        scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("OCTAVE_PATH", str(program().parents[1] / "share/farsolve/matlab"))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch))
+    for text in ("lu = farsolve_lu_factor(2 * eye(3)); save('-binary', 'saved', 'lu');",
+                 """other = farsolve_lu_factor(4 * eye(3)); load('saved');
+                    fail('farsolve_lu_solve(lu, ones(3, 1))', 'in this process');
+                    fail('farsolve_lu_free(lu)', 'in this process');
+                    assert(farsolve_lu_solve(other, [4; 4; 4]), ones(3, 1));
+                    fail("farsolve_lu_factor(eye(3), 'transpose', 'T')", 'each solve');"""):
+        subprocess.run(["octave-cli", "--no-history", "--eval", text], cwd=scratch, check=True)
+
+
+def test_pickled_factors_neither_use_nor_free_another_clusters_matrix(
+        new_cluster: NewCluster, scratch: Path) -> None:
+    name, trial = new_id(), new_cluster(workers=4)
+    saved = pickle.dumps(farsolve.Client(trial.config).lu_factor(2 * np.eye(3), id=name))
+    assert np.allclose(pickle.loads(saved).job.solve(np.full(3, 2.0)), 1)
+    Path(trial.config).rename(scratch / "moved")
+    with farsolve.lu_factor(4 * np.eye(3), id=name) as other:
+        with pickle.loads(saved) as lu, pytest.raises(farsolve.NoSuchJob):
+            lu.job.solve(np.ones(3))
+        assert np.allclose(other.solve(np.full(3, 4.0)), 1)
+
+
+@pytest.mark.parametrize("factors_first", [False, True])
+def test_a_committed_job_outlives_a_handle_whose_factorisation_has_failed(factors_first: bool) -> None:
+    job = c.Job(None, 3, c.REAL)
+    if factors_first:
+        job.put(0, 0, 2 * np.eye(3)[:1])
+        pytest.raises(c.Refusal, job.factor)
+    job.put(0, 0, 2 * np.eye(3))
+    job.commit(np.full(3, 2.0))
+    if not factors_first:
+        pytest.raises(c.Refusal, job.factor)
+    name = job.get("id")
+    job.close()
+    assert np.allclose(farsolve.attach(name).result(), 1)
+
+
+def test_freeing_attached_factors_deletes_no_result() -> None:
+    job = farsolve.submit(2 * np.eye(3), np.full(3, 2.0))
+    with farsolve.lu_attach(job.id) as lu:
+        pytest.raises(farsolve.InvalidInput, lu.free)
+    assert np.allclose(job.result(), 1)
+
+
+def test_a_held_solve_ignores_no_option_and_gives_no_x_that_has_underflowed(cluster: Cluster) -> None:
+    job, x = c.Job(None, 3, c.REAL), np.ones(3, "f")
+    job.lu_factor(1e25 * np.eye(3))
+    with pytest.raises(c.Refusal, match="too small"):
+        job.lu_solve(ord("N"), np.full(3, 1e-25, "f"), x)
+    target = f"/v1/jobs/{job.get('id')}/solve?rhs_count=0&sha256={hashlib.sha256().hexdigest()}"
+    assert [cluster.request("POST", target + more).status for more in ("", "&conjugate=true")] == [200, 400]
+    job.set("entry_error", "1e-3")
+    with pytest.raises(c.Refusal, match="of its factorisation"):
+        job.lu_solve(ord("N"), x, x)
+    job.close()
+
+
+def test_a_handler_that_was_registered_first_still_solves_at_the_exit(scratch: Path) -> None:
+    (scratch / "p.c").write_text("""
+        #include <farsolve.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        farsolve_job job;
+        double a = 2, b = 6;
+        void solve(void) {
+          farsolve_array x = farsolve_vector(FARSOLVE_REAL, &b, 1);
+          farsolve_lu_solve(job, 'N', x, x), printf("%g", b);
+        }
+        int main(void) {
+          atexit(solve), farsolve_open("", 1, FARSOLVE_REAL, &job);
+          return farsolve_lu_factor(job, farsolve_vector(FARSOLVE_REAL, &a, 1));
+        }""")
+    flags = f"$(PKG_CONFIG_PATH={program().parents[1]}/lib/pkgconfig pkg-config --cflags --libs farsolve)"
+    assert subprocess.check_output(f"cc p.c {flags} && ./a.out", shell=True, cwd=scratch) == b"3"
+
+
+EXITS_DURING_A_SOLVE = """
+import atexit, ctypes, threading, time
+libc = ctypes.CDLL(None)
+libc.__cxa_atexit(libc.usleep, ctypes.c_void_p(300_000), None)
+atexit.register(time.sleep, 0.05)
+import numpy as np, farsolve
+farsolve.estimate(100)
+a, exits = np.random.rand(600, 600), threading.Event()
+atexit.register(exits.set)
+def work():
+    exits.wait(), time.sleep(0.02)
+    farsolve.solve(a, np.ones(600), keep="none")
+threading.Thread(target=work, daemon=True).start()
+"""
+
+
+def test_python_exits_cleanly_while_the_library_is_at_work(new_cluster: NewCluster,
+                                                           monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=4).config))
+    with ThreadPoolExecutor(3) as pool:
+        assert list(pool.map(subprocess.call, 9 * [[sys.executable, "-c", EXITS_DURING_A_SOLVE]])) == 9 * [0]

@@ -1,0 +1,140 @@
+"""The stand-ins never destroy the only copy of a matrix, and leave nothing that passes for an answer."""
+
+import os
+import subprocess
+import uuid
+from pathlib import Path
+
+import pytest
+from common import MPI_IN_MEMORY, NewCluster
+from test_lapack import CALLERS, LIB, run, run_python
+
+from farsolve_lab import Cluster
+
+RELINKED = f"-L{LIB} -Wl,-rpath,{LIB} -Wl,--as-needed"
+PRELOADED = f"LD_PRELOAD={LIB}/libfarsolve_lapack.so"
+SIGNS = "0 1\n0 -1\n"
+
+
+def new_user(cluster: Cluster, **quota: object) -> Cluster:
+    return cluster.add_user(f"u{uuid.uuid4().hex[:8]}", **quota)
+
+
+def test_factors_that_are_interleaved_stay_pinned_and_those_in_a_file_are_pinned_again(
+        cluster: Cluster, scratch: Path) -> None:
+    run_python(scratch, """
+        kept, lu = np.zeros((300, 300, 3)), a.copy("F")
+        pivots = sl.lapack.dgetrf(lu, overwrite_a=True)[1]
+        np.save("first.npy", lu)
+        for k in range(4):
+            lu[:] = (k + 2) * a
+            sl.lapack.dgetrf(lu, overwrite_a=True)
+            kept[:, :, k:k + 1] = lu[:, :, None]
+        assert [job["matrix"]["pinned"] for job in jobs()] == [False] + 4 * [True]
+        for scale, each in enumerate([np.load("first.npy"), *kept.transpose(2, 0, 1)], 1):
+            assert np.allclose(sl.lu_solve((each, pivots), scale * a @ x), x)
+        while not jobs()[0]["matrix"]["pinned"]:
+            pass
+        """, new_user(cluster).config)
+
+
+def test_a_matrix_stays_pinned_while_a_forked_child_lives(cluster: Cluster, scratch: Path) -> None:
+    run_python(scratch, """
+        lu, (go_on, tell) = a.copy("F"), os.pipe()
+        pivots = sl.lapack.dgetrf(lu, overwrite_a=True)[1]
+        if (child := os.fork()) == 0:
+            os.close(tell), os.read(go_on, 1)
+            os._exit(not np.allclose(sl.lapack.dgetrs(lu, pivots, a @ x)[0], x))
+        lu[:] = 2 * a
+        sl.lapack.dgetrf(lu, overwrite_a=True)
+        assert [job["matrix"]["pinned"] for job in jobs()] == [True, True]
+        os.close(tell)
+        assert os.waitpid(child, 0)[1] == 0
+        while jobs()[0]["matrix"]["pinned"]:
+            pass
+        """, new_user(cluster).config)
+
+
+def test_a_loop_over_more_matrices_than_disks_or_quota_hold_goes_on(new_cluster: NewCluster,
+                                                                    scratch: Path) -> None:
+    run_python(scratch, """
+        lu = np.empty((900, 900), order="F")
+        for _ in range(24):
+            lu[:] = random.standard_normal(lu.shape) + 90 * np.eye(900)
+            *_, found, info = sl.lapack.dgesv(lu, lu.sum(axis=1), overwrite_a=True)
+            assert info == 0 and np.allclose(found, 1)
+        assert not jobs()[0]["matrix"]["stored"]
+        """, new_user(new_cluster(workers=4, settings={"disk_mb": 40}), max_stored_gb=0.01).config)
+
+
+def test_a_failure_leaves_a_as_it_was_and_nothing_takes_that_for_factors(cluster: Cluster,
+                                                                         scratch: Path) -> None:
+    run_python(scratch, """
+        lu, pivots, info = sl.lapack.dgetrf(a)
+        assert info < 0 and (lu == a).all()
+        for answer, info in sl.lapack.dgetrs(lu, pivots, x), sl.lapack.dgecon(lu, 1.0):
+            assert info < 0 and np.isnan(answer).all()
+        assert sl.lapack.dgetri(lu, pivots)[1] < 0
+        """, new_user(cluster, max_stored_gb=0.0001).config)
+
+
+def test_no_refusal_passes_for_a_determinant_or_for_a_drivers_success(cluster: Cluster,
+                                                                      scratch: Path) -> None:
+    run_python(scratch, """
+        with pytest.raises(ValueError):
+            sl.det(np.eye(200) - np.triu(np.ones((200, 200)), 1))
+        *_, found, rcond, _, _, info = sl.lapack.dgesvx(a, a @ x)
+        assert info == 0 and np.allclose(found.ravel(), x) and rcond > 1e-3
+        assert sl.lapack.dgesvx(a, np.c_[x * np.inf, x])[-1] < 0
+        q = np.linalg.qr(a)[0]
+        soft = (q * np.r_[10 ** -5.5, np.ones(299)] @ np.linalg.qr(a - 40 * np.eye(300))[0]).astype("f")
+        *_, found, rcond, _, _, info = sl.lapack.sgesvx(soft, x)
+        assert info < 0 or (np.isfinite(found).all() and rcond > 0)
+        """, new_user(cluster).config)
+
+
+def test_octave_and_numpy_take_no_failure_for_a_singular_matrix(scratch: Path) -> None:
+    run(scratch, f"""{PRELOADED} octave-cli --no-history --eval "fail('det(rand(30))')" """,
+        FARSOLVE_CONFIG="")
+    run_python(scratch, """
+        assert pytest.raises(Exception, np.linalg.solve, a, x).type is not np.linalg.LinAlgError
+        """, "")
+
+
+def test_integers_of_either_width_are_served_rightly_or_stop_the_program(scratch: Path) -> None:
+    build = f"gfortran {CALLERS}/determinant.f90 {RELINKED} -lfarsolve_lapack"
+    for lapack in "-llapack", "-fdefault-integer-8 -l:liblapack64.so.3":
+        assert run(scratch, f"{build} {lapack}; ./a.out", FARSOLVE_FROM_N=99).stdout == SIGNS
+    stopped = run(scratch, f"{build} -fdefault-integer-8; ./a.out", 2, FARSOLVE_FROM_N=99)
+    assert not stopped.stdout and "FARSOLVE_LAPACK" in stopped.stderr
+    assert run(scratch, "./a.out", FARSOLVE_FROM_N=99, FARSOLVE_LAPACK="liblapack64.so.3").stdout == SIGNS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cluster does not compute the sign")
+def test_the_pivots_give_the_sign_of_the_determinant(cluster: Cluster, scratch: Path) -> None:
+    assert run(scratch, f"gfortran {CALLERS}/determinant.f90 -llapack; {PRELOADED} ./a.out",
+               FARSOLVE_CONFIG=cluster.config).stdout == SIGNS
+
+
+@pytest.fixture
+def only_copy(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    monkeypatch.setenv(*MPI_IN_MEMORY)
+    run(scratch, f"mpif90.mpich {CALLERS}/only_copy.f90 {RELINKED} -lfarsolve_scalapack -lscalapack-mpich")
+    return scratch / "a.out"
+
+
+def test_pdgesv_pins_the_matrix_that_it_overwrites_until_the_program_ends(cluster: Cluster,
+                                                                          only_copy: Path) -> None:
+    user = new_user(cluster)
+    with subprocess.Popen(only_copy, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          env=os.environ | {"FARSOLVE_CONFIG": str(user.config)}) as program:
+        assert program.stdout and program.stdout.readline() == "0 - x\n"
+        job, = (job for job in user.run("list", json=True).json if "/" not in job["id"])
+        assert job["matrix"]["pinned"]
+        assert program.communicate("\n")[0] == "0 - x\n"
+    assert user.status(job["id"])["matrix"] == {"stored": True, "pinned": False, "kept_until_s": None}
+
+
+def test_scalapacks_failures_leave_a_and_no_x_and_reach_the_callers_of_its_drivers(only_copy: Path) -> None:
+    said = run(only_copy.parent, "echo | ./a.out; ./a.out drivers", FARSOLVE_CONFIG="").stdout
+    assert said.splitlines() == ["-1000 A ?", "-4 A ?", "0 A x", "-1000 A -", "-1000", "-4 A ?"]
