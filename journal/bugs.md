@@ -360,3 +360,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 2009 [A Python program crashed as it exited](2009-python-crashed-at-its-exit.md)
 - 2010 [Three faults of a handle that factors](2010-three-small-faults-of-handles.md)
 - 2011 [What held factors deleted too soon, or ignored](2011-what-held-factors-deleted-or-ignored.md)
+- 2012 [`status` called a lost patched matrix stored](2012-status-stored-a-lost-patch.md)

@@ -81,10 +81,15 @@ std::uint64_t upload_of(const pb::StoredMatrix& matrix) {
 Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches) {
   if (patches.empty()) return root;
   std::erase_if(root.uses, [&](const auto& use) {
-    return std::ranges::count(use.second.patches(), patches.back()) == 0;
+    std::size_t listed = 0;  // both are in the order of their chain
+    for (const std::uint64_t patch : use.second.patches())
+      listed += listed < patches.size() && patch == patches[listed];
+    return listed < patches.size();
   });
   const auto is_evicted = [&](std::uint64_t patch) { return root.evicted_patches.contains(patch); };
   if (root.record && std::ranges::any_of(patches, is_evicted)) root.record->set_state(pb::Matrix::EVICTED);
+  const auto is_unreadable = [&](std::uint64_t patch) { return root.unreadable_patches.contains(patch); };
+  if (root.record && std::ranges::any_of(patches, is_unreadable)) root.record->set_unreadable(true);
   return root;
 }
 

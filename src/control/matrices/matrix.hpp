@@ -40,7 +40,7 @@ inline constexpr double kLeastOutageS = 5;
 struct Matrix {
   std::optional<pb::Matrix> record;
   std::map<std::string, pb::MatrixUse> uses = {};  // by job
-  std::set<std::uint64_t> evicted_patches = {};
+  std::set<std::uint64_t> evicted_patches = {}, unreadable_patches = {};
   std::optional<double> served_at_s = {};  // see kServedAtKey
 };
 
@@ -63,7 +63,8 @@ Tenure tenure_of(const Matrix& matrix, const Settings& settings, double time_s);
 Matrix in_upload(Matrix matrix, std::uint64_t upload);
 std::uint64_t upload_of(const pb::StoredMatrix& matrix);
 
-// What the root's record and uses say of the matrix with all of these patches, and so of the last of them.
+// What the root's record and uses say of the matrix with all of these patches. A later job does not keep
+// those that it has overwritten.
 Matrix with_patches(Matrix root, std::span<const std::uint64_t> patches);
 
 // The time by which a matrix's time is over. The cluster's clock may have come from one machine that started

@@ -8,7 +8,8 @@ namespace farsolve::control {
 namespace {
 
 constexpr Folder kMatrices{"matrix/"};
-constexpr std::string_view kRecord = "record", kUse = "use/", kUsed = "used", kEvicted = "evicted/";
+constexpr std::string_view kRecord = "record", kUse = "use/", kUsed = "used", kEvicted = "evicted/",
+                           kUnreadable = "unreadable/";
 constexpr Index kEntriesPerPage = 1000, kEntriesAtAGlance = 128;
 constexpr std::size_t kErasuresAtOnce = 90;
 
@@ -25,9 +26,9 @@ void take(const Entry& entry, SeenMatrix& matrix) {
   if (name == kRecord) matrix.record = decode<pb::Matrix>(entry), matrix.record_revision = entry.modified;
   if (name == kUsed) matrix.uses_revision = entry.modified;
   if (name.starts_with(kUse)) matrix.uses[name.substr(kUse.size())] = decode<pb::MatrixUse>(entry);
-  if (std::uint64_t patch = 0; name.starts_with(kEvicted)) {
-    std::from_chars(name.data() + kEvicted.size(), name.data() + name.size(), patch);
-    matrix.evicted_patches.insert(patch);
+  if (std::uint64_t patch = 0; name.starts_with(kEvicted) || name.starts_with(kUnreadable)) {
+    std::from_chars(name.data() + name.find('/') + 1, name.data() + name.size(), patch);
+    (name.starts_with(kEvicted) ? matrix.evicted_patches : matrix.unreadable_patches).insert(patch);
   }
 }
 
@@ -142,6 +143,12 @@ bool MatrixTable::record_look(const std::string& id, const SeenMatrix& seen, Gap
   if (gaps == Gaps::on_all_workers && !tenure_of(seen, settings, time_for_expiry_s()).is_held())
     found.set_state(pb::Matrix::LOST), probe("control.matrix_lost");
   return encode(found) == encode(*seen.record) || lessen(id, seen, found);
+}
+
+void MatrixTable::record_look_at_patch(const std::string& id, std::uint64_t patch, bool has_gaps) {
+  const std::string key = key_of(id, kUnreadable) + std::to_string(patch);
+  etcd_.commit(has_gaps ? Transaction{.puts = {{key, ""}}} : Transaction{.erasures = {KeyRange::only(key)}})
+      .value();
 }
 
 void MatrixTable::forget_spent_uses(const std::string& id, const Settings& settings) {

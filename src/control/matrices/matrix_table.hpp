@@ -9,6 +9,7 @@
 //   matrix/<id in hex>/use/<job>    MatrixUse. Each job has its own key, so load cases never contend.
 //   matrix/<id in hex>/used         empty; modified with any use, which voids an eviction that is under way
 //   matrix/<id in hex>/evicted/<number of a patch>   empty
+//   matrix/<id in hex>/unreadable/<number of a patch>   empty; as pb::Matrix.unreadable
 namespace farsolve::control {
 
 // It has this value once the records agree with the job table. Until then no matrix is collected. Whoever
@@ -56,6 +57,7 @@ class MatrixTable {
   // parts can be sent again. Returns false if it has changed since get() gave it.
   enum class Gaps { none, on_live_workers, on_all_workers };
   bool record_look(const std::string& id, const SeenMatrix& seen, Gaps gaps, const Settings& settings);
+  void record_look_at_patch(const std::string& id, std::uint64_t patch, bool has_gaps);
   // Every job of every sweep leaves one on its model.
   void forget_spent_uses(const std::string& id, const Settings& settings);
   // Every load case leaves one on its matrix, and every job reads them all.

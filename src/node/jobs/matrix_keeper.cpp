@@ -15,16 +15,51 @@ namespace {
 constexpr Seconds kLookInterval{2}, kRestAfterSweep{10}, kExpiryInterval{120}, kRoutineSweep{3600};
 constexpr Index kInventoriesAtOnce = 4;
 
-bool has_gaps(const pb::Matrix& record, store::Store& store, const std::vector<std::string>& witnesses) {
-  validate(record.stored().rows_per_part() > 0, "a part has rows");
-  const Index parts = record.stored().has_computed() ? record.stored().computed().file().digests_size()
-                                                     : ceil_div(record.n(), record.stored().rows_per_part());
-  const auto holdings = store.quorum_inventory(record.stored().bucket(), witnesses, store::Pin::no).value();
+bool has_gaps(const std::string& bucket, Index parts, store::Store& store,
+              const std::vector<std::string>& witnesses) {
+  const auto holdings = store.quorum_inventory(bucket, witnesses, store::Pin::no).value();
   std::set<Index> readable;
   for (const store::Holding& holding : holdings) {
     if (is_below(holding.id.index, parts)) readable.insert(holding.id.index);
   }
   return std::ssize(readable) < parts;
+}
+
+bool has_gaps(const pb::Matrix& record, store::Store& store, const std::vector<std::string>& witnesses) {
+  validate(record.stored().rows_per_part() > 0, "a part has rows");
+  const Index parts = record.stored().has_computed() ? record.stored().computed().file().digests_size()
+                                                     : ceil_div(record.n(), record.stored().rows_per_part());
+  return has_gaps(record.stored().bucket(), parts, store, witnesses);
+}
+
+std::vector<std::string> names_of_the_live(const std::vector<Member>& workers) {
+  std::vector<std::string> live;
+  for (const Member& worker : workers) {
+    if (worker.live) live.push_back(worker.name);
+  }
+  return live;
+}
+
+// Those that are only a cache, and so may have lost their parity. Only their jobs know their sizes.
+void look_at_patches(control::JobTable& table, store::Store& store, const std::vector<Member>& workers,
+                     const std::string& id, const control::Matrix& root, const Settings& settings) {
+  std::map<std::uint64_t, std::string> jobs;  // one for each patch
+  for (const auto& [job, use] : root.uses) {
+    for (const std::uint64_t patch : use.patches()) jobs[patch] = job;
+  }
+  for (const auto& [number, job_id] : jobs) {
+    const control::Tenure tenure =
+        tenure_of(with_patches(root, {&number, 1}), settings, control::time_for_expiry_s());
+    const bool had_gaps = root.unreadable_patches.contains(number);
+    if (!tenure.stored || (tenure.is_held() && !had_gaps)) continue;
+    const pb::StoredMatrix matrix = table.peek(job_id)->matrix();
+    for (const pb::MatrixPatch& patch : matrix.patched().patches()) {
+      if (patch.number() != number || patch.n() == 0) continue;  // a tombstone has only the numbers
+      const Index blocks = parts_of(patch, matrix.dtype()).count() + 1;
+      if (has_gaps(patch_bucket(matrix, number), blocks, store, names_of_the_live(workers)) != had_gaps)
+        table.matrices().record_look_at_patch(id, number, !had_gaps);
+    }
+  }
 }
 
 struct Look {
@@ -36,10 +71,7 @@ struct Look {
 std::map<std::string, Look> look_at(control::MatrixTable& matrices, store::Store& store,
                                     const std::vector<Member>& workers, const Settings& settings,
                                     const std::function<bool(const pb::Matrix&)>& wanted) {
-  std::vector<std::string> live;
-  for (const Member& worker : workers) {
-    if (worker.live) live.push_back(worker.name);
-  }
+  const std::vector<std::string> live = names_of_the_live(workers);
   const auto look = [&](const control::SeenMatrix& matrix) -> std::optional<Look> {
     if (!tenure_of(matrix, settings, control::time_for_expiry_s()).stored || !wanted(*matrix.record))
       return {};
@@ -58,9 +90,10 @@ std::map<std::string, Look> look_at(control::MatrixTable& matrices, store::Store
 }
 
 // Returns whether all that it has found is on record.
-bool sweep(control::MatrixTable& matrices, store::Store& store, const Directory& directory,
+bool sweep(control::JobTable& table, store::Store& store, const Directory& directory,
            const Settings& settings) {
   using Gaps = control::MatrixTable::Gaps;
+  control::MatrixTable& matrices = table.matrices();
   const std::vector<Member> workers = directory.workers();
   const bool all_are_live = std::ranges::all_of(workers, &Member::live);
   // A cluster that lacks workers has enough to do, and parity makes up for them.
@@ -80,6 +113,7 @@ bool sweep(control::MatrixTable& matrices, store::Store& store, const Directory&
   for (const auto& [id, matrix] : matrices.list()) {
     if (control::is_model_id(id)) matrices.forget_spent_uses(id, settings);
     if (matrix.uses.empty()) matrices.forget_if_unused(id);
+    look_at_patches(table, store, workers, id, matrix, settings);
   }
   return recorded;
 }
@@ -128,11 +162,17 @@ void keep_matrices(const control::Membership& members, control::JobTable& table,
     if (now() - announced_at >= kExpiryInterval) {
       announced_at = now();
       std::ignore = capture([&] { announce_expiries(table.matrices(), store, settings); });
+      std::ignore = capture([&] {
+        for (const auto& [id, matrix] : table.matrices().list()) {  // they may have been sent again
+          if (!matrix.unreadable_patches.empty())
+            look_at_patches(table, store, members.workers(), id, matrix, settings);
+        }
+      });
     }
     if (!restored || restored.value() || now() - swept_at > kRoutineSweep) swept = 0;
     const std::uint64_t latest = store::ClusterMap(members.workers()).membership_hash();
     if (!restored || swept == latest) continue;
-    const auto recorded = capture([&] { return sweep(table.matrices(), store, members, settings); });
+    const auto recorded = capture([&] { return sweep(table, store, members, settings); });
     if (recorded && recorded.value()) swept = latest, swept_at = now();
     sleep_for(kRestAfterSweep);
   }

@@ -177,6 +177,32 @@ TEST_F(Matrices, TheEvictionOfAPatchIsRecordedAndSparesAPinnedRoot) {
   });
 }
 
+TEST_F(Matrices, APatchedMatrixIsNotShownAsStoredOnceAnEarlierPatchHasGone) {
+  cluster.run([&] {
+    solve("job");
+    patch("first", "job", {3});
+    patch("second", "first", {4});
+    options_of_patches.set_keep_s(5000);
+    patch("third", "second", {3});
+    sleep_for(Seconds(1001));
+    EXPECT_FALSE(matrix("second").stored || matrix("second").pinned);
+    EXPECT_TRUE(matrix("third").pinned);
+  });
+}
+
+TEST_F(Matrices, APatchedMatrixIsNotShownAsUsableOnceItsPatchIsLost) {
+  cluster.run([&] {
+    solve("job", 5000);
+    patch("patched", "job", {3});
+    sleep_for(Seconds(20));
+    const store::BlockId lost = parts().at(0).id;
+    cluster.at("a1", [&](Worker& w) { return w.store().erase(lost), Status(); }).value();
+    wipe({"d2"});
+    EXPECT_TRUE(eventually([&] { return !matrix("patched").is_usable(); }, Seconds(100)));
+    EXPECT_TRUE(matrix().is_usable());
+  });
+}
+
 TEST_F(Matrices, OneFullDiskEvictsNoMatrixButASecondDoes) {
   cluster.run([&] {
     solve("job");
