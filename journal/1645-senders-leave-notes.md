@@ -11,7 +11,7 @@ That left five ways to an x of two matrices. Each now has a test, in `test_runs.
 | the two versions never meet, since workers are down | the matrix is held to every receipt, and those have full parity |
 | `--only-missing` takes the earlier model's parts | it compares them now, and so reads its rows |
 
-[notes.hpp](../src/node/ingest/notes.hpp) has the rule. A revision of etcd orders the notes, since a sender can be repeated sooner than two workers' clocks differ.
+`notes.hpp` had the rule, until [1902](1902-the-service-issues-the-run.md). A revision of etcd orders the notes, since a sender can be repeated sooner than two workers' clocks differ.
 
 | not built | why |
 |---|---|

@@ -6,6 +6,6 @@ An independent check of the audit log found it. `result --group` fetched 200 res
 
 **Fix.** What succeeds has a limit of its own, 2,000.
 
-**Test.** `test_the_audit_log_names_each_result_of_a_group`.
+**Test.** `NamesEachResultOfABurstAndOnlyCountsAFloodOfRefusals`.
 
 **Cost.** A user's fetches push out their own older entries sooner.

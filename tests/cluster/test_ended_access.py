@@ -125,22 +125,6 @@ def test_a_refused_model_gives_its_place_in_the_quota_back(cluster: Cluster, sys
     ann.solve(system)
 
 
-def test_the_audit_log_names_each_result_of_a_group(cluster: Cluster, system: System, scratch: Path) -> None:
-    name, ann = new_user(cluster)
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda i: ann.submit(system, id=i, group="all"), range(120)))
-    ann.ask("wait", group="all")
-    ann.ask("result", output=scratch / "all", group="all", via=cluster.workers()[0])
-
-    def fetches() -> list[str]:
-        entries = cluster.ask("audit", user=name, limit=10000)["entries"]
-        return [entry["request"] for entry in entries for _ in range(entry["count"])
-                if entry["request"].endswith(("/result", "list)"))]
-
-    wait_until(lambda: len(fetches()) >= 120, "the log to be written")
-    assert len(set(fetches())) == 120
-
-
 def test_without_a_quorum_there_is_no_partial_list(new_cluster: NewCluster, system: System) -> None:
     cluster = new_cluster(workers=4)
     cluster.solve(system, id="done")

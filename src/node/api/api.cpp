@@ -209,18 +209,20 @@ void Api::admit(HttpRequest& request, Access access) {
       known && !control::has_expired(known->expires_at_s))
     request.identify(known->name);
   if (access == Access::anyone) return;
-  request.caller = authenticate(request, access);
+  authenticate(request, access);
   check_is_in_touch(worker_, request);
 }
 
-Caller Api::authenticate(const HttpRequest& request, Access access) {
+// The request keeps its caller even if that is denied, for the audit log.
+void Api::authenticate(HttpRequest& request, Access access) {
+  const bool needs_admin = access == Access::admin || request.caller.admin;
   using enum control::Accounts::Purpose;
   const bool recovers = std::ranges::any_of(
       kRoutesOfRecovery, [&](const char* pattern) { return matches(pattern, request.path); });
-  const Caller caller = worker_.accounts().authenticate(request.token, recovers ? recovery : any).value();
-  if (caller.admin || (access != Access::admin && !request.caller.admin)) return caller;
+  request.caller = worker_.accounts().authenticate(request.token, recovers ? recovery : any).value();
+  if (!needs_admin || request.caller.admin) return;
   check_is_in_touch(worker_, request);
-  throw Failure(error(Code::denied, "only an admin may do that, and {} is none", caller.name));
+  throw Failure(error(Code::denied, "only an admin may do that, and {} is none", request.caller.name));
 }
 
 // A client can draw out the wait for its turn and for its body, to act after a revocation. So the request is
@@ -250,13 +252,13 @@ HttpReply Api::serve(const Route& route, HttpRequest& request) {
 // Any request may have waited, or have been answered from a cache. So its caller's rights are judged once
 // more, after the reply has been made, here and for all routes. Only a change of the accounts or the cluster
 // may end the very rights that it was made with.
-void Api::check_may_still_see(const Route& route, const HttpRequest& request) {
+void Api::check_may_still_see(const Route& route, HttpRequest& request) {
   const bool is_of_job = route.pattern.starts_with("/v1/jobs/{id}");
   if (!is_of_job && request.method != "GET") return;
-  const Caller caller = authenticate(request, route.access);
+  authenticate(request, route.access);
   // That one tells nothing of another's job.
   const bool only_identifies = route.handle == &Api::status && parameter(request, "identify") == "1";
-  if (is_of_job && !only_identifies) job_to_read(caller, request.path[2], worker_.jobs());
+  if (is_of_job && !only_identifies) job_to_read(request.caller, request.path[2], worker_.jobs());
 }
 
 // Most requests cost the voters a transaction, and the pools bound only how many are under way.

@@ -41,8 +41,8 @@ class Api {
   };
 
   // What every request passes through.
-  Caller authenticate(const HttpRequest& request, Access access);
-  void check_may_still_see(const Route& route, const HttpRequest& request);
+  void authenticate(HttpRequest& request, Access access);
+  void check_may_still_see(const Route& route, HttpRequest& request);
   void admit(HttpRequest& request, Access access);
   HttpReply serve(const Route& route, HttpRequest& request);
   void pace(const Caller& caller);
