@@ -361,3 +361,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 2010 [Three faults of a handle that factors](2010-three-small-faults-of-handles.md)
 - 2011 [What held factors deleted too soon, or ignored](2011-what-held-factors-deleted-or-ignored.md)
 - 2012 [`status` called a lost patched matrix stored](2012-status-stored-a-lost-patch.md)
+- 2013 [In Octave, a single b had a sound matrix refused](2013-a-single-b-counted-for-a-in-octave.md)
+- 2014 [glibc ended a program that had used `dlopen` and had no memory](2014-dlopen-without-memory.md)

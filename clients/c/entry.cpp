@@ -13,7 +13,32 @@ namespace {
 
 std::atomic<bool> has_lost_openssl = false;
 
+enum ThreadState : std::uintptr_t { kPrepared = 1, kLackedMemory = 2 };
+
+// Unlike a thread_local, each of a process's first keys needs no memory.
+pthread_key_t state_key;
+[[gnu::constructor(101)]] void make_state_key() {
+  if (pthread_key_create(&state_key, nullptr) != 0) state_key = -1;
+}
+
+std::uintptr_t state() { return reinterpret_cast<std::uintptr_t>(pthread_getspecific(state_key)); }
+void set_state(std::uintptr_t state) { pthread_setspecific(state_key, reinterpret_cast<void*>(state)); }
+
 }  // namespace
+
+bool prepare_thread() noexcept {
+  if (!(state() & kPrepared)) {
+    void* const volatile room = std::malloc(16 << 10);
+    if (!room) return note_lack_of_memory(), false;
+    std::free(room);
+    [[maybe_unused]] const volatile int uses_those_of_exceptions = std::uncaught_exceptions();
+  }
+  return set_state(kPrepared), true;
+}
+
+bool lacked_memory() noexcept { return state() & kLackedMemory; }
+
+void note_lack_of_memory() noexcept { set_state(state() | kLackedMemory); }
 
 void prepare_process() {
   check(!has_lost_openssl, "the program is exiting, and has closed OpenSSL; make this call before that");

@@ -10,7 +10,14 @@
 namespace farsolve::c_library {
 
 inline const PerThread<std::string> message;
-inline thread_local bool lacked_memory = false;  // then there may be none for a message either
+
+// In a library that dlopen has loaded, glibc allocates a thread's variables at their first use, and ends a
+// process that lacks the memory. So this comes before any such use, and before any exception. Returns whether
+// the call may go on.
+bool prepare_thread() noexcept;
+// Of this thread's latest call. Then there may be none for a message either.
+bool lacked_memory() noexcept;
+void note_lack_of_memory() noexcept;
 
 struct Singular {
   std::string why;
@@ -48,8 +55,8 @@ struct CallersArithmetic {
 
 template <class Body>
 int as_code(Body body) noexcept try {
+  if (!prepare_thread()) return FARSOLVE_UNAVAILABLE;
   const OwnArithmetic arithmetic;
-  lacked_memory = false;
   try {
     std::string warning;
     if constexpr (std::is_void_v<decltype(body())>) {
@@ -72,7 +79,7 @@ int as_code(Body body) noexcept try {
     return FARSOLVE_UNAVAILABLE;
   }
 } catch (const std::bad_alloc&) {
-  lacked_memory = true;
+  note_lack_of_memory();
   return FARSOLVE_UNAVAILABLE;
 }
 

@@ -233,7 +233,7 @@ using namespace farsolve;
 using namespace farsolve::c_library;
 
 const char* farsolve_message() {
-  return lacked_memory ? kOutOfMemory : message.find() ? message.find()->c_str() : "";
+  return lacked_memory() ? kOutOfMemory : message.find() ? message.find()->c_str() : "";
 }
 
 farsolve_array farsolve_row_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld) {
@@ -357,7 +357,7 @@ int farsolve_set_scales(farsolve_job job, farsolve_array scales) {
 }
 
 int farsolve_commit(farsolve_job job, farsolve_array b) {
-  return as_code([&] { handles()[job]->commit([&] { return view_of(b); }); });
+  return as_code([&] { handles()[job]->commit([&] { return numbers_of(b); }); });
 }
 
 int farsolve_commit_model(farsolve_job job) {

@@ -35,7 +35,8 @@ const char* farsolve_message(void);
 
 /* An entry is a double, or two: as in double complex and std::complex<double>. */
 enum { FARSOLVE_REAL = 1, FARSOLVE_COMPLEX = 2 };
-/* The same with floats. Only the arrays of farsolve_lu_factor() and farsolve_lu_solve() may have these. */
+/* The same with floats. Only the arrays of farsolve_commit(), farsolve_lu_factor() and farsolve_lu_solve()
+ * may have these. */
 enum { FARSOLVE_REAL_SINGLE = 3, FARSOLVE_COMPLEX_SINGLE = 4 };
 /* As in CBLAS. */
 enum { FARSOLVE_ROW_MAJOR = 101, FARSOLVE_COL_MAJOR = 102 };

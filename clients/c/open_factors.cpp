@@ -65,7 +65,7 @@ void OpenJob::commit_without_loads(const std::function<Numbers()>& checked_a) {
   if (model_ && !checked_a) return commit_model();
   client::RowsInMemory zeros = client::no_load(order());
   const ArrayView b{zeros.numbers().data(), zeros.dtype(), zeros.rows(), 1, 1, 1};
-  if (!checked_a) return commit([&] { return b; });
+  if (!checked_a) return commit([&] { return Numbers{b}; });
   commit_whole([&] { return std::pair(checked_a(), b); });
 }
 

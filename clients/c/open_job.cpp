@@ -283,7 +283,7 @@ void OpenJob::patch(Lines lines, const std::function<PatchLines()>& checked) {
   patch_[int(lines)] = {given.indices, copy_of(lines == Lines::rows ? "R" : "C", given.entries)};
 }
 
-void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
+void OpenJob::commit(const std::function<Numbers()>& checked_b) {
   note_failure_in(commit_failed_, [&] {
     try_to_commit(checked_b());
     committed_ = true;
@@ -302,7 +302,7 @@ void OpenJob::commit_whole(const std::function<std::pair<Numbers, ArrayView>()>&
     }
     const client::SteadyRows rows("A", std::make_unique<Square>(a, numbers.kind),
                                   client::SteadyRows::Origin::memory);
-    try_to_commit(b, &rows);
+    try_to_commit(Numbers{b}, &rows);
     committed_ = true;
   });
 }
@@ -315,9 +315,10 @@ void OpenJob::commit_model() {
   });
 }
 
-void OpenJob::try_to_commit(const std::optional<ArrayView>& b, const client::RowSource* a) {
-  if (b && (b->rows == 0 || b->cols == 0)) refuse("b is empty: it is {} x {}", b->rows, b->cols);
-  const auto rhs = b ? std::make_unique<client::ViewedRows>(*b) : nullptr;
+void OpenJob::try_to_commit(const std::optional<Numbers>& b, const client::RowSource* a) {
+  if (b && (b->view.rows == 0 || b->view.cols == 0))
+    refuse("b is empty: it is {} x {}", b->view.rows, b->view.cols);
+  const auto rhs = b ? std::make_unique<client::ViewedRows>(b->view, b->kind) : nullptr;
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   if (is_factoring_) {
     submission.keep = keep_for_factors();

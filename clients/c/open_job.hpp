@@ -59,7 +59,7 @@ class OpenJob {
   void set(std::string_view option, const std::string& value);
   void set_scales(const client::RowSource& scales);  // copies them
   void patch(Lines lines, const std::function<PatchLines()>& checked);
-  void commit(const std::function<ArrayView()>& checked_b);
+  void commit(const std::function<Numbers()>& checked_b);
   // In place of the blocks and the commit. It returns once the job is acknowledged or has ended.
   void commit_whole(const std::function<std::pair<Numbers, ArrayView>()>& checked_a_and_b);
   void commit_model();  // with its own b
@@ -98,7 +98,7 @@ class OpenJob {
   void check_place(const StridedRange& rows, const StridedRange& columns);
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
   void fill_again();
-  void try_to_commit(const std::optional<ArrayView>& b, const client::RowSource* a = nullptr);
+  void try_to_commit(const std::optional<Numbers>& b, const client::RowSource* a = nullptr);
   void check_meant(const Json& ended);
 
   const std::string id_;

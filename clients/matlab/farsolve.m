@@ -27,20 +27,20 @@ function [x, job] = farsolve(A, b, varargin)
   [id, options] = split_options(varargin);
   check_input(A, b);
   find_gateway();
-  is_single = isa(b, 'single');
-  loads = as_numbers(b, ~isreal(b));  % before a job is opened, which a refusal would leave behind
+  is_single = false;
+  loads = as_loads(b, ~isreal(b));  % before a job is opened, which a refusal would leave behind
   if ischar(A)
     handle = call('open_on', id, A);
   else
     [A, is_complex, class_of_a] = as_rows(A);
-    is_single = is_single || strcmp(class_of_a, 'single');
+    is_single = strcmp(class_of_a, 'single');
     handle = call('open', id, int64(size(b, 1)), type_of(is_complex));
   end
   closer = onCleanup(@() attempt('close', handle));
   set_option(handle, 'stays', 'yes');
   set_option(handle, 'until', 'ended');
   if is_single
-    set_option(handle, 'entry_error', max(double(eps('single')), stored_entry_error(A)));
+    set_option(handle, 'entry_error', double(eps('single')));
   end
   for k = 1:2:numel(options)
     set_option(handle, options{k:k + 1});
@@ -52,15 +52,6 @@ function [x, job] = farsolve(A, b, varargin)
     submit(handle, A, is_complex, size(b, 1), commit, isempty(id));
   end
   [x, job] = await_result(handle, size(b));
-end
-
-function entry_error = stored_entry_error(A)
-  entry_error = 0;
-  if ischar(A)
-    lender = call('attach', A);
-    closer = onCleanup(@() attempt('close', lender));
-    entry_error = str2double(call('get', lender, 'entry_error'));
-  end
 end
 
 function check_input(A, b)

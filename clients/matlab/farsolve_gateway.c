@@ -33,14 +33,18 @@ static int break_off(void* context, int64_t first_row, int64_t first_col, farsol
   return 1;
 }
 
+/* The next argument is their type. */
+static farsolve_array loads(int i) {
+  const int is_single = i < argument_count && mxIsSingle(arguments[i]);
+  farsolve_array b = entries_in(argument(i, is_single ? mxSINGLE_CLASS : mxDOUBLE_CLASS), integer(i + 1));
+  if (is_single) b.type = b.type == FARSOLVE_REAL ? FARSOLVE_REAL_SINGLE : FARSOLVE_COMPLEX_SINGLE;
+  return b;
+}
+
 static int lu_solve(farsolve_job job, mxArray** x) {
-  const int64_t type = integer(4);
-  const int is_single = mxIsSingle(arguments[3]);
-  const mxArray* numbers = argument(3, is_single ? mxSINGLE_CLASS : mxDOUBLE_CLASS);
-  farsolve_array b = entries_in(numbers, type);
-  if (is_single) b.type = type == FARSOLVE_REAL ? FARSOLVE_REAL_SINGLE : FARSOLVE_COMPLEX_SINGLE;
-  *x = mxCreateDoubleMatrix((mwSize)mxGetM(numbers), (mwSize)mxGetN(numbers), mxREAL);
-  return farsolve_lu_solve(job, text(2)[0], b, entries_in(*x, type));
+  const farsolve_array b = loads(3);
+  *x = mxCreateDoubleMatrix((mwSize)mxGetM(arguments[3]), (mwSize)b.cols, mxREAL);
+  return farsolve_lu_solve(job, text(2)[0], b, entries_in(*x, integer(4)));
 }
 
 static int call(const char* name, mxArray** value) {
@@ -57,8 +61,7 @@ static int call(const char* name, mxArray** value) {
     return farsolve_set_scales(job, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
   if (!strcmp(name, "put"))
     return farsolve_put(job, integer(4), 0, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
-  if (!strcmp(name, "commit"))
-    return farsolve_commit(job, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
+  if (!strcmp(name, "commit")) return farsolve_commit(job, loads(2));
   if (!strcmp(name, "factor")) return farsolve_factor(job);
   if (!strcmp(name, "lu_solve")) return lu_solve(job, value);
   if (!strcmp(name, "wait")) return farsolve_wait(job, (double)integer(2));

@@ -10,10 +10,7 @@ function x = farsolve_lu_solve(lu, b, trans)
     error('farsolve:invalid', 'farsolve: b must be a vector or a matrix of numbers, and trans ''N'', ''T'' or ''C''');
   end
   is_complex = lu.is_complex || ~isreal(b);
-  numbers = as_numbers(b, is_complex);
-  if isa(b, 'single')
-    numbers = single(numbers);
-  end
+  numbers = as_loads(b, is_complex);
   [code, message, x] = attempt('lu_solve', lu.handle, trans, numbers, type_of(is_complex));
   check(code, message);
   x = as_answer(x, is_complex, message);

@@ -97,6 +97,28 @@ def test_a_handler_that_was_registered_first_still_solves_at_the_exit(scratch: P
     assert subprocess.check_output(f"cc p.c {flags} && ./a.out", shell=True, cwd=scratch) == b"3"
 
 
+def test_a_first_call_without_memory_returns_a_code_after_dlopen_too(scratch: Path) -> None:
+    (scratch / "p.c").write_text("""
+        #include <dlfcn.h>
+        #include <stdio.h>
+        void* __libc_malloc(size_t size);
+        volatile int exhausted;
+        void* malloc(size_t size) { return exhausted ? NULL : __libc_malloc(size); }
+        int main(int count, char** words) {
+          void* library = dlopen(words[1], RTLD_NOW);
+          int (*attach)(const char*, long*) = dlsym(library, "farsolve_attach");
+          const char* (*message)(void) = dlsym(library, "farsolve_message");
+          exhausted = 1;
+          long job, code = attach("any", &job);
+          const char* said = message();
+          exhausted = 0;
+          printf("%ld %s", code, said);
+        }""")
+    said = subprocess.check_output(f"cc p.c && ./a.out {program().parents[1]}/lib/libfarsolve.so", shell=True,
+                                   cwd=scratch, text=True)
+    assert said.startswith(f"{c.UNAVAILABLE} ") and said.endswith("out of memory")
+
+
 EXITS_DURING_A_SOLVE = """
 import atexit, ctypes, threading, time
 libc = ctypes.CDLL(None)

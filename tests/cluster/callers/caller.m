@@ -18,6 +18,8 @@ assert(coarse.entry_error, 2^-23, 1e-20);
 [~, coarse] = farsolve(R, b, 'entry_error', 1e-5);
 [~, later] = farsolve(coarse.id, single(b));
 assert(later.entry_error, 1e-5, 1e-20);
+[~, exact] = farsolve([1, 1; 1, 1 + 1e-8], single([1; 0]));
+assert(exact.entry_error < 1e-15);
 swamped = [1, 2^-60; 1, -2^-60];
 assert(farsolve(swamped, [1; 1], 'scales', [1, 2^60]), [1; 0]);
 
