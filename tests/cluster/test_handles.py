@@ -121,17 +121,17 @@ def test_a_first_call_without_memory_returns_a_code_after_dlopen_too(scratch: Pa
 
 EXITS_DURING_A_SOLVE = """
 import atexit, ctypes, threading, time
-libc = ctypes.CDLL(None)
-libc.__cxa_atexit(libc.usleep, ctypes.c_void_p(300_000), None)
-atexit.register(time.sleep, 0.05)
+libc, exits = ctypes.CDLL(None), threading.Event()
+libc.__cxa_atexit(libc.usleep, ctypes.c_void_p(900_000), None)
+atexit.register(lambda: (exits.set(), time.sleep(0.06)))
 import numpy as np, farsolve
 farsolve.estimate(100)
-a, exits = np.random.rand(600, 600), threading.Event()
-atexit.register(exits.set)
-def work():
-    exits.wait(), time.sleep(0.02)
-    farsolve.solve(a, np.ones(600), keep="none")
-threading.Thread(target=work, daemon=True).start()
+a = np.random.rand(1200, 1200)
+def work(delay):
+    exits.wait(), time.sleep(delay)
+    farsolve.solve(a, np.ones(1200), keep="none")
+for delay in 0.01, 0.03, 0.05:
+    threading.Thread(target=work, args=[delay], daemon=True).start()
 """
 
 
@@ -139,4 +139,4 @@ def test_python_exits_cleanly_while_the_library_is_at_work(new_cluster: NewClust
                                                            monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=4).config))
     with ThreadPoolExecutor(3) as pool:
-        assert list(pool.map(subprocess.call, 9 * [[sys.executable, "-c", EXITS_DURING_A_SOLVE]])) == 9 * [0]
+        assert list(pool.map(subprocess.call, 6 * [[sys.executable, "-c", EXITS_DURING_A_SOLVE]])) == 6 * [0]
