@@ -363,3 +363,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 2012 [`status` called a lost patched matrix stored](2012-status-stored-a-lost-patch.md)
 - 2013 [In Octave, a single b had a sound matrix refused](2013-a-single-b-counted-for-a-in-octave.md)
 - 2014 [glibc ended a program that had used `dlopen` and had no memory](2014-dlopen-without-memory.md)
+- 1859 [A deadly job was retried for ever](1859-a-deadly-job-was-retried-for-ever.md)
+- 1860 [A Slurm worker stayed drained](1860-a-slurm-worker-stayed-drained.md)

@@ -8,7 +8,8 @@
 #SBATCH --job-name=farsolve --nodes=1 --exclusive --mem=0
 set -u
 config=$1 name=$(basename "$1" .toml) leaving=
-trap 'leaving=yes' USR1
+trap 'leaving=warned' USR1
+trap 'leaving=preempted' TERM
 
 # Exit codes 3 and 4 pass: the cluster is out of reach, or others must finish draining first.
 insist() {
@@ -28,10 +29,17 @@ keep_running() {
 }
 
 insist user list >/dev/null || exit  # only an admin can retire it
+insist drain "$name" --undo &>/dev/null  # an earlier allocation may have ended in its drain
 keep_running &
 keeper=$!
 [ -n "$leaving" ] || wait $keeper
 [ -n "$leaving" ] || exit 1
+if [ "$leaving" = preempted ]; then  # that signal may have stopped the worker too
+  kill $keeper 2>/dev/null
+  wait $keeper
+  keep_running &
+  keeper=$!
+fi
 
 insist drain "$name" --wait || wait $keeper || exit
 kill $keeper

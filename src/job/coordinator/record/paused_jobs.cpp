@@ -1,6 +1,7 @@
 #include "job/coordinator/record/paused_jobs.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "core/probe.hpp"
@@ -13,6 +14,32 @@ namespace {
 
 constexpr Seconds kPingTimeout{1};
 constexpr Index kPingsAtOnce = 8;
+// With no progress between them, and all but the first few in retries of its own, over hours. That is no
+// chance.
+constexpr Index kDeadlyInOnePhase = 12, kDeadlyInAnyPhase = 24;
+
+bool is_deadly(const pb::Job& job) {
+  std::map<std::string, Index> by_phase;
+  for (Index all = 0; const pb::Incarnation& lost : job.recent_coordinators()) {
+    if (!lost.has_lost_in_phase()) continue;
+    if (++by_phase[lost.lost_in_phase()] == kDeadlyInOnePhase || ++all == kDeadlyInAnyPhase) return true;
+  }
+  return false;
+}
+
+void fail_as_deadly(const Services& services, const pb::Job& seen) {
+  const auto fail = [&](pb::Job& job) -> Status {
+    if (!control::is_paused(job) || job.epoch() != seen.epoch() || !is_deadly(job)) return {};
+    control::resume(job);
+    job.set_state(pb::FAILED);
+    job.set_reason(
+        fmt::format("it has stopped {} coordinators in a row, and is not tried again; their logs may say "
+                    "why, such as that of {}",
+                    job.recent_coordinators_size(), job.recent_coordinators().rbegin()->worker()));
+    return {};
+  };
+  services.jobs.update(seen.id(), fail).value();
+}
 
 // Whatever stops them later is not the job's doing.
 void note_who_came_back(pb::Job& job, const Directory& directory) {
@@ -67,6 +94,12 @@ std::optional<std::string> reason_to_stay_paused(const Services& services, const
 void review_paused_jobs(const Services& services) {
   for (const pb::Job& seen : services.jobs.paused().value()) {
     if (seen.pause().cause() == pb::Pause::LOST_COORDINATORS) look_for_victims_that_are_back(services, seen);
+    // Those that were only out of reach have had the pause to say so.
+    if (seen.pause().cause() == pb::Pause::LOST_COORDINATORS && is_deadly(seen) &&
+        control::retry_is_due(seen)) {
+      fail_as_deadly(services, seen);
+      continue;
+    }
     const auto reason = reason_to_stay_paused(services, seen);
     if (reason == seen.reason()) continue;
     const auto change = [&](pb::Job& job) -> Status {

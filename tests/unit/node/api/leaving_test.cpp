@@ -1,6 +1,7 @@
 // `drain`, `may-stop` and `remove` say yes only once all that the worker holds is known to be elsewhere.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/node/api/operated_cluster.hpp"
 
@@ -122,6 +123,16 @@ TEST_F(LeavingWithFlushedColumns, ByDisksThatFailOneAfterAnotherLosesNone) {
     put_half(0);
     for (const auto& [name, api] : apis) replace_disk(name), sleep_for(Seconds(30));
     expect_the_other_half_to_suffice();
+  });
+}
+
+// A known issue: pieces have no parity.
+TEST_F(LeavingWithFlushedColumns, ByAMinorityOfDisksAtOnceIsExpectedToFail) {
+  run([&] {
+    put_half(0);
+    for (const char* name : {"b1", "c1"}) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+    replace_disk("d1");
+    EXPECT_NONFATAL_FAILURE(expect_the_other_half_to_suffice(), "are missing");
   });
 }
 

@@ -352,6 +352,30 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
   });
 }
 
+TEST_P(Life, AJobThatKeepsKillingItsCoordinatorsFailsByItself) {
+  cluster.run([&] {
+    start();
+    Index victims = 0;
+    while (job().state() != pb::FAILED) {
+      Index killed = 0;
+      kill_each_coordinator_as_it_refines(killed);
+      ASSERT_LE(victims += killed, 12);
+      for (world::Node& node : cluster.world.nodes()) {
+        if (!node.up()) node.restart();
+      }
+      ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+      const auto skip_the_hours = [](pb::Job& paused) -> Status {
+        if (control::is_paused(paused)) paused.mutable_pause()->set_retry_at_s(0);
+        return {};
+      };
+      cluster.at("a1", [&](Worker& worker) { return worker.table().update("job", skip_the_hours); }).value();
+      ASSERT_TRUE(eventually([&] { return job().state() == pb::RUNNING || job().state() == pb::FAILED; }));
+    }
+    EXPECT_THAT(job().reason(), HasSubstr("stopped 12 coordinators"));
+    solve_another();
+  });
+}
+
 class SetAside : public Life {
  protected:
   // Snapshots keep the lost work within its budget only if no more than half of the tiles are lost.

@@ -1,5 +1,6 @@
 #include "store/space/ledger.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -64,6 +65,20 @@ TEST(Ledger, GrantsAClaimOnlyWholeAndCountsWhatItHasStored) {
   EXPECT_FALSE(ledger.shortage(own, with_free(share)));
   EXPECT_GE(ledger.shortage(own, with_free(share - 1)), share);
   EXPECT_FALSE(ledger.shortage(own, with_free(share - kGiB, kWorkers * kGiB)));
+}
+
+// A known issue: the last job goes ahead with the room that there is, and a pin gives none back.
+TEST(Ledger, IsExpectedToFailToKeepTheSnapshotsRoomFromALaterPin) {
+  const Settings settings{.max_lost_work_s = 0.01};
+  const pb::Claim job = claim_of(kMatrix, true);
+  pb::Claim pin = claim_of(kMatrix / 8, true);
+  pin.set_parity_granted(true);
+  const Ledger ledger{ledger_with().disks, settings, {{job}}};
+  ASSERT_TRUE(ledger.lacks_room_to_run(job));
+  const Bytes left = ledger.needed(pin) - ledger.disks.on_all(pin.matrix_size());
+  const Bytes parity = kWorkers * ledger.disks.parity_on_each(kMatrix),
+              snapshots = ledger.disks.on_all(kMatrix);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(left, parity + snapshots), "snapshots");
 }
 
 TEST(Ledger, KeepsRoomForOneDeferredParityAmongAll) {
