@@ -79,8 +79,10 @@ class LeavingWithFlushedColumns : public Leaving {
     }
     const auto put = [&](Worker& worker) {
       return capture([&] {
-        worker.uploads().create("job", {kOrder}, {}, {}, {}, {.run = "run"}).value();
-        worker.uploads().put_pieces({"job", {kOrder}, "run"}, PieceRecord::join(records)).value();
+        worker.uploads().create("job", {kOrder}, {}, {}, {}, {.run = system.submission.run}).value();
+        worker.uploads()
+            .put_pieces({"job", {kOrder}, system.submission.run}, PieceRecord::join(records))
+            .value();
       });
     };
     cluster.at("a1", put).value();
