@@ -952,6 +952,7 @@ components:
     Rights:
       type: object
       properties:
+        first_token: {type: object, description: "A token, as for `POST /v1/users/{user}/tokens`, that is added in the same change. If the user has had another, nothing changes, with conflict."}
         admin: {type: boolean}
         models: {type: boolean, description: Whether the user may send models. An admin always may.}
         quota: {$ref: "#/components/schemas/Amounts"}

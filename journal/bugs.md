@@ -306,6 +306,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1908 [The audit log left fetched results out](1908-the-audit-log-left-fetched-results-out.md)
 - 1909 [A reader's third chained load case was refused](1909-a-readers-third-chained-load-case-was-refused.md)
 - 1910 [Without a quorum the list was partial](1910-without-a-quorum-the-list-was-partial.md)
+- 1911 [Adding a user was not one change](1911-adding-a-user-was-not-one-change.md)
 - 1800 [A second upgrade went by a disk of the first](1800-a-second-upgrade-went-by-the-first.md)
 - 1801 [Removed workers took a record along](1801-removed-workers-took-a-record-along.md)
 - 1802 [An import deleted the cluster's own job](1802-an-import-deleted-the-clusters-job.md)

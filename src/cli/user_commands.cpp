@@ -66,9 +66,8 @@ std::string user_report(const Json& user) {
   return report;
 }
 
-Json put_user(Failover& cluster, const Options& options) {
+Json put_user(Failover& cluster, const Options& options, Json changes = Json::object()) {
   const auto limit = [](double most) { return most > 0 ? Json(Index(std::ceil(most))) : Json(); };
-  Json changes = Json::object();
   if (options.admin) changes["admin"] = *options.admin;
   if (options.models) changes["models"] = *options.models;
   if (options.max_stored_gb) changes["quota"]["stored_bytes"] = limit(*options.max_stored_gb * 1e9);
@@ -88,7 +87,7 @@ std::string with_token(const std::string& file, const std::string& token) {
 
 // The token is made here, and the cluster only ever learns its digest.
 void issue_token(Invocation& invocation, const Options& options,
-                 const std::function<void(Failover&)>& first) {
+                 const std::function<void(Failover&, const Json& token)>& first) {
   parse_lifetime(options.expires).value();
   ::umask(077);
   std::optional<client::OutputFile> file;
@@ -99,10 +98,10 @@ void issue_token(Invocation& invocation, const Options& options,
   };
   if (!options.output.empty()) file.emplace(options.output, refuse_any);
   const auto cluster = connect(invocation);
-  first(*cluster);
   const std::string token = new_token();
   const Json request = {
       {"sha256", to_hex(sha256(token))}, {"label", options.label}, {"expires", options.expires}};
+  first(*cluster, request);
   const std::string id =
       cluster->call({"POST", user_path(options.name) + "/tokens", client::encode(request)})->at("id");
   const Status written = capture([&] {
@@ -122,7 +121,7 @@ void issue_token(Invocation& invocation, const Options& options,
 }
 
 void add_user(Invocation& invocation, const Options& options) {
-  issue_token(invocation, options, [&](Failover& cluster) {
+  issue_token(invocation, options, [&](Failover& cluster, const Json& token) {
     const auto earlier = cluster.call({"GET", user_path(options.name)});
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     if (earlier && earlier->value("had_token", true)) {
@@ -136,12 +135,14 @@ void add_user(Invocation& invocation, const Options& options) {
                           "`farsolve token add {0}`",
                           options.name));
     }
-    put_user(cluster, options);
+    Json newcomer = {{"first_token", token}};
+    if (earlier) newcomer["models"] = false;
+    put_user(cluster, options, newcomer);
   });
 }
 
 void add_token(Invocation& invocation, const Options& options) {
-  issue_token(invocation, options, [](Failover&) {});
+  issue_token(invocation, options, [](Failover&, const Json&) {});
 }
 
 void set_user(Invocation& invocation, const Options& options) {

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from by_hand import ByHand
-from common import BAD_INPUT, MODELS, NOT_ALLOWED, UNAVAILABLE, NewCluster, new_id
+from common import BAD_INPUT, MODELS, NOT_ALLOWED, TAKEN, UNAVAILABLE, NewCluster, new_id
 
 from farsolve_lab import Cluster, Reply, System, farsolve, holds, wait_until
 
@@ -138,3 +138,13 @@ def test_without_a_quorum_there_is_no_partial_list(new_cluster: NewCluster, syst
     assert cluster.run("list", via="worker1", timeout=2).code == UNAVAILABLE
     assert cluster.ask("status", "slow", via="worker1")["state"] == "paused"
     cluster.resume(*cluster.voters())
+
+
+def test_a_user_is_added_whole_or_not_at_all(cluster: Cluster) -> None:
+    assert cluster.run("user", "add", name := new_id(), models=True, label="x" * 101).code == BAD_INPUT
+    assert not cluster.add_user(name).ask("whoami")["models"]
+    for name in (new_id() for _ in range(3)):
+        rivals = [cluster.start("user", "add", name, models=models) for models in (False, True)]
+        codes = [rival.wait().code for rival in rivals]
+        assert sorted(codes) == [0, TAKEN]
+        assert cluster.ask("token", "list", name)["models"] == (codes[1] == 0)

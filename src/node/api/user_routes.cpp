@@ -48,7 +48,27 @@ Index parse_limit(const Json& limit) {
   throw Failure(error(Code::invalid, "a quota is a whole number above 0, or null for none"));
 }
 
+pb::Token parse_token(const Json& document) {
+  pb::Token token;
+  token.set_sha256(parse_digest(document.at("sha256")));
+  token.set_label(document.value("label", ""));
+  token.set_created_at_s(this_runtime().cluster_time_s());
+  token.set_expires_at_s(expiry_after(document.value("expires", "never")));
+  return token;
+}
+
+// In the same change as the rights, so that a newcomer gets just those that were meant.
+void give_first_token(pb::Accounts& accounts, const std::string& name, const pb::Token& token) {
+  const pb::User& user = control::enrol(accounts, name);
+  if (std::ranges::count(user.tokens(), token.sha256(), &pb::Token::sha256) > 0) return;
+  if (user.lost_a_token() || !user.tokens().empty())
+    throw Failure(error(Code::conflict, "there is a user {0} already; try `farsolve token add {0}`", name));
+  control::add_token(accounts, name, token);
+}
+
 void apply_user_document(const Json& document, const std::string& name, pb::Accounts& accounts) {
+  if (document.contains("first_token"))
+    give_first_token(accounts, name, parse_token(document["first_token"]));
   pb::User& user = control::enrol(accounts, name);
   const Json quota = document.value("quota", Json::object());
   if (quota.contains("stored_bytes")) user.set_max_stored_bytes(parse_limit(quota["stored_bytes"]));
@@ -146,12 +166,8 @@ HttpReply Api::remove_user(const HttpRequest& request) {
 
 HttpReply Api::add_token(const HttpRequest& request) {
   const auto [document, memory] = read_document(request);
-  pb::Token token;
-  token.set_sha256(parse_digest(document.at("sha256")));
-  token.set_label(document.value("label", ""));
-  token.set_created_at_s(this_runtime().cluster_time_s());
+  const pb::Token token = parse_token(document);
   const std::string lifetime = document.value("expires", "never");
-  token.set_expires_at_s(expiry_after(lifetime));
   request.remark("token " + token_id(token.sha256()) + (token.expires_at_s() == 0 ? "" : " for " + lifetime));
   change_accounts(worker_, request, [&](pb::Accounts& all) {
     control::add_token(all, request.path[2], token);

@@ -273,7 +273,7 @@ Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bo
   return capture([&] {
     const pb::Job job =
         with_quorum([&] { return table_.update_after_a_lull(id, edit, intent.also); }).value();
-    records_.secure_shares(id, is_decided).value();
+    records_.secure_shares(id, is_decided, shared ? "" : reader).value();
     return shown(job);
   });
 }

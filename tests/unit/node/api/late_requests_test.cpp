@@ -169,9 +169,9 @@ TEST_F(LateRequests, AWorkerThatNeverHearsOfTheHangUpUndoesNothing) {
 TEST_F(LateRequests, ARequestThatWasNeverRepeatedYieldsToALaterOneThatChangedNothing) {
   run([&] {
     for (const Deed& deed : deeds()) {
-      send("b1", deed.undoing).value();
+      send("b1", versioned(deed.undoing, deed.subject)).value();
       const Call call = versioned(deed.call, deed.subject);
-      send("b1", deed.undoing).value();
+      send("b1", versioned(deed.undoing, deed.subject)).value();
       const auto late = send("a1", call);
       EXPECT_TRUE(!late && late.error().code == Code::conflict) << call.method << ' ' << call.target;
       EXPECT_FALSE(deed.is_in_effect()) << call.method << ' ' << call.target;
@@ -230,9 +230,9 @@ TEST_F(LateRequests, ARequestThatChangesNothingStillFailsEarlierConditions) {
             ->single(0)
             .modified;
       };
-      send("b1", deed.undoing).value();
+      send("b1", versioned(deed.undoing, deed.subject)).value();
       const control::Revision before = revision();
-      send("b1", deed.undoing).value();
+      send("b1", versioned(deed.undoing, deed.subject)).value();
       EXPECT_GT(revision(), before) << deed.subject;
     }
   });
