@@ -91,7 +91,7 @@ RealRoutine RealRoutine::find(const char* name, const void* caller) {
           from.dli_fname && std::strstr(from.dli_fname, "/_umath_linalg."),
           from.dli_fname && std::strstr(from.dli_fname, "/liboctave."),
           routine == "dsgesv_" || routine == "zcgesv_",
-          address && from.dli_fbase == library_with(address).dli_fbase};
+          address && from.dli_fbase == library_with(address).dli_fbase && !routine.starts_with("LAPACKE_")};
 }
 
 // A size of 64 bits is aligned, and its upper half has only its sign. One that is not so settles it.

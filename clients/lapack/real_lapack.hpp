@@ -44,7 +44,7 @@ struct RealRoutine {
   bool is_a_guess = false;  // the program has not loaded or named its library
   bool is_for_numpy = false, is_for_octave = false;
   bool is_for_mixed_precision = false;  // the caller is LAPACK's dsgesv or zcgesv
-  bool is_for_lapack = false;           // or any of its routines
+  bool is_for_lapack = false;           // or any of its routines, but for LAPACKE's
 };
 
 // One thread's latest finds for one name. A search takes longer than a small factorisation.

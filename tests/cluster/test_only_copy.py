@@ -101,6 +101,21 @@ def test_octave_and_numpy_take_no_failure_for_a_singular_matrix(scratch: Path) -
         """, "")
 
 
+def test_a_lapacke_inside_its_lapack_gets_the_info_of_a_failure(scratch: Path) -> None:
+    (scratch / "both.c").write_text("""
+        void dgetrf_() {}
+        int LAPACKE_dgetrf(int n, double* a, int* pivots) {
+          int info;
+          return dgetrf_(&n, &n, a, &n, pivots, &info), info;
+        }""")
+    (scratch / "p.c").write_text("""
+        int LAPACKE_dgetrf(int, double*, int*), pivots[20];
+        double a[400];
+        int main(void) { return LAPACKE_dgetrf(20, a, pivots) != -1000; }""")
+    run(scratch, f"cc -shared -fPIC both.c -o both.so; cc p.c ./both.so; {PRELOADED} ./a.out",
+        FARSOLVE_CONFIG="")
+
+
 def test_integers_of_either_width_are_served_rightly_or_stop_the_program(scratch: Path) -> None:
     build = f"gfortran {CALLERS}/determinant.f90 {RELINKED} -lfarsolve_lapack"
     for lapack in "-llapack", "-fdefault-integer-8 -l:liblapack64.so.3":
