@@ -7,8 +7,8 @@
 **Cause.** Pieces smaller than a part wait on two workers, outside the store. Repair, drains and `may-stop` looked only at the store.
 
 **Fix.** `PieceKeeper` is their repair. A worker asks the others which of its pieces they have, and copies the rest: to one worker that stays before `may-stop` says yes, to two before it is drained,
-and after any worker has gone or restarted. A draining worker confirms no more pieces. Nothing lists the pieces that an upload should have, so while two workers are down undrained and such an upload is open,
-`remove` and `may-stop` say that they cannot tell.
+and after any worker has gone or restarted. A draining worker confirms no more pieces. Nothing lists the pieces that an upload should have, so while such an upload is open, `remove` and `may-stop` refuse workers that are down,
+unless etcd notes that their drains had ended. The first version trusted the flag `draining`, and any single dead worker. An independent check lost blocks through both: by draining the dead, and by wiping the other holder.
 
 **Test.** `LeavingWithFlushedColumns`, in `leaving_test.cpp`.
 

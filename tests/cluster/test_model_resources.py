@@ -1,10 +1,11 @@
 """No model takes a worker's memory, or its places, from the other jobs."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import pytest
 from common import ROOT, Example, NewCluster
-from test_computed import children_of
+from test_computed import children_of, commit
 
 from farsolve_lab import Cluster, program, wait_until
 from farsolve_lab.command import Running
@@ -95,3 +96,11 @@ def test_the_service_unit_keeps_a_worker_whose_model_ran_out_of_memory() -> None
     lines = (ROOT / "deploy/systemd/farsolve@.service").read_text().splitlines()
     unit = {name: value.split() for name, _, value in (line.partition("=") for line in lines)}
     assert unit.get("OOMPolicy") == ["continue"] and "mincore" in unit["SystemCallFilter"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the machine gets the blame")
+def test_a_model_that_outgrows_its_workers_fails_by_itself(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=0, memory_cap_mb=500, settings={"model_memory_mb": 2000})
+    with suppress(OSError):  # the trials may outlast the request
+        commit(cluster, "greedy", "900 gorge")
+    assert cluster.status("greedy")["state"] == "failed"

@@ -68,6 +68,7 @@ static void misbehave(void) {
   while (is("wait-for-input") && read(3, &byte, 1) == 1) continue;
   while (is("chatter")) puts("still here");
   while (is("hoard")) *(volatile char*)(held = malloc(1 << 24)) = 1;
+  while (is("gorge")) held = memset(malloc(1 << 24), 1, 1 << 24);
   if (is("answer-and-spin") && write(4, "", 1) == 1)
     for (;;) held = NULL;
 }

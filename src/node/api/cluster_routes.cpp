@@ -143,7 +143,9 @@ HttpReply Api::drain(const HttpRequest& request) {
       }
       change.check()();
     };
-    worker_.members().set_draining(request.path[2], draining, check, change.puts(), &is_on_record).value();
+    auto puts = change.puts();
+    if (!draining) puts.push_back({handover_key(request.path[2]), ""});
+    worker_.members().set_draining(request.path[2], draining, check, puts, &is_on_record).value();
   });
   return reply_with({{"on_record", is_on_record}});
 }
@@ -166,7 +168,9 @@ HttpReply Api::remove_worker(const HttpRequest& request) {
         doubt = check_nothing_goes_with(name, workers, worker_);
       change.check()();
     };
-    worker_.members().remove(name, check, change.puts(), &is_on_record).value();
+    auto puts = change.puts();
+    puts.push_back({handover_key(name), ""});
+    worker_.members().remove(name, check, puts, &is_on_record).value();
   });
   // It may have died before it handed its logs over, and any other worker may have the only copies left.
   scope_.spawn([this] {

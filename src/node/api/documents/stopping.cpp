@@ -116,6 +116,10 @@ std::string objection_of_uncounted(const std::vector<Member>& stopping, store::S
   return objection;
 }
 
+bool has_handed_over(const std::string& name, control::KeyValue& etcd) {
+  return !etcd.commit({.reads = {{control::KeyRange::only(handover_key(name))}}})->single(0).value.empty();
+}
+
 std::string objection_of_pieces(const std::vector<Member>& leaving, Rpc& rpc) {
   Names names;
   for (const Member& leaver : leaving) names.insert(leaver.name);
@@ -127,17 +131,21 @@ std::string objection_of_pieces(const std::vector<Member>& leaving, Rpc& rpc) {
   return objection;
 }
 
-// Nothing lists the pieces that an upload should have. But each has two holders, and a drain copies them.
+// Nothing lists the pieces that an upload should have. So only a drain that has ended proves that a worker
+// has no last copy of one.
 std::string objection_of_pieces_on_the_down(Worker& worker) {
-  const auto has_failed = [](const Member& member) { return !member.live && !member.draining; };
-  if (std::ranges::count_if(worker.members().workers(), has_failed) < 2) return {};
+  const auto may_have_some = [&](const Member& member) {
+    return !member.live && !(member.draining && has_handed_over(member.name, worker.etcd()));
+  };
+  if (std::ranges::none_of(worker.members().workers(), may_have_some)) return {};
   for (const auto uploads = worker.table().uploads(control::Freshness::confirmed).value();
        const auto& upload : uploads) {
     const auto job = worker.table().get(upload.id);
     if (!job && job.error().code == Code::not_found) continue;
-    if (job->state() == pb::UPLOADING && job->sent_in_pieces()) {
+    if (job->state() == pb::UPLOADING && job->sent_in_pieces() &&
+        !std::ranges::all_of(job->uploads(), &pb::Upload::rereadable)) {
       return fmt::format(
-          "the workers that are down may have both copies of blocks of the open upload {}. Start them, or "
+          "the workers that are down may have the last copy of blocks of the open upload {}. Start them, or "
           "commit or cancel that job",
           upload.id);
     }
@@ -243,6 +251,12 @@ Drains state_of_drains(Worker& worker, const store::Protection& protection) {
   }
   Drains drains{{}, objection_of_pieces(leaving, worker.services().rpc)};
   if (drains.obstacle.empty()) drains.drained = worker.store().drained_workers(&drains.obstacle);
+  const Status noted = for_each_index(std::ssize(leaving), kPingsAtOnce, [&](Index i) {
+    const std::string& name = leaving[i].name;
+    if (std::ranges::binary_search(drains.drained, name) && !has_handed_over(name, worker.etcd()))
+      worker.etcd().commit({.puts = {{handover_key(name), "done"}}}).value();
+  });
+  if (!noted) return {{}, noted.error().message};
   if (drains.obstacle.empty()) drains.obstacle = "the store still needs it";
   return drains;
 }

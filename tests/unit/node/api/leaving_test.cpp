@@ -148,14 +148,22 @@ TEST_F(LeavingWithFlushedColumns, WaitsForRoomAndSaysSo) {
   });
 }
 
-TEST_F(LeavingWithFlushedColumns, ByRemovalOfBothHoldersIsRefused) {
+TEST_F(LeavingWithFlushedColumns, ByRemovalTakesADrainThatHasEnded) {
   run([&] {
+    send("POST", "/v1/workers/b1/drain");
+    ASSERT_TRUE(comes_to_be("b1", "drained"));
+    send("DELETE", "/v1/workers/b1/drain");
+    sleep_for(Seconds(10));
     put_half(0);
     take_down({"b1", "c1"});
     EXPECT_THAT(refusal_of("DELETE", "/v1/workers/b1"), HasSubstr("open upload"));
-    cluster.world.node("c1").restart();
+    cluster.world.node("c1").wipe(), cluster.world.node("c1").restart();
     ASSERT_TRUE(comes_to_be("c1", "live"));
-    EXPECT_EQ(send("DELETE", "/v1/workers/b1"), (Json{{"on_record", true}}));
+    EXPECT_THAT(refusal_of("DELETE", "/v1/workers/b1"), HasSubstr("open upload"));
+    send("POST", "/v1/workers/b1/drain");
+    EXPECT_THAT(refusal_of("DELETE", "/v1/workers/b1"), HasSubstr("open upload"));
+    cluster.world.node("b1").restart();
+    retire({"b1"});
     expect_the_other_half_to_suffice();
   });
 }
