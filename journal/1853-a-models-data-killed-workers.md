@@ -14,4 +14,4 @@ Counting each trial's process at its limit was considered. Every small model wou
 
 **Test.** `test_large_data_waits_for_memory_and_gives_it_back`, under a real cap.
 
-**Cost.** Models whose files take over a sixteenth of a worker's memory may wait for their acknowledgement. The full 256 MiB need workers of 768 MiB.
+**Cost.** Models whose files take over a sixteenth of a worker's memory may wait for their acknowledgement, also behind a trial that hangs. The full 256 MiB need workers of 768 MiB.

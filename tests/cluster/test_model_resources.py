@@ -104,3 +104,16 @@ def test_a_model_that_outgrows_its_workers_fails_by_itself(new_cluster: NewClust
     with suppress(OSError):  # the trials may outlast the request
         commit(cluster, "greedy", "900 gorge")
     assert cluster.status("greedy")["state"] == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: trials take no turns in memory")
+def test_a_large_model_that_hangs_leaves_its_memory_to_others(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers_per_site="1,1,1", rtt_ms=0,
+                          settings={"memory_mb": 400, "model_open_cpu_s": 3000})
+    ann, bob = (cluster.add_user(name, models=True) for name in ("ann", "bob"))
+    hanging = solve(ann, scratch, "hanging", "200 open-spin", 30)
+    try:
+        wait_until(lambda: all(programs(cluster)), "a trial on each worker", 300)
+        assert solve(bob, scratch, "sound", "200 real 1", 15, timeout=20).wait().code == 0
+    finally:
+        hanging.kill()
