@@ -4,6 +4,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "client/rows/files.hpp"
+
 namespace farsolve::client {
 namespace {
 
@@ -11,14 +13,34 @@ constexpr Index kLong = 4;
 constexpr std::size_t kEnoughLongOnes = 8, kEnoughShortOnes = 64;
 // With a fixed number of decimals, which may well be exact, the longest numbers lie within a factor of ten.
 constexpr double kWideRange = 100;
-// Once so many have had all their digits, looking at more costs more time than it is worth.
-constexpr Index kEnoughFullOnes = 1 << 22;
+constexpr Index kMostToldApart = 1024;
+constexpr Index kEnoughFullOnes = 1024;  // to stop looking
 
 }  // namespace
 
+void Digits::tell_apart(Index load_cases, Index in_a_row) {
+  if (load_cases > 1) load_cases_.assign(std::min(load_cases, kMostToldApart), Digits(*this));
+  all_load_cases_ = load_cases, in_a_row_ = in_a_row;
+}
+
+void Digits::note_exponents(const ByteSource& text) {
+  const Bytes size = std::min<Bytes>(text.size(), kKiB);
+  std::string end(size, ' ');
+  text.read(text.size() - size, size, end.data());
+  std::erase(end, '\0');  // of UTF-16
+  Index most = 0, digits = 0;
+  for (const char sign : end) {
+    if (std::string_view("eEdD").find(sign) != std::string_view::npos) most = std::max(most, digits);
+    digits = sign >= '0' && sign <= '9' ? digits + 1 : (sign == '.' || sign == ',') && digits == 1;
+  }
+  if (most > 0) before_exponent_ = most;
+}
+
 void Digits::add(std::span<const double> numbers) {
   for (const double number : numbers) {
-    if (by_length_[kAllDigits].count >= kEnoughFullOnes) return;
+    if (!load_cases_.empty())
+      load_cases_[added_ / in_a_row_ % all_load_cases_ % kMostToldApart].add({&number, 1});
+    if (++added_; by_length_[kAllDigits].count > kEnoughFullOnes) continue;
     if (number == 0 || !std::isfinite(number)) continue;
     const double magnitude = std::abs(number);
     char text[32];  // the fewest digits that give it back
@@ -36,36 +58,38 @@ void Digits::add(std::span<const double> numbers) {
   }
 }
 
-// Rounded numbers are of all lengths up to their format's, and far fewer of each shorter one.
-double Digits::rounding_if(bool (*look_computed)(Index, const Alike&)) const {
+double Digits::rounding_if(bool (*look_computed)(Index, const Alike&), double share_of_longer) const {
   bool all_whole = true;
   double largest = 0;
+  Index shorter = 0, longer = 0;
+  for (const Alike& alike : by_length_) longer += alike.count;
   for (Index digits = 1; digits < kAllDigits; ++digits) {
     const Alike& alike = by_length_[digits];
     all_whole &= alike.all_whole, largest = std::max(largest, alike.largest);
-    if (alike.count == 0 || by_length_[digits + 1].count > 0) continue;
-    // Among longer ones, a few are this short by chance.
-    Index longer = 0;
-    for (const Alike& each : std::span(by_length_).subspan(digits + 1)) longer += each.count;
-    if (longer > alike.count && alike.first_few.size() < kEnoughLongOnes) continue;
+    shorter += alike.count, longer -= alike.count;
+    if (by_length_[digits + 1].count > 0 || double(longer) > share_of_longer * double(shorter + longer))
+      continue;
     const double first_too_long = std::pow(10., double(digits));
-    if (look_computed(digits, alike) && !(all_whole && largest < 10 * first_too_long))
-      return 5 / first_too_long;
+    const bool is_in_full = all_whole && largest < 10 * first_too_long && digits < before_exponent_;
+    if (look_computed(digits, alike) && !is_in_full) return 5 / first_too_long;
   }
   return 0;
 }
 
 double Digits::rounding() const {
-  return rounding_if([](Index digits, const Alike& alike) {
-    return digits >= kLong
-               ? alike.first_few.size() >= kEnoughLongOnes
-               : alike.first_few.size() >= kEnoughShortOnes && alike.largest > kWideRange * alike.least;
-  });
+  return rounding_if(
+      [](Index digits, const Alike& alike) {
+        return digits >= kLong
+                   ? alike.first_few.size() >= kEnoughLongOnes
+                   : alike.first_few.size() >= kEnoughShortOnes && alike.largest > kWideRange * alike.least;
+      },
+      0);
 }
 
 double Digits::rounding_of_loads() const {
-  return rounding_if([](Index digits, const Alike& alike) {
-    const std::size_t enough = digits > kLong + 1    ? 2
+  const auto look_computed = [](Index digits, const Alike& alike) {
+    const std::size_t enough = digits > 3 * kLong    ? kEnoughLongOnes
+                               : digits > kLong + 1  ? 2
                                : digits > kLong      ? 3
                                : digits == kLong     ? kEnoughLongOnes
                                : digits == kLong - 1 ? 2 * kEnoughLongOnes
@@ -73,7 +97,10 @@ double Digits::rounding_of_loads() const {
     const bool are_halved = alike.last_digits == 1 << 5;
     return alike.first_few.size() >= enough && !are_halved && 4 * alike.in_ramps < 3 * alike.count &&
            (digits >= kLong - 1 || alike.largest > kWideRange * alike.least);
-  });
+  };
+  double coarsest = rounding_if(look_computed, 0.1);
+  for (const Digits& load_case : load_cases_) coarsest = std::max(coarsest, load_case.rounding_of_loads());
+  return coarsest;
 }
 
 }  // namespace farsolve::client

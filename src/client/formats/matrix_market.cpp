@@ -252,6 +252,11 @@ std::unique_ptr<RowSource> read_array(const ByteSource& file, const Header& head
   if (name.by_columns == false && header.symmetry != Symmetry::general)
     refuse(file, "lists a triangle, which is read only column after column");
   Digits digits;
+  if (wanted != Wanted::matrix) {
+    digits.note_exponents(file);
+    digits.tell_apart(header.cols,
+                      (name.by_columns == false ? 1 : header.rows) * numbers_per_entry(header.dtype));
+  }
   const auto entries = read_entries(file, header, words, name, digits);
   Encoding encoding = Encoding::named(name_of(header.dtype)).value();
   if (!header.integers)

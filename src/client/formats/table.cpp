@@ -383,6 +383,11 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   std::vector<double> numbers;
   Bytes written = 0;
   Digits digits;
+  if (wanted != Wanted::matrix) {
+    digits.note_exponents(file);
+    digits.tell_apart(entries / std::max<Index>(1, array.shape[0]),
+                      (array.by_columns ? array.shape[0] : 1) * (is_complex ? 2 : 1));
+  }
   const auto flush = [&] {
     digits.add(numbers);
     scratch->write(written, bytes_of(numbers));

@@ -25,10 +25,11 @@ TEST(DigitsOfLoads, ThatWereComputedShowTheirRounding) {
     EXPECT_EQ(printed("{}", count, computed).rounding_of_loads(), 0) << count;
 }
 
-TEST(DigitsOfLoads, AreNotHiddenByOthersWithAllTheirs) {
-  const Digits mixed = printed("{:g}", 50, computed, printed("{}", 500, computed));
+TEST(DigitsOfLoads, AreNotHiddenByAFewWithAllTheirs) {
+  const Digits mixed = printed("{:g}", 50, computed, printed("{}", 3, computed));
   EXPECT_DOUBLE_EQ(mixed.rounding_of_loads(), 5e-6);
-  EXPECT_DOUBLE_EQ(mixed.rounding(), 5e-6);
+  const Digits distances = printed("{}", 500, [](int k) { return k * k % 997 * 0.001 - 1.234; });
+  EXPECT_EQ(distances.rounding() + distances.rounding_of_loads(), 0);
 }
 
 TEST(DigitsOfLoads, ThatWereTypedAreExact) {
