@@ -235,7 +235,8 @@ TEST_F(SavedRightHandSides, ThatWereSolvedForADamagedBAreNotRestored) {
   constexpr std::size_t kInThirdBatch = 5000;
   run([&] {
     solve_some(1);
-    cluster.world.node(look().coordinator()).drive().spills().at(0).as<double>()[2 * kInThirdBatch] = 3;
+    cluster.world.node(look().coordinator()).drive().spills().at(0).as<double>()[2 * kInThirdBatch * kOrder] =
+        3;
     wait_for_saved(3);
     crash_coordinator_and_finish();
   });
