@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "core/error.hpp"
+#include "core/runtime/hang_detector.hpp"
 
 namespace farsolve {
 namespace {
@@ -67,6 +68,7 @@ bool MappedStretch::show(const std::function<void(const Buffer&)>& use) const {
   require(catches && !shown, "a thread reads one mapped stretch at a time");
   if (!start_) return false;
   madvise(start_, size_, MADV_POPULATE_READ);  // in one call; an older kernel faults the pages in
+  HangDetector::note_progress();
   Shown own{start_, size_};
   const std::shared_ptr<void> on_exit(nullptr, [](void*) { shown = nullptr; });
   shown = &own;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "core/probe.hpp"
+#include "core/runtime/hang_detector.hpp"
 
 namespace farsolve {
 namespace {
@@ -71,6 +72,7 @@ void PosixFile::read_into(Bytes offset, const Buffer& bytes) const {
     if (count < 0) throw_file_error(errno, "read", path_);
     if (count == 0) throw too_short();
     done += count;
+    HangDetector::note_progress();
   }
 }
 
@@ -81,6 +83,7 @@ Buffer PosixFile::read_pages(Bytes offset, Bytes size) {
   const Bytes count = TEMP_FAILURE_RETRY(pread(descriptor_, pages.data(), pages.size(), offset));
   if (count < 0 && errno != EINVAL) throw_file_error(errno, "read", path_);
   if (count < 0) probe("disk.direct_read_refused");
+  HangDetector::note_progress();
   set_direct(false);
   const Bytes done = std::clamp<Bytes>(count, 0, size);
   read_into(offset + done, pages.slice(done, size - done));
@@ -146,6 +149,7 @@ void PosixFile::write_all(Bytes offset, std::string_view bytes) {
     if (count < 0) throw_file_error(errno, "write", path_);
     bytes.remove_prefix(count);
     offset += count;
+    HangDetector::note_progress();
   }
 }
 

@@ -32,6 +32,10 @@ HangDetector::Excuse::~Excuse() {
   if (current_) current_->had_excuse = true, current_->has_excuse = false;
 }
 
+void HangDetector::note_progress() {
+  if (current_) current_->had_excuse = true;
+}
+
 void HangDetector::run(const std::function<void()>& work) {
   std::unique_lock lock(mutex_);
   const auto listed = running_.emplace(running_.end());

@@ -22,6 +22,9 @@ class HangDetector {
     ~Excuse();
   };
 
+  // A call to the disk has returned, so the thread's work is slow at worst, however many more it makes.
+  static void note_progress();
+
   // Work hangs once it has been blocked for `timeout`, or has been running for ten times as long.
   explicit HangDetector(Seconds timeout) : timeout_(timeout) {}
 
