@@ -12,6 +12,8 @@
 namespace farsolve::job::low_rank {
 namespace {
 
+constexpr Seconds kBetweenOrders{1};
+
 // Of A's entries. With more, the dense method is quicker.
 constexpr double kMostEntries = 0.6;
 // A few strips may be dense in any matrix, as those of constraints are. They do not wait for a verdict.
@@ -263,9 +265,14 @@ void Compression::make_strip(const Tiling& tiling, Index strip, WorkerId holder,
   if (!may_pass || (!has_holder && !worker_group_.is_lost(holder))) failure_ = status.error();
   changed_.notify();
   // The request may never have arrived, and then its twin would wait for ever to copy the strip.
-  if (failure_ || holder != compressor || worker_group_.is_lost(holder)) return;
-  for (const WorkerId twin : able_[strip])
-    scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, twin, twin); });
+  if (failure_ || worker_group_.is_lost(holder)) return;
+  for (const WorkerId twin : able_[strip]) {
+    if (holder == compressor) scope_.spawn([=, this, &tiling] { make_strip(tiling, strip, twin, twin); });
+  }
+  // So would anybody else who asks this holder for it, for as long as the holder answers pings.
+  sleep_for(kBetweenOrders);
+  if (failure_ || worker_group_.is_lost(holder) || able_[strip].empty()) return;
+  scope_.spawn([=, this, &tiling, twin = able_[strip][0]] { make_strip(tiling, strip, holder, twin); });
 }
 
 // A compressor may be slow, and yet answer pings. Then its twin starts too, and each copies from the other.

@@ -91,6 +91,27 @@ TEST_P(CompressionFaults, ACrashedCompressorsTwinsMakeItsStripsInTheSameEpoch) {
   });
 }
 
+TEST_P(CompressionFaults, AHolderWhoseOrdersFailedIsOrderedAgain) {
+  cluster.run([&] {
+    cluster.upload(witness, system).value();
+    // For a moment, the first worker that is sent one serves no such request.
+    std::optional<std::pair<Address, Instant>> victim;
+    cluster.world.links().set_filter([&](const Address& from, const Address& to, Packet& packet) {
+      const std::uint64_t order = message_kind<job::wire::MakeStrip>();
+      if (from == to || packet.header.size() <= sizeof order ||
+          std::memcmp(&packet.header[1], &order, sizeof order) != 0)
+        return true;
+      if (!victim) victim = {to, cluster.world.now() + Seconds(0.5)};
+      if (to == victim->first && cluster.world.now() < victim->second) packet.header[1] ^= 1;
+      return true;
+    });
+    cluster.commit(witness, system).value();
+    EXPECT_TRUE(world::eventually([&] { return job().state() == pb::SOLVED; }, Seconds(60)));
+    EXPECT_TRUE(victim);
+    cluster.world.links().set_filter({});
+  });
+}
+
 TEST_P(CompressionFaults, ASlowCompressorIsRelieved) {
   cluster.run([&] {
     world::Node& victim = await_compressor();
