@@ -394,7 +394,8 @@ class Inquiry {
     // Better factors may spare the warning.
     if (system_.low_precision() && found.change < kUndetermined)
       found.is_measured &= doubt.best_error <= std::max(level_, found.estimate);
-    found.estimate = std::max({found.estimate, doubt.best_error, kEpsilon});
+    // If all entries of A, or of b, are off alike, x is off by as much, whatever row was picked.
+    found.estimate = std::max({found.estimate, doubt.best_error, kEpsilon, coarsest(system_.entry_errors)});
     found.change = std::max(found.change, found.estimate);
     return false;
   }

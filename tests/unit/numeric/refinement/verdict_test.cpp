@@ -162,6 +162,13 @@ TEST(Verdict, ReturnsNoWrongXAndSolvesWhatLapackTrusts) {
   EXPECT_GT(2 * campaign.counts["jobs solved"], 3 * campaign.counts["systems"]);
 }
 
+// The noise of FP32 factors picked a row that the entries' errors do not move.
+TEST(Verdict, EstimatesTheErrorInSinglePrecisionThoughTheUnitsSpanFortyOrders) {
+  setenv("FARSOLVE_ALL_SINGLE", "1", 1);
+  Campaign().check(2000571);
+  unsetenv("FARSOLVE_ALL_SINGLE");
+}
+
 // The solves' noise pointed at an unknown that nothing moves, and so hid one that the rounding of b swamps.
 TEST(Verdict, IsNotMisledByNoiseInAnUnknownWithAHugeWeight) {
   Campaign campaign;
