@@ -208,10 +208,13 @@ void ModelProcess::ask_by_rows(char request, std::string_view name, Indices rows
   for (Index top = 0; top < std::ssize(rows); top += at_once) {
     const Index height = std::min(at_once, std::ssize(rows) - top), width = out.size() / rows.size();
     double* to = &out[top * width];
+    // Or what it leaves unwritten would be taken from its last answer.
+    std::fill_n(window_->out, height * width, std::numeric_limits<double>::quiet_NaN());
     if (copy_rows(ask(request, rows.subspan(top, height)), 1, height * width, to, 0)) continue;
     const auto [i, j] = find_not_finite(to, width, width);
     fail(kProgramsFault,
-         fmt::format("gave {} for row {} of {}", name_of_not_finite(to[i * width + j]), rows[top + i], name));
+         fmt::format("gave {} for row {} of {}{}", name_of_not_finite(to[i * width + j]), rows[top + i], name,
+                     std::isnan(to[i * width + j]) ? ", or left it unwritten" : ""));
   }
 }
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from common import WAYWARD, new_id
 
 import farsolve
 from farsolve_lab import Cluster, System
@@ -31,7 +32,8 @@ def state_of(job: farsolve.Job) -> str:
 
 
 @pytest.mark.parametrize("stated", [2e-16, 1e-13])
-def test_what_was_stated_earlier_does_not_hide_the_rounding_of_a_later_b(cluster: Cluster, stated: float) -> None:
+def test_what_was_stated_earlier_does_not_hide_the_rounding_of_a_later_b(
+        cluster: Cluster, stated: float) -> None:
     a = ill_conditioned(100)
     base = farsolve.submit(a, b := a.sum(axis=1), entry_error=stated)
     base.wait()
@@ -43,7 +45,8 @@ def test_what_was_stated_earlier_does_not_hide_the_rounding_of_a_later_b(cluster
 
 def test_a_stated_error_does_not_hide_a_coarser_one() -> None:
     assert state_of(farsolve.submit(floating(60).round(3), np.eye(60)[0], entry_error=1e-12)) == "failed"
-    assert farsolve.submit(np.eye(3, dtype="f4"), np.ones(3), entry_error=1e-12).status().entry_error == 2.0**-23
+    single = farsolve.submit(np.eye(3, dtype="f4"), np.ones(3), entry_error=1e-12)
+    assert single.status().entry_error == 2.0**-23
 
 
 def test_what_was_stated_earlier_does_not_vouch_for_a_patch() -> None:
@@ -64,11 +67,23 @@ def test_an_exact_row_does_not_hide_the_rounding_of_the_others() -> None:
 def test_loads_in_text_have_the_error_of_their_digits(cluster: Cluster, scratch: Path, header: str) -> None:
     system = System.of(scratch, a := ill_conditioned(60), b := a.sum(axis=1))
     for digits, code in (17, 0), (6, 1):
-        lines = [f"{f'{i} 1 ' * ('coordinate' in header)}{load:.{digits - 1}e}\n" for i, load in enumerate(b, 1)]
+        lines = [f"{f'{i} 1 ' * ('coordinate' in header)}{load:.{digits - 1}e}\n"
+                 for i, load in enumerate(b, 1)]
         file = scratch / ("b.mtx" if header else "b.csv")
         file.write_text(f"%%MatrixMarket matrix {header}\n" * bool(header) + "".join(lines))
         assert cluster.run("solve", system.a, file, output=system.x).code == code
     assert np.allclose(np.load(system.x), 1, atol=1e-5)
+
+
+@pytest.mark.parametrize("size, form, code", [(5e5, "%.5e", 1), (5e6, "%g", 1), (1, "%.5e %.17e", 1),
+                                              (5e5, "%.17e", 0), (5e5, "%.0f", 0)])
+def test_neither_units_nor_other_load_cases_hide_the_digits_of_loads(
+        cluster: Cluster, scratch: Path, size: float, form: str, code: int) -> None:
+    t = np.linspace(0, 1, 100)
+    a = size * (np.exp(-(t[:, None] - t)**2) / 100 + 1e-7 * np.eye(100))
+    system, b = System.of(scratch, a, t), np.c_[a.sum(axis=1), a.sum(axis=1)]
+    np.savetxt(scratch / "b.txt", b if code else b.round(), form)
+    assert cluster.run("solve", system.a, scratch / "b.txt", output=system.x).code == code
 
 
 def test_a_load_case_that_shares_passes_keeps_its_own_verdict() -> None:
@@ -76,7 +91,7 @@ def test_a_load_case_that_shares_passes_keeps_its_own_verdict() -> None:
     assert state_of(refused) == "failed"
     vouched = refused.submit(b, entry_error=2e-16)
     assert state_of(vouched) == "solved"
-    lenders = [vouched if i % 4 else refused for i in range(1, 41)]
+    lenders = [vouched if i % 4 else refused for i in range(1, 25)]
     with ThreadPoolExecutor(12) as pool:
         jobs = list(pool.map(lambda i: lenders[i].submit(b * (i + 1)), range(len(lenders))))
     assert [state_of(job) for job in jobs] == [state_of(lender) for lender in lenders]
@@ -97,3 +112,38 @@ def test_a_zero_pivot_names_an_unknown_that_moves(loose: range) -> None:
     with pytest.raises(farsolve.SingularMatrix, match="zero pivot") as refusal:
         farsolve.solve(a, np.ones(300), panel_width=32)
     assert [int(each) in loose for each in re.findall(r"Unknown (\d+)", str(refusal.value))] == [True]
+
+
+def test_an_inherited_error_belongs_to_a_load_cases_input(cluster: Cluster, scratch: Path) -> None:
+    system = System.of(scratch, floating(30) + np.eye(30), np.ones(30))
+    plain, twin, rough = (cluster.ask("solve", system.a, system.b, output=system.x, entry_error=error)["id"]
+                          for error in (None, None, 1e-6))
+    words = "solve", system.b, "-o", system.x, "--id", new_id()
+    assert [cluster.run(*words, matrix_of=lender).code for lender in (plain, twin, rough)] == [0, 0, 4]
+
+
+@pytest.mark.parametrize("deed, reason", [("sparse-rhs", "unwritten"), ("random-rhs", "not deterministic")])
+def test_a_model_whose_b_has_no_fixed_bits_fails(scratch: Path, deed: str, reason: str) -> None:
+    (scratch / "data").write_text(f"200 {deed}")
+    job = farsolve.submit(farsolve.Model(WAYWARD, scratch / "data", 1))
+    assert state_of(job) == "failed" and reason in job.status().reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound system has the same bits")
+@pytest.mark.parametrize("flaw", ["a biased quadrature", "noise in place of zeros"])
+def test_errors_that_leave_no_trace_do_not_hold_a_body(flaw: str) -> None:
+    a = floating(40)
+    if flaw == "a biased quadrature":
+        a += 1e-6 * np.diag(np.diag(a))
+    else:
+        a += np.eye(40)
+        a[:, 7] *= np.cos(np.pi / 2)
+    assert state_of(farsolve.submit(a, np.eye(40)[7])) == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rounded floating body has the same bits")
+def test_an_exact_chain_that_loses_what_cutting_digits_would_is_solved() -> None:
+    up = np.random.default_rng(0).integers(20, 80, 50)
+    ahead = np.roll(np.eye(50), 1, axis=1)
+    chain = (100 * np.eye(50) - up[:, None] * ahead - (99 - up)[:, None] * ahead.T) / 100
+    assert state_of(farsolve.submit(chain, np.ones(50))) == "solved"

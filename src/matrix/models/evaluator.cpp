@@ -104,7 +104,13 @@ Buffer Evaluator::rhs(Index first_row, Index rows, Index columns) {
     if (process.description().rhs_count != columns)
       throw fault_of_program("the model is not deterministic: its rhs_count differs between runs");
     b = Buffer::allocate(rows * columns * entry_bytes(dtype_));
-    process.rhs(run_of(first_row, rows), b.as<double>());
+    const Buffer again = Buffer::allocate(b.size());
+    for (const Buffer& each : {b, again}) process.rhs(run_of(first_row, rows), each.as<double>());
+    if (b.view() != again.view()) {
+      throw fault_of_program(
+          fmt::format("the model is not deterministic: it gave different bits for rows {} to {} of b",
+                      first_row, first_row + rows - 1));
+    }
   });
   return b;
 }

@@ -112,6 +112,14 @@ Digest patches_lent_to(const pb::Job& job) {
                                                          : patched.identity();
 }
 
+// A stated error is in the input's digest, and one that comes from the `lent` matrix is not.
+bool inherits_the_same_error(const pb::Job& job, const Submission& again, const pb::StoredMatrix& lent) {
+  if (again.options.has_entry_error() || again.matrix_of == job.matrix_of()) return true;
+  const pb::StoredMatrix& own = job.matrix();
+  if (job.has_patch()) return lent.entry_error() <= std::max(own.entry_error(), rounding_of(own));
+  return lent.has_entry_error() == own.has_entry_error() && lent.entry_error() == own.entry_error();
+}
+
 void fail_at_once(pb::Job& job, const std::string& reason) {
   job.set_state(pb::FAILED);
   job.set_reason(reason);
@@ -249,16 +257,18 @@ Result<pb::Job> Uploads::commit(const Submission& submission, const pb::Job* jus
       if (takes_parts(job)) named.matrix_parts = parts_sent_again(job, named.run);
     }
     Digest patches;  // of the matrix that it shares
+    pb::StoredMatrix lent;
     const pb::Blob manifest = [&] {
       if (named.model) return manifest_of(matrix_of_model(id, *named.model));
       if (named.matrix_parts) return manifest_of(id, *named.matrix_parts);
       if (named.matrix_of.empty()) return manifest_of(job.matrix());
       if (named.matrix_of == job.matrix_of())
         return patches = patches_lent_to(job), manifest_of(job.matrix());
-      const pb::StoredMatrix lent = lender(named.matrix_of, named.shape).matrix();
+      lent = lender(named.matrix_of, named.shape).matrix();
       return patches = lent.patched().identity(), manifest_of(lent);
     }();
-    if (job.input_digest() != input_digest(named, manifest, patches_meant_by(named, patches)))
+    if (job.input_digest() != input_digest(named, manifest, patches_meant_by(named, patches)) ||
+        !inherits_the_same_error(job, named, lent))
       throw Failure(taken(id));
     check_is_in_group(job, named.group.value_or(""));
     if (named.computes_rhs && takes_parts(job)) restore_own_rhs(job, named);

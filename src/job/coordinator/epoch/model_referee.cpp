@@ -49,14 +49,15 @@ std::uint64_t ModelReferee::processor_of(const std::string& worker) const {
   return member == workers.end() ? 0 : member->processor;
 }
 
-Result<With<pb::ModelTrial>> ModelReferee::ask(const Member& worker, const pb::Job& job, Index part) const {
+Result<With<pb::ModelTrial>> ModelReferee::ask_one(const Member& worker, const pb::Job& job,
+                                                   Index part) const {
   pb::TryModel request;
   *request.mutable_model() = job.matrix().computed();
   request.set_n(job.n());
   request.set_dtype(job.matrix().dtype());
   request.set_part(part);
-  return services_.rpc.call<pb::ModelTrial>(worker.address, request,
-                                            matrix::longest_call(services_.settings));
+  return matrix::ask_for_trial(services_.rpc, worker.address, request,
+                               matrix::longest_call(services_.settings));
 }
 
 void ModelReferee::confirm(const pb::Job& job) {
@@ -88,7 +89,7 @@ void ModelReferee::confirm(const pb::Job& job) {
       addresses.push_back(asked.emplace_back(alike[place]).address);
     }
     const auto evaluate = [&](Index i) {
-      const pb::ModelTrial trial = ask(asked[i], job, parts[k])->message;
+      const pb::ModelTrial trial = ask_one(asked[i], job, parts[k])->message;
       pb::ModelReport report;
       report.set_worker(asked[i].name);
       if (trial.has_fault()) return *report.mutable_fault() = trial.fault(), report;
@@ -127,19 +128,13 @@ ModelReferee::Ruling ModelReferee::rule(const pb::Job& job) {
 
 // Each evaluates the part in two new processes. Fails unless most of those that are live do.
 std::map<std::string, std::uint64_t> ModelReferee::ask_all(const pb::Job& job, Index part) {
-  pb::TryModel request;
-  *request.mutable_model() = job.matrix().computed();
-  request.set_n(job.n());
-  request.set_dtype(job.matrix().dtype());
-  request.set_part(part);
   std::vector<Member> asked = services_.directory.workers();
   std::erase_if(asked, [&](const Member& worker) { return !worker.live || !is_fit(worker, job); });
   std::map<std::string, std::uint64_t> answers;
   const auto is_enough = [&] { return 2 * answers.size() > asked.size() || failure_; };
   Signal answered;
   const auto ask = [&](Index i) {
-    const auto trial = matrix::ask_for_trial(services_.rpc, asked[i].address, request,
-                                             matrix::longest_call(services_.settings));
+    const auto trial = ask_one(asked[i], job, part);
     if (trial && trial->message.has_fault()) hear_fault(asked[i].name, trial->message.fault());
     if (trial && !trial->message.has_fault()) answers[asked[i].name] = trial->message.checksum();
     answered.notify();

@@ -45,7 +45,7 @@ class ModelReferee {
   void hear(const pb::ModelReport& report);
   void hear_fault(const std::string& worker, const pb::ModelFault& fault);
   std::uint64_t processor_of(const std::string& worker) const;
-  Result<With<pb::ModelTrial>> ask(const Member& worker, const pb::Job& job, Index part) const;
+  Result<With<pb::ModelTrial>> ask_one(const Member& worker, const pb::Job& job, Index part) const;
   bool is_fit(const Member& worker, const pb::Job& job) const;
   std::map<std::string, std::uint64_t> ask_all(const pb::Job& job, Index part);
   bool settle(const pb::Job& job, const Dispute& dispute);
