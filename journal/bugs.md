@@ -366,3 +366,12 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 2014 [glibc ended a program that had used `dlopen` and had no memory](2014-dlopen-without-memory.md)
 - 1859 [A deadly job was retried for ever](1859-a-deadly-job-was-retried-for-ever.md)
 - 1860 [A Slurm worker stayed drained](1860-a-slurm-worker-stayed-drained.md)
+- 1950 [A verdict served other errors than it had judged](1950-a-verdict-served-other-errors.md)
+- 1951 [Loads in text counted as exact](1951-loads-in-text-counted-as-exact.md)
+- 1952 [Floating bodies are told by their sums](1952-floating-bodies-are-told-by-their-sums.md)
+- 1953 [A zero pivot named no unknown](1953-a-zero-pivot-named-no-unknown.md)
+- 1954 [Two gaps in a model's gate, and one in its b](1954-two-gaps-in-a-models-gate.md)
+- 1955 [A held solve trusted its copies of b and x](1955-a-held-solve-trusted-its-copies.md)
+- 1956 [The error estimate was under the entries' own error](1956-the-estimate-was-under-the-entries-error.md)
+- 1957 [Slow disks counted as hangs](1957-slow-disks-counted-as-hangs.md)
+- 1958 [A failed order for a strip was never repeated](1958-a-failed-order-for-a-strip-was-never-repeated.md)

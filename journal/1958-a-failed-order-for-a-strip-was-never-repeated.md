@@ -1,0 +1,9 @@
+# A failed order for a strip was never repeated
+
+The simulation found it once, in [1416](1416-one-matrix-from-many-evaluations.md), as a stall of 600 s.
+
+**Cause.** A holder whose order had failed lived on and answered pings. So whoever asked it for that strip waited without end.
+
+**Fix.** The coordinator orders again every second, until the holder has the strip or is lost.
+
+**Test.** `CompressionFaults.AHolderWhoseOrdersFailedIsOrderedAgain`. It costs nothing without a fault.
