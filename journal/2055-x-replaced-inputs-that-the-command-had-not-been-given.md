@@ -12,4 +12,6 @@ Found by an independent check of the clients.
 
 **Cost.** An earlier x in another format than .npy is parsed before it is replaced. That was not timed.
 
-**What is left.** `result ID -o b.npy` replaces that file: the user has named it, and nothing tells a vector of loads from an earlier x. Outside .npy, an n × n x replaces an n × n matrix.
+**What is left.** `result ID -o b.npy` replaces that file: the user has named it, and nothing tells a vector of loads from an earlier x. Outside .npy, an n × n x replaces a matrix, and any x a raw matrix of another order.
+
+A check of this fix found that `example --model` replaced a user's mesh.bin, which is now renamed, and that text matrices of another order were not recognised.

@@ -8,6 +8,7 @@
 #include "client/rows/generated_rows.hpp"
 #include "client/rows/residual.hpp"
 #include "examples/bem/mesh_file.hpp"
+#include "lab/descriptor.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -53,6 +54,9 @@ void write_mesh(const Invocation& invocation, const Options& options) {
   const std::vector<double> mesh = examples::bem::mesh_file(options.name, options.n, options.seed).value();
   make_folder(options, "mesh.bin");
   client::OutputFile file(options.folder / "mesh.bin", client::check_holds_one_thing);
+  // A mesh has no header that could tell an example's from the user's.
+  if (std::filesystem::exists(file.name()) && lab::read_file(file.name()) != client::bytes_of(mesh))
+    remark(fmt::format("the earlier mesh is now {}\n", client::set_aside(file.name())));
   file.write(0, client::bytes_of(mesh));
   file.publish();
   print_outcome(invocation,

@@ -100,7 +100,7 @@ std::unique_ptr<client::RowSource> join_rhs_shares(const std::vector<std::string
   RhsCover cover;
   std::unique_ptr<client::RowsInMemory> joined;
   for (const std::string& name : files) {
-    auto share = client::open_array(name, client::Wanted::rhs).value();
+    auto share = client::open_array(name, client::Wanted::rhs_apart).value();
     cover.add(name);
     client::read_through(*share);
     if (files.size() == 1) return cover.check(share->rows()), std::move(share);

@@ -30,7 +30,7 @@ struct Input {
     if (options.model) {
       if (options.files.size() > 1) misuse("a model is the matrix, so give only b.npy, or no file");
       model = std::make_unique<client::ModelFile>(*options.model, options.data);
-      if (!options.files.empty()) b = client::open_array(options.files.back(), Wanted::rhs).value();
+      if (!options.files.empty()) b = client::open_array(options.files.back(), Wanted::rhs_apart).value();
       return;
     }
     const bool own_matrix = options.matrix_of.empty();

@@ -38,7 +38,9 @@ inline Result<std::string> the_one(const std::vector<std::string>& candidates,
 }
 
 inline bool is_named_like_a_matrix(const std::string& path) {
-  return std::regex_search(path, std::regex("(^|/)[AKHGMZ]($|[^a-z])|matrix|stiff", std::regex::icase));
+  // Octave has each variable in a group of its name.
+  const std::regex usual("(^|/)([AKHGMZ][0-9]{0,9}|matrix|stiffness)(/value)?$", std::regex::icase);
+  return std::regex_search(path, usual);
 }
 
 // The only one that can be the matrix, or else the right-hand sides.

@@ -123,7 +123,7 @@ def test_no_load_case_vanishes_from_the_middle_of_a_table(loads_in, line):
 
 
 def test_a_square_beside_a_vector_is_taken_for_a_only_if_it_is(cluster, loads_in):
-    np.savez("model.npz", square=A, vector=B)
+    np.savez("model.npz", load_matrix=A, vector=B)
     assert "several datasets" in str(loads_in("model.npz"))
     cluster.ask("solve", "model.npz", "model.npz", output="x.npy")
     assert A @ np.load("x.npy") == pytest.approx(B)
@@ -190,6 +190,13 @@ def test_options_are_obeyed_or_refused(cluster, loads_in):
 @pytest.mark.parametrize("form", ["csc", "coo"])
 def test_python_takes_sparse_loads(configured, form):
     assert A @ farsolve.solve(A, scipy.sparse.csc_matrix(B[:, None]).asformat(form))[:, 0] == pytest.approx(B)
+
+
+@pytest.mark.xfail(strict=True, raises=farsolve.InvalidInput, reason="only h5py has the filter")
+def test_a_packed_dataset_may_be_compressed_with_lzf(loads_in, configured):
+    with h5py.File("A.h5", "w") as file:
+        x = farsolve.solve(file.create_dataset("A", data=A, scaleoffset=9, compression="lzf"), B)
+    assert A @ x == pytest.approx(B)
 
 
 def save_with_equals_sign():

@@ -5,6 +5,7 @@ import h5py
 import numpy as np
 import pytest
 import scipy.io
+import scipy.sparse
 from common import BAD_INPUT, WAYWARD, new_id
 
 N = 20
@@ -33,8 +34,10 @@ def test_x_replaces_an_earlier_x_of_any_shape_but_no_matrix(cluster, scratch):
     np.save("R.npy", A[:2]), np.savetxt("A.csv", A, delimiter=","), A.tofile("A.bin")
     scipy.io.mmwrite("A.mtx", A), save_hdf5("A.h5"), np.savez("A.npz", x=A), np.save("eye.npy", np.eye(N))
     (scratch / "two.bin").write_bytes(2 * (b"\x08\0\0\0" + B[:1].tobytes() + b"\x08\0\0\0"))
+    np.savetxt("K.csv", A[:7, :8], delimiter=","), scipy.io.mmwrite("S.mtx", scipy.sparse.coo_matrix(A))
     before = contents(scratch)
-    for name in ("A.npy", "R.npy", "A.csv", "A.bin", "A.mtx", "A.h5", "A.npz", "two.bin:records=1"):
+    for name in ("A.npy", "R.npy", "A.csv", "A.bin", "A.mtx", "A.h5", "A.npz", "K.csv", "S.mtx",
+                 "two.bin:records=1"):
         assert cluster.run("solve", "b.npy", matrix_of=job, output=name).code == BAD_INPUT, name
         assert cluster.run("result", job, output=name).code == BAD_INPUT, name
     assert cluster.run("solve", "eye.npy", matrix_of=job, output="A.npy").code == BAD_INPUT
@@ -49,6 +52,10 @@ def test_x_replaces_an_earlier_x_of_any_shape_but_no_matrix(cluster, scratch):
     for n in (5, 6):
         cluster.ask("example", "random", n, "example")
     assert np.load("example/A.npy").shape == (6, 6)
+    (scratch / "mesh.bin").write_text("mine")
+    for n in (90, 90, 120):
+        cluster.ask("example", "dam", n, ".", model=True)
+    assert (scratch / "mesh.bin.old").read_text() == "mine" and len(list(scratch.glob("mesh*"))) == 3
 
 
 def test_a_groups_results_replace_only_themselves(cluster, scratch):

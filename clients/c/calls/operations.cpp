@@ -48,7 +48,8 @@ std::string path_in(const Json& request, const char* key) {
 }
 
 Wanted kind_of_b(const Json& request) {
-  if (!request.contains("A") || !request["b"].contains("path")) return Wanted::rhs;
+  if (!text(request, "matrix_of").empty() || !request["b"].contains("path")) return Wanted::rhs;
+  if (!request.contains("A")) return Wanted::rhs_apart;
   const bool are_together =
       request["A"].contains("path") &&
       client::name_one_file(path_in(request["A"], "path"), path_in(request["b"], "path"));

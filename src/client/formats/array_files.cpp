@@ -99,7 +99,7 @@ void check_is_no_matrix(const InputFile& present, const ArrayName& name, Index n
     const auto& shape = header->shape;
     const bool is_result = header->note == kWideResultNote || header->note.starts_with(kSweepNote);
     is_matrix = shape.size() == 2 && 1 < shape[0] && shape[0] <= shape[1] && !is_result;
-  } else if (cols == n || n == 1) {
+  } else if (cols >= n) {
     return;  // an earlier x looks the same
   } else if (format_by_ending(name.path) == Format::raw) {
     const Bytes size = present.size(), of_x = n * cols * kNumberBytes;
@@ -109,13 +109,16 @@ void check_is_no_matrix(const InputFile& present, const ArrayName& name, Index n
                 });
   } else {
     for (const auto by_columns : {std::optional<bool>(), std::optional(false)}) {
-      const auto rows = capture([&] {
-        return open_by_content(std::make_shared<InputFile>(name.path), {name.path, {}, by_columns},
-                               Wanted::matrix, 0);
-      });
-      if (!rows) continue;
-      is_matrix = rows.value()->cols() == n;
-      break;
+      for (const Wanted wanted : {Wanted::matrix, Wanted::rhs}) {
+        const auto rows = capture([&] {
+          return open_by_content(std::make_shared<InputFile>(name.path), {name.path, {}, by_columns}, wanted,
+                                 0);
+        });
+        if (rows && (rows.value()->rows() == 1 || rows.value()->rows() > rows.value()->cols())) return;
+        // HDF5 may have an earlier x by columns.
+        is_matrix |=
+            rows && (!name.by_columns.value_or(false) || rows.value()->rows() == rows.value()->cols());
+      }
     }
   }
   if (is_matrix) refuse(present, "would be replaced, and it holds a matrix; write x to a file of its own");
@@ -212,6 +215,16 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
     check_no_order(*file, name);
     return open_npy(file);
   });
+}
+
+std::string set_aside(const std::string& file) {
+  std::error_code problem;
+  std::string old = file + ".old";
+  for (int taken = 1; std::filesystem::exists(old, problem); ++taken)
+    old = fmt::format("{}.{}.old", file, taken + 1);
+  std::filesystem::rename(file, old, problem);
+  if (problem) throw Failure(error(Code::invalid, "cannot rename {}: {}", file, problem.message()));
+  return old;
 }
 
 bool name_one_file(const std::string& one, const std::string& other) {

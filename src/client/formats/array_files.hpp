@@ -18,6 +18,8 @@ Result<std::unique_ptr<RowSource>> open_array(const std::string& name, Wanted wa
 Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
                                               Wanted wanted, Index columns = 0);
 
+// Gives the file a free name that ends in .old, and returns that.
+std::string set_aside(const std::string& file);
 bool name_one_file(const std::string& one, const std::string& other);
 
 // See NpyHeader. Files of other formats have none.

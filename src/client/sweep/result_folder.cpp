@@ -51,12 +51,7 @@ void ResultFolder::set_other_results_aside() {
   for (Index i = 0; i < kMostFiles; ++i) {
     const bool is_wanted = i < std::ssize(keys_);
     if (!is_of_a_sweep(file(i)) || (is_wanted && has(i))) continue;
-    std::string old = file(i) + ".old";
-    for (int taken = 1; is_there(old); ++taken) old = fmt::format("{}.{}.old", file(i), taken + 1);
-    std::error_code problem;
-    fs::rename(file(i), old, problem);
-    if (problem)
-      throw Failure(error(Code::invalid, "cannot rename the old result {}: {}", file(i), problem.message()));
+    const std::string old = set_aside(file(i));
     if (is_wanted) set_aside_[i] = old;
   }
 }

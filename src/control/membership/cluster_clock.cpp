@@ -55,6 +55,14 @@ void ClusterClock::set_time(double time_s) {
   lead_s_ = lead_of(own_s);
 }
 
+void ClusterClock::adopt(double time_s) {
+  set_time(time_s);
+  if (runtime_.clock_correction() == Seconds(0)) return;
+  probe("control.clock_corrected");
+  spdlog::warn("This machine's clock is {:+.0f} s off the cluster's time",
+               -runtime_.clock_correction().count());
+}
+
 void ClusterClock::confirm() {
   is_confirmed_ = true;
   keep_steady();
@@ -85,9 +93,16 @@ void ClusterClock::consult(const std::vector<Member>& workers) {
   keep_steady();
   const double time_s = runtime_.cluster_time_s(), lead_s = lead_of(time_s);
   const double step_s = std::min(std::max(lead_s, least_s), most_s) - lead_s;
-  if (std::abs(step_s) > kToleranceS) {
+  const auto is_at_target = [&](double each_s) { return std::abs(each_s - lead_s - step_s) <= kToleranceS; };
+  const auto is_that_way = [&](double each_s) {
+    return std::copysign(1., step_s) * (each_s - lead_s) > kToleranceS;
+  };
+  // Among clocks that all differ, the middle one changes with each worker that goes.
+  const bool is_outvoted = std::ranges::count_if(leads_s, is_at_target) >= half ||
+                           2 * std::ranges::count_if(leads_s, is_that_way) > all;
+  if (std::abs(step_s) > kToleranceS && is_outvoted) {
     spdlog::warn("The cluster's time steps by {:+.0f} s, to that of most workers' clocks", step_s);
-    set_time(time_s + step_s);
+    adopt(time_s + step_s);
   }
   confirm();
 }
@@ -136,13 +151,8 @@ void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at, bool
   const bool doubted_before = std::exchange(in_doubt_, !agrees(runtime_.cluster_time_s()));
   if (!in_doubt_) return confirm();
   if (!doubted_before || before->hint) return;
-  const bool is_off = !agrees(runtime_.unix_time_s());
-  set_time(is_off ? stamped_s : runtime_.unix_time_s());
+  adopt(agrees(runtime_.unix_time_s()) ? runtime_.unix_time_s() : stamped_s);
   confirm();
-  if (!is_off) return;
-  probe("control.clock_corrected");
-  spdlog::warn("This machine's clock is {:+.0f} s off the cluster's time",
-               -runtime_.clock_correction().count());
 }
 
 }  // namespace farsolve::control

@@ -49,6 +49,7 @@ class ClusterClock {
   double lead_of(double time_s) const { return time_s - Seconds(runtime_.now().time_since_epoch()).count(); }
   void set_time(double time_s);
   void guess_after(const Entry& beat);
+  void adopt(double time_s);
   void confirm();
 
   Runtime& runtime_;
