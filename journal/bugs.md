@@ -375,3 +375,6 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1956 [The error estimate was under the entries' own error](1956-the-estimate-was-under-the-entries-error.md)
 - 1957 [Slow disks counted as hangs](1957-slow-disks-counted-as-hangs.md)
 - 1958 [A failed order for a strip was never repeated](1958-a-failed-order-for-a-strip-was-never-repeated.md)
+- 1809 [Empty disks voided jobs unasked](1809-empty-disks-voided-jobs-unasked.md)
+- 1810 [A dropped site's workers came back](1810-a-dropped-sites-workers-came-back.md)
+- 1811 [A corrupt record in etcd stopped a worker](1811-a-corrupt-record-stopped-a-worker.md)

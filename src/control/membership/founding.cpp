@@ -283,7 +283,7 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
     root.mutable_items()->Add(items.begin(), items.end());
   }
   for (const auto& [name, record] : plan.roster) {
-    if (!record.given_up()) root.add_items(item_of_worker(name));
+    if (!record.given_up() && !plan.emptied.contains(name)) root.add_items(item_of_worker(name));
   }
   std::ranges::sort(*root.mutable_items());
   line.Add(fence.ballot);

@@ -117,6 +117,18 @@ void choose_members(const Survey& survey, const Orders& orders, const Roster& ea
   }
 }
 
+// None, unless they are enough to have confirmed something. Their disks may only be unmounted.
+Names too_many_empty_disks(const Survey& survey, const FoundingPlan& plan, const Roster& earlier) {
+  Names names;
+  bool has_served = false;
+  for (const std::string& name : plan.witnesses) {
+    const pb::Standing& standing = survey.answers.at(name).standing();
+    if (is_blank(standing) && !standing.founder()) names.insert(name);
+    has_served |= standing.joined() != 0 || is_of_earlier_format(standing);
+  }
+  return has_served && Electorate(earlier).check_can_confirm(names) ? names : Names();
+}
+
 // Before the first job, the planned workers count as soon as they are listed. So a roster from that time may
 // lack some, and all that they have confirmed. A majority of the plan would know of them.
 Status check_none_forgotten(const Survey& survey, const FoundingPlan& plan, const Roster& earlier,
@@ -193,6 +205,10 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   plan.electors = plan.needs_all_intact ? plan.roster : earlier;
   if (plan.needs_all_intact && !plan.absent.empty())
     return must_wait(fmt::format("no word from {}", fmt::join(plan.absent, ", ")));
+  plan.emptied = too_many_empty_disks(survey, plan, earlier);
+  if (!orders.force && !std::ranges::includes(orders.without, plan.emptied))
+    return must_wait(
+        fmt::format("{} have empty disks, so start them with their own", fmt::join(plan.emptied, ", ")));
   // An import only adds to a generation that is already serving, and `force` means nothing there.
   if (orders.force || (!orders.imports.empty() && is_founded_on(survey.cluster, survey.generation)))
     return plan;

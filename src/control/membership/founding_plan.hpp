@@ -43,6 +43,7 @@ struct FoundingPlan {
   Names witnesses;  // are asked for their promises and their records
   Names intact;     // those of them that can have forgotten nothing, for all that is known
   Names absent;     // or there with a stranger's disk, and not given up by an operator
+  Names emptied;    // witnesses with empty disks, if their former ones may know what no other does
   Roster electors;  // whose promises and acceptances count
   bool needs_all_intact = false;
   Roster roster;  // of the new generation

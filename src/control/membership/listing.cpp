@@ -110,6 +110,12 @@ bool Membership::State::sits_out_flapping() const {
 }
 
 void Membership::State::stay_listed(bool saw_jobs) {
+  if (site_is_dropped_) {
+    return wait_outside(
+        error(Code::conflict,
+              "the cluster no longer has the site {}. Give this worker a new file from `farsolve init`",
+              self.site));
+  }
   if (voters_.is_half_cut() || sits_out_flapping()) return step_back(voters_.is_half_cut());
   measure_disk();
   if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)

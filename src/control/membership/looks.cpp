@@ -6,6 +6,7 @@
 
 #include "control/etcd/keys.hpp"
 #include "control/membership/membership_state.hpp"
+#include "control/voter/published_sites.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -116,6 +117,8 @@ void Membership::State::look() {
   failures_ = 0;
   changed.notify();
 
+  site_is_dropped_ =
+      std::ranges::count(sites, self.site) > 0 && lacks_site(entry_at(kSitesKey, cluster), self.site);
   registry.observe_counted(entry_at(kCountedKey, cluster));
   registry.refresh(entry_at(kRegistryKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
   check_name();

@@ -7,6 +7,7 @@
 #include "control/voter/database_check.hpp"
 #include "control/voter/database_space.hpp"
 #include "control/voter/old_database.hpp"
+#include "control/voter/published_sites.hpp"
 #include "control/voter/voter_certificates.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
@@ -62,10 +63,11 @@ void EtcdHost::run(const Start& start) {
     });
     beside.spawn([&] { keep_making_room(etcd_, launch.quota); });
     beside.spawn([&] { await_damage_and_turn(), is_damaged = true; });
-    if (config_.tls.certificate.empty()) return;
     beside.spawn([&] {
-      publish_expiry(*connect_to_etcd(loop_, config_), config_.name,
-                     net::tls::expiry_of(config_.tls.certificate));
+      const auto etcd = connect_to_etcd(loop_, config_);
+      publish_sites(*etcd, config_.sites());
+      if (config_.tls.certificate.empty()) return;
+      publish_expiry(*etcd, config_.name, net::tls::expiry_of(config_.tls.certificate));
     });
   };
   for (; process->running() && !is_damaged; sleep_for(has_voted ? kTick : kTickUntilItVotes)) {

@@ -3,6 +3,7 @@
 
 #include "control/accounts/account_edits.hpp"
 #include "control/etcd/keys.hpp"
+#include "control/voter/published_sites.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -171,6 +172,43 @@ TEST_P(Histories, TheRootOfOneLaterDiskVoidsNoJobOfTheCopies) {
     start(all);
     EXPECT_EQ(x_of("solved"), x);
     expect_close(x_of("unfinished"), later);
+  });
+}
+
+TEST_P(Histories, DisksThatAreNotMountedAreGivenUpOnlyByAnOperatorAndCanBeImported) {
+  cluster.settings.founding_workers = 5;
+  cluster.run([&] {
+    leave_the_few_behind();
+    const std::string x = solve("dam", 1);
+    stop(most);
+    std::map<std::string, world::Drive::Snapshot> disks;
+    each(most, [&](world::Node& node) { disks.emplace(node.name(), node.drive().snapshot()), node.wipe(); });
+    cluster.etcd.roll_back(empty);
+    start(all), via = "a1", sleep_for(kTimeToCollect);
+    const auto unforced = cluster.once_at(via, [](Worker& worker) { return worker.records().recover(); });
+    ASSERT_FALSE(unforced);
+    EXPECT_THAT(unforced.error().message, HasSubstr("a2, b2, c2, d1, d2 have empty disks"));
+
+    const bool is_forced = GetParam() % 2 == 0;
+    if (is_forced) ask([](Worker& worker) { return worker.records().recover({.force = true}); }).value();
+    stop(most);
+    each(most, [&](world::Node& node) { node.drive().roll_back(disks.at(node.name())); });
+    is_forced ? void(import(most)) : start(most);
+    EXPECT_EQ(x_of("dam"), x);
+  });
+}
+
+TEST_P(Histories, TheWorkersOfASiteThatTheVotersHaveDroppedStayOut) {
+  cluster.run([&] {
+    stop({"d1", "d2"});
+    world::Node& voter = cluster.world.add_node("voter", "a");
+    voter.run([&] { control::publish_sites(*cluster.etcd.connect(voter), {"a", "b", "c", "dd"}); });
+    start({"d1", "d2"});
+    const Status working =
+        cluster.once_at("d1", [](Worker& worker) { return worker.members().quorum().check(); });
+    ASSERT_FALSE(working);
+    EXPECT_THAT(working.error().message, HasSubstr("no longer has the site d"));
+    solve("dam", 1);
   });
 }
 
