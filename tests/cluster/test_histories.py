@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+import pytest
 from common import TAKEN, Example, NewCluster
 from earlier_cluster import ARCHIVES, WORKERS, system_of
 from preloading import BUILT
@@ -55,3 +56,18 @@ def test_voters_that_cannot_learn_their_free_space_keep_the_checkpoint(new_clust
         cluster.restart(*cluster.workers())
         assert cluster.watch("job", lambda job: job["state"] == "running")["checkpoint_step"] >= reached
     cluster.finish("job", system)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk that is left knows of the revocation")
+def test_a_forced_recovery_revives_no_token(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=5)
+    lost, survivors = cluster.workers()[:3], cluster.workers()[3:]
+    ann = cluster.add_user("ann")
+    cluster.stop(*survivors)
+    cluster.ask("user", "remove", "ann")
+    cluster.kill(*lost)
+    cluster.wipe(*cluster.voters())
+    cluster.restart(*cluster.voters(), *survivors)
+    wait_until(lambda: cluster.run("recover", force=True, timeout=20).code == 0, "the recovery",
+               timeout_s=180)
+    assert ann.run("whoami", timeout=60).code == 5

@@ -206,14 +206,14 @@ Result<FoundingPlan> plan_founding(const Survey& survey, const Orders& orders, I
   if (plan.needs_all_intact && !plan.absent.empty())
     return must_wait(fmt::format("no word from {}", fmt::join(plan.absent, ", ")));
   plan.emptied = too_many_empty_disks(survey, plan, earlier);
-  if (!orders.force && !std::ranges::includes(orders.without, plan.emptied))
-    return must_wait(
-        fmt::format("{} have empty disks, so start them with their own", fmt::join(plan.emptied, ", ")));
   // An import only adds to a generation that is already serving, and `force` means nothing there.
   if (orders.force || (!orders.imports.empty() && is_founded_on(survey.cluster, survey.generation)))
     return plan;
   const Status whole = check_none_forgotten(survey, plan, earlier, founding_workers);
   if (!whole) return whole.error();
+  if (!std::ranges::includes(orders.without, plan.emptied))
+    return must_wait(
+        fmt::format("{} have empty disks, so start them with their own", fmt::join(plan.emptied, ", ")));
   return plan;
 }
 

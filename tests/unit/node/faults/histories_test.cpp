@@ -178,13 +178,14 @@ TEST_P(Histories, TheRootOfOneLaterDiskVoidsNoJobOfTheCopies) {
 TEST_P(Histories, DisksThatAreNotMountedAreGivenUpOnlyByAnOperatorAndCanBeImported) {
   cluster.settings.founding_workers = 5;
   cluster.run([&] {
+    sleep_for(kUntilAllIsQuiet);
     leave_the_few_behind();
     const std::string x = solve("dam", 1);
     stop(most);
     std::map<std::string, world::Drive::Snapshot> disks;
     each(most, [&](world::Node& node) { disks.emplace(node.name(), node.drive().snapshot()), node.wipe(); });
     cluster.etcd.roll_back(empty);
-    start(all), via = "a1", sleep_for(kTimeToCollect);
+    start(few), start(most), via = "a1", sleep_for(kTimeToCollect);
     const auto unforced = cluster.once_at(via, [](Worker& worker) { return worker.records().recover(); });
     ASSERT_FALSE(unforced);
     EXPECT_THAT(unforced.error().message, HasSubstr("a2, b2, c2, d1, d2 have empty disks"));
