@@ -730,7 +730,7 @@ components:
       description: |
         From `GET /v1/version`. If another request has set these shares, this user or this worker since,
         or has been refused, nothing is changed, with conflict: ask again. Give it, and a request that is carried out late undoes nothing.
-        Without it, a share, admin or models is refused, with conflict, once one of that job or user has been ended.
+        Without it, a share, admin or models is refused, with conflict, once one of that job or user has been ended, or rebuilt voters may have forgotten that.
       schema: {type: string}
     run: {name: run, in: query, schema: {$ref: "#/components/schemas/Run"}}
     input: {name: input, in: query, description: The `input_sha256` that you mean. A job with another is a conflict., schema: {$ref: "#/components/schemas/Digest"}}

@@ -12,6 +12,8 @@ An independent check of tokens and shares found the first two. The others were k
 Letting that `unshare` take the last spare pages was weighed, and left: they run out too, and deletions need them.
 By reading, the parts of a model did not check `--models`, and reading a job's scales was not audited. Both do now.
 
+An independent check of the fix found that the note of an ending went with the voters' disks. After a founding, the version is now required for every job and user that is older than it.
+
 **Tests.** `test_ended_access.py`, and `DoNotReviveAShareThatWasEndedOnFullDisks`.
 
 **Cost.** One more read of etcd for each request of a reader, and none for an owner. Without a quorum, the dashboard shows no shared job by name.

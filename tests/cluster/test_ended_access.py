@@ -8,7 +8,7 @@ import pytest
 from by_hand import ByHand
 from common import BAD_INPUT, MODELS, NOT_ALLOWED, TAKEN, UNAVAILABLE, NewCluster, new_id
 
-from farsolve_lab import Cluster, Reply, System, farsolve, holds, wait_until
+from farsolve_lab import Cluster, Json, Reply, System, farsolve, holds, wait_until
 
 N = 20
 A, B = np.random.default_rng(0).standard_normal((N, N)) + N * np.eye(N), np.ones(N)
@@ -148,3 +148,24 @@ def test_a_user_is_added_whole_or_not_at_all(cluster: Cluster) -> None:
         codes = [rival.wait().code for rival in rivals]
         assert sorted(codes) == [0, TAKEN]
         assert cluster.ask("token", "list", name)["models"] == (codes[1] == 0)
+
+
+def test_nor_does_a_late_request_give_access_back_after_the_loss_of_the_voters(new_cluster: NewCluster,
+                                                                               system: System) -> None:
+    cluster = new_cluster(workers=4)
+    cluster.add_user("bob", admin=True)
+    cluster.solve(system, id="old")
+    for words in "share old bob", "unshare old bob", "user set bob --no-admin":
+        cluster.ask(*words.split())
+    cluster.wipe(*cluster.voters())
+    cluster.restart(*cluster.voters())
+    wait_until(lambda: cluster.run("submit", system.a, system.b, id="new").code == 0, "a new generation")
+
+    def put(path: str, body: Json | bytes = b"") -> object:
+        return wait_until(lambda: (status := cluster.request("PUT", path, body).status) != 503 and status,
+                          "an answer")
+
+    assert put("/v1/jobs/old/shares/bob") == put("/v1/users/bob", {"admin": True}) == 409
+    assert put("/v1/jobs/new/shares/bob") == 200
+    assert put("/v1/users/cat", {"models": True}) == put("/v1/users/cat", {"admin": True}) == 200
+    cluster.ask("share", "old", "bob")

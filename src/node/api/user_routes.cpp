@@ -146,8 +146,9 @@ HttpReply Api::put_user(const HttpRequest& request) {
   const auto sets_a_right = [&](bool to) {
     return document.json.value("admin", !to) == to || document.json.value("models", !to) == to;
   };
-  const AccessChange access{sets_a_right(true),
-                            sets_a_right(false) && !worker_.accounts().user(name).name().empty()};
+  const auto is_new = [&] { return worker_.accounts().user(name).name().empty(); };
+  if (is_new()) worker_.accounts().catch_up().value();
+  const AccessChange access{sets_a_right(true), sets_a_right(false) && !is_new(), is_new()};
   const auto edit = [&](pb::Accounts& all) {
     const int before = all.users_size();
     apply_user_document(document.json, name, all);

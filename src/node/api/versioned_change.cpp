@@ -5,6 +5,7 @@
 #include "control/etcd/keys.hpp"
 #include "core/api/overtaken.hpp"
 #include "core/runtime/fiber.hpp"
+#include "farsolve/history.pb.h"
 
 namespace farsolve::node {
 namespace {
@@ -21,6 +22,7 @@ control::Outcome read_mark(control::KeyValue& etcd, const std::string& key) {
 }
 
 std::string key_of_ending(const std::string& key) { return "version/ended/" + key; }
+std::string key_of_adding(const std::string& key) { return "version/added/" + key; }
 
 bool is_of_shares(const control::Outcome& seen) { return seen.reads.size() > 2; }
 
@@ -33,6 +35,17 @@ std::string job_suffix(const control::Outcome& seen) {
 std::string version_in(const control::Outcome& seen) {
   return to_hex(sha256(seen.single(0).value + '/' + seen.single(1).value)).substr(0, kVersionLength) +
          job_suffix(seen);
+}
+
+// A new generation may have lost the note of an ending, for any job or user that is older than it.
+bool may_have_ended_access(control::KeyValue& etcd, const std::string& key) {
+  const control::Outcome notes =
+      etcd.commit({.reads = {{KeyRange::only(key_of_ending(key))}, {KeyRange::only(key_of_adding(key))}}})
+          .value();
+  if (notes.single(0).created != 0) return true;
+  const control::Outcome seen = read_mark(etcd, key);
+  const control::Revision began = is_of_shares(seen) ? seen.single(2).created : notes.single(1).created;
+  return control::decode<pb::Generation>(seen.single(1)).line_size() > 1 && began < seen.single(1).modified;
 }
 
 std::string mark_of(const HttpRequest& request, const std::string& detail) {
@@ -71,6 +84,7 @@ VersionedChange::VersionedChange(control::KeyValue& etcd, const HttpRequest& req
 std::vector<control::Transaction::Put> VersionedChange::puts() const {
   std::vector puts{mark_};
   if (access_.ends) puts.push_back({key_of_ending(mark_.key), ""});
+  if (access_.adds_user) puts.push_back({key_of_adding(mark_.key), ""});
   return puts;
 }
 
@@ -79,11 +93,10 @@ std::function<void()> VersionedChange::check() const {
     request_.check_client_waits();
     const auto named = request_.query.find("version");
     if (named == request_.query.end()) {
-      const control::Read ending{KeyRange::only(key_of_ending(mark_.key))};
-      if (!access_.gives || etcd_.commit({.reads = {ending}})->single(0).created == 0) return;
+      if (!access_.gives || access_.adds_user || !may_have_ended_access(etcd_, mark_.key)) return;
       throw Failure(error(Code::conflict,
-                          "some of this access has been ended before, and this request may be older than "
-                          "that; give it the version from GET /v1/version"));
+                          "some of this access may have been ended, and this request may be older than that; "
+                          "give it the version from GET /v1/version"));
     }
     const control::Outcome seen = read_mark(etcd_, mark_.key);
     if (version_in(seen) == named->second) return;

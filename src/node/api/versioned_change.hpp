@@ -12,6 +12,7 @@ namespace farsolve::node {
 // What a request does to somebody's rights.
 struct AccessChange {
   bool gives = false, ends = false;
+  bool adds_user = false;
 };
 
 // Keeps a request that comes late from undoing a later one, even if its worker never hears of the hang-up.
