@@ -13,3 +13,5 @@ A pin stays while any child lives that was forked since the factorisation; a seg
 **Tests.** `test_only_copy.py`: interleaved factors and a file, a forked child, and a loop over more matrices than disks and quota hold. `test_lapack.py` solves in a later run.
 
 **Cost.** Each factorisation leaves a job in `list`, and its x of 8n bytes counts against the quota until it is deleted. Factors that are only in a file can still be evicted when the disks are short.
+
+**An independent check of this fix** found that the first of two processes took the pin along when it ended. Each holder now looks every 10 s, and takes over a pin that has gone.

@@ -16,7 +16,7 @@
 namespace farsolve::c_library {
 namespace {
 
-constexpr Seconds kTimeToPart{5}, kLookForChildren{0.25};
+constexpr Seconds kTimeToPart{5}, kLookForChildren{0.25}, kLookAtPin{10}, kLongestRetry{60};
 // Of the time for which the matrix is pinned.
 constexpr double kUntilRenewal = 1.0 / 4, kUntilRetry = 1.0 / 100;
 
@@ -26,12 +26,20 @@ class Lease {
 
   void run() noexcept {
     std::unique_lock lock(mutex_);
-    Instant due = in(terms_.first_renewal.value_or(kUntilRenewal * time_));
-    while (!changed_.wait_until(lock, due, [this] { return is_ending_; })) {
+    Instant due = in(kUntilRenewal * time_), look_at = in(has_pinned_ ? kLookAtPin : Seconds(0));
+    while (!changed_.wait_until(lock, has_pinned_ ? std::min(due, look_at) : look_at,
+                                [this] { return is_ending_; })) {
+      // Several processes may hold a stand-in's matrix, and the first to end takes the pin along.
+      const bool may_be_shared = parting_ == Parting::unpin, looks = in({}) >= look_at;
       lock.unlock();
-      due = renew([this] { return renewer_; });
+      if (looks) look_at = in(kLookAtPin);
+      const bool takes_over = looks && may_be_shared && is_only_a_cache();
+      has_pinned_ |= takes_over;
+      if (takes_over || (has_pinned_ && in({}) >= due)) due = renew([this] { return renewer_; });
+      if (takes_over && due <= in(kLongestRetry)) look_at = due;  // it was refused
       lock.lock();
     }
+    if (!has_pinned_) parting_ = Parting::nothing;
     lock.unlock();
     while (parting_ == Parting::unpin && children_->may_live()) {
       let_the_caller_go();
@@ -76,10 +84,17 @@ class Lease {
     changed_.notify_all();
   }
 
+  bool is_only_a_cache() try {
+    const client::Json matrix = client::status(*renewer_, terms_.id, {}, terms_.input)->at("matrix");
+    return matrix.at("stored") == true && matrix.at("pinned") == false;
+  } catch (const std::exception&) {
+    return false;
+  }
+
   // Returns when to do it again.
   Instant renew(const auto& connect) {
     const auto ask = [&] { client::pin(*connect(), terms_.id, terms_.input, {terms_.keep, true}).value(); };
-    return in(succeeds(ask) ? kUntilRenewal * time_ : std::min(kUntilRetry * time_, LeaseTerms::kSoon));
+    return in(succeeds(ask) ? kUntilRenewal * time_ : std::min(kUntilRetry * time_, kLongestRetry));
   }
 
   // Returns false if that is worth repeating.
@@ -97,6 +112,7 @@ class Lease {
   const Connect connect_;
   const Seconds time_{parse_keep(terms_.keep).value()};
   const std::shared_ptr<client::Failover> renewer_ = connect_();
+  bool has_pinned_ = terms_.has_pinned;
 
   std::mutex mutex_;
   std::condition_variable changed_;

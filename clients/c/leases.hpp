@@ -18,13 +18,11 @@ enum class Parting {
 };
 
 struct LeaseTerms {
-  static constexpr Seconds kSoon{60};
-
   std::string id;
   std::string input;  // empty if the job need not exist yet
   std::string keep;
   Parting parting;
-  std::optional<Seconds> first_renewal = {};  // if the pin is not new
+  bool has_pinned = true;  // if not, it leaves any pin to the process that has, and takes over at its end
 };
 
 // If there is one of that name already, it only gets the new parting. Throws Failure.

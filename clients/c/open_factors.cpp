@@ -20,7 +20,8 @@ Json OpenJob::factor(const std::function<Numbers()>& checked_a) {
   const Json job = wait({});
   if (job.at("state") != "solved") return job;
 
-  lease({id_, job.at("input_sha256"), keep, id_is_made_up_ ? Parting::erase : Parting::expire});
+  lease({id_, job.at("input_sha256"), keep,
+         id_is_made_up_ && !has_offered_loads_ ? Parting::erase : Parting::expire});
   client::pin_factored(cluster_, job, {keep, true}, [&] {
     if (blocks_ && !checked_a) takes_blocks_ = true, blocks_->send_again_what_is_put();
     commit_without_loads(checked_a);
@@ -40,11 +41,8 @@ void OpenJob::hold_only_copy(bool pin_outlasts_handle) {
     if (has_offered_loads_) client::pin_factored(cluster_, matrix.document(), {keep, true}, nullptr);
     return lease({id_, matrix.input, keep, parting});
   }
-  // A pin that is there already is another process's. If none can be had, the cache still serves.
-  const Json job = status();
-  const bool is_pinned = job.at("matrix").is_null() || job["matrix"].at("pinned");
-  lease({id_, client::HeldMatrix::of(job).input, client::kKeepOwn, is_pinned ? Parting::nothing : parting,
-         is_pinned ? LeaseTerms::kSoon : Seconds(0)});
+  // If no pin can be had, the cache still serves.
+  lease({id_, client::HeldMatrix::of(status()).input, client::kKeepOwn, parting, false});
 }
 
 std::string OpenJob::keep_for_factors() {

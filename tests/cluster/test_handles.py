@@ -1,5 +1,6 @@
 """A handle, a saved struct or a pickle reaches only its own job, and harms no other."""
 
+import ctypes
 import hashlib
 import pickle
 import subprocess
@@ -56,6 +57,18 @@ def test_a_committed_job_outlives_a_handle_whose_factorisation_has_failed(factor
     name = job.get("id")
     job.close()
     assert np.allclose(farsolve.attach(name).result(), 1)
+
+
+def test_a_models_job_outlives_a_handle_that_has_committed_and_then_factored_it(cluster: Cluster,
+                                                                                scratch: Path) -> None:
+    cluster.run("example", "dam", 100, scratch / "m", "--model").checked()
+    job = c.Job(None, str(program().parents[1] / "share/farsolve/models/dam"), str(scratch / "m/mesh.bin"),
+                ctypes.c_double(0), how="open_model")
+    job.commit_model()
+    job.factor()
+    name = job.get("id")
+    job.close()
+    assert farsolve.attach(name).result().any()
 
 
 def test_freeing_attached_factors_deletes_no_result() -> None:

@@ -55,6 +55,35 @@ def test_a_matrix_stays_pinned_while_a_forked_child_lives(cluster: Cluster, scra
         """, new_user(cluster).config)
 
 
+def test_a_second_process_takes_the_pin_over_when_the_first_ends(cluster: Cluster, scratch: Path) -> None:
+    user = new_user(cluster)
+    run_python(scratch, """
+        import sys, time
+        first = subprocess.Popen([sys.executable, "-uc", "import numpy as np, scipy.linalg as sl;"
+                                  "np.save('lu', sl.lu_factor(2 * np.eye(300))[0]); print(); input()"],
+                                 stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        first.stdout.readline()
+        assert np.allclose(sl.lapack.dgetrs(np.load("lu.npy"), np.zeros(300), 2 * x)[0], x)
+        first.communicate(os.linesep.encode())
+        deadline = time.monotonic() + 120
+        while not jobs()[0]["matrix"]["pinned"]:
+            assert time.sleep(0.5) or time.monotonic() < deadline
+        """, user.config)
+    job, = (job for job in user.run("list", json=True).json if "/" not in job["id"])
+    user.watch(job["id"], lambda job: not job["matrix"]["pinned"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for room that only it can make")
+def test_a_program_whose_own_pins_fill_the_disks_is_told_so(new_cluster: NewCluster, scratch: Path) -> None:
+    assert "pinned" in run_python(scratch, """
+        import signal
+        kept = []
+        while not kept or kept[-1][2] == 0:
+            signal.alarm(20)
+            kept.append(sl.lapack.dgetrf(random.standard_normal((900, 900))))
+        """, new_cluster(workers=4, settings={"disk_mb": 30}).config)
+
+
 def test_a_loop_over_more_matrices_than_disks_or_quota_hold_goes_on(new_cluster: NewCluster,
                                                                     scratch: Path) -> None:
     run_python(scratch, """

@@ -16,6 +16,7 @@ lu = farsolve_lu_factor([id, '-named']);
 assert(farsolve_lu_solve(lu, 1i * b), real(A) \ (1i * b), 1e-8);
 fail('farsolve_lu_solve(lu, b(2:end, :))', 'wrong length');
 farsolve_lu_free(lu);
+farsolve_lu_free(lu);
 fail('farsolve_lu_solve(lu, b)', 'deleted');
 fail('farsolve_lu_factor(ones(n))', 'singular');
 disp('all is well');
