@@ -13,3 +13,5 @@ Found by an independent check of the file formats.
 **Cost.** Digits that are grouped by plain spaces in a single column now need `delimiter=`, unless a group begins with a zero. The second pass splits a line up to twice more, until one is no list of numbers that way.
 
 **What is left.** A cut in a column of numbers with no common format gives a file that somebody could have typed. A list of whole parameters under pandas' `0` has the bytes of a list that begins with 0.
+
+A check of this fix found that it refused the parameters 0, 0.25, 0.5. A first value that is in step with the others is now a value.

@@ -68,6 +68,7 @@ def test_a_first_load_case_with_a_remark_is_no_heading(loads_in, remark):
     ("100 125 160\n200 250\n", None),
     ("100,125,160\n200,250\n", None), ("100,125\n160\n", None), ("0\n2.5\n4.0\n", None),
     ("2\n2.5\n4.0\n", None), ("0\n0.5\n1\n", [0, 0.5, 1]), ("2,5\n4\n6,3\n", [2.5, 4, 6.3]),
+    ("0\n0.25\n0.5\n", [0, 0.25, 0.5]), ("#N/mm2\n2.5\n\t\n4\n", [2.5, 4]),
     ("Modes of dam 2\n2.5\n4\n", [2.5, 4])])
 def test_a_sweep_has_all_its_parameters_and_no_others(cluster, loads_in, text, parameters):
     Path("data").write_text("6 real")
@@ -120,6 +121,10 @@ def test_no_load_case_vanishes_from_the_middle_of_a_table(loads_in, line):
     cases = "1.5,2,3,4,5,7\n{}\n3,3,3,3,3,3.5\n,,,,,\n"
     assert "line 2" in str(loads_in(saved(cases.format(line)) + ":order=F"))
     assert loads_in(saved(cases.format("#2.5,1,2,3,4,5")) + ":order=F").shape == (N, 2)
+
+
+def test_nor_does_an_empty_first_one(loads_in):
+    assert "line 1" in str(loads_in(saved(",,,,,\n1.5,2,3,4,5,7\n3,3,3,3,3,3.5\n") + ":order=F"))
 
 
 def test_a_square_beside_a_vector_is_taken_for_a_only_if_it_is(cluster, loads_in):

@@ -89,9 +89,9 @@ class Reading {
       if (is_ended) text.take();
       const bool is_empty_cell = cols == 1 && line == "\"\"";
       if (is_comment_or_blank(line) && !is_empty_cell) {
-        const bool has_cells =
-            line.find_first_of(",;\t") != line.npos && line.find_first_of("#%!") == line.npos;
-        if (rows > 0 && has_cells && empty_row_ == 0) empty_row_ = line_;
+        const bool has_cells = line.find_first_of(cols > 1 ? ",;\t" : ",;") != line.npos &&
+                               line.find_first_of("#%!") == line.npos;
+        if (has_cells && empty_row_ == 0) empty_row_ = line_;
         continue;
       }
       has_gap_ = empty_row_ > 0;
@@ -104,6 +104,7 @@ class Reading {
       keep_chosen(cells);
       if (rows == 0 && (is_heading(cells) || heads_an_index)) {
         for (FinerSplit& finer : finer_splits_) finer.add_heading(line);
+        empty_row_ = 0;
         if (!heads_an_index && !cells.empty()) note_skipped({cells[0].data(), line.data() + line.size()});
         continue;
       }
@@ -169,6 +170,8 @@ class Reading {
   // pandas heads a column with 0, and many programs begin a list with its length.
   void check_list_begins_with_a_value() const {
     const double first = first_row_[0].real;
+    const double step = second_ - first;
+    if (std::abs(last_ - first - step * double(rows - 1)) < 0.01 * std::abs(step)) return;  // it is in step
     if (cols != 1 || !first_is_integer_ || headings_ > 0 || rows < kFewestToTell || fractions_ < rows - 1 ||
         (first != 0 && first != double(rows - 1)))
       return;
@@ -292,6 +295,8 @@ class Reading {
       refuse(*file_, "has {} numbers on line {}, where {} are due; write 0 in an empty cell", row.size(),
              line_, due);
     for (std::size_t k = 0; k < leading_.size() && k + 1 < row.size(); ++k) leading_[k].add(row[k]);
+    last_ = row[0].real;
+    if (rows == 2) second_ = last_;
     if (rows == 1) first_row_ = row, counts_.assign(row.size(), true);
     for (std::size_t k = 0; k < row.size(); ++k) {
       const double first = first_row_[k].real;
@@ -322,7 +327,8 @@ class Reading {
   bool ends_in_a_number_ = false;
   std::array<Numbering, 2> leading_;
   std::vector<CellValue> first_row_;
-  std::vector<bool> counts_;  // for each column, whether it does so in order
+  double second_ = 0, last_ = 0;  // in the first column
+  std::vector<bool> counts_;      // for each column, whether it does so in order
 };
 
 // It has read the file.
@@ -365,7 +371,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
                                        ? columns > 0 && !name.by_columns.value_or(false)
                                        : name.is_list || name.by_columns.value_or(table.rows == 1);
   if (may_have_any_length && labels == 0) table.check_first_line_is_certain();
-  if (may_have_any_length) table.check_no_row_is_empty();
+  if (may_have_any_length && table.rows > 1) table.check_no_row_is_empty();
   if (name.is_list) table.check_list_begins_with_a_value();
   if (wanted == Wanted::rhs) table.check_each_heading_has_numbers();
   table.check_first_line_is_no_count();

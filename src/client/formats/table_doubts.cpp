@@ -67,7 +67,8 @@ bool begins_with_missing_value(std::string_view text) {
   constexpr std::string_view kWords[] = {"NA",   "N/A",  "n/a",     "<NA>", "null",
                                          "NULL", "None", "missing", "#NV",  "#NB"};
   const std::string_view cell = text.substr(0, text.find_first_of(" \t,;\""));
-  if (std::ranges::count(kWords, cell) > 0 || cell.starts_with("#N/")) return true;
+  if (std::ranges::count(kWords, cell) > 0 || (cell.size() == 4 && cell[0] == '#' && cell[2] == '/'))
+    return true;
   const auto is_small = [](char c) { return 'a' <= c && c <= 'z'; };
   if (cell.size() < 3 || cell[0] != '#' || std::ranges::any_of(cell, is_small) ||
       parse_cell(cell.substr(1), '.'))
