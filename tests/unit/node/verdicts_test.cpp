@@ -111,10 +111,18 @@ TEST_F(Verdicts, NoRoundedPartIsStoredBeforeTheJobSaysThatItHasOne) {
     for (double& entry : rounded.bytes.as<double>()) entry = float(entry);
     rounded.digest = sha256(rounded.bytes.view());
     cluster.upload("a1", system).value();
-    for (world::Node* voter : cluster.etcd.voters()) voter->crash();
+    sleep_for(Seconds(1));
+    // The voters are cut off just as the part sets out for the store.
+    world::World::Names voters;
+    for (world::Node* voter : cluster.etcd.voters()) voters.push_back(voter->name());
+    cluster.world.links().set_filter([&](const Address&, const Address&, Packet& packet) {
+      if (!packet.payload.empty() && !voters.empty()) cluster.world.partition(std::exchange(voters, {}));
+      return true;
+    });
     EXPECT_FALSE(
         cluster.once_at("a1", [&](Worker& worker) { return worker.uploads().put_matrix_part(rounded); }));
-    for (world::Node* voter : cluster.etcd.voters()) voter->restart();
+    cluster.world.links().set_filter({});
+    cluster.world.heal();
     const auto stored = cluster.at("a1", [](Worker& worker) { return worker.uploads().stored_parts("cut"); });
     EXPECT_EQ(stored->matrix.size(), system.parts.size());
   });

@@ -94,20 +94,23 @@ TEST_P(CompressionFaults, ACrashedCompressorsTwinsMakeItsStripsInTheSameEpoch) {
 TEST_P(CompressionFaults, AHolderWhoseOrdersFailedIsOrderedAgain) {
   cluster.run([&] {
     cluster.upload(witness, system).value();
-    // For a moment, the first worker that is sent one serves no such request.
-    std::optional<std::pair<Address, Instant>> victim;
+    // For a moment, no order to copy a strip is served.
+    std::optional<Instant> until;
     cluster.world.links().set_filter([&](const Address& from, const Address& to, Packet& packet) {
       const std::uint64_t order = message_kind<job::wire::MakeStrip>();
       if (from == to || packet.header.size() <= sizeof order ||
           std::memcmp(&packet.header[1], &order, sizeof order) != 0)
         return true;
-      if (!victim) victim = {to, cluster.world.now() + Seconds(0.5)};
-      if (to == victim->first && cluster.world.now() < victim->second) packet.header[1] ^= 1;
+      constexpr std::size_t kEnvelopeSize = 17;
+      job::wire::MakeStrip request;
+      if (!request.ParseFromString(packet.header.substr(kEnvelopeSize)) || !request.has_twin()) return true;
+      if (!until) until = cluster.world.now() + Seconds(0.5);
+      if (cluster.world.now() < until) packet.header[1] ^= 1;
       return true;
     });
     cluster.commit(witness, system).value();
     EXPECT_TRUE(world::eventually([&] { return job().state() == pb::SOLVED; }, Seconds(60)));
-    EXPECT_TRUE(victim);
+    EXPECT_TRUE(until);
     cluster.world.links().set_filter({});
   });
 }
