@@ -35,6 +35,7 @@ In the last two, refusing would be safe too. But every regular matrix is a singu
 Boundary elements in SI units have columns of 2·10⁻¹⁴. All three pairs are expected failures in `test_entry_errors.py`.
 
 **What failed.** Five deviations for the mean of the sums let symmetric matrices through, whose rows share their errors. Counting whole digits took six decimals for float32. Noise without the condition of step 4 refused `layers` in mended scales.
+An independent check found that adding real and imaginary parts refused damped bodies, whose supports cancel so. Each part now has its own sums. The rates above are of real systems.
 
 **Tests.** `hidden_errors_test.cpp`, `Verdicts` and `test_entry_errors.py`.
 

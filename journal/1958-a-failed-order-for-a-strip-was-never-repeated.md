@@ -6,4 +6,4 @@ The simulation found it once, in [1416](1416-one-matrix-from-many-evaluations.md
 
 **Fix.** The coordinator orders again every second, until the holder has the strip or is lost.
 
-**Test.** `CompressionFaults.AHolderWhoseOrdersFailedIsOrderedAgain`. It costs nothing without a fault.
+**Test.** `CompressionFaults.AHolderWhoseOrdersFailedIsOrderedAgain` covers the path, but **passes without the fix too**: the stall was not reproduced, and its cause is by reading. It costs nothing without a fault.

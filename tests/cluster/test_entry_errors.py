@@ -57,6 +57,13 @@ def test_what_was_stated_earlier_does_not_vouch_for_a_patch() -> None:
     assert state_of(base.submit(b, rows=(rows, a[rows].round(5)))) == "failed"
 
 
+def test_a_patch_inherits_a_stated_error_unless_it_states_its_own() -> None:
+    base = farsolve.submit(np.eye(3), np.ones(3), entry_error=1e-3)
+    for stated, taken in (None, 1e-3), (1e-12, 1e-12):
+        patched = base.submit(np.ones(3), rows=([0], np.ones((1, 3))), entry_error=stated)
+        assert patched.status().entry_error == taken
+
+
 def test_an_exact_row_does_not_hide_the_rounding_of_the_others() -> None:
     a, b = floating(80), np.eye(80)[0]
     base = farsolve.submit(np.trunc(a * 1e4) / 1e4, b)

@@ -70,7 +70,9 @@ pb::StoredMatrix patched_matrix(store::Store& store, const Submission& submissio
                                           patch_number(submission.job_id, submission.upload));
   assign(made.mutable_patched()->mutable_lenders(), lenders_after(base, submission.job_id));
   // The base's entries keep their error, but what was stated of them does not vouch for the new matrix.
-  made.set_rounding(std::max(job::entry_errors_of(base).of_matrix, submission.matrix_rounding.value_or(0)));
+  double of_base = job::entry_errors_of(base).of_matrix;
+  if (submission.options.has_entry_error()) of_base = std::min(of_base, rounding_of(made));  // it is restated
+  made.set_rounding(std::max(of_base, submission.matrix_rounding.value_or(0)));
   made.clear_float32();
   made.clear_entry_error();
   return made;

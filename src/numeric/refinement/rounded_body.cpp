@@ -28,12 +28,12 @@ bool may_be_of_many_bodies(const SoftMotions<E>& motions) {
 // A's own rows, or its columns: the sums of all, and the entries of some.
 template <Entry E>
 struct Side {
-  std::vector<double> motion;   // how much each takes part
-  std::vector<Wide> scales;     // that S gives them
-  std::vector<Wide> sums = {};  // of both parts, if they are complex
+  std::vector<double> motion;  // how much each takes part
+  std::vector<Wide> scales;    // that S gives them
+  std::vector<decltype(widened(E()))> sums = {};
   std::map<Index, bool> is_drawn = {};
   Matrix<E> entries = {};  // a column for each of those
-  LineSums found = {};
+  LineSums found = {};     // with the formats of the real parts, and then of the imaginary ones
 
   Side(const Vector<E>& moving, std::span<const int> exponents, std::uint64_t seed) {
     std::vector<double> weights;
@@ -75,10 +75,35 @@ struct Side {
     return as_reals(std::span(entries.column(k), entries.rows));
   }
 
-  void judge() {
+  LineSums judge_part(Index part) const {
+    const Matrix<double> parts(entries.rows, entries.cols);
     std::vector<SampledLine> lines;
-    for (const auto& [i, drawn] : is_drawn) lines.push_back({numbers(std::ssize(lines)), drawn});
-    found = judge_sums(lines);
+    for (const auto& [index, drawn] : is_drawn) {
+      const Index k = std::ssize(lines);
+      for (Index i = 0; i < parts.rows; ++i)
+        parts(i, k) = part == 0 ? std::real(entries(i, k)) : std::imag(entries(i, k));
+      lines.push_back({std::span(parts.column(k), parts.rows), drawn});
+    }
+    return judge_sums(lines);
+  }
+
+  // A support in either part of complex numbers is a support.
+  void judge() {
+    found = judge_part(0);
+    if (kRealsIn<E> == 1) return;
+    const LineSums other = judge_part(1);
+    bool has_errors = false;
+    for (std::size_t k = 0; k < found.kinds.size(); ++k) {
+      LineSums::Kind& kind = found.kinds[k];
+      kind = kind == LineSums::support || other.kinds[k] == LineSums::support
+                 ? LineSums::support
+                 : std::max(kind, other.kinds[k]);
+      has_errors |= kind >= LineSums::rounding;
+    }
+    found.formats.insert(found.formats.end(), other.formats.begin(), other.formats.end());
+    found.look_shortened |= other.look_shortened;
+    found.are_orderly = (found.are_orderly || other.are_orderly) && !has_errors;
+    found.show_no_errors |= other.show_no_errors;
   }
 
   // In a line that moves. The far field of a small support leaves tiny sums of either sign too.
@@ -97,8 +122,10 @@ struct Side {
   Wide median_share() const {
     std::vector<Wide> shares;
     for (Index k = 0; k < entries.cols; ++k) {
-      Wide sum = 0, moduli = 0;
-      for (const double number : numbers(k)) sum += number, moduli += std::abs(number);
+      decltype(widened(E())) sum = 0;
+      Wide moduli = 0;
+      for (const E entry : std::span(entries.column(k), entries.rows))
+        sum += widened(entry), moduli += modulus(entry);
       shares.push_back(worst<Wide>(0, std::abs(sum) / moduli));
     }
     std::ranges::sort(shares);
@@ -118,7 +145,7 @@ class Inspection {
   // The stiffness that errors give the softest motion, if that may be all it has.
   std::optional<double> run() {
     const bool rows_cancel = fetch_columns();
-    if (!has_soft_ones_ && columns_.found.formats[0].empty()) return {};
+    if (!has_soft_ones_ && std::ranges::all_of(columns_.found.formats, &Formats::empty)) return {};
     const bool columns_cancel = columns_.median_share() < kCancelled;
     std::optional<double> stiffness = has_gap_ ? held_by_last_digits() : std::nullopt;
     if (!stiffness && !rows_cancel && !columns_cancel) return {};
@@ -134,8 +161,6 @@ class Inspection {
   }
 
  private:
-  static Wide both_parts(E entry) { return Wide(std::real(entry)) + std::imag(entry); }
-
   // A product with a unit vector is exact, and so are the scales. Returns whether the rows' numbers mostly
   // cancel.
   bool fetch_columns() {
@@ -151,7 +176,7 @@ class Inspection {
           columns_.entries(i, k) = E(widened(products.signed_sum(i, k)) / rows_.scales[i]);
       }
       for (Index i = 0; i < n_; ++i) {
-        rows_.sums.push_back(both_parts(products.signed_sum(i, count)) / rows_.scales[i]);
+        rows_.sums.push_back(widened(products.signed_sum(i, count)) / rows_.scales[i]);
         if (rows_.scaled_sum(i) < kCancelled * products.absolute_sum(i, count))
           cancelling += std::norm(motions_.load[i]);
       }
@@ -175,7 +200,7 @@ class Inspection {
         ++k;
       }
       for (Index j = 0; j < n_; ++j)
-        columns_.sums.push_back(both_parts(conjugate(products(j, count))) / (least * columns_.scales[j]));
+        columns_.sums.push_back(widened(conjugate(products(j, count))) / (least * columns_.scales[j]));
       rows_.judge();
     });
   }
@@ -212,7 +237,10 @@ class Inspection {
   }
 
   // As a coefficient of a differential equation is.
-  static bool is_smooth(std::span<const Wide> sums) {
+  static bool is_smooth(const auto& whole_sums) {
+    std::vector<Wide> sums;
+    for (const auto sum : whole_sums)
+      sums.push_back(std::abs(std::real(sum)) >= std::abs(std::imag(sum)) ? std::real(sum) : std::imag(sum));
     Index changes = 0;
     for (std::size_t i = 1; i < sums.size(); ++i) changes += (sums[i] < 0) != (sums[i - 1] < 0);
     const Index below = std::ranges::count_if(sums, [](Wide sum) { return sum < 0; });
@@ -233,7 +261,9 @@ class Inspection {
         for (Index at = 0; at < std::ssize(numbers); ++at) {
           if (!std::isnormal(numbers[at])) continue;
           const Index i = at / kRealsIn<E>;
-          const double unit = double(columns_.found.formats[k].last_digit_of(std::abs(numbers[at])).unit *
+          const double unit = double(columns_.found.formats[k + at % kRealsIn<E> * columns_.entries.cols]
+                                         .last_digit_of(std::abs(numbers[at]))
+                                         .unit *
                                      rows_.scales[i] * columns_.scales[j]);
           E part = 0;
           as_reals(std::span(&part, 1))[at % kRealsIn<E>] = unit;

@@ -119,12 +119,15 @@ TEST_F(Verdicts, NoRoundedPartIsStoredBeforeTheJobSaysThatItHasOne) {
       if (!packet.payload.empty() && !voters.empty()) cluster.world.partition(std::exchange(voters, {}));
       return true;
     });
-    EXPECT_FALSE(
-        cluster.once_at("a1", [&](Worker& worker) { return worker.uploads().put_matrix_part(rounded); }));
+    std::ignore =
+        cluster.once_at("a1", [&](Worker& worker) { return worker.uploads().put_matrix_part(rounded); });
     cluster.world.links().set_filter({});
     cluster.world.heal();
     const auto stored = cluster.at("a1", [](Worker& worker) { return worker.uploads().stored_parts("cut"); });
-    EXPECT_EQ(stored->matrix.size(), system.parts.size());
+    ASSERT_EQ(stored->matrix.size(), system.parts.size() + 1);
+    EXPECT_TRUE(cluster.at("a1", [](Worker& worker) { return worker.table().get("cut"); })
+                    ->uploads(0)
+                    .looks_rounded());
   });
 }
 

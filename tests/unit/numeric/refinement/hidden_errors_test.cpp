@@ -244,6 +244,23 @@ TEST(ShortNumbers, OfMarkovChainsWithAnyLeaksAreSolved) {
   }
 }
 
+TEST(ComplexSums, AreJudgedPartByPart) {
+  const Problem net = network(80, 1000, 1);
+  const Matrix<double> shunts = gaussian(80, 2, 1);
+  for (const Complex factor : {Complex(1, 0), Complex(1, -1), Complex(1, -5), Complex(0, 1)}) {
+    for (const bool is_held : {true, false}) {
+      const ComplexProblem problem(net.n);
+      for (Index i = 0; i < net.n; ++i) {
+        for (Index j = 0; j < net.n; ++j)
+          problem.a(i, j) = factor * (is_held ? net.a(i, j) : through_single(net.a(i, j)));
+        if (is_held) problem.a(i, i) += 1e-3 * Complex(15 + shunts(i, 0), -15 + shunts(i, 1));
+        problem.b(i, 0) = shunts(i, 0);
+      }
+      EXPECT_EQ(climb_ladder(problem).verdict == Verdict::solved, is_held) << factor;
+    }
+  }
+}
+
 TEST(Certificate, ServesOnlyTheErrorsThatItWasJudgedFor) {
   const Problem body = saved_as("{:.3e}", network(100, 1000, 1));
   RemoteSystem<double> system = body.factored<float>();
