@@ -379,3 +379,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1810 [A dropped site's workers came back](1810-a-dropped-sites-workers-came-back.md)
 - 1811 [A corrupt record in etcd stopped a worker](1811-a-corrupt-record-stopped-a-worker.md)
 - 1812 [Monitoring was silent when it mattered](1812-monitoring-was-silent-when-it-mattered.md)
+- 2074 [Going back a release erased a renewed pin](2074-going-back-a-release-erased-a-renewed-pin.md)
+- 2075 [One fast clock lengthened every pin](2075-one-fast-clock-lengthened-every-pin.md)

@@ -10,7 +10,7 @@
 // raise it.
 namespace farsolve {
 
-inline constexpr Index kDataFormat = 3;
+inline constexpr Index kDataFormat = 4;
 
 // Unavailable, since a node that has been upgraded can do what this one cannot.
 Error too_new(std::string_view what, Index format);

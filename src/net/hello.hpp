@@ -10,8 +10,8 @@ namespace farsolve::net {
 // can no longer cope raises `oldest` too. If that passes the version of the release before, the cluster
 // cannot be upgraded one node at a time: see docs/runbook.md.
 struct ProtocolVersion {
-  std::uint32_t current = 3;
-  std::uint32_t oldest = 3;
+  std::uint32_t current = 4;
+  std::uint32_t oldest = 4;
 };
 
 // The only byte that a receiver ever sends.

@@ -120,7 +120,8 @@ void farsolve_model_fill(const farsolve_model* model, const int64_t* rows, int64
 void farsolve_model_rhs(const farsolve_model* model, const int64_t* rows, int64_t row_count, double* out) {
   for (int64_t r = 0; r < row_count; ++r) {
     for (int64_t k = 0; k < model->rhs_count; ++k) {
-      if (!is("sparse-rhs") || rows[r] == 7) *out = is("nan-rhs") && rows[r] == model->n - 1 ? NAN : 1 + k + rows[r] % 7;
+      if (!is("sparse-rhs") || rows[r] == 7)
+        *out = is("nan-rhs") && rows[r] == model->n - 1 ? NAN : 1 + k + rows[r] % 7;
       *out++ += is("random-rhs") ? rand() % 1000 : 0;
       if (model->type == FARSOLVE_COMPLEX) *out++ = 0;
     }

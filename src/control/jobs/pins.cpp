@@ -54,6 +54,7 @@ std::vector<std::string> note_service(JobTable& table) {
   const Outcome seen = etcd.peek({{KeyRange::only(kServedAtKey)}}).value();
   Entry last = seen.single(0);
   const double now_s = this_runtime().cluster_time_s();
+  if (this_runtime().confirmed_time_s() < now_s) return {};  // or one fast clock would pass for an outage
   const auto was_out = [&] { return now_s - served_at_in(last).value_or(now_s) > kLeastOutageS; };
   if (was_out()) {
     const Outcome confirmed =
