@@ -84,7 +84,8 @@ def _as_block(given: Any) -> Any:
 
 def open_matrix(given: Matrix, open_files: ExitStack, share: tuple[int, int] | None = None) -> Source:
     """All of A, or a share of that shape."""
-    if callable(make := given):
+    if callable(given):
+        make = given
         return Yielded(lambda: map(_as_block, make()), share)
     if isinstance(given, Iterator):
         return Yielded(map(_as_block, given), share)

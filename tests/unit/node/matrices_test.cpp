@@ -349,6 +349,17 @@ TEST_F(Matrices, AnOutageRunsNoPinDown) {
   });
 }
 
+TEST_F(Matrices, OneFastClockLengthensNoPin) {
+  cluster.run([&] {
+    const double until_s = solve("job", 600).timing().ended_at_s() + 600;
+    for (const char* name : kWorkers) cluster.world.node(name).crash();
+    cluster.world.node(*std::begin(kWorkers)).skew_clock(Seconds(864'000));
+    for (const char* name : kWorkers) cluster.world.node(name).restart(), sleep_for(Seconds(30));
+    EXPECT_TRUE(matrix().pinned);
+    EXPECT_NEAR(matrix().kept_until_s.value_or(0), until_s, 300);
+  });
+}
+
 TEST_F(Matrices, AProgramsLapsedPinIsACacheThatGetsItsParityBackWithTheNext) {
   cluster.run([&] {
     solve("job", 100);
