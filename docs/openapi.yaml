@@ -383,7 +383,7 @@ paths:
       summary: Says how the job stands now. If it has been committed, fails with conflict unless it has the share's numbers.
       description: |
         A sender asks this when it has finished, or has been refused. If the job was put together by the same run, the conflict shows that the
-        run's name has been used for two matrices, and every later commit without digests fails too. What the cache has dropped does not agree.
+        run has been used for two matrices, and every later commit without digests fails too. What the cache has dropped does not agree.
       parameters:
         - {$ref: "#/components/parameters/input"}
       requestBody: {$ref: "#/components/requestBodies/Share"}
@@ -1096,7 +1096,7 @@ components:
         panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that. Above n = 4,096, so is less than n/1,500. Panels that would not fit the workers' memory are narrowed. It is also the side of a low-rank tile, which is at least n/600."}
         user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
         scales: {type: boolean, default: false, description: "The parts of b have n more entries of its dtype at their end: each unknown's typical size, real and above zero."}
-        entry_error: {type: number, minimum: 0, maximum: 1, exclusiveMaximum: true, description: "The relative error of A's and b's entries. Without it, that which matrix_of has stated, or else that of their types."}
+        entry_error: {type: number, minimum: 0, maximum: 1, exclusiveMaximum: true, description: "The relative error of A's and b's entries. The coarsest of this, their own rounding and what matrix_of has stated counts. 0 says that they are exact."}
         matrix_rounding: {type: number, description: "The relative error to which A was rounded. Without it, the largest that a sender has stated."}
         rhs_rounding: {type: number, default: 0, description: The same for b.}
         transpose: {type: boolean, default: false, description: Solve A^T x = b.}

@@ -295,6 +295,35 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1745 [An independent check of the ledger and the promises](1745-an-independent-check-of-the-ledger-and-the-promises.md)
 - 1750 [An independent check of the solve, the upload and the verdict](1750-an-independent-check-of-the-solve-the-upload-and-the-verdict.md)
 - 1760 [An independent check after the last fixes](1760-an-independent-check-after-the-last-fixes.md)
+
+## Since 6eb1987f
+
+Entries before 2074 may speak of running beside 6eb1987f, which that one has ended.
+
+- 1800 [A second upgrade went by a disk of the first](1800-a-second-upgrade-went-by-the-first.md)
+- 1801 [Removed workers took a record along](1801-removed-workers-took-a-record-along.md)
+- 1802 [An import deleted the cluster's own job](1802-an-import-deleted-the-clusters-job.md)
+- 1803 [An import erased a pinned matrix](1803-an-import-erased-a-pinned-matrix.md)
+- 1804 [One damaged database became every voter's](1804-one-damaged-database-became-everybodys.md)
+- 1805 [A failed query for space was taken for a full disk](1805-a-failed-query-was-a-full-disk.md)
+- 1806 [Shares that were only in etcd](1806-shares-that-were-only-in-etcd.md)
+- 1807 [Access that was ended outlived an import](1807-ended-access-outlived-an-import.md)
+- 1808 [A lowered `founding_workers` was ignored](1808-a-lowered-founding-workers-was-ignored.md)
+- 1809 [Empty disks voided jobs unasked](1809-empty-disks-voided-jobs-unasked.md)
+- 1810 [A dropped site's workers came back](1810-a-dropped-sites-workers-came-back.md)
+- 1811 [A corrupt record in etcd stopped a worker](1811-a-corrupt-record-stopped-a-worker.md)
+- 1812 [Monitoring was silent when it mattered](1812-monitoring-was-silent-when-it-mattered.md)
+- 1850 [A drain left flushed blocks behind](1850-a-drain-left-flushed-blocks-behind.md)
+- 1851 [The last copy of a matrix was let go](1851-the-last-copy-of-a-matrix-was-let-go.md)
+- 1852 [`remove` proved nothing](1852-remove-proved-nothing.md)
+- 1853 [A model's data killed workers](1853-a-models-data-killed-workers.md)
+- 1854 [The audit log's copy was made once](1854-the-audit-logs-copy-was-made-once.md)
+- 1855 [Hanging models held every place](1855-hanging-models-held-every-place.md)
+- 1856 [Drains and removals at once passed the guard](1856-changes-at-once-passed-the-guard.md)
+- 1857 [The unit stopped a worker with its model](1857-the-unit-stopped-a-worker-with-its-model.md)
+- 1858 [`remove` left one site](1858-remove-left-one-site.md)
+- 1859 [A deadly job was retried for ever](1859-a-deadly-job-was-retried-for-ever.md)
+- 1860 [A Slurm worker stayed drained](1860-a-slurm-worker-stayed-drained.md)
 - 1900 [Rivals for one id crashed workers](1900-rivals-for-one-id-crashed-workers.md)
 - 1901 [What belongs to an upload goes with it](1901-what-belongs-to-an-upload-goes-with-it.md)
 - 1902 [The service issues the run](1902-the-service-issues-the-run.md)
@@ -307,24 +336,30 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 1909 [A reader's third chained load case was refused](1909-a-readers-third-chained-load-case-was-refused.md)
 - 1910 [Without a quorum the list was partial](1910-without-a-quorum-the-list-was-partial.md)
 - 1911 [Adding a user was not one change](1911-adding-a-user-was-not-one-change.md)
-- 1800 [A second upgrade went by a disk of the first](1800-a-second-upgrade-went-by-the-first.md)
-- 1801 [Removed workers took a record along](1801-removed-workers-took-a-record-along.md)
-- 1802 [An import deleted the cluster's own job](1802-an-import-deleted-the-clusters-job.md)
-- 1803 [An import erased a pinned matrix](1803-an-import-erased-a-pinned-matrix.md)
-- 1804 [One damaged database became every voter's](1804-one-damaged-database-became-everybodys.md)
-- 1805 [A failed query for space was taken for a full disk](1805-a-failed-query-was-a-full-disk.md)
-- 1806 [Shares that were only in etcd](1806-shares-that-were-only-in-etcd.md)
-- 1807 [Access that was ended outlived an import](1807-ended-access-outlived-an-import.md)
-- 1808 [A lowered `founding_workers` was ignored](1808-a-lowered-founding-workers-was-ignored.md)
-- 1850 [A drain left flushed blocks behind](1850-a-drain-left-flushed-blocks-behind.md)
-- 1851 [The last copy of a matrix was let go](1851-the-last-copy-of-a-matrix-was-let-go.md)
-- 1852 [`remove` proved nothing](1852-remove-proved-nothing.md)
-- 1853 [A model's data killed workers](1853-a-models-data-killed-workers.md)
-- 1854 [The audit log's copy was made once](1854-the-audit-logs-copy-was-made-once.md)
-- 1855 [Hanging models held every place](1855-hanging-models-held-every-place.md)
-- 1856 [Drains and removals at once passed the guard](1856-changes-at-once-passed-the-guard.md)
-- 1857 [The unit stopped a worker with its model](1857-the-unit-stopped-a-worker-with-its-model.md)
-- 1858 [`remove` left one site](1858-remove-left-one-site.md)
+- 1950 [A verdict served other errors than it had judged](1950-a-verdict-served-other-errors.md)
+- 1951 [Loads in text counted as exact](1951-loads-in-text-counted-as-exact.md)
+- 1952 [Floating bodies are told by their sums](1952-floating-bodies-are-told-by-their-sums.md)
+- 1953 [A zero pivot named no unknown](1953-a-zero-pivot-named-no-unknown.md)
+- 1954 [Two gaps in a model's gate, and one in its b](1954-two-gaps-in-a-models-gate.md)
+- 1955 [A held solve trusted its copies of b and x](1955-a-held-solve-trusted-its-copies.md)
+- 1956 [The error estimate was under the entries' own error](1956-the-estimate-was-under-the-entries-error.md)
+- 1957 [Slow disks counted as hangs](1957-slow-disks-counted-as-hangs.md)
+- 1958 [A failed order for a strip was never repeated](1958-a-failed-order-for-a-strip-was-never-repeated.md)
+- 2000 [The stand-ins deleted the only copy of a matrix](2000-the-stand-ins-deleted-the-only-copy.md)
+- 2001 [A living program lost its matrix to an outage or its quota of jobs](2001-a-living-program-lost-its-pin.md)
+- 2002 [A repeated factorisation stored nothing, and a load case kept nothing](2002-a-repeated-factorisation-stored-nothing.md)
+- 2003 [A failed call of a stand-in destroyed A](2003-a-failed-call-destroyed-a.md)
+- 2004 [`p?gesv` overwrote A and kept only a cache](2004-pgesv-kept-only-a-cache.md)
+- 2005 [A saved handle or a pickle reached another matrix](2005-a-saved-handle-reached-another-matrix.md)
+- 2006 [Determinants of 0, or of the wrong sign, under the stand-in](2006-determinants-under-the-stand-in.md)
+- 2007 [A program with 64-bit integers got a 32-bit LAPACK](2007-a-64-bit-program-got-a-32-bit-lapack.md)
+- 2008 [LAPACK's drivers dropped the stand-in's INFO](2008-drivers-dropped-our-info.md)
+- 2009 [A Python program crashed as it exited](2009-python-crashed-at-its-exit.md)
+- 2010 [Three faults of a handle that factors](2010-three-small-faults-of-handles.md)
+- 2011 [What held factors deleted too soon, or ignored](2011-what-held-factors-deleted-or-ignored.md)
+- 2012 [`status` called a lost patched matrix stored](2012-status-stored-a-lost-patch.md)
+- 2013 [In Octave, a single b had a sound matrix refused](2013-a-single-b-counted-for-a-in-octave.md)
+- 2014 [glibc ended a program that had used `dlopen` and had no memory](2014-dlopen-without-memory.md)
 - 2050 [One wrong clock ended pins](2050-one-wrong-clock-ended-pins.md)
 - 2051 [A mended clock expired every token](2051-a-mended-clock-expired-every-token.md)
 - 2052 [init parted nodes from their data](2052-init-parted-nodes-from-their-data.md)
@@ -349,35 +384,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 2071 [Python raised TypeError when the voters failed](2071-python-raised-typeerror-when-the-voters-failed.md)
 - 2072 [Python could not repeat a load case after its base was deleted](2072-python-could-not-repeat-a-load-case-after-its-base-was-deleted.md)
 - 2073 [init wrote a second file for a renamed worker](2073-init-wrote-a-second-file-for-a-renamed-worker.md)
-- 2000 [The stand-ins deleted the only copy of a matrix](2000-the-stand-ins-deleted-the-only-copy.md)
-- 2001 [A living program lost its matrix to an outage or its quota of jobs](2001-a-living-program-lost-its-pin.md)
-- 2002 [A repeated factorisation stored nothing, and a load case kept nothing](2002-a-repeated-factorisation-stored-nothing.md)
-- 2003 [A failed call of a stand-in destroyed A](2003-a-failed-call-destroyed-a.md)
-- 2004 [`p?gesv` overwrote A and kept only a cache](2004-pgesv-kept-only-a-cache.md)
-- 2005 [A saved handle or a pickle reached another matrix](2005-a-saved-handle-reached-another-matrix.md)
-- 2006 [Determinants of 0, or of the wrong sign, under the stand-in](2006-determinants-under-the-stand-in.md)
-- 2007 [A program with 64-bit integers got a 32-bit LAPACK](2007-a-64-bit-program-got-a-32-bit-lapack.md)
-- 2008 [LAPACK's drivers dropped the stand-in's INFO](2008-drivers-dropped-our-info.md)
-- 2009 [A Python program crashed as it exited](2009-python-crashed-at-its-exit.md)
-- 2010 [Three faults of a handle that factors](2010-three-small-faults-of-handles.md)
-- 2011 [What held factors deleted too soon, or ignored](2011-what-held-factors-deleted-or-ignored.md)
-- 2012 [`status` called a lost patched matrix stored](2012-status-stored-a-lost-patch.md)
-- 2013 [In Octave, a single b had a sound matrix refused](2013-a-single-b-counted-for-a-in-octave.md)
-- 2014 [glibc ended a program that had used `dlopen` and had no memory](2014-dlopen-without-memory.md)
-- 1859 [A deadly job was retried for ever](1859-a-deadly-job-was-retried-for-ever.md)
-- 1860 [A Slurm worker stayed drained](1860-a-slurm-worker-stayed-drained.md)
-- 1950 [A verdict served other errors than it had judged](1950-a-verdict-served-other-errors.md)
-- 1951 [Loads in text counted as exact](1951-loads-in-text-counted-as-exact.md)
-- 1952 [Floating bodies are told by their sums](1952-floating-bodies-are-told-by-their-sums.md)
-- 1953 [A zero pivot named no unknown](1953-a-zero-pivot-named-no-unknown.md)
-- 1954 [Two gaps in a model's gate, and one in its b](1954-two-gaps-in-a-models-gate.md)
-- 1955 [A held solve trusted its copies of b and x](1955-a-held-solve-trusted-its-copies.md)
-- 1956 [The error estimate was under the entries' own error](1956-the-estimate-was-under-the-entries-error.md)
-- 1957 [Slow disks counted as hangs](1957-slow-disks-counted-as-hangs.md)
-- 1958 [A failed order for a strip was never repeated](1958-a-failed-order-for-a-strip-was-never-repeated.md)
-- 1809 [Empty disks voided jobs unasked](1809-empty-disks-voided-jobs-unasked.md)
-- 1810 [A dropped site's workers came back](1810-a-dropped-sites-workers-came-back.md)
-- 1811 [A corrupt record in etcd stopped a worker](1811-a-corrupt-record-stopped-a-worker.md)
-- 1812 [Monitoring was silent when it mattered](1812-monitoring-was-silent-when-it-mattered.md)
 - 2074 [Going back a release erased a renewed pin](2074-going-back-a-release-erased-a-renewed-pin.md)
 - 2075 [One fast clock lengthened every pin](2075-one-fast-clock-lengthened-every-pin.md)
+- 2076 [A load case that shared passes saved an attempt without a log](2076-a-load-case-that-shared-passes-saved-an-attempt-without-a-log.md)
+- 2077 [What the fixes since 6eb1987f cost the main job](2077-what-the-fixes-since-6eb1987f-cost-the-main-job.md)

@@ -147,8 +147,9 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   // Gains: recovery ends without the workers that are down; the wait saved was not measured. Off, since they
   // may hold the only record of a job (journal/0152). Turn it on only if they will never return and --without
   // cannot name them.
-  recovery->add_flag("--force", options->force,
-                     "Give up every worker that is down, if the voters wait; jobs may be missed");
+  recovery->add_flag(
+      "--force", options->force,
+      "Give up every worker that is down or has an empty disk, if the voters wait; jobs may be missed");
 }
 
 }  // namespace farsolve::cli

@@ -142,7 +142,7 @@ def test_one_program_gets_the_same_answers_from_scalapack_and_after_relinking() 
     assert ours["negative"][0] == theirs["negative"][0] == -2
     assert ours["nan"][0] == -3
     for name in ("singular", "nan"):
-        assert np.isnan(ours[name][1]).all()
+        assert np.isnan(ours[name][1]).all() and np.size(ours[name][1]) > 0
     both = gesv_entries(101, 106)
     np.testing.assert_allclose(ours["unaligned"][1], np.linalg.solve(both[:, :101], both[:, 101:]).T.ravel(),
                                rtol=0, atol=1e-9)

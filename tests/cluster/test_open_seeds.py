@@ -12,4 +12,5 @@ from common import WAYWARD
 def test_every_job_ends(campaign: str, seed: int) -> None:
     run = subprocess.run([WAYWARD.with_name("simulation_test"), f"--gtest_filter=*{campaign}"],
                          env=os.environ | {"FARSOLVE_SEEDS": str(seed)}, capture_output=True)
-    assert run.returncode == 0
+    assert b"the clients still wait" not in run.stdout + run.stderr
+    run.check_returncode()

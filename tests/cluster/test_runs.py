@@ -1,5 +1,7 @@
 """A script is started again after a crash, and its model has changed."""
 
+import subprocess
+from io import BytesIO
 from pathlib import Path
 
 import c_library as c
@@ -71,10 +73,30 @@ def test_a_sender_that_leaves_needs_a_run_that_was_issued_for_its_job(script: Sc
         client.upload(NEW, id=script.id, n=N, rows=range(N), run=script.run)
 
 
+@pytest.mark.usefixtures("configured")
+def test_a_pipe_that_ends_early_is_not_continued_by_its_earlier_self(script: Script) -> None:
+    def pipe(rows, first_row):
+        np.save(array := BytesIO(), rows)
+        words = [f"--id={script.id}", f"--n={N}", f"--run={script.run}", f"--first-row={first_row}"]
+        subprocess.run([script.cluster.program, "upload", "-", *words], input=array.getvalue(), check=True)
+
+    pipe(OLD[:40], 0)
+    script.start()
+    pipe(NEW[:10], 0)
+    pipe(NEW[40:], 40)
+    refusal = script.commit().wait()
+    assert refusal.code == BAD_INPUT and "missing rows" in refusal.stderr
+    pipe(NEW[10:40], 10)
+    script.commit().wait().checked()
+    script.cluster.finish(script.id, script.new)
+
+
 def test_python_begins_a_new_run_at_each_call(script: Script) -> None:
     client = farsolve.Client(script.cluster.config)
     client.upload(OLD[:40], id=script.id, n=N, rows=range(40), run=client.begin(script.id))
     client.upload(NEW[40:], id=script.id, n=N, rows=range(40, N), run=(run := client.begin(script.id)))
+    with pytest.raises(farsolve.InvalidInput):
+        client.upload(NEW[:30], id=script.id, n=N, rows=range(40), run=run)
     with pytest.raises(farsolve.Error, match="missing rows 0-39"):
         client.commit(script.id, B, run=run)
     client.upload(NEW[:40], id=script.id, n=N, rows=range(40), run=run)

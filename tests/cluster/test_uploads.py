@@ -61,7 +61,7 @@ def test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id(cluster:
                                                                         n: int) -> None:
     job_id, system, client = new_id(), System.of(scratch, A, B), Client(cluster.config)
     bad = System.of(scratch / "bad", spoiled(np.eye(n), (n - 1, 5), np.nan), np.ones(n))
-    run = issued(job_id, "another")
+    run = issued(job_id) if n == 80 else issued(job_id, "another")
     cluster.ask("upload", system.a, id=job_id, n=80, run=issued(job_id))
     for reply in (cluster.run("submit", bad.a, bad.b, id=job_id),
                   cluster.run("upload", bad.a, id=job_id, n=n, share="1/2", run=run)):
@@ -70,7 +70,10 @@ def test_a_file_that_is_refused_for_a_nan_spoils_no_upload_under_its_id(cluster:
         client.submit(bad.a, bad.b, id=job_id)
     with pytest.raises(InvalidInput, match=f"row {n - 1}, column 5"):
         client.upload(np.load(bad.a)[30:], id=job_id, n=n, rows=range(30, n), run=run)
-    assert cluster.run("commit", job_id, system.b, run=run).code == 2
+    if n == 80:
+        assert cluster.ask("upload", system.a, id=job_id, n=80, run=run)["sent"] == 0
+    else:
+        assert cluster.run("commit", job_id, system.b, run=run).code == 2
     cluster.ask("commit", job_id, system.b, run=issued(job_id))
     cluster.finish(job_id, system)
 

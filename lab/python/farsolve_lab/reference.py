@@ -44,7 +44,8 @@ def _call(name: str, function: Callable[..., Any]) -> Iterator[str]:
 def _class(kind: type) -> Iterator[str]:
     if dataclasses.is_dataclass(kind):
         yield inspect.getdoc(kind) or ""
-        yield "Its fields are " + ", ".join(f"`{field.name}`" for field in dataclasses.fields(kind)) + "."
+        names = [field.name for field in dataclasses.fields(kind) if not field.name.startswith("_")]
+        yield "Its fields are " + ", ".join(f"`{name}`" for name in names) + "."
     else:
         yield from _call(kind.__name__, kind) if kind is farsolve.Client else [inspect.getdoc(kind) or ""]
     for name, member in vars(kind).items():

@@ -66,8 +66,13 @@ void JobJournal::save() {
   }
   const auto change = [this](pb::Job& stored) {
     const bool is_behind = written_ && *written_ < entries();
-    return copy_into(stored,
-                     is_behind ? checkpoint_steps_.at(entries() - 1) : stored.progress().checkpoint_step());
+    const Status copied = copy_into(
+        stored, is_behind ? checkpoint_steps_.at(entries() - 1) : stored.progress().checkpoint_step());
+    // A load case that has shared another's passes has no log, so its attempt is saved only with its end.
+    if (copied && job_.state() == pb::RUNNING && !has_attempt() && !job_.attempts().empty() &&
+        attempt().outcome() == "running")
+      stored.mutable_attempts()->RemoveLast();
+    return copied;
   };
   services_.jobs.update_in_epoch(job_.id(), epoch(), control::if_same_input(job_, change)).value();
 }

@@ -68,6 +68,11 @@ class LateRequests : public testing::Test {
     std::function<bool()> is_in_effect;
   };
 
+  // Only one that gives access back needs its version.
+  Call barest_undoing(const Deed& deed) {
+    return deed.undoing.method == "PUT" ? versioned(deed.undoing, deed.subject) : deed.undoing;
+  }
+
   std::vector<Deed> deeds() {
     const Call share{"PUT", "/v1/jobs/job/shares/bob"}, unshare{"DELETE", share.target};
     const Call drain{"POST", "/v1/workers/d2/drain"}, undrain{"DELETE", drain.target};
@@ -169,9 +174,9 @@ TEST_F(LateRequests, AWorkerThatNeverHearsOfTheHangUpUndoesNothing) {
 TEST_F(LateRequests, ARequestThatWasNeverRepeatedYieldsToALaterOneThatChangedNothing) {
   run([&] {
     for (const Deed& deed : deeds()) {
-      send("b1", versioned(deed.undoing, deed.subject)).value();
+      send("b1", barest_undoing(deed)).value();
       const Call call = versioned(deed.call, deed.subject);
-      send("b1", versioned(deed.undoing, deed.subject)).value();
+      send("b1", barest_undoing(deed)).value();
       const auto late = send("a1", call);
       EXPECT_TRUE(!late && late.error().code == Code::conflict) << call.method << ' ' << call.target;
       EXPECT_FALSE(deed.is_in_effect()) << call.method << ' ' << call.target;
@@ -230,9 +235,9 @@ TEST_F(LateRequests, ARequestThatChangesNothingStillFailsEarlierConditions) {
             ->single(0)
             .modified;
       };
-      send("b1", versioned(deed.undoing, deed.subject)).value();
+      send("b1", barest_undoing(deed)).value();
       const control::Revision before = revision();
-      send("b1", versioned(deed.undoing, deed.subject)).value();
+      send("b1", barest_undoing(deed)).value();
       EXPECT_GT(revision(), before) << deed.subject;
     }
   });

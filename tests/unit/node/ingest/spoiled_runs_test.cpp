@@ -54,6 +54,20 @@ TEST_F(SpoiledRuns, AreConflictsIfTheSecondVersionComesAfterTheCommitHasLooked) 
   });
 }
 
+TEST_F(SpoiledRuns, AreConflictsThoughWorkersAreDownAndTheVotersForgetTheSecondVersion) {
+  cluster.run([&] {
+    cluster.upload("a1", first).value();
+    const auto old = cluster.etcd.snapshot();
+    send_other_numbers();
+    for (const char* name : {"b1", "b2", "c1"}) cluster.world.node(name).crash();
+    cluster.etcd.roll_back(old);
+    sleep_for(Seconds(60));
+    const Result<pb::Job> job = cluster.commit("a1", first);
+    ASSERT_FALSE(job);
+    EXPECT_EQ(job.error().code, Code::conflict) << job.error().message;
+  });
+}
+
 TEST_F(SpoiledRuns, ThatWereAbortedGiveNoRowsThoughTheVotersForgetThat) {
   cluster.run([&] {
     cluster.upload("a1", first).value();

@@ -24,19 +24,22 @@ TEST(RoundedNumbers, DoNotHoldAFloatingBody) {
     const auto body = [&](std::uint64_t seed) {
       return saved_as(form, Problem("unsupported-balanced", order_for(seed), seed));
     };
-    EXPECT_EQ(count_of_others(false, fmt::format("a body as {}", form), body), 0) << form;
+    EXPECT_EQ(count_of_others(false, fmt::format("a body as {}", form), body, Seen::first_row), 0) << form;
     const auto pair = [&](std::uint64_t seed) {
       return saved_as(form, side_by_side(Problem("dominant", 20, seed),
                                          Problem("unsupported-balanced", order_for(seed), seed)));
     };
-    EXPECT_EQ(count_of_others(false, fmt::format("one of two bodies as {}", form), pair), 0) << form;
+    EXPECT_EQ(count_of_others(false, fmt::format("one of two bodies as {}", form), pair, Seen::first_row), 0)
+        << form;
   }
   for (const char* form : {"single", "{:g}", "{:.3f}", "{:.2f}"}) {
     for (const Index reach : {5, 1000}) {
       const auto springs = [&](std::uint64_t seed) {
         return saved_as(form, network(order_for(seed), reach, seed));
       };
-      EXPECT_EQ(count_of_others(false, fmt::format("springs to {} as {}", reach, form), springs), 0)
+      EXPECT_EQ(
+          count_of_others(false, fmt::format("springs to {} as {}", reach, form), springs, Seen::first_row),
+          0)
           << form << reach;
     }
   }

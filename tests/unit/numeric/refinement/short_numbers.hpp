@@ -36,9 +36,12 @@ inline Problem network(Index n, Index reach, std::uint64_t seed, double step = 0
   return problem;
 }
 
-// A worker looks at each part. Here all of the matrix is one.
-inline Verdict verdict_on(const Problem& problem, std::uint64_t way) {
-  const bool is_short = looks_rounded(problem.stored.buffer().as<const double>());
+// A worker looks at each part. Here one part is all that it sees.
+enum class Seen { whole_matrix, first_row };
+
+inline Verdict verdict_on(const Problem& problem, std::uint64_t way, Seen seen = Seen::whole_matrix) {
+  const auto numbers = problem.stored.buffer().as<const double>();
+  const bool is_short = looks_rounded(seen == Seen::first_row ? numbers.first(problem.n) : numbers);
   const EntryErrors errors{.scrutiny = is_short ? Scrutiny::short_numbers : Scrutiny::usual};
   return climb_ladder(problem, {.transpose = way % 2 == 1,
                                 .low_rank = way % 3 > 0,
@@ -49,13 +52,14 @@ inline Verdict verdict_on(const Problem& problem, std::uint64_t way) {
 
 // Of the systems that `draw` gives. FARSOLVE_DRAWS asks for more than the usual, from FARSOLVE_FIRST_DRAW on.
 inline Index count_of_others(bool is_solved, std::string_view name,
-                             const std::function<Problem(std::uint64_t)>& draw) {
+                             const std::function<Problem(std::uint64_t)>& draw,
+                             Seen seen = Seen::whole_matrix) {
   const char* const asked = std::getenv("FARSOLVE_DRAWS");
   const char* const from = std::getenv("FARSOLVE_FIRST_DRAW");
   const std::uint64_t first = from ? std::atoi(from) : asked ? 1001 : 1, draws = asked ? std::atoi(asked) : 6;
   Index others = 0;
   for (std::uint64_t seed = first; seed < first + draws; ++seed)
-    others += (verdict_on(draw(seed), seed) == Verdict::solved) != is_solved;
+    others += (verdict_on(draw(seed), seed, seen) == Verdict::solved) != is_solved;
   if (asked) fmt::print("{}: {} of {} {}\n", name, others, draws, is_solved ? "refused" : "solved");
   return others;
 }

@@ -1,0 +1,12 @@
+# What the fixes since 6eb1987f cost the main job
+
+`bench/run answer -n 24000 --example dam --repeats 1 --load-cases 1 --mbit 10000 --pin --scratch /dev/shm` ran on 32 quiet EPYC cores. The two commits took turns, after one run each to warm up.
+
+| seconds | 6eb1987f | da11c8c7 |
+|---|---|---|
+| to the answer | 8.7, 8.9, 9.1 | 8.8, 9.3, 8.5 |
+| to the acknowledgement | 9.6, 10.1, 10.3 | 9.9, 10.5, 9.4 |
+| one more load case | 2.5, 2.4, 2.6 | 2.3, 2.5, 2.4 |
+| the workers' CPU | 60, 59, 60 | 59, 60, 58 |
+
+No difference shows, and each run made three passes. Models and soft matrices, whose verdict now takes more solves, were not timed. Nor were the fixes one by one.
