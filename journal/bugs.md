@@ -388,3 +388,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2075 [One fast clock lengthened every pin](2075-one-fast-clock-lengthened-every-pin.md)
 - 2076 [A load case that shared passes saved an attempt without a log](2076-a-load-case-that-shared-passes-saved-an-attempt-without-a-log.md)
 - 2077 [What the fixes since 6eb1987f cost the main job](2077-what-the-fixes-since-6eb1987f-cost-the-main-job.md)
+- 2078 [The dashboard's slow worker was not slow on a busy machine](2078-the-dashboards-slow-worker-was-not-slow-on-a-busy-machine.md)

@@ -19,6 +19,9 @@ def _stopping(pid: int, first_after_s: float, rounds: Iterator[tuple[float, floa
     over = threading.Event()
 
     def stop_until_over() -> None:
+        # On a busy machine this thread would wait for a core, and the process would run on meanwhile.
+        with suppress(PermissionError):
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
         gap_s = first_after_s
         with suppress(ProcessLookupError):
             while not over.wait(gap_s):
