@@ -20,7 +20,7 @@ def _stopping(pid: int, first_after_s: float, rounds: Iterator[tuple[float, floa
 
     def stop_until_over() -> None:
         # On a busy machine this thread would wait for a core, and the process would run on meanwhile.
-        with suppress(PermissionError):
+        with suppress(OSError):
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
         gap_s = first_after_s
         with suppress(ProcessLookupError):

@@ -70,6 +70,7 @@ def test_a_share_before_the_first_block_is_for_that_handle(cluster: Cluster, is_
     job.put(0, 0, A)
     job.commit(B)
     assert cluster.status(job_id)["shared_with"] == ([] if is_abandoned else ["everyone"])
+    cluster.ask("unshare", job_id, "everyone")  # or other tests' users would see it
 
 
 def test_a_share_follows_the_same_files_through_a_repetition_and_the_loss_of_the_voters(
