@@ -16,3 +16,5 @@ The others follow only a confirmed time. All that is erased for its age goes by 
 **Rejected.** Counting the corrections in the heartbeats needs no request, but a heartbeat has no known age, and a newcomer's says 0 before it has compared anything. Refusing all work until the time is confirmed would also refuse `recover`.
 
 **What is left.** If most clocks are wrong alike, the cluster believes them.
+
+**What failed.** Among clocks that all differ, the middle one changed when a worker went, so the time now steps only if it is outvoted. And a correction that had been guessed rightly was not saved in a heartbeat. `test_clocks_that_are_hours_apart…` then failed in one whole run of two.

@@ -149,8 +149,13 @@ void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at, bool
   };
   // One beat may have been held up by an election.
   const bool doubted_before = std::exchange(in_doubt_, !agrees(runtime_.cluster_time_s()));
-  if (!in_doubt_ && !is_confirmed_) adopt(runtime_.cluster_time_s());  // the guess was right
-  if (!in_doubt_) return confirm();
+  if (!in_doubt_) {
+    if (!is_confirmed_) {  // the guess was right
+      adopt(runtime_.cluster_time_s());
+      in_doubt_ = runtime_.clock_correction() != Seconds(0);  // a heartbeat saves it for the next process
+    }
+    return confirm();
+  }
   if (!doubted_before || before->hint) return;
   adopt(agrees(runtime_.unix_time_s()) ? runtime_.unix_time_s() : stamped_s);
   confirm();
