@@ -68,6 +68,7 @@ struct Submission {
   // try.
   std::string origin = {};
   bool was_admitted = false;  // a BlockUpload has made the job
+  bool wants_sign = false;    // of the determinant
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged, or

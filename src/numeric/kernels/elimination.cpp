@@ -221,6 +221,13 @@ std::optional<Index> SquareLu<T>::first_zero_pivot() const {
 }
 
 template <Scalar T>
+bool SquareLu<T>::is_negative() const {
+  bool negative = false;
+  for (Index k = 0; k < factors_.rows; ++k) negative ^= (swaps_[k] != k) != (std::real(factors_(k, k)) < 0);
+  return negative;
+}
+
+template <Scalar T>
 double SquareLu<T>::pivot_quantile(double share) const {
   std::vector<double> sizes;
   for (Index k = 0; k < factors_.rows; ++k) sizes.push_back(max_abs<T>(factors_.block(k, k, 1, 1)));

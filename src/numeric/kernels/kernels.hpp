@@ -42,6 +42,8 @@ class SquareLu {
   // That column depends on those before it.
   std::optional<Index> first_zero_pivot() const;
   double max_abs_u() const;
+  // Whether the determinant is, if the entries are real.
+  bool is_negative() const;
   // The size that this share of the pivots do not exceed.
   double pivot_quantile(double share) const;
   // B ← op(A)⁻¹·B

@@ -17,6 +17,7 @@ struct EntryErrors {
   double of_matrix = std::numeric_limits<double>::epsilon();
   double of_rhs = std::numeric_limits<double>::epsilon();
   Scrutiny scrutiny = Scrutiny::usual;
+  bool rhs_is_vouched_for = false;  // or else its digits are looked at: see rounded_loads.hpp
 };
 
 }  // namespace farsolve::numeric
