@@ -57,6 +57,10 @@ Read some_of_matrix(const std::string& id) { return {keys_of_matrix(id), kEntrie
 
 std::string record_key(const std::string& id) { return key_of(id, kRecord); }
 
+std::string eviction_key(const std::string& id, std::uint64_t patch) {
+  return key_of(id, kEvicted) + std::to_string(patch);
+}
+
 std::string use_key(const std::string& id, const std::string& job_id) { return key_of(id, kUse) + job_id; }
 
 void put_use(const std::string& id, const std::string& job_id, const pb::MatrixUse& use,
@@ -130,7 +134,7 @@ bool MatrixTable::record_erasure_of_patch(const BucketName& patch, Portion porti
       return false;
     if (portion == Portion::spares || !seen.record || seen.evicted_patches.contains(patch.upload))
       return true;
-    const std::string key = key_of(patch.job_id, kEvicted) + std::to_string(patch.upload);
+    const std::string key = eviction_key(patch.job_id, patch.upload);
     if (etcd_.commit({.conditions = is_unchanged(patch.job_id, seen), .puts = {{key, ""}}})->held)
       return true;
   }

@@ -25,6 +25,7 @@ KeyRange keys_of_matrix(const std::string& id);
 // Its record and its first uses. The model of a sweep may have ten thousand.
 Read some_of_matrix(const std::string& id);
 std::string record_key(const std::string& id);
+std::string eviction_key(const std::string& id, std::uint64_t patch);
 std::string use_key(const std::string& id, const std::string& job_id);
 void put_use(const std::string& id, const std::string& job_id, const pb::MatrixUse& use,
              Transaction& transaction);

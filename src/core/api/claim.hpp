@@ -31,6 +31,7 @@ inline pb::Claim listed_claim(const pb::Job& job) {
   pb::Claim claim = job.claim();
   claim.set_parity_deferred(job.state() == pb::UPLOADING ? job.rereadable() : job.has_provisional());
   claim.set_paused(job.state() == pb::QUEUED && job.has_pause());
+  claim.set_pins(job.options().keep_s() > 0);
   const auto attempt = job.attempts().rbegin();
   if (!job.attempts().empty() && attempt->method() == pb::DENSE && !attempt->reused_factors())
     claim.set_factored_size(matrix_size_of(job));

@@ -312,11 +312,12 @@ Status Uploads::put_pieces(const RunOfJob& to, const Buffer& body, bool* parity_
 
 Result<std::vector<Index>> Uploads::missing_pieces(const RunOfJob& of, const Buffer& headers) {
   return capture([&] {
-    const UploadKey upload = admit_pieces(of).upload;
+    const Admitted to = admit_pieces(of);
+    const store::Redundancy redundancy = redundancy_for(to.job, "matrix", to.upload.number);
     const auto records = PieceRecord::split(headers, of.parts, PieceRecord::Form::header_only);
     std::vector<Index> missing;
     for (Index i = 0; i < std::ssize(records); ++i) {
-      if (!assembler_.knows(upload, records[i])) missing.push_back(i);
+      if (!assembler_.knows(to.upload, records[i], redundancy)) missing.push_back(i);
     }
     return missing;
   });

@@ -10,6 +10,7 @@
 #include "node/uploads/homes.hpp"
 #include "node/uploads/part_gathering.hpp"
 #include "node/uploads/rescue.hpp"
+#include "node/uploads/stripe_mender.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -22,7 +23,7 @@ constexpr Index kCandidates = 5;
 constexpr Index kTurnsOfBackups = 6;  // in an upload
 constexpr Index kHomesAtOnce = 16;
 constexpr Index kFilesAtOnce = 8;
-// As a multiple of what the parts take. Pieces are kept twice, and parts at least as often.
+// As a multiple of what the parts take. Pieces with their parity take no more than those.
 constexpr double kRoomForBoth = 2.5;
 // A part takes its room before its pieces go, so on a short disk a worker's parts go in so many rounds at
 // least.
@@ -74,19 +75,32 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
       store_(store),
       digests_(digests),
       store_part_(std::move(store_part)),
-      staged_(runtime, disk),
+      staged_(runtime, disk,
+              [this](const UploadKey& upload, std::uint64_t stripe) { parity_->note_spent(upload, stripe); }),
+      parity_(std::make_unique<PieceParity>(runtime, rpc, disk, directory, staged_)),
       memory_(kAssemblyMemory),
       fetch_memory_(kAssemblyMemory),
       keeper_(runtime, rpc, directory, staged_, std::bind_front(&Assembler::needed_uploads, this)),
-      scope_(runtime) {
+      scope_(runtime),
+      mender_(std::make_unique<StripeMender>(runtime, rpc, directory, parity_->fragments(),
+                                             [this](const UploadKey& upload, const auto& records) {
+                                               distribute(upload, records, store::Redundancy::full);
+                                             })) {
   serve();
   scope_.spawn([this] {
     for (;;) {
       const Seconds fair_share(double(directory_.workers().size()) / kCollectionsPerSecond);
       sleep_for(std::max(kLeastCollectionInterval, fair_share));
-      for (const UploadKey& upload : staged_.uploads()) collect(upload);
+      collect();
     }
   });
+}
+
+Assembler::~Assembler() = default;
+
+bool Assembler::knows(const UploadKey& upload, const PieceRecord& header, store::Redundancy of_parts) {
+  return staged_.knows(upload, header) &&
+         (of_parts == store::Redundancy::one_copy || true);
 }
 
 void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records,
@@ -158,19 +172,19 @@ Status Assembler::hold_at(const std::string& worker, const pb::HoldPieces& reque
   });
 }
 
-// A file goes only with the last of its pieces. So on a short disk each part's have a file of their own, and
-// make way for that part.
+// A file or a stripe goes only with the last of its pieces. So on a short disk each part's have their own,
+// and make way for that part.
+void Assembler::in_groups(const UploadKey& upload, const std::vector<PieceRecord>& records,
+                          const Handle& handle) {
+  if (!is_short(disk_, store_, upload.parts)) return handle(records, false);
+  std::map<Index, std::vector<PieceRecord>> by_part;
+  for (const PieceRecord& record : records) by_part[record.piece().part(upload.parts)].push_back(record);
+  const std::vector<std::pair<Index, std::vector<PieceRecord>>> groups(by_part.begin(), by_part.end());
+  for_each_index(std::ssize(groups), kFilesAtOnce, [&](Index i) { handle(groups[i].second, true); }).value();
+}
+
 void Assembler::stage(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse) {
-  if (is_short(disk_, store_, upload.parts)) {
-    std::map<Index, std::vector<PieceRecord>> by_part;
-    for (const PieceRecord& record : records) by_part[record.piece().part(upload.parts)].push_back(record);
-    const std::vector<std::pair<Index, std::vector<PieceRecord>>> files(by_part.begin(), by_part.end());
-    for_each_index(std::ssize(files), kFilesAtOnce, [&](Index i) {
-      staged_.add(upload, files[i].second, reuse);
-    }).value();
-  } else {
-    staged_.add(upload, records, reuse);
-  }
+  in_groups(upload, records, [&](const auto& group, bool) { staged_.add(upload, group, reuse); });
   // Their sender has heard of the drain late, and this worker may already have been called drained.
   if (directory_.self().draining)
     throw Failure(error(Code::unavailable, "worker {} is draining", directory_.self().name));
@@ -282,6 +296,7 @@ pb::Leftovers Assembler::leftovers(const UploadKey& upload) {
     changed_.wait_for(kLongestPoll, [&] { return busy_parts(name) == 0; });
     staged = staged_.entries_by_part(upload);
   }
+  reply.set_has_fragments(parity_->fragments().all().contains(name));
   for (const auto& [part, entries] : staged) {
     pb::Leftovers::Part& leftover = *reply.add_parts();
     leftover.set_part(part);
@@ -352,7 +367,7 @@ void Assembler::serve() {
 }
 
 std::vector<UploadKey> Assembler::needed_uploads(bool with_backups) {
-  for (const UploadKey& upload : staged_.uploads()) collect(upload);
+  collect();
   std::vector<UploadKey> uploads = staged_.uploads();
   if (!with_backups) return uploads;
   std::erase_if(uploads, [this](const UploadKey& upload) {
@@ -364,8 +379,16 @@ std::vector<UploadKey> Assembler::needed_uploads(bool with_backups) {
   return uploads;
 }
 
+void Assembler::collect() {
+  std::set<std::string> names;
+  for (const UploadKey& upload : staged_.uploads()) names.insert(upload.name());
+  for (const auto& [name, stripes] : parity_->fragments().all()) names.insert(name);
+  for (const std::string& name : names) collect(UploadKey::parse(name));
+}
+
 // Like its parts, the pieces of an upload that has lost its claim are kept only while there is room.
 void Assembler::collect(const UploadKey& upload) {
+  StripeFragments& fragments = parity_->fragments();
   const auto is_needed = [&](const Result<pb::Job>& job) {
     if (!job) return job.error().code != Code::not_found;
     if (!takes_parts(job.value()) ||
@@ -374,7 +397,11 @@ void Assembler::collect(const UploadKey& upload) {
     if (control::holds_room(job->claim())) return true;
     const Disk::Space space = disk_.space();
     const bool are_in_the_way = space.free < store_.room_in_demand();
-    return (!are_in_the_way && space.free > space.total / 2) || control::awaits_more_room(job.value());
+    Bytes parity = 0;
+    for (const auto& [stripe, held] : fragments.of(upload.name()))
+      parity += round_up(held.file_size, kPageSize);
+    return (!are_in_the_way && space.free + parity > space.total / 2) ||
+           control::awaits_more_room(job.value());
   };
   // A hint is enough to keep something, but not to lose it.
   if (is_needed(table_.peek(upload.job_id)) || is_needed(table_.get(upload.job_id))) return;
@@ -382,6 +409,7 @@ void Assembler::collect(const UploadKey& upload) {
   probe("node.pieces_collected");
   staged_.drop(upload);
   progress_.erase(upload.name());
+  for (const auto& [stripe, held] : fragments.of(upload.name())) fragments.drop(upload.name(), stripe);
 }
 
 }  // namespace farsolve::node

@@ -14,6 +14,9 @@
 
 namespace farsolve::node {
 
+class PieceParity;
+class StripeMender;
+
 // A call that may take long, but ends soon after the worker is found to be down.
 template <class Reply, class Request>
 Result<With<Reply>> call_while_live(Rpc& rpc, const Directory& directory, const std::string& worker,
@@ -34,8 +37,8 @@ Result<With<Reply>> call_while_live(Rpc& rpc, const Directory& directory, const 
 }
 
 // One worker's share in making parts of pieces. A piece waits on the disk of its part's home, and on that of
-// a backup unless its sender stays. The home stores the part as soon as it has all of it. Calls wait in a
-// fiber, and throw Failure.
+// a backup and in a stripe unless its sender stays. The home stores the part as soon as it has all of it.
+// Calls wait in a fiber, and throw Failure.
 class Assembler {
  public:
   // Puts a part into the store, as if a client had sent it.
@@ -44,12 +47,14 @@ class Assembler {
 
   Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, control::JobTable& table,
             store::Store& store, DigestQueue& digests, StorePart store_part);
+  ~Assembler();
 
-  // Returns once two workers have each record on disk, or one if the parts will have one copy. The records
-  // are intact.
+  // Returns once each record outlives a site and any minority of the workers, or is on one disk if the parts
+  // will have one copy. The records are intact.
   void distribute(const UploadKey& upload, const std::vector<PieceRecord>& records,
                   store::Redundancy of_parts);
-  bool knows(const UploadKey& upload, const PieceRecord& header) { return staged_.knows(upload, header); }
+  // Whether this worker knows that distribute() would add nothing for that piece.
+  bool knows(const UploadKey& upload, const PieceRecord& header, store::Redundancy of_parts);
 
  private:
   // What the home remembers of a part beside its pieces.
@@ -64,6 +69,8 @@ class Assembler {
                   const std::vector<Member>& line);
   Status hold_at(const std::string& worker, const pb::HoldPieces& request,
                  const std::vector<PieceRecord>& records);
+  using Handle = std::function<void(const std::vector<PieceRecord>&, bool is_short)>;
+  void in_groups(const UploadKey& upload, const std::vector<PieceRecord>& records, const Handle& handle);
   void stage(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse);
   void store_if_other_version(const UploadKey& upload, Index part, const std::vector<PieceRecord>& records);
   void hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records);
@@ -75,6 +82,7 @@ class Assembler {
   pb::Leftovers leftovers(const UploadKey& upload);
   pb::Arrivals arrivals(const UploadKey& upload);
   void serve();
+  void collect();
   void collect(const UploadKey& upload);
   std::vector<UploadKey> needed_uploads(bool with_backups);
 
@@ -86,6 +94,7 @@ class Assembler {
   DigestQueue& digests_;
   const StorePart store_part_;
   StagedPieces staged_;
+  const std::unique_ptr<PieceParity> parity_;
   std::map<std::string, Parts> progress_;  // by upload
   Semaphore memory_;                       // for the parts that are being assembled
   Semaphore fetch_memory_;
@@ -93,6 +102,7 @@ class Assembler {
   PieceKeeper keeper_;
   std::vector<Rpc::Registration> services_;
   Scope scope_;
+  const std::unique_ptr<StripeMender> mender_;
 };
 
 }  // namespace farsolve::node

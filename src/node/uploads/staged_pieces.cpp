@@ -48,7 +48,14 @@ UploadKey UploadKey::parse(std::string_view name) {
   return {id, shape.parts(), number};
 }
 
-StagedPieces::StagedPieces(Runtime& runtime, Disk& disk) : disk_(disk), scope_(runtime) {
+void check_room_for_pieces(Disk& disk, Bytes size) {
+  const Disk::Space space = disk.space();
+  if (space.free - size < std::min(kMostSpared, space.total / kDiskPerSpared))
+    throw Failure(error(Code::no_space, "a worker has no room for more pieces"));
+}
+
+StagedPieces::StagedPieces(Runtime& runtime, Disk& disk, OnSpent on_spent)
+    : disk_(disk), on_spent_(std::move(on_spent)), scope_(runtime) {
   scope_.spawn([this] {
     if (const auto files = disk_.list(kFolder)) {
       for (const Disk::Entry& file : files.value()) std::ignore = capture([&] { load(file); });
@@ -170,9 +177,7 @@ void StagedPieces::check_room(const UploadKey& upload, const std::vector<PieceRe
                         "blocks, or try again when other uploads have ended",
                         most, owner));
   }
-  const Disk::Space space = disk_.space();
-  if (space.free - size < std::min(kMostSpared, space.total / kDiskPerSpared))
-    throw Failure(error(Code::no_space, "a worker has no room for more pieces"));
+  check_room_for_pieces(disk_, size);
 }
 
 // `records` are the whole file.
@@ -248,6 +253,7 @@ void StagedPieces::read_each(const UploadKey& upload, const std::vector<PieceRec
                              [&](Bytes, const Buffer& bytes) { use_if_intact(wanted, bytes); });
     if (wanted.is_intact) continue;
     probe("node.pieces_damaged");
+    void_stripe(upload, wanted.slot.stripe);
     forget(upload, {*wanted.header});
   }
 }
@@ -292,6 +298,9 @@ void StagedPieces::absorb(const UploadKey& upload, const std::vector<PieceRecord
     Slot* slot = find(upload, header);
     if (!slot || !std::exchange(slot->file, nullptr)) continue;
     find(upload, header.piece().part(upload.parts))->entries -= slot->piece.entries();
+    auto& stripes = uploads_.at(upload.name()).stripes;
+    if (const auto stripe = stripes.find(slot->stripe); stripe != stripes.end() && --stripe->second == 0)
+      stripes.erase(stripe), on_spent_(upload, slot->stripe);
   }
 }
 
@@ -311,6 +320,36 @@ void StagedPieces::forget_absorbed(const UploadKey& upload, Index index) {
 }
 
 void StagedPieces::drop(const UploadKey& upload) { uploads_.erase(upload.name()); }
+
+bool StagedPieces::lacks_stripe(const UploadKey& upload, const PieceRecord& header) {
+  const Slot* slot = find(upload, header);
+  return slot && slot->file && !uploads_.at(upload.name()).stripes.contains(slot->stripe);
+}
+
+void StagedPieces::set_stripe(const UploadKey& upload, const std::vector<PieceRecord>& headers,
+                              std::uint64_t stripe) {
+  bool is_spent = true;
+  for (const PieceRecord& header : headers) {
+    if (!lacks_stripe(upload, header)) continue;
+    find(upload, header)->stripe = stripe;
+    ++uploads_.at(upload.name()).stripes[stripe];
+    is_spent = false;
+  }
+  if (is_spent) on_spent_(upload, stripe);
+}
+
+void StagedPieces::void_stripe(const UploadKey& upload, std::uint64_t stripe) {
+  if (const auto staged = uploads_.find(upload.name()); staged != uploads_.end())
+    staged->second.stripes.erase(stripe);
+}
+
+std::vector<std::uint64_t> StagedPieces::stripes(const UploadKey& upload) const {
+  std::vector<std::uint64_t> numbers;
+  if (const auto staged = uploads_.find(upload.name()); staged != uploads_.end()) {
+    for (const auto& [stripe, pieces] : staged->second.stripes) numbers.push_back(stripe);
+  }
+  return numbers;
+}
 
 StagedPieces::Key StagedPieces::key_of(const PieceRecord& record) {
   Key key;

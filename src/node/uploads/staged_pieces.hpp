@@ -24,6 +24,9 @@ struct UploadKey {
   static UploadKey parse(std::string_view name);
 };
 
+// Fails with no_space unless this much fits beside the last of the disk.
+void check_room_for_pieces(Disk& disk, Bytes size);
+
 // The pieces that wait on this worker's disk for the rest of their parts. Those that arrive together share a
 // file, which goes with the last of them. Calls wait in a fiber, and throw Failure.
 class StagedPieces {
@@ -33,8 +36,11 @@ class StagedPieces {
   // Overlapping pieces of one part may take so many times its size.
   static constexpr Index kMostCopies = 8;
 
+  // Hears of a stripe whose last piece has gone into a stored part. It must not wait.
+  using OnSpent = std::function<void(const UploadKey&, std::uint64_t stripe)>;
+
   // Reads what an earlier process left, in the background. Calls that need it wait.
-  StagedPieces(Runtime& runtime, Disk& disk);
+  StagedPieces(Runtime& runtime, Disk& disk, OnSpent on_spent = {});
 
   // Returns once they are durable. The records are intact. Those that will be read soon stay in memory for a
   // while, if there is room.
@@ -62,6 +68,13 @@ class StagedPieces {
   void forget_absorbed(const UploadKey& upload, Index part);
   void drop(const UploadKey& upload);
 
+  // Which stripe has a piece's parity: see piece_parity.hpp. A restart voids them all, and damage to a piece
+  // voids its own.
+  bool lacks_stripe(const UploadKey& upload, const PieceRecord& header);  // although it waits here
+  void set_stripe(const UploadKey& upload, const std::vector<PieceRecord>& headers, std::uint64_t stripe);
+  void void_stripe(const UploadKey& upload, std::uint64_t stripe);
+  std::vector<std::uint64_t> stripes(const UploadKey& upload) const;
+
  private:
   struct FileState {
     std::string path;
@@ -74,6 +87,7 @@ class StagedPieces {
     File file;  // none once it is absorbed
     Bytes offset;
     std::uint64_t checksum;
+    std::uint64_t stripe = 0;
   };
   struct Part {
     std::map<Key, Slot> slots;
@@ -84,6 +98,7 @@ class StagedPieces {
     std::map<Index, Part> parts;
     Index pieces = 0;
     std::vector<std::pair<File::weak_type, Bytes>> files;
+    std::map<std::uint64_t, Index> stripes;  // that are not void: how many of their pieces still wait
   };
 
   static Key key_of(const PieceRecord& record);
@@ -100,6 +115,7 @@ class StagedPieces {
   void await_loading();
 
   Disk& disk_;
+  const OnSpent on_spent_;
   std::vector<std::string> unused_files_;
   std::vector<File::weak_type> in_memory_;
   Signal changed_;

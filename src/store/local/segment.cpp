@@ -23,30 +23,6 @@ Bytes header_size(Bytes frame_size, Bytes piece_size) {
   return piece_size >= kLargePiece ? kPageSize : frame_size;
 }
 
-std::string frame(const google::protobuf::Message& message, std::uint64_t seed) {
-  std::string bytes = std::string(kPrefixSize, '\0') + stamped({});
-  message.AppendToString(&bytes);
-  FramePrefix prefix{0, Bytes(bytes.size()) - kPrefixSize};
-  std::memcpy(bytes.data(), &prefix, kPrefixSize);
-  prefix.checksum = checksum(std::string_view(bytes).substr(kChecksumSize), seed);
-  std::memcpy(bytes.data(), &prefix, kPrefixSize);
-  return bytes;
-}
-
-// The size of the frame at the start of `bytes`, if there is a sound one. Throws Failure if it is too new.
-std::optional<Bytes> unframe(std::string_view bytes, std::uint64_t seed, google::protobuf::Message& message) {
-  FramePrefix prefix{};
-  if (Bytes(bytes.size()) < kPrefixSize) return std::nullopt;
-  std::memcpy(&prefix, bytes.data(), kPrefixSize);
-  if (prefix.length <= 0 || prefix.length > Bytes(bytes.size()) - kPrefixSize) return std::nullopt;
-  const Bytes size = kPrefixSize + prefix.length;
-  if (checksum(bytes.substr(kChecksumSize, size - kChecksumSize), seed) != prefix.checksum)
-    return std::nullopt;
-  const std::string_view body = unstamped(bytes.substr(kPrefixSize, prefix.length), "A record").value();
-  if (!parse_bounded(body, message)) return std::nullopt;
-  return size;
-}
-
 bool is_sound_index(const pb::StoreSegmentIndex& index) {
   const auto is_sound_record = [](const auto& record) {
     return record.offset() >= 0 && is_sound(record.piece());
@@ -90,6 +66,29 @@ void scan(Disk& disk, const SegmentName& segment, Bytes start, Bytes size, std::
 }
 
 }  // namespace
+
+std::string frame(const google::protobuf::Message& message, std::uint64_t seed) {
+  std::string bytes = std::string(kPrefixSize, '\0') + stamped({});
+  message.AppendToString(&bytes);
+  FramePrefix prefix{0, Bytes(bytes.size()) - kPrefixSize};
+  std::memcpy(bytes.data(), &prefix, kPrefixSize);
+  prefix.checksum = checksum(std::string_view(bytes).substr(kChecksumSize), seed);
+  std::memcpy(bytes.data(), &prefix, kPrefixSize);
+  return bytes;
+}
+
+std::optional<Bytes> unframe(std::string_view bytes, std::uint64_t seed, google::protobuf::Message& message) {
+  FramePrefix prefix{};
+  if (Bytes(bytes.size()) < kPrefixSize) return std::nullopt;
+  std::memcpy(&prefix, bytes.data(), kPrefixSize);
+  if (prefix.length <= 0 || prefix.length > Bytes(bytes.size()) - kPrefixSize) return std::nullopt;
+  const Bytes size = kPrefixSize + prefix.length;
+  if (checksum(bytes.substr(kChecksumSize, size - kChecksumSize), seed) != prefix.checksum)
+    return std::nullopt;
+  const std::string_view body = unstamped(bytes.substr(kPrefixSize, prefix.length), "A record").value();
+  if (!parse_bounded(body, message)) return std::nullopt;
+  return size;
+}
 
 std::optional<SegmentName> SegmentName::parse(const std::string& file) {
   SegmentName name;

@@ -19,6 +19,10 @@ inline constexpr char kStoreFolder[] = "store";
 // Such pieces start on a page of their own, which lets the disk move them without a copy. Part of the format.
 inline constexpr Bytes kLargePiece = kMiB;
 
+std::string frame(const google::protobuf::Message& message, std::uint64_t seed);
+// The size of the frame at the start of `bytes`, if there is a sound one. Throws Failure if it is too new.
+std::optional<Bytes> unframe(std::string_view bytes, std::uint64_t seed, google::protobuf::Message& message);
+
 struct SegmentName {
   Index sequence = 0;       // orders a worker's segments by age, without a clock
   std::uint64_t nonce = 0;  // seeds the frames' checksums, so that no piece's bytes can pass for a record

@@ -17,8 +17,9 @@
 //     a dense attempt on its own matrix, or be acknowledged before its end.
 //  6. The others are promised nothing, and nearly all end in low rank. Should all go dense, they still get
 //     that room one after another, the smallest first, each from what those before it have given back. This
-//     is the banker's algorithm. So no matrix is sent twice, unless disks have shrunk or been taken by pins.
+//     is the banker's algorithm. So no matrix is sent twice, unless disks have shrunk.
 //  7. No upload is granted room that a job which waits to go dense would then lack.
+//  8. A pin gives nothing back. So it must leave every other job that room, even the one whose turn is last.
 // A job that is alone goes ahead with the room that there is.
 namespace farsolve::store {
 
