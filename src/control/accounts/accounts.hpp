@@ -17,6 +17,7 @@ struct Caller {
   bool admin = false;
   bool sends_models = false;  // even if not an admin
   double expires_at_s = 0;    // as in pb::Token
+  bool suspended = false;     // likewise
 };
 
 // One worker's copy of the users and their tokens' digests. etcd orders the changes, and the workers' looks

@@ -65,21 +65,18 @@ inline std::string log_key(const std::string& job_id, Index sequence) {
 }
 
 // Throws Failure for what decode() would refuse: nobody could then read the entry, or even replace it.
-template <class Message>
-std::string encode(const Message& message) {
-  const std::string bytes = message.SerializeAsString();
-  if (Message copy; parse_bounded(bytes, copy)) return stamped(bytes);
-  throw Failure(error(Code::invalid, "numbers must be at most {}, and text must be UTF-8", kLargestNumber));
-}
+std::string encode(const google::protobuf::Message& message);
 
 // An absent entry gives an empty message. Throws Failure.
+void decode_into(google::protobuf::Message& message, const Entry& entry);
 template <class Message>
 Message decode(const Entry& entry) {
   Message message;
-  if (!parse_bounded(unstamped(entry.value, entry.key).value(), message)) {
-    throw Failure(error(Code::corrupt, "The entry {} in etcd cannot be read.", entry.key));
-  }
+  decode_into(message, entry);
   return message;
 }
+
+// Whether encode() made the value, and it has changed since. etcd's database has no checksums of its own.
+bool is_damaged(const Entry& entry);
 
 }  // namespace farsolve::control

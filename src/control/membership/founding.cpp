@@ -279,7 +279,8 @@ void Founder::found(Claim claim, const Survey& survey, const FoundingPlan& plan,
                                 orders.imports,
                                 Electorate(plan.roster).most_absent(),
                                 survey.latest.root(),
-                                line});
+                                line,
+                                root.doubt()});
     root.mutable_items()->Add(items.begin(), items.end());
   }
   for (const auto& [name, record] : plan.roster) {

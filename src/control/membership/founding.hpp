@@ -18,6 +18,7 @@ struct Inheritance {
   Index most_lost;                     // the workers that one covered fault can take
   const pb::Root& earlier;
   const Line& line;
+  const pb::Doubt& doubt;  // the new generation's, or an empty one
 };
 
 // Whether an attempt has failed only because it met another founding, which ends by itself.

@@ -8,9 +8,10 @@ namespace farsolve::control {
 
 // What the operator allows with `farsolve recover`.
 struct Orders {
-  Names without = {};  // are given up, unless they answer
-  bool force = false;  // so are all that do not answer, and all that nobody remembers
-  Names imports = {};  // were given up, and are taken in with their records
+  Names without = {};      // are given up, unless they answer
+  bool force = false;      // so are all that do not answer, and all that nobody remembers
+  Names imports = {};      // were given up, and are taken in with their records
+  std::string token = {};  // the digest of the one that gives the orders
 
   bool empty() const { return without.empty() && !force && imports.empty(); }
 };
@@ -27,6 +28,7 @@ struct Survey {
   pb::Standing latest;  // of the answers, but not of an import; whole
   // etcd's keys are a part of the history of `latest`'s generation, or of a later one.
   bool hints_are_current = false;
+  std::map<Ballot, Roster> rosters;  // by root, if disks of several histories answer
 };
 
 // By its root, and then by its roster.
@@ -44,7 +46,11 @@ struct FoundingPlan {
   Names intact;     // those of them that can have forgotten nothing, for all that is known
   Names absent;     // or there with a stranger's disk, and not given up by an operator
   Names emptied;    // witnesses with empty disks, if their former ones may know what no other does
-  Roster electors;  // whose promises and acceptances count
+  // If the operator does without workers that may know what no witness does: those of them that are known.
+  std::optional<Names> unheard;
+  Index most_lost = 0;  // of the earlier roster, by one covered fault
+  Names unread;         // whose disks may have records that no witness has
+  Roster electors;      // whose promises and acceptances count
   bool needs_all_intact = false;
   Roster roster;  // of the new generation
 };

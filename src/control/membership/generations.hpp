@@ -57,6 +57,8 @@ class Generations {
   void take_part_in_foundings();
   void keep_room_for(Index records) { file_.keep_room_for(records + std::ssize(registry_.workers())); }
   [[noreturn]] void keep_saving(Seconds interval);
+  // The cluster serves now. See Standing.served_at_s.
+  void note_service();
 
   // These never wait.
   Ballot current() const { return fence_.ballot; }  // or 0
