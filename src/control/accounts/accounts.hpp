@@ -60,6 +60,7 @@ class Accounts {
   // Of those among them that answer.
   std::map<std::string, pb::Accounts> copies_of(const std::function<bool(const Member&)>& is_asked);
   std::optional<Caller> recognise_without_generation(std::string_view token);
+  void hear_of_revocations();
   void adopt(const pb::Accounts& accounts);
   Status save();
   void rewrite(const std::function<void(pb::Accounts&)>& edit,
@@ -86,7 +87,8 @@ class Accounts {
   Ballot read_in_ = 0;  // the generation of the latest that succeeded
   Semaphore comparing_{1};
   pb::Accounts latest_of_all_;
-  std::optional<Instant> compared_at_;
+  std::optional<Instant> compared_at_, asked_voters_at_;
+  Instant started_at_;
   std::vector<Rpc::Registration> services_;
   Scope scope_;
 };

@@ -87,6 +87,7 @@ class Generations {
   const Member& self_;
   Signal& changed_;
   StandingFile file_;
+  std::unique_ptr<KeyValue> paced_;
   FencedEtcd believed_;
   Fence fence_;  // never of a ballot below this worker's promise
   // As last seen.
