@@ -19,6 +19,7 @@ struct Inheritance {
   const pb::Root& earlier;
   const Line& line;
   const pb::Doubt& doubt;  // the new generation's, or an empty one
+  std::vector<pb::EndedShare> ended_shares = {};
 };
 
 // Whether an attempt has failed only because it met another founding, which ends by itself.

@@ -41,6 +41,8 @@ class Generations {
   // old.
   Status anchor_lasting(const Entry& hint, const std::string& key,
                         const std::function<bool(const Entry&)>& is_decided, const Store& store);
+  // Returns once every later generation will know of it, even if the disks are full.
+  Status anchor(const pb::EndedShare& share);
 
   // Makes full members of the latecomers, once the earlier workers have saved a roster that has them.
   Status count_latecomers();
