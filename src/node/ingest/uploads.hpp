@@ -53,6 +53,7 @@ struct Sender {
   bool is_whole = false;
   std::string origin = {};    // see Origin
   bool was_admitted = false;  // by an earlier request with admit_only
+  bool is_anonymous = false;  // it knows nothing of origins, so its numbers may be anybody's
 };
 
 // What a request says of the upload that it is for.
