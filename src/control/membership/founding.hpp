@@ -20,6 +20,7 @@ struct Inheritance {
   const Line& line;
   const pb::Doubt& doubt;  // the new generation's, or an empty one
   std::vector<pb::EndedShare> ended_shares = {};
+  double served_at_s = 0;  // when the cluster last served, or a little earlier; zero if nobody knows
 };
 
 // Whether an attempt has failed only because it met another founding, which ends by itself.
