@@ -32,6 +32,8 @@ class Generations {
 
   // etcd, within the generation that this worker has joined. Without one, calls fail with unavailable.
   KeyValue& believed() { return believed_; }
+  // Whatever history the voters have, even without a quorum. It proves nothing.
+  Result<Outcome> peek_unfenced(const Read& read) { return etcd_.peek_without_quorum({read}); }
   // Runs `store`, which may throw Failure, if the entry at `key` passes the test. Returns once every later
   // generation will find what that has put on the workers' disks, and the present roster.
   using Store = std::function<void(Ballot generation, const Entry& entry)>;
