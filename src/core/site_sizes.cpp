@@ -3,10 +3,6 @@
 namespace farsolve {
 namespace {
 
-// A block's fragments are in memory all at once, so those of the largest may come to only so many times its
-// size. That takes a few workers beyond the minority: 132 of 256 in all.
-constexpr Index kFattestCode = 32;
-
 bool has_site_to_spare(const SiteSizes& sizes) { return sizes.size() > 2; }
 
 }  // namespace
@@ -21,9 +17,7 @@ Status check_site(const SiteSizes& sizes, const std::string& site) {
   if (sizes.size() < 2) return {};  // no job is taken there at all
   Index all = 0;
   for (const auto& [name, size] : sizes) all += size;
-  const Index minority = (all - 1) / 2;
-  Index least = minority + 1;
-  while (has_site_to_spare(sizes) && least - 2 > kFattestCode * (least - minority)) ++least;
+  const Index least = (all - 1) / 2 + 1;
   if (!sizes.contains(site) || all - sizes.at(site) >= least) return {};
   return error(
       Code::invalid,

@@ -28,9 +28,7 @@ Status Store::open() {
   return {};
 }
 
-Status Store::check_enough_live(Bytes block_size) {
-  return store::check_enough_live(block_size, *parts_->peers.confirmed_cluster_map());
-}
+Status Store::check_enough_live() { return store::check_enough_live(*parts_->peers.confirmed_cluster_map()); }
 
 Status Store::for_whole_cluster(const std::function<void()>& body) {
   return capture([&] {

@@ -31,8 +31,8 @@ class Store {
   // Reads what the disk holds, then serves it.
   Status open();
 
-  // Fails with unavailable, and says why, if too few workers or sites are live to put a block of this size.
-  Status check_enough_live(Bytes block_size);
+  // Fails with unavailable, and says why, if too few workers or sites are live to put a block.
+  Status check_enough_live();
   // This worker may not have heard of all the others yet. So whatever a client will be told is safe is put or
   // protected in `body`, which runs again if the cluster turns out to be larger. It may throw Failure.
   Status for_whole_cluster(const std::function<void()>& body);

@@ -294,7 +294,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
         .value();
     if (sender.dense) check_exposure(shape, pb::FP32, members_.workers(), store_, settings_).value();
     if (!fresh.matrix().has_computed()) check_part_count(shape.parts()).value();
-    store_.check_enough_live(shape.parts().size(0)).value();
+    store_.check_enough_live().value();
   });
   if (!admitted) {
     // What was acknowledged stays so, even if it would be refused today.

@@ -90,7 +90,7 @@ class Round {
     std::vector<std::vector<store::Holding>> stored;
     side_by_side([&] { store_.quorum_inventory(upload_.bucket(), {}).value(); },
                  [&] { stored = stored_versions(store_, upload_.bucket(), upload_.parts, expected_); });
-    store_.check_enough_live(upload_.parts.size(0)).value();
+    store_.check_enough_live().value();
     return std::ranges::any_of(gaps_.parts,
                                [&](Index part) { return stored[part].size() > stored_[part].size(); });
   }

@@ -117,7 +117,7 @@ void PieceParity::spread(const UploadKey& upload, const std::vector<PieceRecord>
   Buffer bytes;
   offload(Lane::io, [&] { bytes = PieceRecord::join(records); });
   const store::ClusterMap cluster_map(directory_.workers());
-  store::check_enough_live(bytes.size(), cluster_map).value();
+  store::check_enough_live(cluster_map).value();
   const Index tolerance = cluster_map.wanted_tolerance();
   pb::StripeFragment stripe;
   stripe.set_upload(upload.name());

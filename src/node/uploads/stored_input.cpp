@@ -354,7 +354,7 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
     store.reconsider(shared.bucket()), store.reconsider(shared.manifest().bucket());
   StoredInput input;
   const Status secured = store.for_whole_cluster([&] {
-    store.check_enough_live(submission.shape.parts().size(0)).value();
+    store.check_enough_live().value();
     InputCheck check(store, directory, submission, redundancy);
     const auto secure_matrix = [&] {
       submission.matrix_of.empty() ? check.secure_own_matrix() : check.secure_shared_matrix(shared);

@@ -11,8 +11,6 @@ using Workers = std::vector<const Member*>;
 constexpr Bytes kSmallFragment = 4 * kKiB;
 // Fragments that come to no more than this are cheap, whatever multiple of their block they are.
 constexpr Bytes kCheapParity = 4 * kMiB;
-// A block's fragments are all in memory at once.
-constexpr Bytes kMostParity = 512 * kMiB;
 
 // Fractions of 2^64. Multiples of an irrational fall evenly whatever the indices' stride, and
 // `index % workers` does not: a site sees only every fourth index.
@@ -126,8 +124,7 @@ class Planner {
     if (needed * kMostExpansion >= width) return true;
     if (parity <= std::max(kCheapParity, width * kSmallFragment) && 2 * width > cluster_map_.width())
       return true;
-    const bool few_are_live = cluster_map_.tolerance_for(Purpose::repair) < tolerance_;
-    return few_are_live && parity <= kMostParity;
+    return cluster_map_.tolerance_for(Purpose::repair) < tolerance_;  // few are live
   }
 
   // Completes whichever code costs least: one that workers already hold, or a new one.
@@ -215,16 +212,11 @@ std::vector<Member> usual_homes(const BlockId& block, const ClusterMap& cluster_
   return homes;
 }
 
-Index least_live(Bytes size, const ClusterMap& cluster_map) {
-  const Index tolerance = cluster_map.wanted_tolerance();
-  Index least = tolerance + 1;
-  while (least < kCodeWidth && parity_bytes(size, least, least - tolerance) > kMostParity) ++least;
-  return least;
-}
+Index least_live(const ClusterMap& cluster_map) { return cluster_map.wanted_tolerance() + 1; }
 
-Status check_enough_live(Bytes size, const ClusterMap& cluster_map) {
+Status check_enough_live(const ClusterMap& cluster_map) {
   const Index tolerance = cluster_map.wanted_tolerance(), live = std::ssize(cluster_map.ring());
-  const Index least = least_live(size, cluster_map);
+  const Index least = least_live(cluster_map);
   if (live < least) {
     return error(
         Code::unavailable,

@@ -31,11 +31,11 @@ std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Pl
 // The worker of each site that gets the home copy, if none is named and all are usable.
 std::vector<Member> usual_homes(const BlockId& block, const ClusterMap& cluster_map);
 
-// How many workers it takes to put a block of this size.
-Index least_live(Bytes size, const ClusterMap& cluster_map);
+// How many workers it takes to put a block: one more than may be lost.
+Index least_live(const ClusterMap& cluster_map);
 
-// Fails with unavailable, and says why, if too few workers or sites are live to put a block of this size.
-Status check_enough_live(Bytes size, const ClusterMap& cluster_map);
+// Fails with unavailable, and says why, if too few workers or sites are live to put a block.
+Status check_enough_live(const ClusterMap& cluster_map);
 
 // The fragments of a block of this size, as a multiple of it. The fewer workers are live, the more.
 double parity_ratio(Bytes size, const ClusterMap& cluster_map, Purpose purpose = Purpose::put);

@@ -6,6 +6,7 @@
 #include "core/idle_buffers.hpp"
 #include "core/memory_shortage.hpp"
 #include "core/probe.hpp"
+#include "store/coding/erasure.hpp"
 #include "store/coding/plan.hpp"
 
 namespace farsolve::store {
@@ -20,6 +21,8 @@ constexpr Bytes kUploadedIfShort = 16 * kMiB;
 constexpr double kExpansion = 3;
 // ...and this much for each call.
 constexpr Bytes kMemoryPerCall = 32 * kKiB;
+// With barely a majority live, one block's fragments come to more, and are made as the others have left.
+constexpr Bytes kFragmentsAtOnce = 128 * kMiB;
 constexpr Seconds kWriteTimeout{60};
 constexpr Seconds kLongestSpread{120};
 constexpr Seconds kRetryAfter{1};
@@ -123,8 +126,7 @@ class Delivery {
   }
 
   Error failure() const {
-    if (const Status enough = check_enough_live(block_.bytes.size(), *cluster_map_); !enough)
-      return enough.error();
+    if (const Status enough = check_enough_live(*cluster_map_); !enough) return enough.error();
     if (const std::string* worker = full_worker()) {
       return error(Code::no_space, "too few workers have room for {}; {} is full", describe(block_.id),
                    *worker);
@@ -189,6 +191,12 @@ class Delivery {
     }
     if (fragments.empty()) return;
     needed_ = fragments.front().shape.needed;
+    if (const Bytes each = fragment_size(size, needed_); each * std::ssize(fragments) > kFragmentsAtOnce) {
+      probe("store.fragments_made_in_turn");
+      for (const Assignment& fragment : fragments)
+        start(*fragment.worker, {{block_.id, fragment.shape, {.size = each}}, {}});
+      return;
+    }
     std::vector<Shape> shapes;
     for (const Assignment& fragment : fragments) shapes.push_back(fragment.shape);
     std::vector<LoadedPiece> pieces;
@@ -240,6 +248,14 @@ class Delivery {
   }
 
   Status write(Transfer& transfer) {
+    Semaphore::Permit turn;
+    if (LoadedPiece& loaded = transfer.loaded; loaded.bytes.size() < loaded.piece.label.size) {
+      turn = fragment_memory_.acquire(loaded.piece.label.size);
+      std::vector<LoadedPiece> made;
+      offload(Lane::io, [&] { made = fragments_of(block_.id, block_.bytes, {loaded.piece.shape}); });
+      loaded = made.front();
+      transfer.start = now();
+    }
     pb::StoreWrite request;
     *request.mutable_piece() = to_message(transfer.loaded.piece);
     request.set_neighbour(transfer.neighbour);
@@ -292,6 +308,7 @@ class Delivery {
   bool has_looked_around_ = false;
   Bytes sent_ = 0;
   Bytes wan_bytes_ = 0;
+  Semaphore fragment_memory_{kFragmentsAtOnce};
   Signal changed_;
   Scope scope_;
 };

@@ -162,7 +162,7 @@ TEST_F(WorkersThatAreToStop, AreAMinorityAlsoWithoutNewcomersThatAreStillJoining
 }
 
 TEST(ManyWorkersThatAreToStop, LeaveEnoughToStoreTheLargestParts) {
-  for (const auto& [all, spare] : {std::pair(64, 31), {69, 33}, {256, 124}, {1000, 484}}) {
+  for (const auto& [all, spare] : {std::pair(64, 31), {69, 34}, {256, 127}, {1000, 499}}) {
     for (const int stopping : {spare, spare + 1}) {
       std::vector<Member> before(all);
       for (int i = 0; i < all; ++i) {
@@ -176,7 +176,7 @@ TEST(ManyWorkersThatAreToStop, LeaveEnoughToStoreTheLargestParts) {
       const bool is_allowed = objection_of_new_jobs(names, before, {}).empty();
       EXPECT_EQ(is_allowed, stopping == spare) << stopping << " of " << all;
       if (is_allowed) {
-        EXPECT_TRUE(store::check_enough_live(kMaxPartBytes, store::ClusterMap(after))) << all;
+        EXPECT_TRUE(store::check_enough_live(store::ClusterMap(after))) << all;
       }
     }
   }

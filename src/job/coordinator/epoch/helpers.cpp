@@ -366,7 +366,7 @@ wire::StoreResultBlock Helpers::request_to_store() const {
 
 std::optional<pb::Blob> Helpers::store(const GetRows& get) {
   std::vector<WorkerId> storers = candidates();
-  if (storers.empty() || !services_.store.check_enough_live(store::kBlobBlockSize)) return std::nullopt;
+  if (storers.empty() || !services_.store.check_enough_live()) return std::nullopt;
   std::ranges::reverse(storers);
   const wire::StoreResultBlock common = request_to_store();
   pb::Blob blob;

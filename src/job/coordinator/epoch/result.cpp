@@ -19,7 +19,7 @@ void wait_and_say_why(JobJournal& job_journal, Seconds time, const std::string& 
 
 Result<pb::Blob> put_when_enough_are_live(store::Store& store, JobJournal& job_journal, const Columns& x) {
   for (;;) {
-    const Status enough = store.check_enough_live(std::min(x.size(), store::kBlobBlockSize));
+    const Status enough = store.check_enough_live();
     if (enough) break;
     probe("solve.result_waits_for_workers");
     wait_and_say_why(job_journal, kShortestWait,

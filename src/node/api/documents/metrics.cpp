@@ -65,7 +65,7 @@ Index spare_workers(const ClusterView& cluster) {
   for (const WorkerView& worker : cluster.workers) workers.push_back(worker.member);
   std::ranges::sort(workers, {}, &Member::name);
   const store::ClusterMap map(std::move(workers));
-  return std::ssize(map.live()) - store::least_live(kMaxPartBytes, map);
+  return std::ssize(map.live()) - store::least_live(map);
 }
 
 void add_nodes(Page& page, const ClusterView& cluster) {

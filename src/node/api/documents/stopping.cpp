@@ -197,7 +197,7 @@ std::string objection_of_new_jobs(const Names& names, const std::vector<Member>&
   }
   if (stopping == 1 || sites_away.size() == 1) return {};
   const Index minority = (counted - 1) / 2;
-  const Index needed = store::least_live(kMaxPartBytes, store::ClusterMap(workers));
+  const Index needed = store::least_live(store::ClusterMap(workers));
   const Index spare = std::min(minority, std::ssize(workers) - needed);
   const char* const remark =
       counted < std::ssize(workers) ? ", and cannot count on those that are joining" : "";

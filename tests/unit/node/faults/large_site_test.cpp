@@ -183,7 +183,7 @@ TEST(ASite, IsAllowedExactlyIfTheOthersCanStoreTheLargestBlockWithoutIt) {
                            .live = i >= large});
       }
       EXPECT_EQ(check_site(site_sizes(workers), "large").ok(),
-                store::check_enough_live(kMaxPartBytes, store::ClusterMap(workers)).ok())
+                store::check_enough_live(store::ClusterMap(workers)).ok())
           << large << " of " << all;
     }
   }

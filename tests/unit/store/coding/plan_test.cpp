@@ -100,7 +100,7 @@ TEST(Plan, KeepsThePromiseWhoeverDrainsWhileAMinorityIsDown) {
     for (Member& member : members) member.draining = random() % 10 < tenths;
     for (Index down = trial % 2 * minority; down > 0; --down) members[random() % count].live = false;
     const ClusterMap cluster_map(members);
-    ASSERT_TRUE(check_enough_live(16 * kMiB, cluster_map)) << "trial " << trial;
+    ASSERT_TRUE(check_enough_live(cluster_map)) << "trial " << trial;
     const Placement held = planned(request(trial, 4), {}, cluster_map);
     for (Member& member : members) member.draining = false;
     const ClusterMap as_it_is(members);
