@@ -222,11 +222,21 @@ void Cluster::stop(const Words& names) {
   for (const Node* node : find(names)) {
     if (node->processes) ::kill(node->processes->leader(), SIGTERM);
   }
-  const auto runs = [](const Node* node) { return node->processes && !node->processes->leader_ended(); };
-  const auto deadline = std::chrono::steady_clock::now() + kTimeToStop;
-  while (std::ranges::any_of(find(names), runs) && std::chrono::steady_clock::now() < deadline)
-    std::this_thread::sleep_for(Seconds(0.01));
+  await_each(names, [](const ProcessGroup& group) { return group.leader_ended(); });
   kill(names);
+}
+
+// A node's other threads run on until the one that got the signal has a core.
+void Cluster::pause(const Words& names) {
+  signal(names, SIGSTOP);
+  await_each(names, [](const ProcessGroup& group) { return group.leader_stopped() || group.leader_ended(); });
+}
+
+void Cluster::await_each(const Words& names, bool (*is_done)(const ProcessGroup&)) {
+  const auto lags = [&](const Node* node) { return node->processes && !is_done(*node->processes); };
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToStop;
+  while (std::ranges::any_of(find(names), lags) && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(Seconds(0.001));
 }
 
 void Cluster::restart(const Words& names, const Words& environment) {

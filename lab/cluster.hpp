@@ -52,6 +52,7 @@ class Cluster {
 
   // Each acts on all the named nodes at once, or on none if a name is unknown.
   void stop(const Words& names);
+  void pause(const Words& names);
   void kill(const Words& names);
   void restart(const Words& names, const Words& environment);
   void wipe(const Words& names);
@@ -84,6 +85,7 @@ class Cluster {
   void equip_worker(Node& worker);
   void start(Node& node);
   std::vector<Node*> find(const Words& names);
+  void await_each(const Words& names, bool (*is_done)(const ProcessGroup&));
 
   const std::filesystem::path folder_;
   const ClusterSpec spec_;

@@ -76,7 +76,7 @@ class Keeper {
     if (verb == "kill") return cluster_->kill(names);
     if (verb == "restart") return cluster_->restart(names, request.value("environment", Words()));
     if (verb == "wipe") return cluster_->wipe(names);
-    if (verb == "pause") return cluster_->signal(names, SIGSTOP);
+    if (verb == "pause") return cluster_->pause(names);
     if (verb == "resume") return cluster_->signal(names, SIGCONT);
     if (verb == "cut") return cluster_->wan().cut(cut_of(names, request));
     if (verb == "heal") return cluster_->heal();

@@ -4,7 +4,6 @@ Every request is recorded, and `verify` checks the record against all the promis
 """
 
 import itertools
-import os
 import random
 import signal
 import time
@@ -23,7 +22,7 @@ from farsolve_audit.injector import is_whole
 from farsolve_audit.load import Load, race
 from farsolve_audit.storm import storm
 from farsolve_audit.trial import ON_ALL_SITES, Trial, is_factoring
-from farsolve_lab import Json, holds, wait_until
+from farsolve_lab import Json, holds, processes, wait_until
 
 Victim = Callable[[Json], str]
 SITES = ["site1", "site2", "site3", "site4"]
@@ -54,7 +53,7 @@ def strike_in_phase(trial: Trial, phase: str, number: signal.Signals, victim_of:
 def send(trial: Trial, number: signal.Signals) -> Callable[[str], None]:
     """Signals a worker sooner than `farsolve local` could."""
     pids = {node.name: node.pid for node in trial.cluster.nodes("worker") if node.pid}
-    return lambda name: os.kill(pids[name], number)
+    return lambda name: processes.strike(pids[name], number)
 
 
 # Crashes

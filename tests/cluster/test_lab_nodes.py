@@ -10,7 +10,7 @@ import pytest
 from common import Example, NewCluster
 
 from farsolve_lab import Cluster, Json, Running, farsolve, program, wait_until
-from farsolve_lab.processes import process_group
+from farsolve_lab.processes import process_group, strike
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -45,6 +45,22 @@ def test_uneven_sites_are_ready_when_up_returns_and_take_another_worker(new_clus
     assert cluster.workers("site4")[-1] == added
     wait_until(lambda: added in live_workers(cluster), "the new worker to join")
     assert cluster.ask("cluster", via=added)["quorum"]
+
+
+def test_no_thread_runs_once_a_pause_has_returned(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=2)
+    pid = pid_of(cluster, "worker1")
+    core = min(os.sched_getaffinity(0))
+    os.sched_setaffinity(pid, {core})  # of the thread that gets the signal
+    os.setpriority(os.PRIO_PROCESS, pid, 10)
+    with subprocess.Popen(["taskset", "-c", str(core), "sha256sum", "/dev/zero"]) as rival:
+        try:
+            for pause in 5 * [lambda: strike(pid, signal.SIGSTOP), lambda: cluster.pause("worker1")]:
+                pause()
+                assert ") T " in Path(f"/proc/{pid}/stat").read_text()
+                cluster.resume("worker1")
+        finally:
+            rival.kill()
 
 
 def test_faults_hit_a_voter_and_its_etcd_together(new_cluster: NewCluster) -> None:

@@ -2,10 +2,13 @@
 
 import os
 import re
+import signal
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+
+from .waiting import wait_until
 
 
 @dataclass(frozen=True)
@@ -23,6 +26,20 @@ def process_group(leader: int) -> list[Process]:
             if int(group) == leader and state != "Z":
                 members.append(Process(int(folder.name), stopped=state == "T"))
     return members
+
+
+def strike(pid: int, number: signal.Signals) -> None:
+    """After SIGSTOP, waits for the stop: the other threads run on until the one that got it has a core."""
+    def has_stopped(thread: Path) -> bool:
+        with suppress(OSError):
+            return (thread / "stat").read_text().rpartition(")")[2].split()[0] in "TZX"
+        return True
+
+    os.kill(pid, number)
+    if number == signal.SIGSTOP:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            wait_until(lambda: all(map(has_stopped, Path(f"/proc/{pid}/task").iterdir())),
+                       f"process {pid} to stop", every_s=0.001)
 
 
 def peak_resident_bytes(pid: int | None) -> int:
