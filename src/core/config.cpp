@@ -133,6 +133,16 @@ Credentials credentials(const toml::table& table) {
   return {text(table, "ca"), text(table, "certificate"), text(table, "key")};
 }
 
+// The `init` of formats 1 and 2 wrote out every default, and that of format 3 kept them. Nobody chose those.
+void drop_earlier_defaults(const toml::table& written, Settings& settings) {
+  constexpr std::size_t kSettingsOfFormat1 = 28;
+  const bool has_earlier_sketches = settings.sketch_from_n == 60'000;
+  if (written.size() < kSettingsOfFormat1 || (written.contains("run_models") && !has_earlier_sketches))
+    return;
+  if (has_earlier_sketches) settings.sketch_from_n = Settings().sketch_from_n;
+  if (settings.max_running_jobs == 8) settings.max_running_jobs = Settings().max_running_jobs;
+}
+
 NodeConfig node_config(const toml::table& root) {
   refuse_other_keys(root, {"name", "site", "role", "data_dir", "address", "api_address", "voters", "settings",
                            "tls", "admin_token_sha256"});
@@ -149,6 +159,7 @@ NodeConfig node_config(const toml::table& root) {
   if (root.contains("settings")) {
     if (!root["settings"].is_table()) refuse("'settings' must be a table");
     for (const auto& [key, value] : *root["settings"].as_table()) set(config.settings, key.str(), value);
+    drop_earlier_defaults(*root["settings"].as_table(), config.settings);
   }
   if (root["tls"].is_table() && config.settings.encrypt) config.tls = credentials(*root["tls"].as_table());
   return config;
@@ -157,6 +168,16 @@ NodeConfig node_config(const toml::table& root) {
 toml::table table_of(const Settings& settings) {
   toml::table table;
   each_setting(settings, [&](std::string_view key, auto value, double) { table.insert(key, value); });
+  return table;
+}
+
+// A default that is written out would outlast an upgrade. The worker's share of its machine is there to be
+// edited.
+toml::table table_to_write(const Settings& settings) {
+  toml::table table = toml::parse(fmt::to_string(fmt::join(assignments_of(settings), "\n")));
+  table.insert("threads", settings.threads);
+  table.insert("memory_mb", settings.memory_mb);
+  table.insert("disk_mb", settings.disk_mb);
   return table;
 }
 
@@ -195,7 +216,7 @@ std::string to_toml(const NodeConfig& config) {
                      {"address", config.address},
                      {"api_address", config.api_address},
                      {"admin_token_sha256", config.admin_token_sha256},
-                     {"settings", table_of(config.settings)},
+                     {"settings", table_to_write(config.settings)},
                      {"voters", voters}}
       << '\n';
   if (const auto& [ca, certificate, key] = config.tls; !ca.empty()) {

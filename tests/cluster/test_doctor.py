@@ -44,7 +44,7 @@ def test_each_bad_machine_is_named_for_its_own_trouble(new_cluster: NewCluster) 
     assert all(rate > 0 for link in sound["links"] for rate in (link["round_trip_s"], link["bytes_per_s"]))
 
     config = Path(cluster.node("worker2").config)
-    config.write_text(config.read_text().replace("own_kernels = 1", "own_kernels = 0"))
+    config.write_text(config.read_text().replace("[settings]", "[settings]\nown_kernels = 0"))
     preload(cluster, "worker2", BUILT / "slow_calls.so")
     ahead_s = sound["workers"][2]["certificate_expires_at_s"] - time.time() - 3 * DAY_S
     preload(cluster, "worker3", FAKETIME, FAKETIME=f"+{ahead_s:.0f}", FAKETIME_DONT_FAKE_MONOTONIC=1)

@@ -123,10 +123,15 @@ def test_the_references_are_what_scripts_reference_would_write() -> None:
 
 def test_the_page_of_settings_has_each_one_with_its_default(scratch: Path) -> None:
     (scratch / "inventory.toml").write_text('data_dir = "/data"\n[sites]\na = ["a"]\nb = ["b"]\nc = ["c"]\n')
-    subprocess.run([program(), "init", "inventory.toml", "plan"], cwd=scratch, check=True)
-    defaults = tomllib.loads((scratch / "plan/nodes/worker1.toml").read_text())["settings"]
     rows = re.findall(r"^\| `(\w+)` \| ([\d.]+) \|", (ROOT / "docs/settings.md").read_text(), re.MULTILINE)
-    assert {name: float(default) for name, default in rows} == defaults | {"founding_workers": 0}
+    init = [program(), "init", "inventory.toml", "plan"]
+    refusal = subprocess.run([*init, "--set=none=1"], cwd=scratch, capture_output=True, text=True).stderr
+    assert set(dict(rows)) == set(refusal.strip().partition("the settings are ")[2].split(", "))
+    subprocess.run([*init, *(f"--set={name}={default}" for name, default in rows)], cwd=scratch, check=True)
+    subprocess.run([*init[:-1], "plain"], cwd=scratch, check=True)
+    stated, plain = (tomllib.loads((scratch / folder / "nodes/worker1.toml").read_text())["settings"]
+                     for folder in ("plan", "plain"))
+    assert stated == plain
 
 
 def run_in_shell(block: Block, monkeypatch: pytest.MonkeyPatch, state: Path) -> None:

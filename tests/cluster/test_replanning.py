@@ -1,5 +1,6 @@
 """`farsolve init` keeps what it was not asked to change."""
 
+import re
 import shutil
 import tomllib
 
@@ -128,6 +129,27 @@ def test_a_users_file_does_not_have_the_plan(cluster):
     assert "endpoints" in user.config.read_text() and "data_dir" not in user.config.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="init writes out every default")
 def test_a_default_is_not_written_so_that_an_upgrade_can_change_it(scratch):
     assert "max_running_jobs" not in plan(scratch / "old", SITES)["e1", "worker"]["settings"]
+
+
+WRITTEN_BY_FORMAT_2 = """
+authenticate=1 batch_bytes=12582912 cache_retention_s=86400.0 chunk_bytes=524288 defer_parity_from_n=8000
+defer_parity_s=900.0 disk_mb=0 encrypt=1 failure_timeout_s=3.5 founding_workers=2 hang_timeout_s=30.0
+least_move_gain=0.1 least_paused_share=0.02 least_slabs=1 lend_tiles=1 low_rank_from_n=4000
+max_lost_work_s=600.0 max_running_jobs=8 memory_mb=0 most_vector_bits=512 one_site_up_to_n=0
+own_kernels=1 ring_size=0 sketch_from_n=60000 stall_timeout_s=600.0 threads=1 twins=1
+upload_expiry_s=3600.0
+""".replace(" ", "\n")
+
+
+@pytest.mark.parametrize("written, kept", [
+    (WRITTEN_BY_FORMAT_2, None), (WRITTEN_BY_FORMAT_2 + "run_models=1", None),
+    (WRITTEN_BY_FORMAT_2.replace("jobs=8", "jobs=3"), 3), ("max_running_jobs=8", 8)],
+    ids=["format-2", "kept-by-format-3", "chosen-then", "chosen-now"])
+def test_an_earlier_releases_default_is_no_choice(scratch, written, kept):
+    plan(scratch / "old", SITES)
+    file = scratch / "old/nodes/worker1.toml"
+    file.write_text(re.sub(r"\[settings\][^[]*", f"[settings]\n{written}\n", file.read_text()))
+    settings = plan(scratch / "old", SITES)["e1", "worker"]["settings"]
+    assert settings.get("max_running_jobs") == kept and "sketch_from_n" not in settings
