@@ -1144,6 +1144,7 @@ components:
         group: {$ref: "#/components/schemas/Group"}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
         acknowledged: {type: boolean, description: "It is saved. A large job may start, and even end, before that."}
+        rhs_start_sha256: {type: string, nullable: true, description: "Of b's first part, so that a client can keep x from replacing the file of b."}
         input_sha256: {type: string, nullable: true, description: "Names A, b and the transposition, from the commit on."}
         takes_parts: {type: boolean, description: As in the plan.}
         parts_requested_at_s: {type: number, description: As in the acknowledgement.}

@@ -5,6 +5,9 @@
 #include "cli/session.hpp"
 #include "client/formats/signatures.hpp"
 #include "client/jobs.hpp"
+#include "client/rows/complex_rows.hpp"
+#include "client/rows/rows_digest.hpp"
+#include "store/coding/block.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -21,6 +24,21 @@ void status(Invocation& invocation, const Options& options) {
   print_outcome(invocation, job, job_report(job));
 }
 
+// Nothing else tells the job's loads from an earlier x, which may be replaced.
+bool holds_b_of(const Json& job, const std::string& name) {
+  const std::unique_ptr<const client::RowSource> present =
+      client::open_array(name, client::Wanted::rhs).value();
+  const client::ComplexRows as_complex(*present);
+  const client::RowSource& loads = client::result_dtype(job) == pb::COMPLEX128 ? as_complex : *present;
+  const Index width = loads.numbers_per_row();
+  std::vector<double> start(width *
+                            std::min(loads.rows(), ceil_div(store::kBlobBlockSize, width * kNumberBytes)));
+  loads.read(0, start);
+  return job.at("rhs_start_sha256") ==
+             to_hex(sha256(client::bytes_of(start).substr(0, store::kBlobBlockSize))) &&
+         job.at("result_sha256") != client::digest_of_rows(loads);
+}
+
 void result(Invocation& invocation, const Options& options) {
   if (options.group) return write_results_of_group(invocation, *options.group, options.output);
   client::ArrayWriter output(options.output);
@@ -33,6 +51,8 @@ void result(Invocation& invocation, const Options& options) {
     throw Failure(error(Code::unavailable, "job {0} is {1}, and has no result yet; try `farsolve wait {0}`",
                         options.id, job.at("state").get<std::string>()));
   }
+  if (const auto is_b = capture([&] { return holds_b_of(job, options.output); }); is_b && is_b.value())
+    throw Failure(error(Code::invalid, "{} holds b; write x to a file of its own", options.output));
   if (job.at("state") == "solved") write_result(*cluster, job, output).value();
   report_ending(invocation, job);
 }

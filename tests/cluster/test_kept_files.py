@@ -97,3 +97,14 @@ def test_an_outcome_gives_its_own_x_or_an_error(configured):
     assert np.array_equal(coarse[0].result(), own[0])
     with pytest.raises(farsolve.Error):
         coarse[1].result()
+
+
+def test_result_replaces_an_earlier_x_but_not_the_jobs_own_b(cluster, scratch):
+    np.savetxt("b.txt", B), np.save("waves.npy", A * (1 + 2j)), np.save("eye.npy", np.eye(N))
+    for matrix in ("A.npy", "waves.npy"):
+        job = cluster.ask("solve", matrix, "b.npy", output="x.npy")["id"]
+        before = contents(scratch)
+        assert [cluster.run("result", job, output=name).code for name in ("b.npy", "b.txt", "x.npy")] == \
+            [BAD_INPUT, BAD_INPUT, 0]
+        assert contents(scratch) == before
+    cluster.ask("result", cluster.ask("solve", "eye.npy", "b.npy", output="x.npy")["id"], output="x.npy")

@@ -185,6 +185,7 @@ Json job_document(const JobView& view) {
           {"n", job.n()},
           {"rhs_count", job.rhs_count()},
           {"rhs_is_vector", job.rhs_is_vector()},
+          {"rhs_start_sha256", job.rhs().digests().empty() ? Json() : Json(to_hex(job.rhs().digests(0)))},
           {"dtype", name_of(job.dtype())},
           {"matrix_dtype", name_of(job.matrix().dtype())},
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
