@@ -389,3 +389,9 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2076 [A load case that shared passes saved an attempt without a log](2076-a-load-case-that-shared-passes-saved-an-attempt-without-a-log.md)
 - 2077 [What the fixes since 6eb1987f cost the main job](2077-what-the-fixes-since-6eb1987f-cost-the-main-job.md)
 - 2078 [The dashboard's slow worker was not slow on a busy machine](2078-the-dashboards-slow-worker-was-not-slow-on-a-busy-machine.md)
+- 2350 [A frozen coordinator ran on for a moment](2350-a-frozen-coordinator-ran-on-for-a-moment.md)
+- 2351 [Ordinary files were refused](2351-ordinary-files-were-refused.md)
+- 2352 [An upgraded cluster kept the earlier defaults](2352-an-upgraded-cluster-kept-the-earlier-defaults.md)
+- 2353 [result replaced the job's own b](2353-result-replaced-the-jobs-own-b.md)
+- 2354 [A load case took a vector in place of n load cases](2354-a-load-case-took-a-vector-in-place-of-n-load-cases.md)
+- 2355 [Raw files and pipes ignored options](2355-raw-files-and-pipes-ignored-options.md)

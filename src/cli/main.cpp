@@ -113,5 +113,6 @@ int run(int argc, char** argv) {
 int main(int argc, char** argv) {
   farsolve::cli::occupy_standard_streams();
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   return farsolve::cli::final_exit_code(farsolve::cli::run(argc, argv));
 }

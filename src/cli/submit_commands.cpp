@@ -45,7 +45,7 @@ struct Input {
     } else if (own_matrix) {
       a = client::open_array(options.files.front(), Wanted::matrix).value();
     }
-    const bool is_apart = options.files.size() == 2 && !name_one_file(options.files[0], options.files[1]);
+    const bool is_apart = options.files.size() != 2 || !name_one_file(options.files[0], options.files[1]);
     if (!options.files.empty())
       b = client::open_array(options.files.back(), is_apart ? Wanted::rhs_apart : Wanted::rhs).value();
   }

@@ -20,6 +20,7 @@ class Archive {
 
   virtual Index count() const = 0;
   virtual Member describe(Index member) const = 0;
+  // A MAT-file may show only now what type and shape the member has.
   virtual Reader open(Index member) const = 0;
 };
 
@@ -28,7 +29,7 @@ inline constexpr Index kMostMembers = 100'000;
 inline constexpr Bytes kLargestVariable = 4096 * kMiB;
 
 std::unique_ptr<Archive> open_npz(const std::string& path);
-// Of versions 5 to 7. Loads may be sparse, and are then shown with their zeros.
+// Of versions 4 to 7. Loads may be sparse, and are then shown with their zeros. A row of them is a column.
 std::unique_ptr<Archive> open_mat_file(const std::string& path, bool for_loads);
 
 // A .npz file, in memory, whose only array is that .npy file. Returns its size, and its bytes.

@@ -118,10 +118,10 @@ void serve_member(const Archive& archive) {
     reply(&member, sizeof member);
   }
   const auto chosen = receive<Index>();
-  const Bytes size = archive.describe(chosen).size;
   rewind_clock(kProcessorSecondsPerVariable);
   const Archive::Reader read = archive.open(chosen);
-  reply();
+  const Bytes size = archive.describe(chosen).size;
+  reply(&size, sizeof size);
   reply_in_pieces(size, read);
 }
 

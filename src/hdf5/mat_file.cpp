@@ -8,6 +8,7 @@
 
 #include "hdf5/archive.hpp"
 #include "hdf5/library.hpp"
+#include "hdf5/mat4_header.hpp"
 
 namespace farsolve::hdf5 {
 namespace {
@@ -21,17 +22,25 @@ struct Extent {
   bool is_compressed;
 };
 
-std::vector<Extent> extents_in(const std::string& path) {
+std::vector<Extent> extents_in(const std::string& path, bool is_version_4) {
   std::ifstream file(path, std::ios::ate);
   const Bytes end = file.tellg();
   const bool big_endian = file.seekg(kHeaderSize - 2).get() == 'M';
   std::vector<Extent> extents;
-  Bytes at = kHeaderSize;
-  for (std::uint32_t tag[2]; at < end && file.seekg(at).read(reinterpret_cast<char*>(tag), kTagSize);) {
+  file.clear();
+  Bytes at = is_version_4 ? 0 : kHeaderSize;
+  for (; end - at >= kTagSize; at = extents.back().offset + extents.back().size) {
     if (std::ssize(extents) == kMostMembers) refuse("holds more than {} variables", kMostMembers);
+    std::string start(std::min(end - at, kLongestMat4Header), '\0');
+    if (!file.seekg(at).read(start.data(), std::ssize(start))) break;
+    if (is_version_4) {
+      extents.push_back({at, size_of_mat4_variable(start).value_or(end + 1), false});
+      continue;
+    }
+    std::uint32_t tag[2];
+    std::memcpy(tag, start.data(), sizeof tag);
     for (std::uint32_t& word : tag) word = big_endian ? __builtin_bswap32(word) : word;
     extents.push_back({at + kTagSize, tag[1], tag[0] == MAT_T_COMPRESSED});
-    at += kTagSize + tag[1];
   }
   if (at != end) refuse("is a MAT-file that is truncated or damaged");
   return extents;
@@ -55,14 +64,33 @@ bool has_its_checksum(const std::string& path, const Extent& extent) {
 }
 
 matio_classes class_of_entries(const matvar_t& variable) {
-  return variable.class_type == MAT_C_SPARSE ? MAT_C_DOUBLE : variable.class_type;
+  if (variable.class_type != MAT_C_SPARSE) return variable.class_type;
+  return variable.data_type == MAT_T_SINGLE ? MAT_C_SINGLE : MAT_C_DOUBLE;
+}
+
+// Numbers that were stored as floats are shown as such, so that they count as rounded.
+void narrow_in_place(void* doubles, std::size_t count) {
+  for (std::size_t k = 0; k < count; ++k) {
+    const auto number = float(static_cast<const double*>(doubles)[k]);
+    std::memcpy(static_cast<char*>(doubles) + k * sizeof number, &number, sizeof number);
+  }
+}
+
+void narrow_in_place(matvar_t& dense) {
+  const auto* const split = static_cast<const mat_complex_split_t*>(dense.data);
+  narrow_in_place(dense.isComplex ? split->Re : dense.data, dense.nbytes / sizeof(double));
+  if (dense.isComplex) narrow_in_place(split->Im, dense.nbytes / sizeof(double));
+  dense.class_type = MAT_C_SINGLE;
 }
 
 // A sparse matrix's numbers stay in the type that they were stored in.
 std::optional<double> number_at(const void* numbers, matio_types type, std::size_t k) {
+  constexpr std::int64_t kLargestExact = std::int64_t{1} << 53;
   switch (type) {
     case MAT_T_DOUBLE:
       return static_cast<const double*>(numbers)[k];
+    case MAT_T_SINGLE:
+      return static_cast<const float*>(numbers)[k];
     case MAT_T_INT8:
       return static_cast<const std::int8_t*>(numbers)[k];
     case MAT_T_UINT8:
@@ -73,8 +101,13 @@ std::optional<double> number_at(const void* numbers, matio_types type, std::size
       return static_cast<const std::uint16_t*>(numbers)[k];
     case MAT_T_INT32:
       return static_cast<const std::int32_t*>(numbers)[k];
+    case MAT_T_UINT32:
+      return static_cast<const std::uint32_t*>(numbers)[k];
+    case MAT_T_UINT64: {
+      const std::uint64_t number = static_cast<const std::uint64_t*>(numbers)[k];
+      return number > kLargestExact ? std::nullopt : std::optional(double(number));
+    }
     case MAT_T_INT64: {
-      constexpr std::int64_t kLargestExact = std::int64_t{1} << 53;
       const std::int64_t number = static_cast<const std::int64_t*>(numbers)[k];
       return number < -kLargestExact || number > kLargestExact ? std::nullopt : std::optional(double(number));
     }
@@ -94,7 +127,8 @@ std::vector<double> with_its_zeros(const matvar_t& variable, const std::string& 
   check(std::is_sorted(sparse.jc, sparse.jc + cols + 1) &&
         sparse.jc[cols] <= std::min(sparse.nir, sparse.ndata));
   // matio casts the imaginary parts to the type that the real parts were stored in.
-  check(parts == 1 || variable.data_type == MAT_T_DOUBLE || sparse.jc[cols] == 0);
+  check(parts == 1 || variable.data_type == MAT_T_DOUBLE || variable.data_type == MAT_T_SINGLE ||
+        sparse.jc[cols] == 0);
   const auto* const split = static_cast<const mat_complex_split_t*>(sparse.data);
   std::vector<double> numbers(rows * cols * parts);
   for (std::size_t col = 0; col < cols; ++col) {
@@ -130,8 +164,8 @@ class MatFile final : public Archive {
   MatFile(const std::string& path, bool for_loads)
       : path_(path),
         for_loads_(for_loads),
-        extents_(extents_in(path)),
-        file_(Mat_Open(path.c_str(), MAT_ACC_RDONLY), Mat_Close) {
+        file_(Mat_Open(path.c_str(), MAT_ACC_RDONLY), Mat_Close),
+        extents_(extents_in(path, file_ && Mat_GetVersion(file_.get()) == MAT_FT_MAT4)) {
     while (variables_.size() < extents_.size()) {
       if (!file_ || !variables_.emplace_back(Mat_VarReadNextInfo(file_.get()), Mat_VarFree))
         refuse("is a MAT-file that is damaged, or whose variable {} cannot be read; save only A and b",
@@ -144,10 +178,11 @@ class MatFile final : public Archive {
   // The header fills `start`.
   Member describe(Index index) const override {
     const matvar_t& variable = *variables_[index];
-    const std::span shape(variable.dims, variable.dims ? variable.rank : 0);
+    std::vector shape(variable.dims, variable.dims + (variable.dims ? variable.rank : 0));
+    if (for_loads_ && shape.size() == 2 && shape[0] == 1) std::ranges::reverse(shape);
     Member member;
     std::string_view(variable.name && *variable.name ? variable.name : "(an object)")
-        .copy(member.name.data(), member.name.size());
+        .copy(member.name.data(), member.name.size() - 1);
     const std::size_t length = member.start.size() - 10;
     fmt::format("\x93NUMPY\1{0}{1}{0}{2:<{3}}", '\0', char(length),
                 fmt::format("{{'descr': '{}', 'fortran_order': True, 'shape': ({})}}", dtype_of(variable),
@@ -162,23 +197,25 @@ class MatFile final : public Archive {
 
   Reader open(Index index) const override {
     matvar_t& variable = *variables_[index];
-    const Member member = describe(index);
-    const std::string name(member.name.begin(), std::ranges::find(member.name, '\0'));
+    const std::string name = describe(index).name.data();
     const bool is_sparse = variable.class_type == MAT_C_SPARSE;
     if (is_sparse && !for_loads_) refuse_as_sparse(name);
     if (dtype_of(variable) == "|O" || variable.class_type == MAT_C_CHAR)
       refuse("has '{}' as text, a cell, a struct or an object; save the numbers as a variable of their own",
              name);
-    const Bytes size = member.size - std::ssize(member.start), parts = variable.isComplex ? 2 : 1;
-    if (is_sparse && size > kMostSparseEntries * parts * Bytes(sizeof(double)))
-      refuse("has '{}' as a sparse matrix that is too large for b", name);
-    if (size > kLargestVariable) refuse("has '{}' with more than 4 GiB; save it with -v7.3", name);
+    const Bytes parts = variable.isComplex ? 2 : 1;
+    const bool is_widened = variable.class_type == MAT_C_DOUBLE && variable.data_type == MAT_T_SINGLE;
+    const Bytes size = checked_size(index, name);
     if ((extents_[index].is_compressed && !has_its_checksum(path_, extents_[index])) ||
         (size > 0 && (Mat_VarReadDataAll(file_.get(), &variable) != 0 || !variable.data ||
                       (!is_sparse && Bytes(variable.nbytes) * parts != size))))
       refuse("is a MAT-file in which '{}' is damaged", name);
 
-    auto filled = is_sparse && size > 0 ? with_its_zeros(variable, name) : std::vector<double>();
+    auto filled =
+        is_sparse && checked_size(index, name) > 0 ? with_its_zeros(variable, name) : std::vector<double>();
+    if (class_of_entries(variable) == MAT_C_SINGLE) narrow_in_place(filled.data(), filled.size());
+    if (is_widened && size > 0) narrow_in_place(variable);
+    const Member member = describe(index);
     // MATLAB keeps the real and the imaginary parts apart. Reads come in whole numbers.
     return [&variable, member, filled = std::move(filled),
             at = -std::ssize(member.start)](std::span<char> out) mutable {
@@ -197,10 +234,20 @@ class MatFile final : public Archive {
   }
 
  private:
+  Bytes checked_size(Index index, const std::string& name) const {
+    const matvar_t& variable = *variables_[index];
+    const Bytes size = describe(index).size - Bytes(sizeof(Member::start));
+    const Bytes entry = Bytes(Mat_SizeOfClass(class_of_entries(variable))) * (variable.isComplex ? 2 : 1);
+    if (variable.class_type == MAT_C_SPARSE && size > kMostSparseEntries * entry)
+      refuse("has '{}' as a sparse matrix that is too large for b", name);
+    if (size > kLargestVariable) refuse("has '{}' with more than 4 GiB; save it with -v7.3", name);
+    return size;
+  }
+
   const std::string path_;
   const bool for_loads_;
-  const std::vector<Extent> extents_;
   const std::unique_ptr<mat_t, int (*)(mat_t*)> file_;
+  const std::vector<Extent> extents_;
   std::vector<std::unique_ptr<matvar_t, void (*)(matvar_t*)>> variables_;
 };
 

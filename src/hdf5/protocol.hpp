@@ -15,7 +15,7 @@
 //                                  nothing to each, and again once the file is closed
 //   check FILE DATASET             replies with nothing if the file, if any, holds nothing else
 //   unpack FILE npz|mat matrix|rhs replies with the number of its arrays, and with a Member for each; is sent
-//                                  the index of one; replies with nothing, and then with its bytes in pieces
+//                                  the index of one; replies with its size, and then with its bytes in pieces
 //   pack FILE NAME                 replies with the size of a .npz of that .npy file, and with it in pieces
 namespace farsolve::hdf5 {
 

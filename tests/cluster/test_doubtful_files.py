@@ -1,6 +1,7 @@
 """A file or an option means what its writer meant, or is refused."""
 
 import struct
+import subprocess
 from pathlib import Path
 
 import farsolve
@@ -11,6 +12,8 @@ import pytest
 import scipy.io
 import scipy.sparse
 from common import BAD_INPUT, WAYWARD, new_id
+
+from farsolve_lab import issued, program
 
 N = 6
 A = np.random.default_rng(1).standard_normal((N, N)) + 9 * np.eye(N)
@@ -130,8 +133,14 @@ def test_nor_does_an_empty_first_one(loads_in):
 def test_a_square_beside_a_vector_is_taken_for_a_only_if_it_is(cluster, loads_in):
     np.savez("model.npz", load_matrix=A, vector=B)
     assert "several datasets" in str(loads_in("model.npz"))
-    cluster.ask("solve", "model.npz", "model.npz", output="x.npy")
+    job = cluster.ask("solve", "model.npz", "model.npz", output="x.npy")["id"]
     assert A @ np.load("x.npy") == pytest.approx(B)
+    assert "several datasets" in cluster.run("solve", "model.npz", matrix_of=job, output="x.npy").stderr
+    with pytest.raises(farsolve.InvalidInput, match="several datasets"):
+        farsolve.Client(cluster.config).attach(job).solve("model.npz")
+    np.savez("model.npz", K=A, vector=2 * B)
+    cluster.ask("solve", "model.npz", matrix_of=job, output="x.npy")
+    assert A @ np.load("x.npy") == pytest.approx(2 * B)
 
 
 def test_netcdf_has_gaps_in_complex_and_short_variables_too(loads_in):
@@ -190,38 +199,15 @@ def test_options_are_obeyed_or_refused(cluster, loads_in):
         cluster.ask("example", "random", 10, "plain", seed=10) | {"A": 0, "b": 0}
     for output in ("x.csv:decimal=comma", "x.csv:delimiter=semicolon", "x.csv:columns=1", "-"):
         assert cluster.run("solve", "A.npy", "b.npy", "-o", output).code == BAD_INPUT
+    B.tofile("b.bin")
+    assert "leave out" in str(loads_in("b.bin:dtype=float64,columns=2"))
+    job = new_id()
+    assert "no options" in subprocess.run(
+        [program(), "upload", f"--id={job}", "/dev/stdin:order=F", f"--n={N}", f"--run={issued(job)}"],
+        input=Path("A.npy").read_bytes(), capture_output=True,
+        env={"FARSOLVE_CONFIG": str(cluster.config)}).stderr.decode()
 
 
 @pytest.mark.parametrize("form", ["csc", "coo"])
 def test_python_takes_sparse_loads(configured, form):
     assert A @ farsolve.solve(A, scipy.sparse.csc_matrix(B[:, None]).asformat(form))[:, 0] == pytest.approx(B)
-
-
-@pytest.mark.xfail(strict=True, raises=farsolve.InvalidInput, reason="only h5py has the filter")
-def test_a_packed_dataset_may_be_compressed_with_lzf(loads_in, configured):
-    with h5py.File("A.h5", "w") as file:
-        x = farsolve.solve(file.create_dataset("A", data=A, scaleoffset=9, compression="lzf"), B)
-    assert A @ x == pytest.approx(B)
-
-
-def save_with_equals_sign():
-    with h5py.File("b.h5", "w") as file:
-        file["f=2.5/b"] = B
-
-
-def record(data):
-    return struct.pack("i", len(data)) + data + struct.pack("i", len(data))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are refused")
-@pytest.mark.parametrize("name, save", [
-    ("b.mat", lambda: scipy.io.savemat("b.mat", {"f": B})),
-    ("b.mat", lambda: scipy.io.savemat("b.mat", {"f": B[:, None]}, format="4")),
-    ("b.mat", lambda: scipy.io.savemat("b.mat", {"f": scipy.sparse.csc_matrix(B[:, None], dtype="f4")})),
-    ("b.h5:f=2.5/b", save_with_equals_sign),
-    ("b.dat:dtype=float64,records=2", lambda: Path("b.dat").write_bytes(record(b"") + record(B.tobytes()))),
-    ("numbers.txt", lambda: saved("".join(f"({load},0)\n" for load in B)))])
-def test_files_of_ordinary_programs_are_read(loads_in, name, save):
-    save()
-    loads = loads_in(name)
-    assert not isinstance(loads, str) and loads.ravel() == pytest.approx(B, rel=1e-6)

@@ -48,7 +48,7 @@ std::string path_in(const Json& request, const char* key) {
 }
 
 Wanted kind_of_b(const Json& request) {
-  if (!text(request, "matrix_of").empty() || !request["b"].contains("path")) return Wanted::rhs;
+  if (!request["b"].contains("path")) return Wanted::rhs;
   if (!request.contains("A")) return Wanted::rhs_apart;
   const bool are_together =
       request["A"].contains("path") &&

@@ -29,6 +29,9 @@ def open_dataset(dataset: Any, name: str, open_files: ExitStack) -> Source:
 
     The library also reads a large one that needs neither, which it does several times as fast."""
     shows_all = means_what_it_shows(dataset)
+    is_only_packed = not shows_all and _is_plain(dataset) and not _states_its_order(dataset)
+    if is_only_packed and dataset.compression == "lzf":
+        dataset = _without_lzf(dataset, open_files)
     path = None if shows_all and not _is_large_and_flat(dataset) else _path_in_its_file(dataset)
     if path is not None:
         order = "" if _states_its_order(dataset) else ",order=C"
@@ -40,7 +43,21 @@ def open_dataset(dataset: Any, name: str, open_files: ExitStack) -> Source:
 
 
 def means_what_it_shows(dataset: Any) -> bool:
-    return not _states_its_order(dataset) and _is_plain(dataset)
+    is_packed = dataset.scaleoffset is not None and dataset.dtype.kind == "f"
+    return not is_packed and not _states_its_order(dataset) and _is_plain(dataset)
+
+
+def _without_lzf(packed: Any, open_files: ExitStack) -> Any:
+    """Only h5py has that filter. The copy is packed alike, so its entries count as rounded."""
+    file = open_files.enter_context(sys.modules["h5py"].File(_scratch_path(open_files), "w"))
+    copy = file.create_dataset_like("copy", packed, compression=None)
+    for chunk in packed.iter_chunks():
+        copy[chunk] = packed[chunk]
+    return copy
+
+
+def _scratch_path(open_files: ExitStack) -> str:
+    return os.path.join(open_files.enter_context(tempfile.TemporaryDirectory()), "copy.h5")
 
 
 def shape_and_dtype(dataset: Any) -> tuple[tuple[int, ...], np.dtype[Any]]:
@@ -84,7 +101,6 @@ def _is_octaves(file: Any) -> bool:
 def _is_plain(dataset: Any) -> bool:
     """Numbers, all of which were written to this file."""
     if (dataset.shape is None or dataset.dtype.kind not in "biufc" or dataset.is_virtual or dataset.external
-            or (dataset.scaleoffset is not None and dataset.dtype.kind == "f")
             or NETCDF_MARKS.intersection([*dataset.attrs, *dataset.file.attrs])):
         return False
     if dataset.file.mode != "r":
@@ -137,7 +153,7 @@ def _on_disk(file: Any, open_files: ExitStack) -> str:
         file.flush()
         _share_lock(file, open_files)
         return _path_of(file)
-    path = os.path.join(open_files.enter_context(tempfile.TemporaryDirectory()), "copy.h5")
+    path = _scratch_path(open_files)
     with sys.modules["h5py"].File(path, "w") as copy:
         copy.attrs.update(file.attrs)
         for name in file:

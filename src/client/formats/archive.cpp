@@ -53,7 +53,6 @@ class Contents {
   }
 
   bool holds(std::string_view name) const { return std::ranges::count(names_, name) > 0; }
-  Bytes size_of(Index member) const { return std::max<Bytes>(0, members_[member].size); }
 
  private:
   Result<std::string> guess(Wanted wanted, Index columns, bool lacks_matrix) const {
@@ -96,8 +95,9 @@ std::shared_ptr<const ByteSource> unpack(const InputFile& file, Archive kind, co
   const Contents contents(file, helper);
   const Index chosen = contents.choose(name, wanted, columns);
   helper.send(&chosen, sizeof chosen);
-  helper.receive(nullptr, 0);
-  const auto array = std::make_shared<Scratch>(file.name(), contents.size_of(chosen));
+  Bytes size = 0;
+  helper.receive(&size, sizeof size);
+  const auto array = std::make_shared<Scratch>(file.name(), std::max<Bytes>(0, size));
   std::string piece;
   for (Bytes done = 0; done < array->size(); done += std::ssize(piece)) {
     piece.resize(std::min(hdf5::kUnpackedAtOnce, array->size() - done));

@@ -13,6 +13,7 @@
 #include "client/formats/table.hpp"
 #include "client/formats/text.hpp"
 #include "client/rows/steady_rows.hpp"
+#include "hdf5/mat4_header.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -59,7 +60,8 @@ std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile
   if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted, columns);
   const std::string start = start_of(*file);
   if (!name.is_raw() && !name.is_table() && !start.starts_with(kNpyMagic)) {
-    if (start.starts_with(kZipMark) || start.starts_with(kMatFileMark)) {
+    if (start.starts_with(kZipMark) || start.starts_with(kMatFileMark) ||
+        hdf5::size_of_mat4_variable(start)) {
       check_no_order(*file, name);
       if (start.starts_with(kZipMark) && is_scipy_sparse(*file))
         return open_scipy_sparse(*file, name, wanted, open_npy);

@@ -42,7 +42,7 @@ char mark_in(std::string_view word, std::span<const Mark> marks, std::string_vie
 void apply(std::string_view item, ArrayName& name) {
   std::string_view value = item;
   const std::string_view key = take_until(value, '=');
-  if (key == item && name.dataset.empty()) {
+  if ((key == item || item.find('/') != item.npos) && name.dataset.empty()) {
     name.dataset = item;
   } else if (key == "order" && (value == "C" || value == "F")) {
     name.by_columns = value == "F";
@@ -63,7 +63,7 @@ void apply(std::string_view item, ArrayName& name) {
     throw Failure(error(Code::invalid,
                         "'{}' is not understood; after a file's name and a colon come one dataset's name, "
                         "order=C or order=F, dtype=, shape=, offset=, records=, delimiter=, decimal= or "
-                        "columns=, with commas between them",
+                        "columns=, with commas between them. Put / before a dataset's name that has =",
                         item));
   }
 }

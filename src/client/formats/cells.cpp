@@ -101,14 +101,16 @@ std::optional<CellValue> parse_cell(std::string_view cell, char decimal_mark) {
                      : both(cell.substr(0, sign), cell.substr(sign + 1), cell[sign] == '-' ? -1 : 1);
   }
   if (in_brackets) {
-    // Fortran writes a point in each part. Without one, it may be how an accountant writes -1,250.5.
     const std::size_t comma = cell.find(',');
-    if (comma == cell.npos || cell.find('.') > comma || cell.rfind('.') < comma || decimal_mark != '.')
-      return std::nullopt;
+    if (comma == cell.npos || cell.rfind(',') != comma || decimal_mark != '.') return std::nullopt;
     return both(cell.substr(0, comma), cell.substr(comma + 1), 1);
   }
   const auto real = parse_as_shown(cell, decimal_mark);
   return real ? std::optional(CellValue{*real}) : std::nullopt;
+}
+
+bool may_be_a_debit(std::string_view cell, char decimal_mark) {
+  return unwrap(cell, '(', ')') && !cell.starts_with('-') && parse_as_shown(cell, decimal_mark);
 }
 
 bool is_word(std::string_view cell) {

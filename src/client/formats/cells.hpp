@@ -22,4 +22,7 @@ std::optional<CellValue> parse_cell(std::string_view cell, char decimal_mark);
 // Whether it is plainly no number, nor part of one, whatever the decimal mark.
 bool is_word(std::string_view cell);
 
+// Whether it is how an accountant writes a negative number, as (1,250.5) is.
+bool may_be_a_debit(std::string_view cell, char decimal_mark);
+
 }  // namespace farsolve::client

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Bytes kMarker = sizeof(std::int32_t);
 constexpr std::size_t kMostSubrecords = 1 << 22;
+constexpr Index kMostEmptyRecords = 1 << 16;        // bare zeros look like them
 constexpr Bytes kLongestSubrecord = 2'147'483'639;  // as gfortran and ifort write them
 
 // Its length stands before and after it. A record of over 2 GB has several: the first marker is negative if
@@ -27,31 +28,38 @@ std::vector<Subrecord> subrecords_of(const ByteSource& file, bool big_endian) {
   };
   std::vector<Subrecord> all;
   bool continues = false;
-  for (Bytes at = 0, before = 0, record = 0; at < file.size();) {
-    if (file.size() - at <= 2 * kMarker) return {};
+  for (Bytes at = 0, before = 0, record = 0, empty = 0; at < file.size();) {
+    if (file.size() - at < 2 * kMarker) return {};
     const Bytes head = marker_at(at), size = std::abs(head);
-    if (size == 0 || size > file.size() - at - 2 * kMarker) return {};
+    if (size > file.size() - at - 2 * kMarker) return {};
     if (marker_at(at + kMarker + size) != (continues ? -size : size)) return {};
+    if (size == 0 && ++empty > kMostEmptyRecords) return {};
     if (all.size() == kMostSubrecords)
       refuse(file, "has more than {} Fortran records; write a whole column at a time", kMostSubrecords);
     all.push_back({record += !continues, at + kMarker, size, before});
     continues = head < 0, at += size + 2 * kMarker, before += size;
   }
-  return continues ? std::vector<Subrecord>() : all;
+  const bool has_only_zeros = all.empty() || all.back().before + all.back().size == 0;
+  return continues || has_only_zeros ? std::vector<Subrecord>() : all;
 }
 
 void check_equally_long(const ByteSource& file, const std::vector<Subrecord>& subrecords) {
-  const Index first = subrecords.front().record;
-  std::vector<Bytes> sizes(subrecords.back().record - first + 1);
-  for (const Subrecord& each : subrecords) sizes[each.record - first] += each.size;
-  const auto last_alike = std::ranges::adjacent_find(sizes, std::not_equal_to());
-  if (last_alike == sizes.end()) return;
-  const Index record = first + (last_alike - sizes.begin());
+  std::vector<Subrecord> whole;
+  for (const Subrecord& each : subrecords) {
+    if (whole.empty() || whole.back().record != each.record) {
+      whole.push_back(each);
+    } else {
+      whole.back().size += each.size;
+    }
+  }
+  const auto last_alike = std::ranges::adjacent_find(whole, std::not_equal_to(), &Subrecord::size);
+  if (last_alike == whole.end()) return;
   refuse(
       file,
       "has Fortran records of different lengths: record {} has {} bytes, and record {} has {}; say which of "
       "records {} to {} hold the array, as in records=K or records=K-L",
-      record, last_alike[0], record + 1, last_alike[1], first, subrecords.back().record);
+      last_alike[0].record, last_alike[0].size, last_alike[1].record, last_alike[1].size,
+      whole.front().record, whole.back().record);
 }
 
 class Records final : public ByteSource {
@@ -97,6 +105,9 @@ std::shared_ptr<const ByteSource> fortran_records(std::shared_ptr<const ByteSour
       return each.record < chosen->first || each.record > chosen->last;
     });
   }
+  std::erase_if(subrecords, [](const Subrecord& each) { return each.size == 0; });
+  if (subrecords.empty())
+    refuse(*file, "has nothing in Fortran record {}; choose another of its {}", chosen->first, count);
   check_equally_long(*file, subrecords);
   return std::make_shared<Records>(std::move(file), std::move(subrecords));
 }

@@ -10,8 +10,8 @@
 namespace farsolve::client {
 
 // What the `chosen` records of an unformatted sequential file hold, or all of them, end to end. Null if the
-// file is not made of records. Throws Failure unless they are equally long, since they would then be several
-// things.
+// file is not made of records. Throws Failure unless those that are not empty are equally long, since they
+// would then be several things.
 std::shared_ptr<const ByteSource> fortran_records(std::shared_ptr<const ByteSource> file, bool big_endian,
                                                   std::optional<Counted> chosen);
 

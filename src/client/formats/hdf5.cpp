@@ -153,9 +153,11 @@ std::unique_ptr<RowSource> open_hdf5(std::shared_ptr<const InputFile> file, cons
   } else if (name.by_columns == false) {
     refuse(*file, "is MATLAB's or Octave's, and states its own order; leave out order=");
   }
-  if (dataset.flat_offset <= 0) return rows_of(std::make_unique<Hdf5Array>(std::move(helpers), name));
+  ArrayName upright = name;
+  if (dataset.by_columns && wanted == Wanted::rhs && dataset.size[1] == 1) upright.by_columns = false;
+  if (dataset.flat_offset <= 0) return rows_of(std::make_unique<Hdf5Array>(std::move(helpers), upright));
   // Through a helper, each byte would be copied twice more.
-  const ArrayLayout layout = layout_of(dataset, name);
+  const ArrayLayout layout = layout_of(dataset, upright);
   return open_flat(file, {layout.rounding > 0 ? Encoding::named("float32").value() : encoding_of(dataset),
                           layout.is_vector ? std::vector{layout.rows} : std::vector{layout.rows, layout.cols},
                           layout.by_columns, dataset.flat_offset});

@@ -56,18 +56,27 @@ std::unique_ptr<RowSource> open_raw(std::shared_ptr<const ByteSource> file, cons
                                     Wanted wanted, Index columns) {
   if (name.dtype.empty()) refuse(*file, "needs its dtype, as in {}:dtype=float64,order=F", file->name());
   const Encoding encoding = value_for(*file, Encoding::named(name.dtype));
-  if (name.offset && name.records) refuse(*file, "takes either offset= or records=");
-  if (const auto records = name.offset ? nullptr : fortran_records(file, encoding.big_endian, name.records))
-    file = records;
+  if (name.is_table()) refuse(*file, "is named as raw numbers; leave out delimiter=, decimal= and columns=");
+  const auto records =
+      name.offset && !name.records ? nullptr : fortran_records(file, encoding.big_endian, name.records);
+  if (records) file = records;
+  if (name.offset && name.records && name.records->first != name.records->last)
+    refuse(*file, "takes offset= with one record only");
   const Bytes offset = name.offset.value_or(0), size = std::max<Bytes>(0, file->size() - offset);
   check_is_raw(*file, offset);
   const std::vector<Index> shape = shape_of(size / encoding.entry_size(), name, wanted, columns);
   const Index cols = shape.size() == 2 ? shape[1] : 1;
-  if (double(shape[0]) * double(cols) * double(encoding.entry_size()) != double(size)) {
+  const double needed = double(shape[0]) * double(cols) * double(encoding.entry_size());
+  const bool is_placed_in_a_record =
+      name.records && name.records->first == name.records->last && name.offset && !name.shape.empty();
+  if (is_placed_in_a_record ? needed > double(size) : needed != double(size)) {
     refuse(*file,
            "has {} bytes of data, which are not {} of {}; check its dtype=, shape=ROWSxCOLUMNS and "
-           "offset=",
-           size, expected(shape, name, wanted, columns), name.dtype);
+           "offset={}",
+           size, expected(shape, name, wanted, columns), name.dtype,
+           records ? ". If one Fortran record holds several things, give records=, shape=, and as offset= "
+                     "the bytes before the array in that record"
+                   : "");
   }
   if (!name.by_columns && shape[0] > 1 && cols > 1) {
     refuse(*file,

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "client/formats/archive.hpp"
+#include "client/formats/encoding.hpp"
 #include "client/formats/signatures.hpp"
 #include "client/formats/sparse_rows.hpp"
 #include "hdf5/protocol.hpp"
@@ -57,7 +58,15 @@ std::unique_ptr<RowSource> open_scipy_sparse(const InputFile& file, const ArrayN
 
   const std::vector<Index> shape = indices("shape", kMostSparseEntries + 1);
   check(file, shape.size() == 2 && shape[0] * shape[1] > 0 && shape[0] * shape[1] <= kMostSparseEntries);
-  const auto data = open_npy(member("data"));
+  const auto stored = member("data");
+  if (const auto header = parse_npy_header(start_of(*stored));
+      header && header->shape == std::vector<Index>{0}) {
+    if (by_rows || by_columns) indices("indptr", 1);
+    return std::make_unique<SparseRows>(shape[0], shape[1],
+                                        value_for(file, Encoding::named(header->dtype)).dtype,
+                                        std::vector<SparseRows::Entry>(), 0);
+  }
+  const auto data = open_npy(stored);
   const std::vector<double> values = numbers_in(file, *data);
   const Index count = data->rows(), width = data->numbers_per_row();
   const auto side = [&](bool is_compressed, const char* dataset, Index lines) {

@@ -193,6 +193,13 @@ class Reading {
     }
   }
 
+  void check_pairs_are_complex(bool point_is_stated) const {
+    if (first_pair_.empty() || has_sure_pair_ || (point_is_stated && has_ungrouped_pair_)) return;
+    refuse(*file_, "has {}, which may be a complex number or a negative one; {}", first_pair_,
+           has_ungrouped_pair_ ? "write a minus, or if it is complex, add decimal=point to the file's name"
+                               : "write a minus, or if it is complex, a point in each part");
+  }
+
   void check_last_number_is_whole() const {
     if (!ends_in_a_number_ || !lengths_.last_is_a_stump()) return;
     refuse(*file_,
@@ -233,6 +240,12 @@ class Reading {
            "has a column {} that may only number its rows; name those that hold the numbers, as in "
            "{}:columns={}-{}, which keeps it",
            counting - counts_.begin() + 1, file_->name(), labels + 1, cols);
+  }
+
+  void note_pair(std::string_view cell) {
+    if (first_pair_.empty()) first_pair_ = fmt::format("{:?} on line {}", cell.substr(0, kMostQuoted), line_);
+    has_ungrouped_pair_ |= !may_be_a_debit(cell, '.');
+    has_sure_pair_ = !may_be_a_debit(cell, '.') && !may_be_a_debit(cell, ',');
   }
 
   void note_skipped(std::string_view heading) {
@@ -287,6 +300,7 @@ class Reading {
       row.push_back(*value);
       fractions_ += cell.find(decimal_.sign) != cell.npos;
       is_complex |= value->imaginary.has_value();
+      if (cell.starts_with('(') && !has_sure_pair_) note_pair(cell);
       const double parts[] = {value->real, value->imaginary.value_or(0)};
       hash_ = 31 * hash_ + std::hash<std::string_view>()(bytes_of(parts));
       ++numbers_;
@@ -323,6 +337,8 @@ class Reading {
   bool has_gap_ = false;                          // since rows follow that
   Index skipped_line_ = 0, numbers_skipped_ = 0;  // of the heading that begins with the most
   std::vector<FinerSplit> finer_splits_;
+  std::string first_pair_;  // in brackets, with its line
+  bool has_ungrouped_pair_ = false, has_sure_pair_ = false;
   NumberLengths lengths_;
   bool ends_in_a_number_ = false;
   std::array<Numbering, 2> leading_;
@@ -375,6 +391,7 @@ std::unique_ptr<RowSource> open_table(const ByteSource& file, const ArrayName& n
   if (name.is_list) table.check_list_begins_with_a_value();
   if (wanted == Wanted::rhs) table.check_each_heading_has_numbers();
   table.check_first_line_is_no_count();
+  table.check_pairs_are_complex(name.decimal.has_value());
   const bool is_complex = table.is_complex;
   FlatArray array{Encoding::named(is_complex ? "complex128" : "float64").value(),
                   {table.rows, table.cols - labels}};

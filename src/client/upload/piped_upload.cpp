@@ -46,7 +46,10 @@ class PipeReader {
   }
 
   UploadCounts run() {
-    if (upload_.pipe.is_raw()) {
+    const ArrayName& pipe = upload_.pipe;
+    if (pipe.is_table() || pipe.records || !pipe.dataset.empty() || (pipe.by_columns && !pipe.is_raw()))
+      refuse("takes no options for .npy arrays, and only dtype=, order= and shape= for raw numbers");
+    if (pipe.is_raw()) {
       send(raw_stretch());
       if (!at_end()) withdraw_rows(), refuse("has more than its shape says");
     }

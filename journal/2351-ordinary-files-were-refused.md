@@ -1,0 +1,13 @@
+# Ordinary files were refused
+
+Found by an independent check of the file formats.
+
+**How it showed.** Exit 2 for `savemat` of a 1-D b, of a sparse one that is not float64, or in version 4; for Fortran's `write(u) n, a` and empty records; for `f=2.5/b` in HDF5; for C++'s `(4400.5,1875)`; and for a sparse .npz of zeros. Python refused an open dataset that was both packed and compressed with lzf.
+
+**Cause.** Each reader knew only the commonest form. The brackets were refused on purpose, cell by cell, since an accountant writes -1,250.5 as `(1,250.5)`.
+
+**Fix.** Each is read. The brackets are judged for the whole file: one cell that can be no negative number settles it. Numbers that a MAT-file stores as floats are passed on as floats, so they count as rounded. An array may be part of a record only if the record, the offset and the shape are all stated, since the size then no longer shows a wrong dtype.
+
+**Test.** `test_ordinary_files.py`, with near misses that must be refused.
+
+**Cost.** A MAT-file cannot give several load cases for n = 1.
