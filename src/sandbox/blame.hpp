@@ -13,6 +13,8 @@ inline constexpr Code kProgramsFault = Code::failed;
 inline constexpr Code kMachinesFault = Code::unavailable;
 // It has instructions that this processor lacks. Another kind may have them, or none.
 inline constexpr Code kWrongProcessor = Code::invalid;
+// It was killed while it had more memory than was counted for it.
+inline constexpr Code kOutgrown = Code::no_space;
 
 inline Error machine_failure(std::string_view action, int number) {
   return error(kMachinesFault, "this machine cannot {} for a model's sandbox: {}", action,

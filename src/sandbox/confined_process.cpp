@@ -13,11 +13,22 @@ namespace farsolve::sandbox {
 namespace {
 
 constexpr std::size_t kKeptOutput = 1000;
-constexpr int kLookEveryMs = 100;
+constexpr int kLookEveryMs = 100, kLookAtMemoryEveryMs = 5;
+
+struct Resident {
+  Bytes all = 0, shared = 0;
+};
+
+Resident resident_of(pid_t id) {
+  Index mapped_pages = 0, resident_pages = 0, shared_pages = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", id)) >> mapped_pages >> resident_pages >> shared_pages;
+  return {resident_pages * kPageSize, shared_pages * kPageSize};
+}
 
 }  // namespace
 
-ConfinedProcess::ConfinedProcess(Launch what, Seconds allowance) : allowance_(allowance) {
+ConfinedProcess::ConfinedProcess(Launch what, Seconds allowance, std::optional<Bytes> most_own_size)
+    : allowance_(allowance), most_own_size_(most_own_size) {
   const Descriptor no_input = std::move(Pipe().reader), output = std::move(output_pipe_.writer);
   checked(::fcntl(output_pipe_.reader.get(), F_SETFL, O_NONBLOCK), "make a pipe");
   what.descriptors[STDIN_FILENO] = no_input.get();
@@ -74,10 +85,11 @@ Seconds ConfinedProcess::cpu_time() const {
   return Seconds(time.tv_sec + 1e-9 * time.tv_nsec);
 }
 
-Bytes ConfinedProcess::resident_size() const {
-  Index mapped_pages = 0, resident_pages = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", id_)) >> mapped_pages >> resident_pages;
-  return resident_pages * kPageSize;
+Bytes ConfinedProcess::resident_size() const { return resident_of(id_).all; }
+
+Bytes ConfinedProcess::peak_own_size() const {
+  const Resident resident = resident_of(id_);
+  return std::max(peak_own_size_.load(), resident.all - resident.shared);
 }
 
 std::string ConfinedProcess::output() const {
@@ -108,7 +120,9 @@ void ConfinedProcess::watch() {
   Seconds since{0};
   do {
     pollfd waiting{output_pipe_.reader.get(), POLLIN, 0};
-    ::poll(&waiting, 1, kLookEveryMs);
+    ::poll(&waiting, 1, most_own_size_ ? kLookAtMemoryEveryMs : kLookEveryMs);
+    peak_own_size_ = peak_own_size();
+    if (most_own_size_ && peak_own_size_ > *most_own_size_) ::kill(id_, SIGKILL);
     // In this order, time that was used under one allowance is never held against the next.
     const Seconds used = cpu_time(), allowance = allowance_;
     if (const Index renewals = renewals_; renewals != seen) seen = renewals, since = used;

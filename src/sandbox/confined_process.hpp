@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "sandbox/descriptor.hpp"
@@ -19,8 +20,8 @@ class ConfinedProcess {
     int number = 0;  // the exit status or the signal
   };
 
-  // Sets the standard streams of `what`. Throws Failure.
-  ConfinedProcess(Launch what, Seconds allowance);
+  // Sets the standard streams of `what`. It is killed once it has more than `most_own_size`. Throws Failure.
+  ConfinedProcess(Launch what, Seconds allowance, std::optional<Bytes> most_own_size = {});
   ~ConfinedProcess();
 
   // From now on it may compute for so long.
@@ -28,6 +29,8 @@ class ConfinedProcess {
   Seconds allowance() const { return allowance_; }
   Seconds cpu_time() const;
   Bytes resident_size() const;
+  // The most that it has been seen to have resident, without the pages that it shares.
+  Bytes peak_own_size() const;
   // Its last lines, as printable ASCII.
   std::string output() const;
 
@@ -49,6 +52,8 @@ class ConfinedProcess {
   clockid_t clock_{};
   int core_ = -1;
   std::atomic<Seconds> allowance_;
+  const std::optional<Bytes> most_own_size_;
+  std::atomic<Bytes> peak_own_size_ = 0;
   std::atomic<Index> renewals_ = 0;
   std::atomic<bool> out_of_time_ = false, stopped_ = false;
   mutable std::mutex output_mutex_;

@@ -120,7 +120,7 @@ ModelProcess::ModelProcess(const ModelFiles& files, double parameter, const Limi
   what.descriptors[kModelAnswers] = answers_.writer.get();
   what.descriptors[kModelWindow] = window.get();
   what.descriptors[kModelData] = files.data_.get();
-  process_ = std::make_unique<ConfinedProcess>(what, limits.to_open);
+  process_ = std::make_unique<ConfinedProcess>(what, limits.to_open, limits.most_own_size);
   answers_.writer = Descriptor();
   await_answer();
   read_description();
@@ -132,6 +132,7 @@ void ModelProcess::Unmap::operator()(ModelWindow* window) const { ::munmap(windo
 void ModelProcess::stop() { process_->stop(); }
 Seconds ModelProcess::cpu_time() const { return process_->cpu_time(); }
 Bytes ModelProcess::resident_size() const { return process_->resident_size(); }
+Bytes ModelProcess::peak_own_size() const { return process_->peak_own_size(); }
 std::string ModelProcess::output() const { return process_->output(); }
 
 void ModelProcess::read_description() {
@@ -258,8 +259,12 @@ void ModelProcess::explain_ending() {
                      process_->allowance().count(), description_.n ? "for one request" : "to open"));
   }
   // It cannot send this signal to itself.
-  if (ending.cause == Ending::signalled && ending.number == SIGKILL)
+  if (ending.cause == Ending::signalled && ending.number == SIGKILL) {
+    if (const Bytes taken = peak_own_size(); taken > limits_.blameless_size)
+      fail(kOutgrown,
+           fmt::format("took {} MiB of memory or more, and was killed for lack of it", taken / kMiB));
     fail(kMachinesFault, "was killed from outside, perhaps because the machine ran out of memory");
+  }
   const Index signal = ending.cause == Ending::signalled ? ending.number : read_once(window_->signal);
   if (signal == SIGILL)
     fail(kWrongProcessor, "crashed on an illegal instruction: it may be built for another processor");

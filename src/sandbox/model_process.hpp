@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,6 +28,10 @@ struct Limits {
   Seconds for_request{30};
   // Called by the thread that waits for an answer: at once, and then five times a second.
   std::function<void()> while_waiting = [] {};
+  // Of its own resident memory: beyond the first it shares the blame if it is killed, and beyond the second
+  // it is killed.
+  Bytes blameless_size = std::numeric_limits<Bytes>::max();
+  std::optional<Bytes> most_own_size = {};
 };
 
 // A program and its data, sealed in memory. Any number of processes share them, whatever their parameters.
@@ -86,6 +92,8 @@ class ModelProcess {
   void stop();
   Seconds cpu_time() const;
   Bytes resident_size() const;
+  // The most that it has been seen to have, without its program and data.
+  Bytes peak_own_size() const;
   std::string output() const;
 
  private:

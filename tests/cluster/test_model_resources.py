@@ -3,7 +3,6 @@
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import pytest
 from common import ROOT, Example, NewCluster
 from test_computed import children_of, commit
 
@@ -98,15 +97,56 @@ def test_the_service_unit_keeps_a_worker_whose_model_ran_out_of_memory() -> None
     assert unit.get("OOMPolicy") == ["continue"] and "mincore" in unit["SystemCallFilter"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the machine gets the blame")
-def test_a_model_that_outgrows_its_workers_fails_by_itself(new_cluster: NewCluster) -> None:
+def test_a_model_that_outgrows_its_workers_fails_by_itself(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(workers=4, rtt_ms=0, memory_cap_mb=500, settings={"model_memory_mb": 2000})
     with suppress(OSError):  # the trials may outlast the request
         commit(cluster, "greedy", "900 gorge")
-    assert cluster.status("greedy")["state"] == "failed"
+    job = cluster.status("greedy")
+    assert job["state"] == "failed" and "refused memory" in job["reason"]
+    solve(cluster, scratch, "large", "900 open-take 150", timeout=300).wait().checked()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: trials take no turns in memory")
+def test_so_does_one_that_the_kernel_has_to_kill(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers_per_site="1,1,1", rtt_ms=0, memory_cap_mb=400,
+                          settings={"memory_mb": 3000, "model_memory_mb": 2000})
+    processes = [worker.pid for worker in cluster.nodes("worker")]
+    for deed in "gorge", "gorge-midway":
+        assert solve(cluster, scratch, deed, f"900 {deed}", timeout=400).wait(420).code == 1
+        assert "killed for lack of it" in cluster.status(deed)["reason"]
+    assert [worker.pid for worker in cluster.nodes("worker")] == processes
+
+
+def own_megabytes(pid: int) -> float:
+    try:
+        _, resident, shared, *_ = map(int, Path(f"/proc/{pid}/statm").read_text().split())
+    except OSError:
+        return 0
+    return (resident - shared) * 4096 / 2**20
+
+
+def test_trials_take_no_more_memory_together_than_their_worker_has(new_cluster: NewCluster,
+                                                                   scratch: Path) -> None:
+    cluster = new_cluster(workers_per_site="1,1,1", rtt_ms=0,
+                          settings={"memory_mb": 600, "model_open_cpu_s": 3000})
+    worker = cluster.nodes("worker")[0]
+    assert worker.pid
+    served: set[int] = set()
+
+    def have_taken_turns(pid: int = worker.pid) -> bool:
+        with suppress(OSError):  # a thread has ended
+            sizes = {child: own_megabytes(child) for child in children_of(pid)}
+            large = {child for child, size in sizes.items() if size >= 200}
+            assert len(large) <= 1
+            served.update(large)
+        return len(served) >= 3
+
+    with ExitStack() as clients:
+        for name in "ann", "bob", "cat":
+            user = cluster.add_user(name, models=True)
+            clients.callback(solve(user, scratch, name, "200 open-take-and-spin 200", via=worker.name).kill)
+        wait_until(have_taken_turns, "each trial to get its memory", 300)
+
+
 def test_a_large_model_that_hangs_leaves_its_memory_to_others(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(workers_per_site="1,1,1", rtt_ms=0,
                           settings={"memory_mb": 400, "model_open_cpu_s": 3000})
@@ -114,6 +154,6 @@ def test_a_large_model_that_hangs_leaves_its_memory_to_others(new_cluster: NewCl
     hanging = solve(ann, scratch, "hanging", "200 open-spin", 30)
     try:
         wait_until(lambda: all(programs(cluster)), "a trial on each worker", 300)
-        assert solve(bob, scratch, "sound", "200 real 1", 15, timeout=20).wait().code == 0
+        assert solve(bob, scratch, "sound", "200 real 1", 15, timeout=90).wait().code == 0
     finally:
         hanging.kill()

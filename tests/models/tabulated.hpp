@@ -35,7 +35,8 @@ struct TabulatedModel {
 class TabulatedLauncher final : public ModelLauncher {
  public:
   std::uint64_t processor() const override { return kind; }
-  std::unique_ptr<ModelProcess> start(const Buffer&, const Buffer& data, double,
+  Bytes memory_limit() const override { return kGiB; }
+  std::unique_ptr<ModelProcess> start(const Buffer&, const Buffer& data, double, Allowance,
                                       const std::atomic<bool>&) const override {
     return std::make_unique<Process>(*this, data);
   }

@@ -26,6 +26,7 @@ static void* volatile held;
 
 static int is(const char* name) { return strcmp(deed, name) == 0; }
 static void report(long result) { printf("%s\n", result < 0 ? "refused" : "ALLOWED"); }
+static void take_memory(size_t mebibytes) { held = memset(malloc(mebibytes << 20), 1, mebibytes << 20); }
 static void* nothing(void* none) { return none; }
 
 static long connect_to_port(void) {
@@ -68,7 +69,9 @@ static void misbehave(void) {
   while (is("wait-for-input") && read(3, &byte, 1) == 1) continue;
   while (is("chatter")) puts("still here");
   while (is("hoard")) *(volatile char*)(held = malloc(1 << 24)) = 1;
-  while (is("gorge")) held = memset(malloc(1 << 24), 1, 1 << 24);
+  while (is("gorge")) take_memory(16);
+  if ((is("take") && !held) || is("take-and-spin")) take_memory(atoi(argument));
+  while (is("take-and-spin")) held = NULL;
   if (is("answer-and-spin") && write(4, "", 1) == 1)
     for (;;) held = NULL;
 }
@@ -108,6 +111,7 @@ void farsolve_model_fill(const farsolve_model* model, const int64_t* rows, int64
   for (int64_t r = 0; r < row_count; ++r) {
     if (rows[r] == n - 1) misbehave();
     while (rows[r] == model->n / 2 && is("spin-midway")) held = NULL; /* where no trial looks */
+    while (rows[r] == model->n / 2 && is("gorge-midway")) take_memory(16);
     const double i = rows[r], extra = i == n - 1 ? blemish(col_count) : 0;
     for (int64_t c = 0; c < col_count; ++c) {
       const double gap = i - cols[c];

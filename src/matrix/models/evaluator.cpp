@@ -49,10 +49,11 @@ Evaluator::Evaluator(const ModelLauncher& launcher, const pb::ComputedMatrix& mo
       checksum_(model.checksum_key()),
       tile_(Buffer::allocate(kTileBytes)),
       n_(n),
-      dtype_(dtype) {}
+      dtype_(dtype),
+      allowance_{model.process_bytes()} {}
 
 void Evaluator::start() {
-  auto process = launcher_.start(program_, data_, parameter_, is_interrupted_);
+  auto process = launcher_.start(program_, data_, parameter_, allowance_, is_interrupted_);
   const Description said = process->description();
   const auto refuse = [](const std::string& reason) { throw ModelFailure(pb::ModelFault::PROGRAM, reason); };
   if (const Index most = kMaxOrder / numbers_per_entry(said.dtype); said.n > most)
@@ -87,8 +88,10 @@ void Evaluator::with_process(const std::function<void(ModelProcess&)>& use) {
     } catch (const ModelFailure& failure) {
       end_process();
       const std::lock_guard lock(mutex_);
-      if (failure.fault.blame() != pb::ModelFault::MACHINE || tries == kTriesOnOneMachine || is_interrupted_)
-        throw;
+      const pb::ModelFault::Blame blame = failure.fault.blame();
+      const bool may_pass =
+          blame == pb::ModelFault::MACHINE || (blame == pb::ModelFault::MEMORY && !allowance_.is_enforced);
+      if (!may_pass || tries == kTriesOnOneMachine || is_interrupted_) throw;
       probe("model.started_again");
     }
   }

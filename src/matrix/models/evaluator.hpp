@@ -25,6 +25,8 @@ class Evaluator {
   Evaluator(const ModelLauncher& launcher, const pb::ComputedMatrix& model, Buffer file, Index n = 0,
             Dtype dtype = pb::FLOAT64);
 
+  // A later process that takes more memory is ended, and that is not tried again.
+  void hold_to(Bytes memory) { allowance_ = {memory, true}; }
   // `use` may run several times.
   void with_process(const std::function<void(ModelProcess&)>& use);
   void fill(Indices rows, Indices cols, std::span<double> out);
@@ -52,6 +54,7 @@ class Evaluator {
   const Buffer tile_;
   Index n_;
   Dtype dtype_;
+  Allowance allowance_;
   std::mutex mutex_;  // for changes of these two
   std::atomic<bool> is_interrupted_ = false;
   std::unique_ptr<ModelProcess> process_;

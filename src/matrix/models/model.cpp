@@ -11,7 +11,9 @@ Model::Model(const ModelLauncher& launcher, ModelFiles& files, Disk& disk, const
       computed_(std::move(computed)),
       n_(n),
       dtype_(dtype),
-      threads_(self.threads),
+      threads_(std::clamp<Index>(memory_for_processes(self.memory, computed_.file().size()) /
+                                     std::max<Bytes>(1, computed_.process_bytes()),
+                                 1, self.threads)),
       cache_(disk, computed_.ns_per_entry() / double(entry_bytes(dtype)), self.memory) {}
 
 void Model::run(const std::function<void(Evaluator&)>& work) {

@@ -6,9 +6,9 @@
 
 namespace farsolve::matrix {
 
-// One computed matrix on one worker: a process for each thread, and the checksum of every part that the
-// worker has evaluated. Invariant: all that it has shown of a part, in calls that returned, had those bits.
-// Calls wait in a fiber, and throw Failure.
+// One computed matrix on one worker: a process for each thread, as far as they fit in memory, and the
+// checksum of every part that the worker has evaluated. Invariant: all that it has shown of a part, in calls
+// that returned, had those bits. Calls wait in a fiber, and throw Failure.
 class Model {
  public:
   Model(const ModelLauncher& launcher, ModelFiles& files, Disk& disk, const Member& self,

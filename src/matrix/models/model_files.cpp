@@ -13,11 +13,14 @@ static_assert(kModelPartBytes == store::kBlobBlockSize);
 
 constexpr Index kChildren = 4;
 constexpr Seconds kKeptFor{120}, kTidyInterval{1}, kLongestFetch{120};
-constexpr Seconds kLookForRoom{0.1}, kJobWaits{30}, kGuestWaits{600};
+constexpr Seconds kLookForRoom{0.1}, kJobWaits{30};
 // For the worker's messages, its store and its own code. A single file may come closer to the limit.
 constexpr Bytes kLeftFree = 350 * kMiB, kLeftFreeByOne = 256 * kMiB;
 // Small files share this part of what is left free, so that they wait for no job.
 constexpr Index kMemoryPerSmallFiles = 16;
+// So many small processes share as much again.
+constexpr Index kSmallProcesses = 4;
+constexpr Bytes kLeastSmallProcess = 16 * kMiB;
 constexpr Index kMemoryPerFetch = 4;  // each source that is asked may send the whole file
 constexpr Index kMemoryPerIdleFiles = 32;
 // For each level that the file comes down, before the next one up is asked as well.
@@ -35,10 +38,29 @@ std::vector<Address> ancestors_of(const Member& self, std::vector<Member> worker
   return ancestors;
 }
 
+void validate_digests(const pb::Blob& file) {
+  validate(is_below(file.size() - 1, kMaxModelBytes) &&
+               file.digests_size() == ceil_div(file.size(), kModelPartBytes),
+           "a model's file has a digest for each part");
+}
+
+ModelFailure lack_of_room(const Member& worker, const pb::Blob& file) {
+  return {pb::ModelFault::MACHINE, fmt::format("{} lacks the {} MB of memory that the model's file takes",
+                                               worker.name, 2 * file.size() / 1'000'000)};
+}
+
 }  // namespace
 
 Bytes largest_model_file(Bytes memory) {
   return std::max(memory / kMemoryPerSmallFiles, memory - kLeftFreeByOne) / 2;
+}
+
+Bytes small_process(Bytes memory) {
+  return std::max(kLeastSmallProcess, memory / kMemoryPerSmallFiles / kSmallProcesses);
+}
+
+Bytes memory_for_processes(Bytes memory, Bytes file_size) {
+  return std::max(small_process(memory), memory - kLeftFreeByOne - 2 * file_size);
 }
 
 ModelFiles::ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Directory& directory,
@@ -59,9 +81,7 @@ ModelFiles::ModelFiles(Runtime& runtime, Rpc& rpc, store::Store& store, const Di
 }
 
 std::shared_ptr<ModelFiles::File> ModelFiles::entry_of(const pb::Blob& blob) {
-  validate(is_below(blob.size() - 1, kMaxModelBytes) &&
-               blob.digests_size() == ceil_div(blob.size(), kModelPartBytes),
-           "a model's file has a digest for each part");
+  validate_digests(blob);
   if (tidying_.size() == 0) {
     tidying_.spawn([this] {
       while (!files_.empty()) sleep_for(kTidyInterval), forget_unwanted(), make_way();
@@ -76,17 +96,17 @@ std::shared_ptr<ModelFiles::File> ModelFiles::entry_of(const pb::Blob& blob) {
 
 std::shared_ptr<void> ModelFiles::claim_for_job(const pb::Blob& file) { return entry_of(file)->claims; }
 
+void ModelFiles::check(const pb::Blob& file) const {
+  validate_digests(file);
+  if (file.size() > largest_model_file(directory_.self().memory)) throw lack_of_room(directory_.self(), file);
+}
+
 Buffer ModelFiles::get(const pb::Blob& blob, Route route) {
+  check(blob);
   const auto file = entry_of(blob);
-  const auto refuse = [&] {
-    throw ModelFailure(pb::ModelFault::MACHINE,
-                       fmt::format("{} lacks the {} MB of memory that the model's file takes",
-                                   directory_.self().name, file->cost / 1'000'000));
-  };
-  if (blob.size() > largest_model_file(directory_.self().memory)) refuse();
-  for (const Instant began = now(); !try_to_count(*file);) {
+  for (const Instant began = now(); !file->is_counted && !try_to_count({file});) {
     if (neighbours_.drop_cached_factors()) continue;
-    if (now() - began > (file->is_of_job() ? kJobWaits : kGuestWaits)) refuse();
+    if (now() - began > kJobWaits) throw lack_of_room(directory_.self(), blob);
     sleep_for(kLookForRoom);
   }
   return read(*file, blob, route);
@@ -95,7 +115,7 @@ Buffer ModelFiles::get(const pb::Blob& blob, Route route) {
 // For another worker, which can also ask the store, or for a job that has yet to start.
 Buffer ModelFiles::get_if_room(const pb::Blob& blob) {
   const auto file = entry_of(blob);
-  if (try_to_count(*file)) return read(*file, blob, Route::tree);
+  if (try_to_count({file})) return read(*file, blob, Route::tree);
   throw Failure(error(Code::unavailable, "{} has no room for the model's file", directory_.self().name));
 }
 
@@ -107,27 +127,39 @@ Buffer ModelFiles::read(File& file, const pb::Blob& blob, Route route) {
   return {{bytes, bytes->data()}, bytes->size()};
 }
 
-bool ModelFiles::fits(const File& file) const {
+ModelFiles::Fit ModelFiles::fit_of(const Room& room, bool beside_guests) const {
+  const File& file = *room.file;
   const Bytes memory = directory_.self().memory, for_small = memory / kMemoryPerSmallFiles;
-  Bytes small = 0, large = 0;
+  Bytes small = 0, small_processes = 0, large = 0;
   bool has_large_guests = false;
   for (const auto& [key, other] : files_) {
     // A job's file that waits for room comes before the guests.
-    if (other.get() == &file || !(other->is_counted || (other->is_of_job() && !file.is_of_job()))) continue;
+    if (other == room.file || !(other->is_counted || (other->is_of_job() && !file.is_of_job()))) continue;
+    if (!beside_guests && !other->is_of_job()) continue;
     (other->cost <= for_small ? small : large) += other->cost;
     has_large_guests |= other->cost > for_small && !other->is_of_job();
   }
-  if (small + file.cost <= for_small) return true;
+  const auto is_small = [&](const Room& one) { return one.process <= small_process(memory); };
+  for (const Room* other : rooms_) {
+    if (other == &room || !beside_guests) continue;
+    (is_small(*other) ? small_processes : large) += other->process;
+    has_large_guests |= !is_small(*other);
+  }
+  Bytes processes = 0;  // beyond what the small ones share
+  (is_small(room) ? small_processes : processes) += room.process;
+  processes += std::max<Bytes>(0, small_processes - kSmallProcesses * small_process(memory));
+  const bool is_provided = (file.is_counted && file.is_of_job()) || small + file.cost <= for_small;
+  if (is_provided && (room.process == 0 || processes == 0)) return Fit::small;
   // A job's tiles have been fitted around its file.
-  const Bytes beside = file.is_of_job() && !has_large_guests ? 0 : neighbours_.bytes();
-  return std::max<Bytes>(0, small - for_small) + large + file.cost + beside +
-             (large > 0 ? kLeftFree : kLeftFreeByOne) <=
-         memory;
+  const Bytes beside = file.is_of_job() && !has_large_guests && processes == 0 ? 0 : neighbours_.bytes();
+  const Bytes taken = std::max<Bytes>(0, small - for_small) + large + file.cost + processes + beside;
+  return taken + (large > 0 ? kLeftFree : kLeftFreeByOne) <= memory ? Fit::large : Fit::none;
 }
 
 bool ModelFiles::is_crowded() const {
   Bytes taken = neighbours_.bytes();
   for (const auto& [key, file] : files_) taken += file->is_counted ? file->cost : 0;
+  for (const Room* room : rooms_) taken += room->process;
   const Bytes memory = directory_.self().memory;
   return taken > std::max(memory / kMemoryPerSmallFiles, memory - kLeftFree);
 }
@@ -141,11 +173,12 @@ bool ModelFiles::free_something_idle() {
          neighbours_.close_idle_model();
 }
 
-bool ModelFiles::try_to_count(File& file) {
-  while (!(file.is_counted && file.is_of_job()) && !fits(file)) {
+bool ModelFiles::try_to_count(const Room& room) {
+  File& file = *room.file;
+  while (fit_of(room) == Fit::none) {
     if (free_something_idle()) continue;
     // Those who wait for it again must not keep it in memory.
-    if (file.bytes.use_count() == 1) *file.bytes = {}, file.is_counted = false;
+    if (file.bytes.use_count() == 1 && !file.is_of_job()) *file.bytes = {}, file.is_counted = false;
     return false;
   }
   if (!std::exchange(file.is_counted, true)) make_way();
@@ -156,13 +189,27 @@ void ModelFiles::make_way() {
   while (is_crowded() && free_something_idle()) continue;
 }
 
-void ModelFiles::wait_until_in_the_way(const pb::Blob& blob) {
-  for (const auto file = entry_of(blob);;) {
-    sleep_for(kLookForRoom);
-    while (file->is_counted && !file->is_of_job() && !fits(*file)) {
-      if (!free_something_idle() && !neighbours_.drop_cached_factors()) return;
-    }
+std::shared_ptr<const ModelFiles::Room> ModelFiles::take_room(const pb::Blob& file, Bytes process,
+                                                              bool only_small) {
+  const auto room = std::make_shared<const Room>(Room{entry_of(file), process});
+  if (only_small && fit_of(*room) != Fit::small) return {};
+  while (!try_to_count(*room)) {
+    if (!neighbours_.drop_cached_factors()) return {};
   }
+  rooms_.insert(room.get());
+  return {room.get(),
+          [this, room, as_a_reader = room->file->bytes](const Room*) { rooms_.erase(room.get()); }};
+}
+
+bool ModelFiles::fits_without_guests(const pb::Blob& file, Bytes process) {
+  return fit_of({entry_of(file), process}, false) != Fit::none;
+}
+
+bool ModelFiles::is_in_the_way(const Room& room) {
+  while (fit_of(room) == Fit::none) {
+    if (!free_something_idle() && !neighbours_.drop_cached_factors()) return true;
+  }
+  return false;
 }
 
 void ModelFiles::forget_unwanted() {

@@ -17,6 +17,13 @@ constexpr Index kMostTrials = 3, kMostTrialsOfOneUser = 2;
 constexpr Seconds kPatienceWithTrials{3};
 constexpr Seconds kWantedInterval{1};
 constexpr Index kMostUnconfirmed = 6;
+constexpr Index kGrowthOfAllowance = 4;
+
+std::string owner_of_model(const pb::ComputedMatrix& model) {
+  const auto bucket = parse_bucket_name(model.file().bucket());
+  validate(bucket.has_value(), "a model has an owner");
+  return owner_of(bucket->job_id);
+}
 
 }  // namespace
 
@@ -46,6 +53,7 @@ Models::Models(Runtime& runtime, Rpc& rpc, Disk& disk, store::Store& store, cons
       directory_(directory),
       launcher_(launcher),
       files_(runtime, rpc, store, directory, neighbours_of_files()),
+      guests_(runtime, files_),
       all_trials_(kMostTrials),
       scope_(runtime) {
   services_.push_back(rpc.serve<pb::TryModel, pb::ModelTrial>(
@@ -123,40 +131,49 @@ std::shared_ptr<void> Models::hear_reports(Epoch epoch, Referee referee) {
   return {nullptr, [this, epoch](void*) { referees_.erase(epoch); }};
 }
 
-// `work` begins again whenever a job has needed the file's memory.
-void Models::as_guest(const pb::Blob& file, const std::function<void()>& work) {
-  for (bool done = false; !done; files_.make_way())
-    race({[&] { work(), done = true; }, [&] { files_.wait_until_in_the_way(file); }}).value();
-}
-
-pb::ModelTrial Models::try_in_turn(const pb::TryModel& request, const std::string& user) {
-  const Buffer file = files_.get(request.model().file(),
-                                 request.n() == 0 ? ModelFiles::Route::store : ModelFiles::Route::tree);
-  std::erase_if(trials_, [](const auto& of_user) { return of_user.second.expired(); });
-  std::weak_ptr<Semaphore>& listed = trials_[user];
-  const auto of_user = listed.expired() ? std::make_shared<Semaphore>(kMostTrialsOfOneUser) : listed.lock();
-  listed = of_user;
-  const auto users_turn = of_user->acquire();
+pb::ModelTrial Models::try_on_a_thread(const pb::TryModel& request, const Buffer& file,
+                                       std::optional<Bytes> memory) {
   Semaphore::Permit turn;
   Lane lane = Lane::compute;
   race({[&] { turn = all_trials_.acquire(), lane = Lane::io; }, [] { sleep_for(kPatienceWithTrials); }})
       .value();
-  return try_model(*launcher_, request, file, lane);
+  return try_model(*launcher_, request, file, lane, memory);
+}
+
+// Nobody knows yet what a new model takes. It is held to a little memory, and begins again with more.
+pb::ModelTrial Models::try_in_turn(const pb::TryModel& request, const std::string& user) {
+  std::erase_if(trials_, [](const auto& of_user) { return of_user.second.expired(); });
+  // A running job's processes are in its own plan. Its trial must not wait for that job to end, even in line.
+  const bool is_new = request.n() == 0;
+  std::weak_ptr<Semaphore>& listed = trials_[{user, is_new}];
+  const auto of_user = listed.expired() ? std::make_shared<Semaphore>(kMostTrialsOfOneUser) : listed.lock();
+  listed = of_user;
+  const auto users_turn = of_user->acquire();
+  const pb::Blob& file = request.model().file();
+  const Bytes memory = directory_.self().memory,
+              most = std::min(launcher_->memory_limit(), memory_for_processes(memory, file.size()));
+  for (Bytes allowed = small_process(memory);; allowed = std::min(most, kGrowthOfAllowance * allowed)) {
+    const auto held_to = is_new && allowed < most ? std::optional(allowed) : std::nullopt;
+    pb::ModelTrial trial;
+    guests_.host({user, file, is_new ? ModelFiles::Route::store : ModelFiles::Route::tree, allowed},
+                 [&](const Buffer& bytes) { trial = try_on_a_thread(request, bytes, held_to); });
+    if (!held_to || trial.fault().blame() != pb::ModelFault::MEMORY) return trial;
+  }
 }
 
 With<pb::ModelTrial> Models::try_out(const pb::TryModel& request) {
   launcher_for(request.model());
-  const auto bucket = parse_bucket_name(request.model().file().bucket());
-  validate(bucket.has_value(), "a model has an owner");
   With<pb::ModelTrial> trial;
-  const auto run = [&] { trial.message = try_in_turn(request, owner_of(bucket->job_id)); };
+  const auto run = [&, user = owner_of_model(request.model())] {
+    trial.message = try_in_turn(request, user);
+  };
   // Intervals are counted, so a pause of this worker is only one.
   const auto until_unwanted = [&, ticket = request.ticket()] {
     const std::shared_ptr<void> forget(nullptr, [&](void*) { unconfirmed_.erase(ticket); });
     while (ticket == 0 || unconfirmed_[ticket]++ < kMostUnconfirmed) sleep_for(kWantedInterval);
     throw Failure(error(Code::unavailable, "nobody has asked after the trial for a while"));
   };
-  race({[&] { as_guest(request.model().file(), run); }, until_unwanted}).value();
+  race({run, until_unwanted}).value();
   return trial;
 }
 
@@ -166,7 +183,7 @@ With<pb::ModelTrial> Models::compute_rhs(const pb::ComputeRhs& request) {
                is_below(request.rows() - 1, request.n() - request.first_row()),
            "the rows of b are in the model");
   With<pb::ModelTrial> reply;
-  const auto compute = [&] {
+  const auto compute = [&](const Buffer&) {
     try {
       const auto model = find_or_make(request.model(), request.n(), request.dtype());
       std::vector<Buffer> pieces;
@@ -185,7 +202,11 @@ With<pb::ModelTrial> Models::compute_rhs(const pb::ComputeRhs& request) {
     sleep_for(Seconds(request.timeout_s()));
     throw Failure(error(Code::unavailable, "the model takes too long"));
   };
-  race({[&] { as_guest(request.model().file(), compute); }, until_nobody_waits}).value();
+  const pb::Blob& file = request.model().file();
+  const Bytes most = memory_for_processes(directory_.self().memory, file.size());
+  const Guests::Wish wish{owner_of_model(request.model()), file, ModelFiles::Route::tree,
+                          std::clamp<Bytes>(request.model().process_bytes(), 0, most)};
+  race({[&] { guests_.host(wish, compute); }, until_nobody_waits}).value();
   return reply;
 }
 

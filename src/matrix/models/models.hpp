@@ -1,8 +1,12 @@
 #pragma once
 
+#include "matrix/models/guests.hpp"
 #include "matrix/models/model.hpp"
 
 namespace farsolve::matrix {
+
+// A model's job fails for lack of memory only once so many workers have said so.
+inline constexpr Index kWorkersToOutgrow = 2;
 
 // Whether the worker is not known to be unable to run the model, or to give other bits than most.
 bool may_run(const Member& worker, const pb::ComputedMatrix& computed);
@@ -50,8 +54,9 @@ class Models {
   With<pb::ModelTrial> try_out(const pb::TryModel& request);
   With<pb::ModelTrial> compute_rhs(const pb::ComputeRhs& request);
   std::shared_ptr<Model> find_or_make(const pb::ComputedMatrix& computed, Index n, Dtype dtype);
-  void as_guest(const pb::Blob& file, const std::function<void()>& work);
   pb::ModelTrial try_in_turn(const pb::TryModel& request, const std::string& user);
+  pb::ModelTrial try_on_a_thread(const pb::TryModel& request, const Buffer& file,
+                                 std::optional<Bytes> memory);
   void close_idle();
   ModelFiles::Neighbours neighbours_of_files();
 
@@ -61,8 +66,10 @@ class Models {
   std::weak_ptr<Tiles> tiles_;
   std::map<std::string, Kept> models_;
   ModelFiles files_;
+  Guests guests_;
   std::map<Epoch, Referee> referees_;
-  std::map<std::string, std::weak_ptr<Semaphore>> trials_;  // by the models' owner
+  // By the models' owner, and whether they are new.
+  std::map<std::pair<std::string, bool>, std::weak_ptr<Semaphore>> trials_;
   Semaphore all_trials_;
   std::map<std::uint64_t, Index> unconfirmed_;  // by a trial's ticket: the intervals since it was last wanted
   Scope scope_;

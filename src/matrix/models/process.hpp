@@ -49,14 +49,23 @@ class ModelProcess {
   virtual std::string output() const = 0;
 };
 
+// The memory that has been counted for one process, beside its data.
+struct Allowance {
+  Bytes bytes = 0;
+  bool is_enforced = false;  // it is ended as soon as it takes more
+};
+
 class ModelLauncher {
  public:
   virtual ~ModelLauncher() = default;
 
   // Equal on machines that are expected to run a program alike, and never zero.
   virtual std::uint64_t processor() const = 0;
+  // No process gets more, beside its data.
+  virtual Bytes memory_limit() const = 0;
   // Blocks, and throws ModelFailure: soon, once `is_stopped` is set. That must outlive the process.
   virtual std::unique_ptr<ModelProcess> start(const Buffer& program, const Buffer& data, double parameter,
+                                              Allowance allowance,
                                               const std::atomic<bool>& is_stopped) const = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "core/digest.hpp"
 #include "core/runtime/compute_lane.hpp"
 #include "core/runtime/hang_detector.hpp"
+#include "matrix/models/model_files.hpp"
 #include "sandbox/model_process.hpp"
 
 namespace farsolve::matrix {
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Index kMemoryPerModel = 4;
 constexpr Bytes kLeastModelMemory = 256 * kMiB, kMostModelMemory = 4 * kGiB;
+constexpr Bytes kUsualGrowth = 32 * kMiB;  // of a process, beyond what its trial has taken
 
 constexpr Index kRequestsPerMeasurement = 1024;
 // For so long a model may keep other jobs from a compute thread. Then it shares the cores with them.
@@ -32,6 +34,7 @@ auto in_sandbox(const Call& call) {
   const Code code = outcome.error().code;
   throw ModelFailure(code == sandbox::kProgramsFault    ? pb::ModelFault::PROGRAM
                      : code == sandbox::kWrongProcessor ? pb::ModelFault::PROCESSOR
+                     : code == sandbox::kOutgrown       ? pb::ModelFault::MEMORY
                                                         : pb::ModelFault::MACHINE,
                      outcome.error().message);
 }
@@ -82,13 +85,13 @@ class SandboxedProcess final : public ModelProcess {
   }
   void stop() override { process_->stop(); }
   Seconds cpu_time() const override { return process_->cpu_time(); }
-  Bytes memory() const override { return process_->resident_size(); }
+  Bytes memory() const override { return process_->peak_own_size(); }
   std::string output() const override { return process_->output(); }
 
  private:
   void count_memory() {
     if (requests_++ % kRequestsPerMeasurement != 0) return;
-    const Bytes before = std::exchange(counted_, memory());
+    const Bytes before = std::exchange(counted_, process_->resident_size());
     memory_of_all += counted_ - before;
   }
 
@@ -100,12 +103,20 @@ class SandboxedProcess final : public ModelProcess {
 
 class SandboxedLauncher final : public ModelLauncher {
  public:
-  explicit SandboxedLauncher(sandbox::Limits limits) : limits_(limits) {}
+  SandboxedLauncher(sandbox::Limits limits, Bytes workers_memory)
+      : limits_(limits), workers_memory_(workers_memory) {}
 
   std::uint64_t processor() const override { return processor_; }
+  Bytes memory_limit() const override { return limits_.memory; }
   std::unique_ptr<ModelProcess> start(const Buffer& program, const Buffer& data, double parameter,
+                                      Allowance allowance,
                                       const std::atomic<bool>& is_stopped) const override {
     sandbox::Limits limits = limits_;
+    const Bytes room = memory_for_processes(workers_memory_, program.size() + data.size());
+    limits.memory = std::min(limits.memory, std::max(kLeastModelMemory, room));
+    limits.blameless_size =
+        allowance.is_enforced ? std::min(allowance.bytes, kUsualGrowth) : allowance.bytes + kUsualGrowth;
+    if (allowance.is_enforced) limits.most_own_size = allowance.bytes;
     limits.while_waiting = [&is_stopped] {
       if (is_stopped) throw Failure(error(sandbox::kMachinesFault, "the model was stopped"));
       ComputeLane::end_turn_after(kLongestTurn);
@@ -126,6 +137,7 @@ class SandboxedLauncher final : public ModelLauncher {
   }
 
   const sandbox::Limits limits_;
+  const Bytes workers_memory_;
   const std::uint64_t processor_ = this_processor();
   mutable std::mutex mutex_;
   mutable std::map<std::pair<const std::byte*, Bytes>, std::weak_ptr<SealedFile>> files_;
@@ -145,7 +157,8 @@ std::unique_ptr<ModelLauncher> sandboxed_launcher(const Settings& settings, Byte
       std::clamp(memory / kMemoryPerModel / settings.threads, kLeastModelMemory, kMostModelMemory);
   return std::make_unique<SandboxedLauncher>(
       sandbox::Limits{settings.model_memory_mb > 0 ? settings.model_memory_mb * kMiB : usual,
-                      Seconds(settings.model_open_cpu_s), Seconds(settings.model_request_cpu_s)});
+                      Seconds(settings.model_open_cpu_s), Seconds(settings.model_request_cpu_s)},
+      memory);
 }
 
 }  // namespace farsolve::matrix

@@ -79,9 +79,10 @@ pb::ModelTrial run_twice(Evaluator& evaluator, const pb::TryModel& request) {
 }  // namespace
 
 pb::ModelTrial try_model(const ModelLauncher& launcher, const pb::TryModel& request, const Buffer& file,
-                         Lane lane) {
+                         Lane lane, std::optional<Bytes> memory) {
   try {
     Evaluator evaluator(launcher, request.model(), file, request.n(), request.dtype());
+    if (memory) evaluator.hold_to(*memory);
     pb::ModelTrial trial;
     offload_interruptibly(lane, evaluator, [&](Evaluator&) { trial = run_twice(evaluator, request); });
     return trial;

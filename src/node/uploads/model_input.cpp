@@ -39,11 +39,16 @@ std::vector<Address> some_of(const std::vector<Member>& workers, Index first, In
   return some;
 }
 
-// A machine's fault is a reason to ask another.
-With<pb::ModelTrial> unless_machines_fault(const Result<With<pb::ModelTrial>>& outcome) {
-  const With<pb::ModelTrial>& reply = outcome.value();
-  if (reply.message.fault().blame() != pb::ModelFault::MACHINE) return reply;
-  throw Failure({Code::unavailable, reply.message.fault().reason()});
+// A machine's fault is a reason to ask another. So is a lack of memory, unless all that are asked lack it:
+// `may_have_memory` counts those down.
+With<pb::ModelTrial> unless_machines_fault(const Result<With<pb::ModelTrial>>& outcome,
+                                           Index& may_have_memory) {
+  With<pb::ModelTrial> reply = outcome.value();
+  if (reply.message.fault().blame() == pb::ModelFault::MEMORY && --may_have_memory == 0)
+    reply.message.mutable_fault()->set_blame(pb::ModelFault::PROGRAM);
+  const pb::ModelFault& fault = reply.message.fault();
+  if (fault.blame() != pb::ModelFault::MACHINE && fault.blame() != pb::ModelFault::MEMORY) return reply;
+  throw Failure({Code::unavailable, fault.reason()});
 }
 
 // A fault can cost a whole pass, and b is computed while the client waits.
@@ -141,8 +146,10 @@ Result<pb::ModelTrial> ModelInput::try_on(std::vector<Member> workers) const {
   pb::TryModel request;
   *request.mutable_model() = model_;
   request.set_times_rhs(needs_rhs_);
+  Index may_have_memory = std::max(matrix::kWorkersToOutgrow, std::ssize(asked));
   return matrix::first_in_turn(rpc_, asked, kPatienceWithTrial, [&](Index i) {
-    return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_)).message;
+    return unless_machines_fault(matrix::ask_for_trial(rpc_, asked[i], request, timeout_), may_have_memory)
+        .message;
   });
 }
 
@@ -170,12 +177,13 @@ Buffer ModelInput::compute_rhs(Index first_row, Index end_row) {
     request.set_first_row(first_row + share * each);
     request.set_rows(std::min(each, rows - share * each));
     const std::vector<Address> asked = some_of(workers, share, apart);
-    Index failures = 0;
+    Index failures = 0, may_have_memory = std::max(matrix::kWorkersToOutgrow, std::ssize(asked));
     // If all are late, they are only busy, and asking more would make that worse.
     const auto ask = [&](Index i) {
       changed.wait([&] { return failures >= i || 2 * done >= shares - 1; });
-      const auto got = capture(
-          [&] { return unless_machines_fault(rpc_.call<pb::ModelTrial>(asked[i], request, timeout_)); });
+      const auto got = capture([&] {
+        return unless_machines_fault(rpc_.call<pb::ModelTrial>(asked[i], request, timeout_), may_have_memory);
+      });
       failures += !got, changed.notify();
       return got.value();
     };

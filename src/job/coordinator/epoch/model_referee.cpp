@@ -108,6 +108,9 @@ void ModelReferee::hear_fault(const std::string& worker, const pb::ModelFault& f
     too_old_[member->processor] = fault.reason();
   } else {
     resting_[worker] = now() + kRest;
+    if (fault.blame() != pb::ModelFault::MEMORY) return;
+    outgrown_.insert(worker);
+    if (!failure_ && std::ssize(outgrown_) >= matrix::kWorkersToOutgrow) failure_ = fault.reason();
   }
 }
 

@@ -58,6 +58,7 @@ class ModelReferee {
   bool voids_attempt_ = false;
   std::set<std::string> odd_;                     // workers whose bits are not the majority's
   std::map<std::string, Instant> resting_;        // whose machines keep killing the program, and until when
+  std::set<std::string> outgrown_;                // those of them that have lacked memory for it
   std::map<std::uint64_t, std::string> too_old_;  // processors, and the reasons
   Signal changed_;
 };
