@@ -51,14 +51,22 @@ void as_a_command(const std::function<void()>& command) {
   }
 }
 
-void run_a_job(const Address& address, const Json& document) {
-  Failover cluster({{"worker", "site", address}}, Login(), Failover::Reach::only_these);
+std::string reply_with(std::string_view body) {
+  return fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+}
+
+void run_a_job(Impostor& impostor, std::string_view body, const Json& document) {
+  impostor.say(reply_with(body));
+  Failover cluster({{"worker", "site", impostor.address()}}, Login(), Failover::Reach::only_these);
   const Ones ones;
-  // The impostor never changes its mind, and only --timeout ends the wait for an acknowledgement.
-  const UploadObserver impatient{.on_provisional = [polls = 0](const Json&) mutable {
-    if (++polls > 1) throw Failure(error(Code::failed, "timed out"));
+  // A client rightly waits for its acknowledgement, so that comes in the end. Then it must return by itself.
+  const UploadObserver observer{.on_provisional = [&, polls = 0](const Json&) mutable {
+    Json acknowledged = document;
+    acknowledged["acknowledged"] = true;
+    if (++polls == 2) impostor.say(reply_with(acknowledged.dump()));
   }};
-  as_a_command([&] { submit(cluster, {.id = "job", .matrix = &ones, .rhs = &ones}, impatient).value(); });
+  as_a_command([&] { submit(cluster, {.id = "job", .matrix = &ones, .rhs = &ones}, observer).value(); });
+  impostor.say(reply_with(body));
   as_a_command(
       [&] { upload_rows(cluster, {.id = "job", .rows = &ones, .run = issue_run("job", "")}, {}).value(); });
   as_a_command([&] {
@@ -75,10 +83,8 @@ void run_a_job(const Address& address, const Json& document) {
 void try_input(std::string_view input) {
   static auto* const impostor = new Impostor;
   // A client would wait for seconds on a worker whose health it cannot read.
-  if (const auto document = decode_health({200, std::string(input)})) {
-    impostor->say(fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", input.size(), input));
-    return run_a_job(impostor->address(), document.value());
-  }
+  if (const auto document = decode_health({200, std::string(input)}))
+    return run_a_job(*impostor, input, document.value());
   impostor->say(std::string(input));
   const auto reply = Connection(impostor->address(), Login()).exchange({"GET", "/"}, {Seconds(10)});
   if (reply) std::ignore = decode(reply.value());

@@ -150,7 +150,11 @@ void Clients::run_client_task(const ClientTask& client_task) {
              job.error().message);
       const ClientTask& root = *named->second.acknowledged;
       const auto again = submit(root);
-      if (!again && again.error().code == Code::conflict) return check_refusal(root, again.error());
+      if (!again && again.error().code == Code::conflict) {
+        expect(named->second.may_be_deleted, "{} was asked for again, and refused: {}", root.id,
+               again.error().message);
+        return check_refusal(root, again.error());
+      }
       sleep_for(kRetryPause);
       continue;
     }
@@ -355,7 +359,9 @@ void Clients::check_refusal(const ClientTask& client_task, const Error& refusal)
   const bool evictable = refusal.code == Code::not_found && scenario_.fault_level == FaultLevel::storm;
   const Known& owner = known_[client_task.matrix_of];
   const bool never_stored = owner.was_refused && !owner.acknowledged && refusal.code == Code::not_found;
-  const bool has_no_owner = withdrawn(client_task.matrix_of) || never_stored;
+  // One that was cancelled after its acknowledgement still lends its matrix.
+  const bool has_no_owner =
+      owner.may_be_deleted || (owner.may_be_cancelled && !owner.is_saved) || never_stored;
   expect(!client_task.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", client_task.id,
          refusal.message);
   known_[client_task.id].was_refused = true;
@@ -384,10 +390,11 @@ void Clients::withdraw(const ClientTask& client_task) {
     if (erases) return worker.jobs().erase(client_task.id);
     return capture([&] { worker.jobs().cancel(client_task.id).value(); });
   });
-  if (!done && !existed && done.error().code == Code::not_found) return;
+  const bool may_be_gone = !existed || (!erases && known.may_be_deleted);
+  if (!done && may_be_gone && done.error().code == Code::not_found) return;
   done.value();
   probe(erases ? "client.deleted" : "client.cancelled");
-  known.deleted = erases;
+  known.deleted |= erases;
 }
 
 void Clients::follow(const std::string& id) {

@@ -587,6 +587,44 @@ Scenario Scenario::draw_patches(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_rivals(Seed seed, Index workers) {
+  Random rng(31 * seed);
+  if (workers == 0) workers = rng.from_to(3, 8);
+  const bool for_patches = seed % 3 == 0;
+  Scenario scenario = (for_patches ? draw_patches : draw)(seed + 3'000'000, workers);
+  std::vector<ClientTask>& tasks = scenario.client_tasks;
+  if (for_patches) {
+    // With the same matrix, so that the next link means the same whoever wins.
+    for (const ClientTask& link : std::vector(tasks)) {
+      if (rng.happens(0.6)) tasks.push_back(rng.happens(0.7) ? with_other_rhs(rng, link) : link);
+    }
+  } else {
+    const ClientTask base = draw_client_task(rng, "base", rng.from_to(1, 24));
+    tasks = {base};
+    // Up to more than a job has uploads. Many have one shape, and some one run.
+    for (Index rivals = rng.from_to(2, 12); rivals > 0; --rivals) {
+      const Index kind = rng.below(5);
+      tasks.push_back(kind == 0 ? draw_borrower(rng, base)
+                      : kind == 1
+                          ? draw_rival(rng, tasks.back())
+                          : draw_client_task(rng, "", kind == 2 ? base.system->n : rng.from_to(1, 24)));
+      tasks.back().id = "job";
+    }
+    for (ClientTask& task : tasks) task.starts_after = Seconds(task.id == "job" ? 3 : 0);
+  }
+  for (ClientTask& task : tasks) {
+    using enum ClientTask::Withdrawal;
+    task.starts_after += Seconds(rng.across(0.001, 1));
+    task.in_one_request =
+        task.patch.rows.empty() && task.patch.cols.empty() && !task.stays && rng.happens(0.6);
+    task.withdrawal =
+        rng.happens(1 / double(tasks.size())) ? rng.pick(std::array{cancel, cancel, erase}) : none;
+    task.withdraws_after = Seconds(rng.across(0.05, for_patches ? 30 : 5));
+  }
+  keep_jobs_admissible(scenario);
+  return scenario;
+}
+
 const System& Scenario::system_with_entries_of(const pb::Job& job) const {
   if (!job.matrix().has_patched()) return system_with_matrix_of(job);
   return *std::ranges::find(client_tasks, job.id(), &ClientTask::id)->system;

@@ -112,6 +112,9 @@ struct Scenario {
   static Scenario draw_models(Seed seed, Index workers = 0);
   // Likewise with a chain of patches, whose earlier jobs may be deleted at any time.
   static Scenario draw_patches(Seed seed, Index workers = 0);
+  // Many clients race for each id, in one request or in parts, or for the links of a chain of patches, while
+  // others cancel and delete.
+  static Scenario draw_rivals(Seed seed, Index workers = 0);
   // A storm in which half of the faults are disks that return errors.
   static Scenario draw_failing_disks(Seed seed, Index workers = 0);
   // A few jobs end in peace. Then one minority loses its data, and another after the all-clear.

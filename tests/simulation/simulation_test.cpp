@@ -373,6 +373,19 @@ TEST(Simulation, KeepsEveryPromiseForPatchedMatrices) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
+TEST(Simulation, KeepsEveryPromiseAmongRivalsForOneId) {
+  constexpr Seed kSeeds = 120;
+  Campaign campaign = chosen_campaign(kSeeds);
+  campaign.draw = Scenario::draw_rivals;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kSeeds || campaign.workers != 0) return;
+  for (const char* path : {"client.cancelled", "client.checked_result", "client.deleted", "node.id_taken",
+                           "node.submitted_whole", "node.upload_begun_again"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
 TEST(Simulation, KeepsEveryPromiseForComputedMatrices) {
   Campaign campaign = chosen_campaign(kModelSeeds);
   campaign.draw = Scenario::draw_models;
