@@ -425,7 +425,8 @@ paths:
     post:
       summary: Says which parts make the job, and queues it. Without `rereadable`, success is the acknowledgement.
       description: |
-        The first commit fixes the id's data. A later one returns the same job if it names the same data and
+        The first commit fixes the id's data, unless it is `rereadable` and its rows are lost before the acknowledgement.
+        A later one returns the same job if it names the same data and
         the same scales, entry_error, transpose and conjugate, whatever its other options, and fails with conflict otherwise.
         Without matrix_parts it means the rows of its run, or without one, those of the senders that stay.
       requestBody:
@@ -723,6 +724,7 @@ components:
       description: |
         That of the job that you mean, or 0 if you saw none. Any other job is left alone, with conflict. Give it, and a
         request that a frozen worker carries out late cannot hit a later job with the same id.
+        Once a request without it has found no job, the others without it for that id are refused, with conflict.
       schema: {type: number, minimum: 0}
     version:
       name: version
@@ -733,7 +735,7 @@ components:
         Without it, a share, admin or models is refused, with conflict, once one of that job or user has been ended, or rebuilt voters may have forgotten that.
       schema: {type: string}
     run: {name: run, in: query, schema: {$ref: "#/components/schemas/Run"}}
-    input: {name: input, in: query, description: The `input_sha256` that you mean. A job with another is a conflict., schema: {$ref: "#/components/schemas/Digest"}}
+    input: {name: input, in: query, description: "The `input_sha256` that you mean. A job with another is a conflict. So is a result without it, if other data was committed under the id before.", schema: {$ref: "#/components/schemas/Digest"}}
     id: {name: id, in: path, required: true, schema: {type: string, maxLength: 100, pattern: "^([a-z0-9._-]+/)?[A-Za-z0-9._-]+$"}}
     user: {name: user, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9._-]{0,31}$"}}
     token: {name: token, in: path, required: true, description: The token's id., schema: {type: string}}
@@ -947,7 +949,7 @@ components:
       nullable: true
       description: In a quota, null is no limit. Usage is null without a quorum.
       properties:
-        stored_bytes: {type: integer, nullable: true, description: "A, b and x of unfinished jobs, and x of solved ones."}
+        stored_bytes: {type: integer, nullable: true, description: "A, b and x of unfinished jobs, x of solved ones, and pinned matrices."}
         unfinished_jobs: {type: integer, nullable: true}
     Rights:
       type: object
@@ -1030,7 +1032,7 @@ components:
         sender that stays does. Names that begin with ~ are reserved for farsolve's clients. All that give none share one upload.
     Origin:
       type: string
-      description: Any text that is equal only for the same numbers. A share that is made during an upload passes only to a commit of the same origin.
+      description: Any text that is equal only for the same numbers. A share that is made during an upload passes only to a commit of the same origin. Without it or an issued run, opening the upload again ends the share.
     UploadPlan:
       type: object
       required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]

@@ -395,3 +395,12 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2353 [result replaced the job's own b](2353-result-replaced-the-jobs-own-b.md)
 - 2354 [A load case took a vector in place of n load cases](2354-a-load-case-took-a-vector-in-place-of-n-load-cases.md)
 - 2355 [Raw files and pipes ignored options](2355-raw-files-and-pipes-ignored-options.md)
+- 2200 [A hanging model kept others waiting for memory](2200-a-hanging-model-kept-others-waiting-for-memory.md)
+- 2201 [A model that outgrew its worker was tried for ever](2201-a-model-that-outgrew-its-worker-was-tried-for-ever.md)
+- 2202 [The processes of trials were not counted](2202-the-processes-of-trials-were-not-counted.md)
+- 2203 [A deletion during an opening crashed the worker](2203-a-deletion-during-an-opening-crashed-the-worker.md)
+- 2204 [Requests that name only an id met a later job](2204-requests-that-name-only-an-id-met-a-later-job.md)
+- 2205 [A plain upload inherited shares by name and shape](2205-a-plain-upload-inherited-shares-by-name-and-shape.md)
+- 2206 [A second version of a part could go unnoted](2206-a-second-version-could-go-unnoted.md)
+- 2207 [Status read only the first uses of a model](2207-status-read-only-the-first-uses-of-a-model.md)
+- 2208 [Three tests of uploads had been weakened](2208-three-tests-of-uploads-had-been-weakened.md)

@@ -29,7 +29,7 @@ async function sha256(bytes) {
 // These throw an Error whose message says why nothing was saved.
 
 export async function downloadResult(job) {
-  const x = await requestBytes(`${jobPath(job.id)}/result`);
+  const x = await requestBytes(`${jobPath(job.id)}/result?input=${job.input_sha256}`);
   if (await sha256(x) !== job.result_sha256) throw new Error("it was damaged on its way here. Try again");
   save(`${fileStem(job.id)}-x.npy`, ...npyHeader(job), x);
 }

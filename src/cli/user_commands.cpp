@@ -262,7 +262,8 @@ void add_rights_options(CLI::App& command, Options& options) {
   command.add_flag_callback(
       "--no-models", [&] { options.models = false; }, "May not");
   command
-      .add_option("--max-stored-gb", options.max_stored_gb, "Of unfinished jobs and results; 0 is no limit")
+      .add_option("--max-stored-gb", options.max_stored_gb,
+                  "Of unfinished jobs, results and pinned matrices; 0 is no limit")
       ->check(CLI::Range(0.0, 1e9));
   command.add_option("--max-jobs", options.max_jobs, "Unfinished at once; 0 is no limit")
       ->check(CLI::Range(0, 1'000'000));

@@ -10,6 +10,7 @@ import pytest
 from by_hand import ByHand
 from common import TAKEN, UNAVAILABLE, NewCluster, new_id
 
+import farsolve
 from farsolve_lab import Cluster, Running, System, wait_until
 
 N = 20
@@ -48,6 +49,25 @@ def test_nor_do_they_under_the_same_name_and_shape(cluster: Cluster) -> None:
     upload = ByHand(cluster, job_id, N)
     assert upload.commit(B, matrix_parts=upload.put_matrix(A)).status == 200
     assert belongings(cluster, job_id) == ["", "", []]
+
+
+@pytest.mark.parametrize("rows_sent", [0, 5])
+def test_nor_if_nothing_that_differs_was_sent(cluster: Cluster, rows_sent: int) -> None:
+    ByHand(cluster, job_id := new_id(), N).put_matrix(A[:rows_sent])
+    cluster.ask("share", job_id, "admin")
+    upload = ByHand(cluster, job_id, N)
+    assert upload.commit(B, matrix_parts=upload.put_matrix(A)).status == 200
+    assert cluster.status(job_id)["shared_with"] == []
+
+
+def test_a_request_that_is_known_for_a_repetition_keeps_the_share(cluster: Cluster) -> None:
+    for job_id, origin in (new_id(), {}), (new_id(), {"origin": "mesh 7"}):
+        run = "" if origin else cluster.ask("begin", job_id)["run"]
+        ByHand(cluster, job_id, N, run, **origin)
+        cluster.ask("share", job_id, "admin")
+        upload = ByHand(cluster, job_id, N, run, **origin)
+        assert upload.commit(B, matrix_parts=upload.put_matrix(A)).status == 200
+        assert cluster.status(job_id)["shared_with"] == ["admin"]
 
 
 def test_an_upload_keeps_its_own_though_a_rival_has_come_between(cluster: Cluster) -> None:
@@ -94,6 +114,19 @@ def test_a_share_follows_the_same_files_through_a_repetition_and_the_loss_of_the
     cluster.restart(*cluster.voters())
     wait_until(lambda: cluster.run("submit", system.a, system.b, id="job").code == 0, "the submission")
     assert belongings(cluster, "job") == ["", "", ["everyone"]]
+
+
+@pytest.mark.parametrize("rows", [range(N), range(N - 1, N)])
+def test_a_run_with_two_versions_of_one_entry_gets_no_job(cluster: Cluster, rows: range) -> None:
+    run = cluster.ask("begin", job_id := new_id())["run"]
+    changed = A.copy()
+    changed[-1, 3] = np.nextafter(A[-1, 3], 0)
+    for a, sent in (A, range(N)), (changed, rows):
+        with farsolve.Client(cluster.config) as sender:
+            sender.upload(a[sent], id=job_id, n=N, rows=sent, run=run)
+    with farsolve.Client(cluster.config) as client, pytest.raises(farsolve.IdTaken, match="different numbers"):
+        client.commit(job_id, B, run=run)
+    assert cluster.ask("cancel", job_id)["input_sha256"] is None
 
 
 def test_a_job_is_in_the_group_of_every_submission_that_succeeds(cluster: Cluster, scratch: Path) -> None:

@@ -49,7 +49,7 @@ class NoSuchJob(Error, LookupError):
 
 
 class NotAllowed(Error):
-    """The token is missing or revoked, or has no right to this, such as a job that is not shared."""
+    """The token is missing or revoked, or has no right to this, such as another's id with no shared job."""
 
 
 class OverQuota(NotAllowed):

@@ -19,10 +19,11 @@ constexpr Seconds kSendersPoll{2}, kLongestRest{20};
 // waiting.
 constexpr Seconds kPromptReply{0.5};
 
-// Senders have origins of their own, so that of the first row stands for all. Those that go by the homes have
-// the whole matrix.
-bool speaks_for_all(const RowUpload& upload) {
-  return upload.by_homes || (upload.first_row == 0 && upload.wanted(0, {}));
+// Senders have origins of their own, so that of the first row stands for all. Its file says nothing of the
+// others', unless it has the whole matrix, as those do that go by the homes.
+std::string origin_for_all(const RowUpload& upload) {
+  if (!upload.by_homes && (upload.first_row != 0 || !upload.wanted(0, {}))) return "";
+  return upload.rows->rows() == upload.rows->cols() ? upload.origin : unique_name();
 }
 
 class RowSender {
@@ -35,7 +36,7 @@ class RowSender {
                 {"matrix_rounding", upload.rows->rounding()},
                 {"user", upload.user},
                 {"run", upload.run},
-                {"origin", speaks_for_all(upload) ? upload.origin : ""},
+                {"origin", origin_for_all(upload)},
                 {"rereadable", bool(upload.stay)},
                 {"by_homes", upload.by_homes}}),
         uploader_(cluster, upload.id, observer) {

@@ -156,8 +156,10 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
     if (before && before->state() == pb::RUNNING) transaction.puts.push_back(end_of_run(after));
   }
   const bool awaited = before && awaits_acknowledgement(*before);
-  if (awaited && after.state() == pb::UPLOADING)
+  if (awaited && after.state() == pb::UPLOADING) {
     transaction.erasures.push_back(KeyRange::under(log_prefix(after.id())));
+    transaction.puts.push_back({former_inputs_prefix(after.id()) + to_hex(before->input_digest()), ""});
+  }
   if (awaits_acknowledgement(after) && (!awaited || owed_parity_of(*before) != owed_parity_of(after)))
     transaction.puts.push_back({kProvisional.key(after.id()), owed_parity_of(after)});
   if (awaited > awaits_acknowledgement(after))
@@ -304,6 +306,8 @@ Epoch epoch_in(const Entry& counter) {
   validate(whole && is_below(epoch, kLargestNumber), "the highest epoch is a number");
   return epoch;
 }
+
+std::string former_inputs_prefix(const std::string& id) { return "unbound/" + to_hex(id) + "/"; }
 
 Error no_such_job(const std::string& id) { return error(Code::not_found, "There is no job {}.", id); }
 

@@ -21,6 +21,9 @@ struct Draft {
 // The entry at kEpochKey. Throws Failure.
 Epoch epoch_in(const Entry& counter);
 
+// Of an empty key for each input that was committed under the id and then lost. Its digest follows, in hex.
+std::string former_inputs_prefix(const std::string& id);
+
 Error no_such_job(const std::string& id);
 // Throws Failure if there is none.
 pb::Job& existing(Draft& draft, const std::string& id);

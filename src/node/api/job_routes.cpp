@@ -15,6 +15,7 @@
 #include "node/api/api.hpp"
 #include "node/api/documents/job_filter.hpp"
 #include "node/api/documents/trace.hpp"
+#include "node/api/meant_job.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -33,20 +34,9 @@ Json queue_counts_at(Worker& worker) {
   return queue ? queue_counts(queue.value()) : Json();
 }
 
-Intent intent_of(const HttpRequest& request) {
-  Intent intent{request.check_client_waits};
-  if (request.query.contains("created_at_s"))
-    intent.created_at_s = parse_number<double>("created_at_s", parameter(request, "created_at_s"));
-  return intent;
-}
-
-// A caller that names the input which it means is told nothing of another.
-void check_input(const HttpRequest& request, const pb::Job& job) {
-  if (!request.query.contains("input")) return;
-  const Digest meant = parse_digest(parameter(request, "input"));
-  if (job.input_digest().empty() || job.input_digest() == meant) return;
-  throw Failure(error(Code::conflict, "the id {} is taken by a job with other data than the request means",
-                      request.path[2]));
+// A model that computes its b is all of the input, and so its own origin.
+bool is_anonymous(const Json& document) {
+  return !document.contains("origin") && !computes_rhs(document) && is_chosen_run(document.value("run", ""));
 }
 
 // Of a body that is in the compact form.
@@ -176,7 +166,8 @@ HttpReply Api::create(const HttpRequest& request) {
                       json.value("group", ""),
                       false,
                       json.value("origin", ""),
-                      json.value("admitted", false)};
+                      json.value("admitted", false),
+                      is_anonymous(json)};
   document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   open_job(id, [&] {
@@ -324,13 +315,16 @@ HttpReply Api::submit(const HttpRequest& request) {
       part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
   const Buffer body = part_memory_.receive(permit, request.read_body);
   const Bytes size = body.size() - document_size;
-  Submission submission = parse_submission(id, document_in(request, body.slice(size, document_size)).json);
+  Document document = document_in(request, body.slice(size, document_size));
+  Submission submission = parse_submission(id, document.json);
   const Sender sender{.rereadable = submission.rereadable,
                       .run = submission.run,
                       .check_waits = request.check_client_waits,
                       .rounding = submission.matrix_rounding.value_or(0),
                       .group = submission.group.value_or(""),
-                      .origin = submission.origin};
+                      .origin = submission.origin,
+                      .is_anonymous = is_anonymous(document.json)};
+  document = {};
   pb::Job job;
   open_job(id, [&] {
     // Opening a load case recalls these two.
@@ -397,12 +391,17 @@ HttpReply Api::status(const HttpRequest& request) {
 }
 
 HttpReply Api::cancel(const HttpRequest& request) {
-  const pb::Job job = worker_.jobs().cancel(managed_job(request), intent_of(request)).value();
+  const std::string id = managed_job(request);
+  pb::Job job;
+  end_meant_job(worker_.etcd(), request, id,
+                [&](const Intent& intent) { job = worker_.jobs().cancel(id, intent).value(); });
   return reply_with(job_document(worker_.jobs().view(job), request.caller));
 }
 
 HttpReply Api::erase(const HttpRequest& request) {
-  worker_.jobs().erase(managed_job(request), intent_of(request)).value();
+  const std::string id = managed_job(request);
+  end_meant_job(worker_.etcd(), request, id,
+                [&](const Intent& intent) { worker_.jobs().erase(id, intent).value(); });
   return reply_with();
 }
 
@@ -411,7 +410,7 @@ HttpReply Api::result(const HttpRequest& request) {
   const auto solved = worker_.jobs().solved_job(id);
   if (!solved && solved.error().code == Code::failed) check_input(request, worker_.jobs().status(id)->job);
   const pb::Job job = solved.value();
-  check_input(request, job);
+  check_result_is_meant(worker_.etcd(), request, job);
   const Bytes size = job.result().size();
   const auto permit = result_memory_.acquire(request.caller.name, std::min(size, Jobs::kResultPieceSize));
   HttpReply reply{200, "application/octet-stream", worker_.jobs().result(job).value(), permit};

@@ -229,6 +229,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
         throw Failure(sender.admit_only ? taken(id) : refuse_other_numbers(plan.job, sender.run));
     }
     plan.job = reopen_if_input_is_missing(table_, store_, members_, settings_, plan.job);
+    refuse_if_spent(plan.job);  // that is a later reading
     if (!sender.admit_only) plan.upload = upload_for(plan.job, sender.run).value();
     plan.resumed = earlier && upload_for(earlier.value(), sender.run);
     if (sender.model) plan.missing_model_parts = missing_model_parts(plan.job);
@@ -364,6 +365,11 @@ void Uploads::join(pb::Job& job, const MatrixParts& parts, const std::string& la
     for (const Member& worker : takers(members_)) upload.add_workers(worker.name);
     for (const Index home : deal_homes(members_.workers(), parts)) upload.add_homes(std::uint32_t(home));
   });
+  // Nothing tells this sender from the one whose numbers were shared.
+  if (sender.is_anonymous && !job.shared_with().empty()) {
+    change_upload(job, job.uploads().rbegin()->number(),
+                  [](pb::Upload& upload) { upload.set_opening(this_runtime().random() | 1); });
+  }
   for (const std::string& user : waiting) control::add_reader(job, user);
 }
 

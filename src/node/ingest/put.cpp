@@ -195,6 +195,8 @@ store::Redundancy Uploads::store_matrix_part(const Admitted& to, const Part& par
     home = workers.begin() + homes[part.index % homes.size()];
   }
   const bool has_other_site = !home_site.empty() && home_site != home->site;
+  // Before, since a part that is stored is not sent again, and after, since two may come together.
+  note_other_version(to, part);
   const auto redundancy = store_part(to, part, "matrix", has_other_site ? home_site : home->site,
                                      has_other_site ? "" : home->name);
   note_other_version(to, part);

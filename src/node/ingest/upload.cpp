@@ -114,8 +114,9 @@ Seconds age_of(const pb::Upload& upload) {
 
 std::string subject_of(const pb::Upload& upload) {
   const std::string by_name = fmt::format("{} {} {}", upload.run(), upload.n(), int(upload.dtype()));
-  return short_for(fmt::format("{}/{}", upload.origin().empty() ? by_name : upload.origin(),
-                               is_chosen_run(upload.run()) ? upload.aborted() : 0));
+  const std::string opening = upload.opening() == 0 ? "" : fmt::format("/{}", upload.opening());
+  return short_for(fmt::format("{}/{}{}", upload.origin().empty() ? by_name : upload.origin(),
+                               is_chosen_run(upload.run()) ? upload.aborted() : 0, opening));
 }
 
 void set_origin(pb::Upload& upload, const Origin& origin) {

@@ -85,6 +85,10 @@ JobView Jobs::view(pb::Job job) {
   const auto matrix =
       capture([&] { return id.empty() ? control::SeenMatrix() : table_.matrices().peek(id); });
   if (matrix) view.matrix = tenure(view.job, matrix.value());
+  // Only the first uses of a model have been read, and a later one may keep it.
+  if (matrix && !view.matrix->stored && control::is_model_id(id) && matrix->uses_revision == 0 &&
+      !matrix->uses.empty())
+    std::ignore = capture([&] { view.matrix = tenure(view.job, table_.matrices().get(id)); });
   return view;
 }
 

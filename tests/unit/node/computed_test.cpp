@@ -1,6 +1,7 @@
 // Who is blamed when a model's program goes wrong, and what the store keeps of it.
 #include <gmock/gmock.h>
 
+#include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
 #include "tests/models/tabulated.hpp"
 #include "tests/unit/node/cluster.hpp"
@@ -85,6 +86,35 @@ class Computed : public testing::Test {
   Index parts_sent = 0;
   Cluster cluster{1};
 };
+
+TEST_F(Computed, AModelIsShownAsStoredIfOnlyTheLastOfManyJobsKeepsIt) {
+  cluster.run([&] {
+    pb::JobOptions keep_none;
+    keep_none.set_keep_s(0);
+    const pb::Job keeper = submit("z").value();
+    submit("job", keep_none).value();
+    expect_solved("z"), expect_solved();
+    pb::MatrixUse spent;
+    spent.set_phase(pb::MatrixUse::DONE);
+    const auto look = [&](Worker& w) {
+      for (const char* prefix : {"a", "b"}) {
+        control::Transaction uses;
+        for (int i = 0; i < 100; ++i) {
+          uses.puts.push_back({control::use_key(control::matrix_id_of(keeper), prefix + std::to_string(i)),
+                               control::encode(spent)});
+        }
+        w.etcd().commit(uses).value();
+      }
+      return w.jobs().status("job");
+    };
+    EXPECT_TRUE(cluster.at("a1", look)->matrix->stored);
+  });
+}
+
+TEST_F(Computed, OneWorkerThatLacksMemoryFailsNoJob) {
+  fail_always("a1", pb::ModelFault::MEMORY);
+  cluster.run([&] { submit().value(), expect_solved(); });
+}
 
 class OneWorkerOfEight : public Computed, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Computed, OneWorkerOfEight,

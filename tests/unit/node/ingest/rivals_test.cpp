@@ -58,6 +58,26 @@ TEST_P(Rivals, AtMostOneWinsAndWithItsOwnLabel) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rivals, testing::Range(0, 12));
 
+// Its sender finds the part stored, and does not send it again.
+TEST(SecondVersions, AreNotedThoughTheirRequestIsCutShort) {
+  Cluster cluster(1);
+  cluster.run([&] {
+    cluster.upload("a1", System("job", 20, 1).in_run("one")).value();
+    const Part other = System("job", 20, 2).in_run("one").parts[0];
+    const auto put_until_stored = [&](Worker& w) {
+      const store::BlockId block{bucket_of(w, "matrix", "job"), 0, other.digest};
+      const auto is_stored = [&] { return w.store().has_whole_copy(block); };
+      const auto watch = [&] {
+        while (!is_stored()) sleep_for(Seconds(0.001));
+      };
+      race({[&] { w.uploads().put_matrix_part(other).value(); }, watch}).value();
+      EXPECT_TRUE(is_stored());
+      return w.table().get("job");
+    };
+    EXPECT_TRUE(cluster.at("a1", put_until_stored)->uploads(0).contradicted());
+  });
+}
+
 TEST(SharedUploads, OutliveTheVotersUntilTheyHaveExpired) {
   Cluster cluster(1);
   cluster.settings.upload_expiry_s = 300;

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "node/http/server.hpp"
+#include "node/jobs/jobs.hpp"
+
+// Until its job is acknowledged, an id can come to stand for another. A request may say which it means, by
+// `created_at_s` or `input`. One that does not is refused, with conflict, wherever the cluster has seen that
+// it could mean another. Calls wait in a fiber, and throw Failure.
+namespace farsolve::node {
+
+// Runs `end`, which cancels or deletes the job.
+void end_meant_job(control::KeyValue& etcd, const HttpRequest& request, const std::string& id,
+                   const std::function<void(const Intent&)>& end);
+
+// A caller that names the input which it means is told nothing of another. Never waits.
+void check_input(const HttpRequest& request, const pb::Job& job);
+// And one that names none gets no x under an id that has had two inputs.
+void check_result_is_meant(control::KeyValue& etcd, const HttpRequest& request, const pb::Job& job);
+
+}  // namespace farsolve::node
