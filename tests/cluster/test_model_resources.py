@@ -132,11 +132,14 @@ def test_trials_take_no_more_memory_together_than_their_worker_has(new_cluster: 
     assert worker.pid
     served: set[int] = set()
 
+    def large_among(processes: list[int]) -> list[int]:
+        return [pid for pid in processes if own_megabytes(pid) >= 200]
+
     def have_taken_turns(pid: int = worker.pid) -> bool:
         with suppress(OSError):  # a thread has ended
-            sizes = {child: own_megabytes(child) for child in children_of(pid)}
-            large = {child for child, size in sizes.items() if size >= 200}
-            assert len(large) <= 1
+            large = large_among(children_of(pid))
+            # One that has passed its count lives until its watcher's next look.
+            wait_until(lambda: len(large_among(large)) <= 1, "all trials but one to give way", 30)
             served.update(large)
         return len(served) >= 3
 

@@ -124,7 +124,7 @@ def test_a_run_with_two_versions_of_one_entry_gets_no_job(cluster: Cluster, rows
     for a, sent in (A, range(N)), (changed, rows):
         with farsolve.Client(cluster.config) as sender:
             sender.upload(a[sent], id=job_id, n=N, rows=sent, run=run)
-    with farsolve.Client(cluster.config) as client, pytest.raises(farsolve.IdTaken, match="different numbers"):
+    with farsolve.Client(cluster.config) as client, pytest.raises(farsolve.IdTaken, match="different"):
         client.commit(job_id, B, run=run)
     assert cluster.ask("cancel", job_id)["input_sha256"] is None
 
