@@ -404,3 +404,4 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2206 [A second version of a part could go unnoted](2206-a-second-version-could-go-unnoted.md)
 - 2207 [Status read only the first uses of a model](2207-status-read-only-the-first-uses-of-a-model.md)
 - 2208 [Three tests of uploads had been weakened](2208-three-tests-of-uploads-had-been-weakened.md)
+- 2209 [Deleting load cases erased their patch](2209-deleting-load-cases-erased-their-patch.md)

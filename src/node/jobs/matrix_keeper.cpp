@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "control/jobs/outlasted_uses.hpp"
 #include "control/jobs/pins.hpp"
 #include "core/api/parts.hpp"
 #include "core/api/patched_matrix.hpp"
@@ -119,21 +120,22 @@ bool sweep(control::JobTable& table, store::Store& store, const Directory& direc
 }
 
 // No write marks the end of a matrix's time, and the workers' routine questions come at random.
-void announce_expiries(control::MatrixTable& matrices, store::Store& store, const Settings& settings) {
+void announce_expiries(control::JobTable& table, store::Store& store, const Settings& settings) {
   const double now_s = control::time_for_expiry_s();
   // The looks overlap, so that a missed one or a new coordinator leaves no gap.
   const double earlier_s = now_s - 3 * kExpiryInterval.count();
   const auto has_changed = [&](const control::Matrix& matrix) {
     return tenure_of(matrix, settings, earlier_s).retention != tenure_of(matrix, settings, now_s).retention;
   };
-  for (const auto& [id, matrix] : matrices.list()) {
+  for (const auto& [id, matrix] : table.matrices().list()) {
     if (!matrix.record) continue;
-    if (!control::is_model_id(id)) matrices.forget_outlasted_uses(id, matrix);
-    if (has_changed(matrix)) store.reconsider(matrix.record->stored().bucket());
+    const bool is_unfolded =
+        !control::is_model_id(id) && control::fold_outlasted_uses(table.etcd(), id, matrix);
+    if (is_unfolded || has_changed(matrix)) store.reconsider(matrix.record->stored().bucket());
     std::set<std::uint64_t> patches;
     for (const auto& [job, use] : matrix.uses) patches.insert(use.patches().begin(), use.patches().end());
     for (const std::uint64_t patch : patches) {
-      if (has_changed(with_patches(matrix, {&patch, 1})))
+      if (is_unfolded || has_changed(with_patches(matrix, {&patch, 1})))
         store.reconsider(patch_bucket(matrix.record->stored(), patch));
     }
   }
@@ -161,7 +163,7 @@ void keep_matrices(const control::Membership& members, control::JobTable& table,
     const auto restored = capture([&] { return table.make_matrices_agree(); });
     if (now() - announced_at >= kExpiryInterval) {
       announced_at = now();
-      std::ignore = capture([&] { announce_expiries(table.matrices(), store, settings); });
+      std::ignore = capture([&] { announce_expiries(table, store, settings); });
       std::ignore = capture([&] {
         for (const auto& [id, matrix] : table.matrices().list()) {  // they may have been sent again
           if (!matrix.unreadable_patches.empty())

@@ -301,6 +301,27 @@ TEST_F(Matrices, TheParityOfAPatchThatHasEndedKeepsItsRoomUntilItIsStored) {
   });
 }
 
+TEST_F(Matrices, APatchOutlivesTheDeletionOfItsManyLoadCasesAndGoesWithItsOwn) {
+  cluster.settings.cache_retention_s = 86400;
+  cluster.run([&] {
+    constexpr int kLoadCases = 70;
+    solve("job");
+    patch("patched", "job", {3});
+    const std::string of_patch = bucket;
+    for (int i = 0; i < kLoadCases; ++i) solve(fmt::format("case{}", i), {}, "patched");
+    sleep_for(Seconds(130));
+    const auto read = [](Worker& w) { return capture([&] { return w.table().matrices().get("job"); }); };
+    EXPECT_LT(std::ssize(cluster.at("a1", read)->uses), kLoadCases);
+    for (int i = 0; i < kLoadCases; ++i) erase(fmt::format("case{}", i));
+    bucket = of_patch;
+    ASSERT_FALSE(parts_go());
+    solve("later", {}, "patched");
+    erase("later"), erase("patched");
+    bucket = of_patch;
+    EXPECT_TRUE(parts_go());
+  });
+}
+
 TEST_F(Matrices, KeepNoneFreesItOnceTheJobHasEndedAndIsAcknowledged) {
   cluster.run([&] {
     solve("job", 0);
