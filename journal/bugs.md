@@ -405,3 +405,6 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2207 [Status read only the first uses of a model](2207-status-read-only-the-first-uses-of-a-model.md)
 - 2208 [Three tests of uploads had been weakened](2208-three-tests-of-uploads-had-been-weakened.md)
 - 2209 [Deleting load cases erased their patch](2209-deleting-load-cases-erased-their-patch.md)
+- 2356 [x replaced a raw matrix that had a header](2356-x-replaced-a-raw-matrix-that-had-a-header.md)
+- 2357 [A first parameter of asterisks was taken for a heading](2357-a-first-parameter-of-asterisks-was-taken-for-a-heading.md)
+- 2358 [Python failed on an HDF5 name that is not UTF-8](2358-python-failed-on-an-hdf5-name-that-is-not-utf-8.md)

@@ -68,7 +68,7 @@ def test_a_first_load_case_with_a_remark_is_no_heading(loads_in, remark):
 
 @pytest.mark.parametrize("text, parameters", [
     ("2.5  # first mode\n4.0\n", None), ("100Hz\n200\n", None), ("NA\n2\n", None), ("#DIV/0!\n2\n", None),
-    ("100 125 160\n200 250\n", None),
+    ("100 125 160\n200 250\n", None), ("****\n2\n", None), ("'1.5'\n2\n", None),
     ("100,125,160\n200,250\n", None), ("100,125\n160\n", None), ("0\n2.5\n4.0\n", None),
     ("2\n2.5\n4.0\n", None), ("0\n0.5\n1\n", [0, 0.5, 1]), ("2,5\n4\n6,3\n", [2.5, 4, 6.3]),
     ("0\n0.25\n0.5\n", [0, 0.25, 0.5]), ("#N/mm2\n2.5\n\t\n4\n", [2.5, 4]),

@@ -35,9 +35,10 @@ def test_x_replaces_an_earlier_x_of_any_shape_but_no_matrix(cluster, scratch):
     scipy.io.mmwrite("A.mtx", A), save_hdf5("A.h5"), np.savez("A.npz", x=A), np.save("eye.npy", np.eye(N))
     (scratch / "two.bin").write_bytes(2 * (b"\x08\0\0\0" + B[:1].tobytes() + b"\x08\0\0\0"))
     np.savetxt("K.csv", A[:7, :8], delimiter=","), scipy.io.mmwrite("S.mtx", scipy.sparse.coo_matrix(A))
+    (scratch / "headed.bin").write_bytes(bytes(484) + A.tobytes() + 3 * B.tobytes())
     before = contents(scratch)
     for name in ("A.npy", "R.npy", "A.csv", "A.bin", "A.mtx", "A.h5", "A.npz", "K.csv", "S.mtx",
-                 "two.bin:records=1"):
+                 "two.bin:records=1", "headed.bin"):
         assert cluster.run("solve", "b.npy", matrix_of=job, output=name).code == BAD_INPUT, name
         assert cluster.run("result", job, output=name).code == BAD_INPUT, name
     assert cluster.run("solve", "eye.npy", matrix_of=job, output="A.npy").code == BAD_INPUT

@@ -105,3 +105,9 @@ def test_a_packed_dataset_may_be_compressed_with_lzf(loads_in, configured):
         with pytest.raises(np.linalg.LinAlgError):
             farsolve.solve(floating, np.sin(np.arange(60)))
     assert A @ x == pytest.approx(B)
+
+
+def test_an_open_file_may_have_names_in_another_encoding(loads_in, configured):
+    with h5py.File("A.h5", "w") as file:
+        file["Größe".encode("latin-1")], file["A"] = [1.0], A
+        assert A @ farsolve.solve(file["A"], B) == pytest.approx(B)

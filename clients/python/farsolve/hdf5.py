@@ -94,8 +94,8 @@ def open_path(given: PathLike, open_files: ExitStack) -> Source:
 
 def _is_octaves(file: Any) -> bool:
     h5py = sys.modules["h5py"]
-    return any(isinstance(file.get(name, getlink=True), h5py.HardLink)
-               and "OCTAVE_NEW_FORMAT" in file[name].attrs for name in file)
+    return any(file.id.links.get_info(name).type == h5py.h5l.TYPE_HARD
+               and "OCTAVE_NEW_FORMAT" in file[name].attrs for name in file["/"].id)
 
 
 def _is_plain(dataset: Any) -> bool:

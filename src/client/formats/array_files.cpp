@@ -104,11 +104,8 @@ void check_is_no_matrix(const InputFile& present, const ArrayName& name, Index n
   } else if (cols >= n) {
     return;  // an earlier x looks the same
   } else if (format_by_ending(name.path) == Format::raw) {
-    const Bytes size = present.size(), of_x = n * cols * kNumberBytes;
-    is_matrix = size >= 4 * n * n && size > 2 * of_x + 2 * kNumberBytes &&
-                std::ranges::any_of(std::array{4, 8, 16}, [&](Bytes entry) {
-                  return size >= entry * n * n && size - entry * n * n <= 8 * n + 12;  // Fortran's markers
-                });
+    // Only its size tells: it has room for A, whatever else it holds, and is no such x in either type.
+    is_matrix = present.size() >= 4 * n * n && present.size() > 2 * (n * cols + 1) * kNumberBytes;
   } else {
     for (const auto by_columns : {std::optional<bool>(), std::optional(false)}) {
       for (const Wanted wanted : {Wanted::matrix, Wanted::rhs}) {
@@ -123,7 +120,10 @@ void check_is_no_matrix(const InputFile& present, const ArrayName& name, Index n
       }
     }
   }
-  if (is_matrix) refuse(present, "would be replaced, and it holds a matrix; write x to a file of its own");
+  if (is_matrix)
+    refuse(present,
+           "would be replaced, and it holds a matrix, or is as large as one; remove it, or write x to a file "
+           "of its own");
 }
 
 bool is_in_hdf5(Format format) { return format == Format::hdf5 || format == Format::matlab; }
