@@ -771,7 +771,6 @@ components:
             required: [on_record]
             properties:
               on_record: {type: boolean, description: "False while too few workers are live to save it, so that it would not outlive the voters' disks."}
-              doubt: {type: string, description: "After a removal that could not be checked: why the worker may have had the last copy of something."}
     Acknowledgement:
       description: Unless it says that the job is acknowledged or has ended, it may be a moment old.
       content:
@@ -1437,7 +1436,7 @@ components:
             unreadable: {type: integer}
             tolerance: {type: integer, description: Any this many workers may be lost.}
             wanted_tolerance: {type: integer}
-            unacknowledged_jobs: {type: integer, description: "Committed and unfinished, with two copies so far. The other figures leave their input out."}
+            unacknowledged_jobs: {type: integer, description: "Committed and unfinished, with one copy or two so far. The other figures leave their input out."}
             complete: {type: boolean, description: False until every block has been looked at.}
         disk:
           type: object

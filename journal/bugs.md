@@ -408,3 +408,15 @@ Entries before 2074 may speak of running beside 6eb1987f, which that one has end
 - 2356 [x replaced a raw matrix that had a header](2356-x-replaced-a-raw-matrix-that-had-a-header.md)
 - 2357 [A first parameter of asterisks was taken for a heading](2357-a-first-parameter-of-asterisks-was-taken-for-a-heading.md)
 - 2358 [Python failed on an HDF5 name that is not UTF-8](2358-python-failed-on-an-hdf5-name-that-is-not-utf-8.md)
+- 2150 [Two disks at once lost flushed pieces](2150-two-disks-at-once-lost-flushed-pieces.md)
+- 2151 [The room that repair took never came back](2151-the-room-that-repair-took-never-came-back.md)
+- 2152 [Half of the workers never asked for lost parts](2152-half-of-the-workers-never-asked-for-lost-parts.md)
+- 2153 [Narrower tiles were tried where nothing had grown](2153-narrower-tiles-were-tried-where-nothing-had-grown.md)
+- 2154 [A later pin took the room for snapshots](2154-a-later-pin-took-the-room-for-snapshots.md)
+- 2155 [A bare majority stored nothing](2155-a-bare-majority-stored-nothing.md)
+- 2156 [Two uploads were granted the same room](2156-two-uploads-were-granted-the-same-room.md)
+- 2157 [Sixteen blocked jobs hid the rest of the queue](2157-sixteen-blocked-jobs-hid-the-rest-of-the-queue.md)
+- 2158 [The scrub began again at every start](2158-the-scrub-began-again-at-every-start.md)
+- 2159 [A patch stayed evicted after it was sent again](2159-a-patch-stayed-evicted-after-it-was-sent-again.md)
+- 2160 [A removal took effect unchecked while half were down](2160-a-removal-took-effect-unchecked-while-half-were-down.md)
+- 2161 [What small and mixed clusters still cannot keep](2161-what-small-and-mixed-clusters-still-cannot-keep.md)

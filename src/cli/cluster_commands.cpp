@@ -51,18 +51,12 @@ void may_stop(Invocation& invocation, const Options& options) {
 
 void change_worker(const Invocation& invocation, const Options& options, const client::Request& request) {
   const Json reply = client::change(*connect(invocation), "worker", options.worker, request).value();
-  std::vector<std::string> doubts;
-  if (!reply.value("on_record", true)) {
-    doubts.push_back(
-        "too few workers are live to save it, and voters that lose their disks could forget it. It is saved "
-        "once "
-        "more are back, or the other dead ones are removed");
-  }
-  if (reply.contains("doubt"))
-    doubts.push_back(reply.value("doubt", "") + ". If it still has its disk, start it again and drain it");
-  if (doubts.empty()) return;
-  throw Failure(error(Code::unavailable, "the change to {} is in force, but {}", options.worker,
-                      fmt::to_string(fmt::join(doubts, ". Also, "))));
+  if (reply.value("on_record", true)) return;
+  throw Failure(error(Code::unavailable,
+                      "the change to {} is in force, but too few workers are live to save it, and voters "
+                      "that lose their disks could forget it. It is saved once more are back, or the other "
+                      "dead ones are removed",
+                      options.worker));
 }
 
 void wait_until_drained(client::Failover& cluster, const std::string& name) {

@@ -25,6 +25,8 @@ constexpr Index kMostUsualBlocks = 240, kMostBlocks = 600;
 constexpr Index kMostUsualComplexBlocks = 100;
 // Tiles narrower than this pivot no better, and each is still a task and a message.
 constexpr Index kNarrowestRetry = 8;
+// The scaled entries are at most 2. With no more growth than this, other pivots would gain no digit.
+constexpr double kSlightGrowth = 8;
 // A job that names a narrower panel means the dense method.
 constexpr Index kNarrowestCompressed = 64;
 // Where only the low-rank method is allowed, the last leaves the tiles as exact as FP32 can have them.
@@ -129,7 +131,9 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
   const bool may_narrow = narrower < last.panel_width() && last.panel_width() * 16 > first_tile(job);
   if (may_narrow && last.outcome() == "growth") return low_rank_rung(job, narrower, same);
   if (tighter != kAccuracies.end()) return low_rank_rung(job, last.panel_width(), *tighter);
-  if (may_narrow && last.panel_width() == first_tile(job)) return low_rank_rung(job, narrower, same);
+  const bool pivoted_well = last.growth() > 0 && last.growth() <= kSlightGrowth;
+  if (may_narrow && !pivoted_well && last.panel_width() == first_tile(job))
+    return low_rank_rung(job, narrower, same);
   return std::nullopt;
 }
 

@@ -1,6 +1,8 @@
 #include "scheduler/schedule.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <set>
 
 #include "scheduler/reservations.hpp"
 
@@ -9,7 +11,8 @@ namespace {
 
 using control::QueuePlace;
 
-// These bound the work for a long queue.
+// These bound the work for a long queue. Once so many jobs of one Kind find no room, the rest of that kind
+// wait behind them unexamined.
 constexpr Index kMostPassed = 16;
 constexpr Index kMostForecast = 32, kMostForecastAtAStart = 8;
 // Of the time that the running jobs have left, the least by which a forecast moves on.
@@ -38,12 +41,23 @@ bool is_light(const Reservation& reservation) {
   return reservation.is_slight() || (finds_factors && control::may_share_passes(job));
 }
 
+// One user's jobs that are within a factor of two in their orders and their loads, and are solved alike.
+using Kind = std::tuple<std::string, int, int, bool, bool>;
+
+Kind kind_of(const QueuePlace& place) {
+  const pb::Job& job = place.outline;
+  return {place.user, std::bit_width(std::uint64_t(job.n())), std::bit_width(std::uint64_t(job.rhs_count())),
+          place.finds_factors(), control::is_small(job)};
+}
+
+bool is_in_turn(const QueuePlace& place, const QueuePlace& other) {
+  return place.user == other.user || place.free_since < std::max(other.queued, other.free_since);
+}
+
+// `blocked` has its turn.
 bool may_pass(const Reservation& reservation, const Reservation& blocked, const Reservations& reservations) {
   const QueuePlace &place = *reservation.place, &other = *blocked.place;
-  if (place.outline.matrix().bucket() == other.outline.matrix().bucket()) return false;
-  if (!other.has_turn()) return is_light(reservation);
-  const bool in_turn =
-      place.user == other.user || place.free_since < std::max(other.queued, other.free_since);
+  const bool in_turn = is_in_turn(place, other);
   if (is_brief(reservation, other, reservations)) return in_turn || place.lone;
   return in_turn && blocked.workers.empty();  // a job that waits for its matrix has no use for idle workers
 }
@@ -148,17 +162,30 @@ std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::
         .at(reservation.place->id)
         .slowdown;
   };
+  // Of the jobs that were passed: those that have their turn, and what all have in common.
   std::vector<Reservation> blocked;
+  std::set<std::string_view> matrices;
+  bool some_lack_turn = false;
+  std::map<Kind, Index> without_room;
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
-    if (std::ssize(blocked) == kMostPassed) break;
+    const bool is_first_on_matrix = matrices.insert(place.outline.matrix().bucket()).second;
+    const bool must_be_light = std::exchange(some_lack_turn, some_lack_turn || !place.has_turn());
+    const auto could_pass = [&](const Reservation& other) {
+      return place.lone || is_in_turn(place, *other.place);
+    };
+    if (!place.has_turn() && (!is_first_on_matrix || without_room[kind_of(place)] >= kMostPassed ||
+                              !std::ranges::all_of(blocked, could_pass)))
+      continue;
     Reservation reservation = reservations.offer(place);
     const auto passes = [&](const Reservation& other) { return may_pass(reservation, other, reservations); };
     // Out of its turn, a job takes only room that nobody waits for, and that it will soon give back.
-    const bool may_start = place.has_turn() || is_light(reservation) || reservation.method == pb::LOW_RANK;
-    if (may_start && reservation.reason.empty() && std::ranges::all_of(blocked, passes))
+    const bool may_start =
+        is_light(reservation) || (!must_be_light && (place.has_turn() || reservation.method == pb::LOW_RANK));
+    if (may_start && is_first_on_matrix && reservation.reason.empty() && std::ranges::all_of(blocked, passes))
       return control::Admission{place.id, reservations.allocation_of(reservation, slowdown_of)};
-    blocked.push_back(std::move(reservation));
+    without_room[kind_of(place)] += !reservation.workers.empty();
+    if (place.has_turn()) blocked.push_back(std::move(reservation));
   }
   return std::nullopt;
 }

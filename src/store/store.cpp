@@ -22,6 +22,8 @@ Status Store::open() {
   parts.service.emplace(parts.rpc, parts.local_store);
   parts.repairer.emplace(parts.rpc, parts.peers, parts.local_store, parts.fetcher, parts.block_writer,
                          parts.pace);
+  parts.trimmer.emplace(parts.rpc, parts.peers, parts.local_store, parts.fetcher, parts.block_writer,
+                        parts.pace);
   parts.parity_sender.emplace(parts.rpc, parts.peers, parts.local_store);
   parts.copy_sender.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, parts.block_writer,
                             parts.pace);

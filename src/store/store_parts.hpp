@@ -6,6 +6,7 @@
 #include "store/remote/parity_sender.hpp"
 #include "store/repair/copy_sender.hpp"
 #include "store/repair/repair_scanner.hpp"
+#include "store/repair/trimmer.hpp"
 #include "store/store.hpp"
 
 // For the files that define Store.
@@ -30,6 +31,7 @@ struct Store::Parts {
   // From open() on.
   std::optional<LocalStoreService> service;
   std::optional<Repairer> repairer;
+  std::optional<Trimmer> trimmer;
   std::optional<ParitySender> parity_sender;
   std::optional<CopySender> copy_sender;
   // From maintain() on.

@@ -195,6 +195,9 @@ void keep_matrix_in_step(const std::optional<pb::Job>& listed, const pb::Job& af
   if (is && (moved || !same(was, is))) put_use(id, after.id(), *is, transaction);
   if (!has_checked_matrix(before, after)) return;
   if (const auto record = record_by(after)) transaction.puts.push_back({record_key(id), encode(*record)});
+  // Its own patch is the only one that can have been sent again, and a job that is done does not look at it.
+  if (after.has_patch() && record_by(after) && !patches_of(after).empty() && !restores_matrix(before))
+    transaction.erasures.push_back(KeyRange::only(eviction_key(id, patches_of(after).back())));
 }
 
 bool make_matrices_agree(KeyValue& etcd) {

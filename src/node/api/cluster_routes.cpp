@@ -36,20 +36,22 @@ void check_layout_without(const std::string& name, const std::vector<Member>& wo
       name));
 }
 
-// Throws Failure unless all that this worker held is known to be elsewhere. But while half of the workers are
-// down or joining, only removals get the cluster going again. Then it returns the doubt, if there is any.
-std::string check_nothing_goes_with(const std::string& name, const std::vector<Member>& workers,
-                                    Worker& worker) {
+// Throws Failure unless all that this worker held is known to be elsewhere.
+void check_nothing_goes_with(const Member& leaver, const std::vector<Member>& workers, Worker& worker) {
   const std::vector<std::string> joining = worker.members().joining();
   const Index at_work = std::ranges::count_if(workers, [&](const Member& member) {
     return member.live && !std::ranges::binary_search(joining, member.name);
   });
-  const std::string doubt = "it may have the only copy of a job";
-  if (2 * at_work <= std::ssize(workers) - std::ssize(joining)) return doubt;  // nothing can be counted
-  const std::string objection = objection_to_forgetting_the_down(worker);
-  if (objection.empty()) return {};
-  if (2 * at_work <= std::ssize(workers)) return doubt;
-  throw Failure(error(Code::unavailable, "{} is not removed: {}", name, objection));
+  std::string objection;
+  if (2 * at_work > std::ssize(workers) - std::ssize(joining)) {
+    objection = objection_to_forgetting_the_down(worker);
+  } else if (!leaver.draining || !has_handed_over(leaver.name, worker.etcd())) {
+    objection =
+        "half of the workers or more are down, so it may have the only copy of a job. Start those with their "
+        "disks. If they are lost for good, `farsolve remove` them with --force";
+  }
+  if (!objection.empty())
+    throw Failure(error(Code::unavailable, "{} is not removed: {}", leaver.name, objection));
 }
 
 }  // namespace
@@ -156,7 +158,6 @@ HttpReply Api::remove_worker(const HttpRequest& request) {
   const std::string& name = request.path[2];
   const bool forced = parameter(request, "force") == "true";
   if (forced) request.remark("force=true");
-  std::string doubt;
   VersionedChange::spend_if_refused(worker_.etcd(), request, key, [&] {
     // No copy may follow another, since the worker may have come back in between.
     const VersionedChange change(worker_.etcd(), request, key, std::to_string(this_runtime().random()));
@@ -165,7 +166,7 @@ HttpReply Api::remove_worker(const HttpRequest& request) {
       check_layout_without(name, workers);
       const auto leaver = std::ranges::find(workers, name, &Member::name);
       if (!forced && leaver != workers.end() && !leaver->live)
-        doubt = check_nothing_goes_with(name, workers, worker_);
+        check_nothing_goes_with(*leaver, workers, worker_);
       change.check()();
     };
     auto puts = change.puts();
@@ -178,9 +179,7 @@ HttpReply Api::remove_worker(const HttpRequest& request) {
       if (other.live) log_.ask_to_hand_over(other, {}, kTimeToHandOver);
     }
   });
-  Json reply{{"on_record", is_on_record}};
-  if (!doubt.empty()) reply["doubt"] = doubt;
-  return reply_with(reply);
+  return reply_with({{"on_record", is_on_record}});
 }
 
 HttpReply Api::recover(const HttpRequest& request) {

@@ -350,6 +350,7 @@ pb::Job Uploads::seal(const pb::Job& open_job, Submission submission) {
   committed.set_rhs_size(submission.shape.rhs_size());
   committed.set_parity_deferred(open_job.rereadable() && submission.rereadable);
   committed.set_parity_granted(submission.options.keep_s() > 0);
+  committed.set_pins(submission.options.keep_s() > 0);
   claims_.check_growth(open_job, committed);
   const auto secured = capture([&] {
     if (!shares && !submission.matrix_parts && !submission.model)

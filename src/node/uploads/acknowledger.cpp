@@ -192,8 +192,7 @@ Acknowledger::Stage Acknowledger::stage_of(const pb::Job& job, Instant first_see
 
 // To a worker that is cut off, every input seems to be missing. Another should then be the coordinator.
 bool Acknowledger::hears_most_workers(const pb::Job& job) {
-  const std::vector<Member> workers = members_.workers();
-  if (2 * std::ranges::count(workers, true, &Member::live) <= std::ssize(workers)) return false;
+  if (std::ranges::count(members_.workers(), true, &Member::live) <= store_.wanted_tolerance()) return false;
   const bool hears = store_.quorum_inventory(job.rhs().bucket(), {}).ok();
   isolated_since_ = hears ? std::nullopt : std::optional(isolated_since_.value_or(now()));
   if (!hears && now() - *isolated_since_ > kLongestIsolation) isolated_since_.reset(), members_.stand_aside();

@@ -22,7 +22,7 @@ constexpr Seconds kHoldTimeout{30}, kLongestPoll{2};
 constexpr Index kCandidates = 5;
 constexpr Index kTurnsOfBackups = 6;  // in an upload
 constexpr Index kHomesAtOnce = 16;
-constexpr Index kFilesAtOnce = 8;
+constexpr Index kFilesAtOnce = 8, kGroupsAtOnce = 256;
 // As a multiple of what the parts take. Pieces with their parity take no more than those.
 constexpr double kRoomForBoth = 2.5;
 // A part takes its room before its pieces go, so on a short disk a worker's parts go in so many rounds at
@@ -63,6 +63,33 @@ bool is_short(Disk& disk, const store::Store& store, const MatrixParts& parts) {
   return double(disk.space().free) < kRoomForBoth * double(share);
 }
 
+// Beside a stripe, a backup only spares the decoding after a fault. The parts need that room more.
+bool spares_backups(Disk& disk, const store::Store& store, const Directory& directory,
+                    const MatrixParts& parts) {
+  return is_short(disk, store, parts) && needs_stripes(store::ClusterMap(directory.workers()));
+}
+
+// Like its parts, the pieces of an upload that has lost its claim are kept only while there is room.
+bool are_needed(const UploadKey& upload, control::JobTable& table, Disk& disk, const store::Store& store,
+                StripeFragments& fragments) {
+  const auto by = [&](const Result<pb::Job>& job) {
+    if (!job) return job.error().code != Code::not_found;
+    if (!takes_parts(job.value()) ||
+        std::ranges::count(control::input_buckets(job.value()), upload.bucket()) == 0)
+      return false;
+    if (control::holds_room(job->claim())) return true;
+    Bytes parity = 0;
+    for (const auto& [stripe, held] : fragments.of(upload.name()))
+      parity += round_up(held.file_size, kPageSize);
+    const Disk::Space space = disk.space();
+    const bool are_in_the_way = space.free < store.room_in_demand();
+    return (!are_in_the_way && space.free + parity > space.total / 2) ||
+           control::awaits_more_room(job.value());
+  };
+  // A hint is enough to keep something, but not to lose it.
+  return by(table.peek(upload.job_id)) || by(table.get(upload.job_id));
+}
+
 }  // namespace
 
 Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory,
@@ -84,7 +111,9 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
       scope_(runtime),
       mender_(std::make_unique<StripeMender>(runtime, rpc, directory, parity_->fragments(),
                                              [this](const UploadKey& upload, const auto& records) {
-                                               distribute(upload, records, store::Redundancy::full);
+                                               if (are_needed(upload, table_, disk_, store_,
+                                                              parity_->fragments()))
+                                                 distribute(upload, records, store::Redundancy::full);
                                              })) {
   serve();
   scope_.spawn([this] {
@@ -100,12 +129,13 @@ Assembler::~Assembler() = default;
 
 bool Assembler::knows(const UploadKey& upload, const PieceRecord& header, store::Redundancy of_parts) {
   return staged_.knows(upload, header) &&
-         (of_parts == store::Redundancy::one_copy || true);
+         (of_parts == store::Redundancy::one_copy || !parity_->lacks_parity(upload, header));
 }
 
 void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records,
                            store::Redundancy of_parts) {
-  const bool has_backups = of_parts != store::Redundancy::one_copy;
+  const bool sender_stays = of_parts == store::Redundancy::one_copy;
+  const bool has_backups = !sender_stays && !spares_backups(disk_, store_, directory_, upload.parts);
   const std::vector<Member> workers = takers(directory_);
   const std::vector<Index> homes = deal_homes(directory_.workers(), upload.parts);
   std::map<Index, std::vector<PieceRecord>> by_home;
@@ -127,13 +157,14 @@ void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecor
     }
   }
   for_each_index(std::ssize(groups), kHomesAtOnce, [&](Index i) {
-    has_backups ? place(upload, groups[i].first, groups[i].second)
-                : place_once(upload, groups[i].first, groups[i].second);
+    !sender_stays ? place(upload, groups[i].first, groups[i].second)
+                  : place_once(upload, groups[i].first, groups[i].second);
   }).value();
 }
 
 // The backup comes first, so that it has the pieces by the time that the home tells it to let go of them.
-// If the home fails, the backup takes its place: it has the part's earlier pieces too.
+// If the home fails, the backup takes its place: it has the part's earlier pieces too. A home that is
+// named as its own backup has only the stripe to count on.
 void Assembler::place(const UploadKey& upload, const std::vector<PieceRecord>& records,
                       std::vector<Member> line) {
   pb::HoldPieces as_backup, as_home;
@@ -141,11 +172,13 @@ void Assembler::place(const UploadKey& upload, const std::vector<PieceRecord>& r
   as_home.set_upload(upload.name());
   as_home.set_assembles(true);
   if (line.size() == 1) return hold_at(line[0].name, as_home, records).value();
-  for (;;) {
-    as_home.set_backup(line[1].name);
-    const Status backed_up = hold_at(line[1].name, as_backup, records);
+  for (const std::size_t backup = spares_backups(disk_, store_, directory_, upload.parts) ? 0 : 1;;) {
+    as_home.set_backup(line[backup].name);
+    const Status backed_up = backup == 0 ? Status() : hold_at(line[backup].name, as_backup, records);
     const Status held = backed_up ? hold_at(line[0].name, as_home, records) : backed_up;
-    if (held || held.error().code == Code::invalid || line.size() == 2) return held.value();
+    if (held || held.error().code == Code::invalid || held.error().message == kNoRoomForParity ||
+        line.size() == backup + 1)
+      return held.value();
     probe("node.pieces_went_elsewhere");
     line.erase(line.begin() + (backed_up ? 0 : 1));
   }
@@ -173,18 +206,28 @@ Status Assembler::hold_at(const std::string& worker, const pb::HoldPieces& reque
 }
 
 // A file or a stripe goes only with the last of its pieces. So on a short disk each part's have their own,
-// and make way for that part.
+// and make way for that part, unless several fit into one page.
 void Assembler::in_groups(const UploadKey& upload, const std::vector<PieceRecord>& records,
                           const Handle& handle) {
   if (!is_short(disk_, store_, upload.parts)) return handle(records, false);
   std::map<Index, std::vector<PieceRecord>> by_part;
   for (const PieceRecord& record : records) by_part[record.piece().part(upload.parts)].push_back(record);
-  const std::vector<std::pair<Index, std::vector<PieceRecord>>> groups(by_part.begin(), by_part.end());
-  for_each_index(std::ssize(groups), kFilesAtOnce, [&](Index i) { handle(groups[i].second, true); }).value();
+  std::vector<std::vector<PieceRecord>> groups;
+  for (Bytes grouped = kPageSize; const auto& [part, of_part] : by_part) {
+    Bytes size = 0;
+    for (const PieceRecord& record : of_part) size += record.bytes().size();
+    if ((grouped += size) > kPageSize) groups.emplace_back(), grouped = size;
+    groups.back().insert(groups.back().end(), of_part.begin(), of_part.end());
+  }
+  for_each_index(std::ssize(groups), kGroupsAtOnce, [&](Index i) { handle(groups[i], true); }).value();
 }
 
 void Assembler::stage(const UploadKey& upload, const std::vector<PieceRecord>& records, Reuse reuse) {
-  in_groups(upload, records, [&](const auto& group, bool) { staged_.add(upload, group, reuse); });
+  Semaphore files(kFilesAtOnce);
+  in_groups(upload, records, [&](const auto& group, bool) {
+    const auto turn = files.acquire();
+    staged_.add(upload, group, reuse);
+  });
   // Their sender has heard of the drain late, and this worker may already have been called drained.
   if (directory_.self().draining)
     throw Failure(error(Code::unavailable, "worker {} is draining", directory_.self().name));
@@ -225,6 +268,12 @@ void Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecor
     if (progress.state == Progress::assembling) progress.state = Progress::assembling_and_more_came;
     if (progress.state == Progress::waiting) assemble_in_background(upload, part);
   }
+  if (request.backup().empty()) return;
+  if (request.backup() == directory_.self().name && !needs_stripes(store::ClusterMap(directory_.workers())))
+    throw Failure(
+        error(Code::unavailable, "worker {} has not heard of all the others yet", request.backup()));
+  in_groups(upload, records,
+            [&](const auto& group, bool is_short) { parity_->protect(upload, group, is_short); });
 }
 
 // If it fails the pieces stay, and the commit tries again.
@@ -371,6 +420,7 @@ std::vector<UploadKey> Assembler::needed_uploads(bool with_backups) {
   std::vector<UploadKey> uploads = staged_.uploads();
   if (!with_backups) return uploads;
   std::erase_if(uploads, [this](const UploadKey& upload) {
+    if (spares_backups(disk_, store_, directory_, upload.parts)) return true;
     const auto job = table_.peek(upload.job_id);
     return job && std::ranges::any_of(job->uploads(), [&](const pb::Upload& listed) {
              return listed.number() == upload.number && listed.rereadable();
@@ -386,25 +436,9 @@ void Assembler::collect() {
   for (const std::string& name : names) collect(UploadKey::parse(name));
 }
 
-// Like its parts, the pieces of an upload that has lost its claim are kept only while there is room.
 void Assembler::collect(const UploadKey& upload) {
   StripeFragments& fragments = parity_->fragments();
-  const auto is_needed = [&](const Result<pb::Job>& job) {
-    if (!job) return job.error().code != Code::not_found;
-    if (!takes_parts(job.value()) ||
-        std::ranges::count(control::input_buckets(job.value()), upload.bucket()) == 0)
-      return false;
-    if (control::holds_room(job->claim())) return true;
-    const Disk::Space space = disk_.space();
-    const bool are_in_the_way = space.free < store_.room_in_demand();
-    Bytes parity = 0;
-    for (const auto& [stripe, held] : fragments.of(upload.name()))
-      parity += round_up(held.file_size, kPageSize);
-    return (!are_in_the_way && space.free + parity > space.total / 2) ||
-           control::awaits_more_room(job.value());
-  };
-  // A hint is enough to keep something, but not to lose it.
-  if (is_needed(table_.peek(upload.job_id)) || is_needed(table_.get(upload.job_id))) return;
+  if (are_needed(upload, table_, disk_, store_, fragments)) return;
   if (busy_parts(upload.name()) > 0) return;
   probe("node.pieces_collected");
   staged_.drop(upload);

@@ -16,6 +16,14 @@ std::string stall_reason() {
   return fmt::format("{}; the upload goes on when jobs end or are deleted", kShortOfSpace);
 }
 
+bool hundreds_would_fit(const pb::Job& job, const store::Ledger& ledger) {
+  constexpr Index kMany = 256;
+  pb::Claim many = listed_claim(job);
+  many.set_matrix_size(kMany * many.matrix_size());
+  many.set_rhs_size(kMany * many.rhs_size());
+  return ledger.is_ample(many);
+}
+
 }  // namespace
 
 Seconds touch_interval(const Settings& settings) {
@@ -29,8 +37,6 @@ void grant(pb::Claim& claim) {
   claim.set_grants(claim.grants() + 1);
 }
 
-// Only a newcomer that passes another in the moment of its grant can overdraw the disks, which stall() puts
-// right.
 pb::Job Claims::obtain(const pb::Job& job) {
   if (job.state() != pb::UPLOADING || holds_room(job.claim())) return job;
   store::Ledger ledger = finder_.ledger_for(job.id());
@@ -55,7 +61,23 @@ pb::Job Claims::obtain(const pb::Job& job) {
     latest.clear_reason();
     return {};
   };
-  return table_.update(job.id(), let_in).value();
+  const pb::Job granted = table_.update(job.id(), let_in).value();
+  if (hundreds_would_fit(job, ledger)) return granted;
+  // One that was not counted may have been let in meanwhile. Each looks again after its own grant, so of two
+  // such the later sees the earlier.
+  const Status still_fits = capture([&] {
+    store::Ledger after = finder_.ledger_for(job.id());
+    const auto was_granted = [&](const OpenClaim& upload) {
+      return std::ranges::count(whole_line.granted, upload.id, &OpenClaim::id) > 0;
+    };
+    if (std::ranges::all_of(after.line.granted, was_granted)) return;
+    after.line.pass_those_that_wait();
+    finder_.find(granted, listed_claim(granted), after).value();
+  });
+  if (still_fits) return granted;
+  probe("node.grant_withdrawn");
+  finder_.move(job.id(), pb::Claim::GRANTED, pb::Claim::WAITING, still_fits.error().message);
+  throw Failure(still_fits.error());
 }
 
 // If nobody has held room for a while, a load case can only be waiting for the matrices that other waiters
@@ -73,13 +95,9 @@ bool Claims::has_lasted(const std::string& id, bool is_stalemate) {
 }
 
 void Claims::grant_if_slight(pb::Job& job) {
-  constexpr Index kMany = 256;
-  pb::Claim many = listed_claim(job);
-  if (many.matrix_size() + many.rhs_size() > 2 * kMaxPartBytes) return;
-  many.set_matrix_size(kMany * many.matrix_size());
-  many.set_rhs_size(kMany * many.rhs_size());
+  if (job.claim().matrix_size() + job.claim().rhs_size() > 2 * kMaxPartBytes) return;
   const store::Ledger ledger = finder_.ledger_for(job.id(), control::Freshness::recalled);
-  if (ledger.line.waiting_ahead.empty() && ledger.is_ample(many)) grant(*job.mutable_claim());
+  if (ledger.line.waiting_ahead.empty() && hundreds_would_fit(job, ledger)) grant(*job.mutable_claim());
 }
 
 void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
@@ -90,10 +108,13 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
                      wanted.patch_size() > held.patch_size() ||
                      wanted.shared_bucket() != held.shared_bucket();
   // With a larger matrix it goes back into the line.
-  if (!grows || !holds_room(held) || wanted.matrix_size() > held.matrix_size()) return;
+  if (!(grows || wanted.pins()) || !holds_room(held) || wanted.matrix_size() > held.matrix_size()) return;
   store::Ledger ledger = finder_.ledger_for(job.id());
   ledger.line.pass_those_that_wait();
   ledger.line.keeps_reserve = !takes_parity;
+  pb::Claim unpinned = wanted;
+  unpinned.clear_pins();
+  if (!grows && ledger.needed(wanted) == ledger.needed(unpinned)) return;
   const Status room = finder_.find(job, wanted, ledger);
   if (!room) finder_.lapse_idle(ledger.line);
   // If all the jobs wait for room to run, they wait for this upload.

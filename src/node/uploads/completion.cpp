@@ -3,6 +3,7 @@
 #include "core/api/part_assembly.hpp"
 #include "core/validation.hpp"
 #include "node/uploads/stored_input.hpp"
+#include "node/uploads/stripe_mender.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -51,6 +52,7 @@ class Round {
       const auto reply =
           call_while_live<pb::Leftovers>(rpc_, directory_, workers[i].name, question, kSurveyTimeout);
       busy += std::clamp<Index>(reply->message.busy_parts(), 0, upload_.parts.count());
+      has_stripes_ |= reply->message.has_fragments();
       for (const auto& leftover : reply->message.parts()) {
         validate(is_below(leftover.part(), upload_.parts.count()),
                  "leftover pieces are of the matrix's parts");
@@ -58,6 +60,15 @@ class Round {
       }
     }).value();
     return busy;
+  }
+
+  // Returns how many stripes had pieces that their homes lacked. The copies may well do without them, so a
+  // failure counts only if there is a gap.
+  Index restore_lost_pieces() {
+    if (!has_stripes_) return 0;
+    Index found = 0;
+    restored_ = capture([&] { found = restore_stripes(rpc_, directory_, upload_); });
+    return found;
   }
 
   // Returns how many parts it did not get to.
@@ -84,8 +95,10 @@ class Round {
 
   // Another commit, or a sender that is still at work, may have made a part of pieces while we looked for
   // them. Or their holders may have returned.
-  bool gaps_are_out_of_date() const {
+  bool gaps_are_out_of_date() {
     if (gaps_.parts.empty()) return false;
+    if (restored_ && restore_lost_pieces() > 0) return true;  // reading has shown damage
+    if (has_stripes_ && pieces_have_come()) return true;
     // With most workers away the parts may well be there, and a sender that has exited cannot repeat them.
     std::vector<std::vector<store::Holding>> stored;
     side_by_side([&] { store_.quorum_inventory(upload_.bucket(), {}).value(); },
@@ -105,6 +118,7 @@ class Round {
                 conflicts_.part_numbers(), describe(conflicts_.regions), more));
     }
     if (gaps_.parts.empty()) return;
+    restored_.value();
     report_missing_parts();
     throw Failure(error(Code::invalid, "parts {} of A are missing {}{}; upload them and commit again",
                         gaps_.part_numbers(), describe(gaps_.regions), more));
@@ -113,6 +127,14 @@ class Round {
   const std::vector<Digest>& digests() const { return digests_; }
 
  private:
+  // As when repair has restored a stripe since the first look.
+  bool pieces_have_come() {
+    Round later(rpc_, directory_, store_, upload_, expected_);
+    later.find_leftovers();
+    return std::ranges::any_of(gaps_.parts,
+                               [&](Index part) { return later.holders_[part] != holders_[part]; });
+  }
+
   void note_whole(Faults& faults, Index part) const {
     faults.parts.push_back(part);
     faults.regions.push_back({upload_.parts.first_row(part), upload_.parts.first_row(part + 1),
@@ -180,6 +202,8 @@ class Round {
   std::vector<Digest> digests_;
   Faults gaps_, conflicts_;
   Index unexamined_ = 0;
+  bool has_stripes_ = false;
+  Status restored_;
 };
 
 }  // namespace
@@ -190,6 +214,7 @@ Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& s
     Round round(rpc, directory, store, upload,
                 job.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full);
     Index parts_left = job.sent_in_pieces() ? round.find_leftovers() : 0;
+    if (parts_left == 0) parts_left = round.restore_lost_pieces();
     if (parts_left == 0) {
       parts_left = round.examine_parts(deadline);
       if (round.gaps_are_out_of_date()) continue;

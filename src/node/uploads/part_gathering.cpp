@@ -58,6 +58,7 @@ class Gathering {
       write_regions(assembly_->conflicts(), *part.outcome.mutable_conflicts());
       part.checksum = checksum(part.bytes.view());
     });
+    if (!part.outcome.conflicts().empty() && forget_damaged(own_)) throw Failure(damaged());
     if (!part.outcome.gaps().empty() || !part.outcome.conflicts().empty()) return part;
     part.outcome.set_digest(sources_.digests.digest_of(part.bytes));
     hold_to_senders(part);
@@ -72,14 +73,25 @@ class Gathering {
     offload(Lane::io, [&] { others = pieces_not_in(part.bytes, upload_.parts, part.headers); });
     const auto is_this = [&](const auto& stored) { return stored.digest() == part.outcome.digest(); };
     if (others.empty() && std::ranges::all_of(request_.stored(), is_this)) return;
-    probe("node.assembly_damaged");
-    for (const PieceRecord& header : others) {
+    forget_damaged(others);
+    throw Failure(damaged());
+  }
+
+  // Those that were damaged before they were staged. Returns whether there were any.
+  bool forget_damaged(const std::vector<PieceRecord>& headers) const {
+    bool found = false;
+    for (const PieceRecord& header : headers) {
       bool is_intact = true;
       sources_.staged.read(upload_, header,
                            [&](const PieceRecord& record) { is_intact = record.is_intact(); });
-      if (!is_intact) sources_.staged.forget(upload_, {header});
+      if (!is_intact) sources_.staged.forget(upload_, {header}), found = true;
     }
-    throw Failure(error(Code::unavailable, "part {} was damaged while it was put together", request_.part()));
+    return found;
+  }
+
+  Error damaged() const {
+    probe("node.assembly_damaged");
+    return error(Code::unavailable, "part {} was damaged while it was put together", request_.part());
   }
 
   template <class Question>

@@ -19,7 +19,13 @@ constexpr Index kExpansionAtOnce = 3;
 // A stripe can spare one worker in so many more than it must.
 constexpr Index kWorkersPerSlack = 32;
 
-bool needs_stripes(const store::ClusterMap& cluster_map) { return cluster_map.wanted_tolerance() > 1; }
+// A minority of all the workers, or the holders at one site.
+Index most_lost(const std::vector<const Member*>& holders, const store::ClusterMap& cluster_map) {
+  std::map<std::string_view, Index> at_site;
+  Index most = cluster_map.wanted_tolerance();
+  for (const Member* holder : holders) most = std::max(most, ++at_site[holder->site]);
+  return most;
+}
 
 // A fragment's file takes a page anyway, so smaller ones would save nothing.
 int fragments_needed(Bytes size, Index holders, Index tolerance) {
@@ -28,6 +34,8 @@ int fragments_needed(Bytes size, Index holders, Index tolerance) {
 }
 
 }  // namespace
+
+bool needs_stripes(const store::ClusterMap& cluster_map) { return cluster_map.wanted_tolerance() > 1; }
 
 void drop_stripe(Rpc& rpc, const Directory& directory, const std::string& upload, std::uint64_t stripe) {
   pb::DropStripe request;
@@ -51,7 +59,7 @@ PieceParity::PieceParity(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory
     : rpc_(rpc),
       directory_(directory),
       staged_(staged),
-      fragments_(runtime, disk),
+      fragments_(disk),
       turns_(kStripesAtOnce),
       memory_(kStripeMemory),
       scope_(runtime) {
@@ -76,14 +84,14 @@ bool PieceParity::lacks_parity(const UploadKey& upload, const PieceRecord& heade
   return staged_.lacks_stripe(upload, header) && needs_stripes(store::ClusterMap(directory_.workers()));
 }
 
-void PieceParity::protect(const UploadKey& upload, std::vector<PieceRecord> records, bool may_share) {
+void PieceParity::protect(const UploadKey& upload, std::vector<PieceRecord> records, bool is_short) {
   while (needs_stripes(store::ClusterMap(directory_.workers()))) {
     const auto is_safe = [&](const PieceRecord& record) { return !staged_.lacks_stripe(upload, record); };
     std::erase_if(records, is_safe);
     if (records.empty()) return;
     Bytes size = 0;
     for (const PieceRecord& record : records) size += record.bytes().size();
-    const std::shared_ptr<Stripe> stripe = stripe_for(upload, size, may_share);
+    const std::shared_ptr<Stripe> stripe = stripe_for(upload, size, is_short);
     stripe->records.insert(stripe->records.end(), records.begin(), records.end());
     stripe->size += size;
     stripe->sent.wait([&] { return stripe->outcome.has_value(); });
@@ -92,12 +100,13 @@ void PieceParity::protect(const UploadKey& upload, std::vector<PieceRecord> reco
 }
 
 std::shared_ptr<PieceParity::Stripe> PieceParity::stripe_for(const UploadKey& upload, Bytes size,
-                                                             bool may_share) {
+                                                             bool is_short) {
+  // Even on a short disk, since each worker's fragment takes a whole page.
+  const Bytes most = !is_short ? kGatheredStripe
+                               : std::min(kGatheredStripe, std::ssize(directory_.workers()) * kPageSize / 2);
   const auto open = gathering_.find(upload.name());
-  if (may_share && open != gathering_.end() && open->second->size + size <= kGatheredStripe)
-    return open->second;
-  const auto stripe = std::make_shared<Stripe>();
-  if (may_share) gathering_[upload.name()] = stripe;
+  if (open != gathering_.end() && open->second->size + size <= most) return open->second;
+  const auto stripe = gathering_[upload.name()] = std::make_shared<Stripe>();
   scope_.spawn([this, upload, stripe] {
     const auto turn = turns_.acquire();
     std::erase_if(gathering_, [&](const auto& entry) { return entry.second == stripe; });
@@ -118,28 +127,32 @@ void PieceParity::spread(const UploadKey& upload, const std::vector<PieceRecord>
   offload(Lane::io, [&] { bytes = PieceRecord::join(records); });
   const store::ClusterMap cluster_map(directory_.workers());
   store::check_enough_live(cluster_map).value();
-  const Index tolerance = cluster_map.wanted_tolerance();
   pb::StripeFragment stripe;
   stripe.set_upload(upload.name());
   stripe.set_maker(directory_.self().name);
   stripe.set_stripe_size(bytes.size());
-  for (std::vector<const Member*> holders = cluster_map.ring();;) {
+  for (std::vector<const Member*> usable = cluster_map.ring();;) {
+    const Index lost = most_lost(usable, cluster_map), count = std::ssize(usable);
     stripe.set_stripe(this_runtime().random() | 1ULL << 63);
-    stripe.set_needed(fragments_needed(bytes.size(), std::ssize(holders), tolerance));
+    stripe.set_needed(fragments_needed(bytes.size(), count, lost));
+    std::vector<const Member*> holders = usable;
+    std::ranges::rotate(holders, holders.begin() + stripe.stripe() % count);
+    holders.resize(std::min(count, stripe.needed() + lost + count / kWorkersPerSlack));
     underway_.insert(stripe.stripe());
     const std::map<std::string, Error> refusals = send_fragments(stripe, bytes, holders);
     const bool is_being_replaced = underway_.erase(stripe.stripe()) == 0;
-    std::erase_if(holders, [&](const Member* holder) { return refusals.contains(holder->name); });
-    const Index most_needed = std::ssize(holders) - tolerance;
-    if (stripe.needed() <= most_needed) {
+    if (std::ssize(holders) - std::ssize(refusals) >= stripe.needed() + lost) {
       probe("node.pieces_got_parity");
       if (!is_being_replaced) staged_.set_stripe(upload, records, stripe.stripe());
       return;
     }
     drop_stripe(rpc_, directory_, upload.name(), stripe.stripe());
-    if (most_needed * store::kMostExpansion >= std::max<Index>(1, std::ssize(holders))) continue;
+    std::erase_if(usable, [&](const Member* worker) { return refusals.contains(worker->name); });
+    const Index most_needed = std::ssize(usable) - most_lost(usable, cluster_map);
+    if (most_needed * store::kMostExpansion >= std::max<Index>(1, std::ssize(usable))) continue;
     const Error& refusal = refusals.begin()->second;
-    throw Failure({refusal.code == Code::no_space ? Code::no_space : Code::unavailable, refusal.message});
+    throw Failure(refusal.code == Code::no_space ? Error{Code::no_space, kNoRoomForParity}
+                                                 : Error{Code::unavailable, refusal.message});
   }
 }
 

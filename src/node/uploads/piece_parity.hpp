@@ -10,11 +10,16 @@
 // Its home joins the records that arrive together into a stripe, and every worker keeps a fragment of that.
 //
 // Invariants:
-//  1. A piece is confirmed only once it is in a stored part, or in a stripe whose fragments alone outlive any
-//     minority of the workers. Where a minority is one worker, its two copies do.
+//  1. A piece is confirmed only once it is in a stored part, or in a stripe whose fragments alone outlive a
+//     site or any minority of the workers. Where a minority is one worker, its two copies do.
 //  2. A stripe is dropped only once each of its pieces is in a stored part or a later stripe, or with its
 //  upload.
 namespace farsolve::node {
+
+// Another home would fare no better.
+inline constexpr char kNoRoomForParity[] = "too few workers have room for the parity of more pieces";
+
+bool needs_stripes(const store::ClusterMap& cluster_map);
 
 // Has every live worker drop its fragment. One that does not hear of it keeps that until the upload ends.
 void drop_stripe(Rpc& rpc, const Directory& directory, const std::string& upload, std::uint64_t stripe);
@@ -28,9 +33,9 @@ class PieceParity {
  public:
   PieceParity(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, StagedPieces& staged);
 
-  // Invariant 1, for records that are staged here. If they `may_share` a stripe with those of other calls,
-  // its room comes back only with the last of them all.
-  void protect(const UploadKey& upload, std::vector<PieceRecord> records, bool may_share);
+  // Invariant 1, for records that are staged here. A stripe's room comes back only with the last of its
+  // pieces, so if the disk is short, fewer calls share one.
+  void protect(const UploadKey& upload, std::vector<PieceRecord> records, bool is_short);
   bool lacks_parity(const UploadKey& upload, const PieceRecord& header);
   // All its pieces are in stored parts. Never waits.
   void note_spent(const UploadKey& upload, std::uint64_t stripe);
@@ -44,7 +49,7 @@ class PieceParity {
     Signal sent;
   };
 
-  std::shared_ptr<Stripe> stripe_for(const UploadKey& upload, Bytes size, bool may_share);
+  std::shared_ptr<Stripe> stripe_for(const UploadKey& upload, Bytes size, bool is_short);
   void spread(const UploadKey& upload, const std::vector<PieceRecord>& records);
   // Returns why each of those that did not take their fragments failed, by name.
   std::map<std::string, Error> send_fragments(const pb::StripeFragment& stripe, const Buffer& bytes,

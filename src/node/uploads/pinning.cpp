@@ -2,7 +2,9 @@
 
 #include "control/jobs/pins.hpp"
 #include "core/api/patched_matrix.hpp"
+#include "node/jobs/promised_room.hpp"
 #include "node/uploads/stored_input.hpp"
+#include "store/space/ledger.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -62,6 +64,8 @@ class Pinning : PinServices {
 
   void hold() {
     const control::SeenMatrix seen = table.matrices().get(control::matrix_id_of(job_));
+    if (order_.keep_s > 0 && !tenure_of(seen, settings, control::time_for_expiry_s()).pinned)
+      check_room_for_long_jobs();
     if (!jobs.check_matrix_is_stored(job_, seen)) return ask_for_parts();
     write_order(seen.record && seen.record->unreadable());
     if (!job_.pin().unchecked() || !control::pins_matrix(job_)) return;
@@ -76,6 +80,33 @@ class Pinning : PinServices {
     if (code == Code::not_found || code == Code::corrupt) return ask_for_parts();
     if (code == Code::no_space) make_room();
     throw Failure({Code::unavailable, secured.error().message});
+  }
+
+  // They count on the room of caches for their snapshots: see invariant 8 of the ledger.
+  void check_room_for_long_jobs() {
+    control::DiskDemand demand = table.disk_demand().value();
+    store::Ledger ledger{disks_of(directory.workers()), settings,
+                         store::Line::of(job_.id(), demand.uploads, std::move(demand.acknowledged))};
+    ledger.line.pass_those_that_wait();
+    ledger.line.keeps_reserve = false;
+    const auto is_long = [&](pb::Claim claim) {
+      claim.set_parity_deferred(true), claim.clear_run_granted();
+      return ledger.lacks_room_to_run(claim);
+    };
+    if (job_.matrix().has_computed() || ledger.disks.count() == 0 ||
+        std::ranges::none_of(ledger.line.committed, is_long))
+      return;
+    pb::Claim pin;
+    pin.set_pins(true);
+    pin.set_shared_bucket(job_.matrix().bucket());
+    pin.set_shared_size(shape_of(job_).stored_size());
+    const auto shortage = ledger.shortage(pin, store.room(ledger.buckets(pin)));
+    if (!shortage) return;
+    store.make_room(*shortage);
+    throw Failure(error(Code::unavailable,
+                        "the matrix of job {} cannot be pinned yet: a long job needs the room "
+                        "on the workers' disks for its snapshots; try again when that has ended",
+                        job_.id()));
   }
 
   void ask_for_parts() {

@@ -26,10 +26,10 @@ bool needs_input(const pb::Job& job) {
          control::restores_matrix(job);
 }
 
-// To a worker that is cut off, or whose peers are mostly down, every input seems to be missing.
+// To a worker that is cut off, or whose peers are mostly down, every input seems to be missing. Half of them
+// may be down with one site.
 bool hears_most_workers(store::Store& store, const Directory& directory, const pb::Job& job) {
-  const std::vector<Member> workers = directory.workers();
-  return 2 * std::ranges::count(workers, true, &Member::live) > std::ssize(workers) &&
+  return std::ranges::count(directory.workers(), true, &Member::live) > store.wanted_tolerance() &&
          store.quorum_inventory(job.rhs().bucket(), {});
 }
 

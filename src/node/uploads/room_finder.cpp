@@ -8,6 +8,7 @@
 #include "node/jobs/promised_room.hpp"
 #include "node/uploads/completion.hpp"
 #include "node/uploads/homes.hpp"
+#include "node/uploads/piece_parity.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -101,7 +102,8 @@ Status RoomFinder::find_in_reserve(const pb::Job& job, store::Ledger ledger) {
 }
 
 bool RoomFinder::could_fit_alone(const pb::Job& job, const store::Ledger& ledger) {
-  const store::Room room = store_.room(ledger.buckets(job.claim(), false));
+  store::Room room = store_.room(ledger.buckets(job.claim(), false));
+  room.stored += room_of_pieces(job, listed_claim(job));
   return is_met(ledger.shortage_alone(job.claim(), job.has_provisional(), room));
 }
 
@@ -144,7 +146,12 @@ Bytes RoomFinder::room_of_pieces(const pb::Job& job, const pb::Claim& claim) {
   Bytes staged = 0;
   for (const pb::Upload& upload : job.uploads())
     staged += staged_bytes(rpc_, directory_, job.id(), upload.number(), 0);
-  return 2 * std::min(staged, claim.matrix_size());
+  const double parity = claim.parity_deferred() && job.n() >= settings_.defer_parity_from_n
+                            ? 0
+                            : parity_per_piece(store::ClusterMap(directory_.workers()));
+  // Where room is in question, they have one copy beside their parity.
+  return 2 * std::min(staged, claim.matrix_size()) +
+         Bytes(parity * double(std::min(2 * staged, claim.matrix_size())));
 }
 
 // The other owners who have held room for long while next to nothing was stored. Their claims never lapse if

@@ -26,18 +26,6 @@ bool is_sound(const pb::StripeFragment& header) {
          header.stripe_size() <= kMaxPiecesBytes && capture([&] { UploadKey::parse(header.upload()); });
 }
 
-StripeFragments::StripeFragments(Runtime& runtime, Disk& disk) : disk_(disk), scope_(runtime) {
-  scope_.spawn([this] {
-    if (const auto files = disk_.list(kFolder)) {
-      for_each_index(std::ssize(files.value()), kFilesAtOnce, [&](Index i) {
-        std::ignore = capture([&] { load(files.value()[i]); });  // the next start may be able to read it
-      }).value();
-    }
-    loaded_ = true;
-    has_loaded_.notify();
-  });
-}
-
 void StripeFragments::load(const Disk::Entry& file) {
   if (file.size < 0) return;
   const std::string path = kFolder + "/" + file.name;
@@ -85,7 +73,14 @@ With<pb::StripeFragment> StripeFragments::read(const std::string& upload, std::u
 }
 
 const std::map<std::string, StripeFragments::ByStripe>& StripeFragments::all() {
-  if (!loaded_) has_loaded_.wait([&] { return loaded_; });
+  if (loaded_) return held_;
+  const auto turn = loading_.acquire();
+  if (loaded_) return held_;
+  const auto files = disk_.list(kFolder);
+  for_each_index(files ? std::ssize(files.value()) : 0, kFilesAtOnce, [&](Index i) {
+    std::ignore = capture([&] { load(files.value()[i]); });  // the next start may be able to read it
+  }).value();
+  loaded_ = true;
   return held_;
 }
 

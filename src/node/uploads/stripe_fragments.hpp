@@ -18,8 +18,8 @@ class StripeFragments {
   };
   using ByStripe = std::map<std::uint64_t, Held>;
 
-  // Reads what an earlier process left, in the background. Calls wait for that.
-  StripeFragments(Runtime& runtime, Disk& disk);
+  // The first call reads what an earlier process left.
+  explicit StripeFragments(Disk& disk) : disk_(disk) {}
 
   // Returns once it is durable.
   void add(const pb::StripeFragment& header, const Buffer& bytes);
@@ -36,8 +36,7 @@ class StripeFragments {
   Disk& disk_;
   std::map<std::string, ByStripe> held_;
   bool loaded_ = false;
-  Signal has_loaded_;
-  Scope scope_;
+  Semaphore loading_{1};
 };
 
 }  // namespace farsolve::node

@@ -68,6 +68,12 @@ bool BlockHealth::awaits_second_copy() const {
   return has_home_ && !has_fragments() && std::ranges::all_of(holders_, is_at_home);
 }
 
+std::map<int, Index> BlockHealth::codes() const {
+  std::map<int, Index> counts;
+  for (const Code& code : codes_) counts[code.needed] = code.counted.size();
+  return counts;
+}
+
 bool BlockHealth::is_protected(const ClusterMap& cluster_map, Purpose purpose) const {
   return tolerance() >= cluster_map.tolerance_for(purpose) && has_its_copies(cluster_map, purpose);
 }

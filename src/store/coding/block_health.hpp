@@ -41,6 +41,8 @@ class BlockHealth {
   // It is as a put of one copy leaves it.
   bool awaits_second_copy() const;
   bool has_fragments() const { return !codes_.empty(); }
+  // By how many fragments a code needs, how many of them add to the tolerance.
+  std::map<int, Index> codes() const;
   bool is_protected(const ClusterMap& cluster_map, Purpose purpose = Purpose::put) const;
   // Also true while the block is protected but most of its slack has gone and is cheap to restore.
   bool needs_repair(const ClusterMap& cluster_map, Purpose purpose) const;

@@ -17,6 +17,11 @@ constexpr std::size_t kGroupRecords = 256;
 constexpr Index kMostAppenders = 8;
 constexpr Bytes kReserve = 256 * kMiB;
 constexpr Seconds kTidyDelay{1};
+// What comes so much later is mostly repair's. In a file of its own, it can go again without a rewrite.
+constexpr Seconds kLateAppend{20};
+// A file is rewritten once trimming has left one part in so many of it unused.
+constexpr Index kWorthCompacting = 8;
+constexpr Seconds kCompactionDelay{5};
 constexpr Seconds kRoomIsWanted{30};
 constexpr Index kSegmentsOpenedAtOnce = 4;
 constexpr Index kMostFilesTried = 128;
@@ -72,6 +77,15 @@ Status LocalStore::open() {
         tidy();
       }
     });
+    scope_.spawn([this] {
+      while (true) {
+        was_trimmed_.wait([&] { return !trimmed_.empty(); });
+        sleep_for(kCompactionDelay);
+        for (const auto& [name, segment] : std::exchange(trimmed_, {})) {
+          if (!compact(segment)) trimmed_.emplace(name, segment);
+        }
+      }
+    });
   });
 }
 
@@ -100,6 +114,12 @@ Status LocalStore::write(const LoadedPiece& loaded, Terms terms) {
     probe("store.disk_full");
     return error(Code::no_space, "this worker's disk is full");
   }
+  return enqueue(loaded, terms);
+}
+
+Status LocalStore::enqueue(const LoadedPiece& loaded, Terms terms) {
+  const Piece& piece = loaded.piece;
+  const std::string& name = piece.block.bucket;
   Bucket& bucket = buckets_[name];
   touch(bucket);
   Appender& appender = appender_for(bucket, piece.label);
@@ -168,8 +188,10 @@ Status LocalStore::append(const std::string& bucket, Appender& appender,
                           const std::vector<std::shared_ptr<Write>>& group) {
   auto segment = std::exchange(appender.segment, nullptr);
   const bool frees_room = group.front()->frees_room && spare_pages_;
+  const bool is_late = segment && now() - segment->appended_at > kLateAppend &&
+                       group.front()->loaded.piece.label.block_size > kSmallBlock;
   // A segment without records may already be on its way out.
-  if (frees_room || !segment || segment->records == 0 || segment->records >= kSegmentRecords ||
+  if (frees_room || is_late || !segment || segment->records == 0 || segment->records >= kSegmentRecords ||
       segment->size >= kSegmentSize || segment->has_hole || segment->set_aside) {
     segment = std::make_shared<Segment>(Segment{{++last_sequence_, runtime_.random()}, bucket});
   }
@@ -205,6 +227,7 @@ Status LocalStore::append(const std::string& bucket, Appender& appender,
     return outcome;
   }
   segment->size = extent.end;
+  segment->appended_at = now();
   for (const Record& record : extent.records) insert(record, segment);
   appender.segment = segment;
   return {};
@@ -216,6 +239,8 @@ Result<LoadedPiece> LocalStore::read(const BlockId& id, Shape shape) {
   const Slot slot = *found;
   const auto load = [&] { return disk_.read(slot.segment->name.data_path(), slot.offset, slot.label.size); };
   auto bytes = load();
+  if (found = find(id, shape); !bytes && found && found->segment != slot.segment)
+    return read(id, shape);  // it has moved
   // To forget a piece is to delete it in the end, and a disk that fails as a whole may work again.
   if (is_io_error(bytes)) {
     Status works = try_disk(disk_);
@@ -302,6 +327,36 @@ void LocalStore::erase(const BlockId& id) {
   while (slot != bucket.slots.end() && belongs_to(slot->first, id)) slot = forget(bucket, slot);
 }
 
+void LocalStore::trim(const BlockId& id, const std::function<bool(Shape)>& goes) {
+  for (const Piece& piece : pieces_of(id)) {
+    if (!goes(piece.shape)) continue;
+    Bucket& bucket = buckets_.at(id.bucket);
+    const auto slot = bucket.slots.find(key_of(id, piece.shape));
+    trimmed_.emplace(slot->second.segment->name, slot->second.segment);
+    forget(bucket, slot);
+  }
+  was_trimmed_.notify();
+}
+
+// Each piece is durable in its new place before the old one is forgotten.
+bool LocalStore::compact(const std::shared_ptr<Segment>& segment) {
+  if (segment->records == 0 || segment->set_aside) return true;
+  const std::vector<Record> records = records_in(*segment);
+  Bytes used = 0;
+  for (const Record& record : records) used += size_on_disk(record.piece.label);
+  if (segment->size - used < segment->size / kWorthCompacting) return true;
+  if (segment->appending || used + queued_ > room()) return false;
+  stop_appending(segment);
+  for (const auto& [piece, offset] : records) {
+    const auto loaded = read(piece.block, piece.shape);
+    const Slot* slot = find(piece.block, piece.shape);
+    if (loaded && slot && slot->segment == segment && !enqueue(loaded.value(), {})) return false;
+  }
+  probe("store.segment_compacted");
+  tidy();
+  return true;
+}
+
 Status LocalStore::verify() {
   return capture([&] {
     try_disk(disk_).value();
@@ -351,15 +406,18 @@ bool LocalStore::try_file(Segment& segment) {
   return !fails;
 }
 
+void LocalStore::stop_appending(const std::shared_ptr<Segment>& segment) {
+  for (auto& [which, appender] : buckets_.at(segment->bucket).appenders) {
+    if (appender.segment == segment) appender.segment = nullptr;
+  }
+}
+
 void LocalStore::read_beyond(std::shared_ptr<Segment> segment, Bytes size) {
   probe("store.segment_cut_short");
   if (segment->records == 0) return;
-  Bucket& bucket = buckets_.at(segment->bucket);
-  for (auto& [which, appender] : bucket.appenders) {
-    if (appender.segment == segment) appender.segment = nullptr;
-  }
+  stop_appending(segment);
   std::vector<Key> keys;
-  for (const auto& [key, slot] : bucket.slots) {
+  for (const auto& [key, slot] : buckets_.at(segment->bucket).slots) {
     if (slot.segment == segment && slot.offset + slot.label.size > size) keys.push_back(key);
   }
   for (const Key& key : keys) {
@@ -483,12 +541,16 @@ void LocalStore::tidy(Segment& segment) {
     }
     return;
   }
+  std::ignore = write_index(disk_, segment.name, segment.size, records_in(segment));
+}
+
+std::vector<Record> LocalStore::records_in(const Segment& segment) const {
   std::vector<Record> records;
   for (const auto& [key, slot] : buckets_.at(segment.bucket).slots) {
     if (slot.segment.get() != &segment) continue;
     records.push_back({{{segment.bucket, key.index, key.digest}, key.shape, slot.label}, slot.offset});
   }
-  std::ignore = write_index(disk_, segment.name, segment.size, records);
+  return records;
 }
 
 }  // namespace farsolve::store

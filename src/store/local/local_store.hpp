@@ -59,6 +59,8 @@ class LocalStore {
                  std::vector<std::uint64_t>& sums, const Scanner& scanner);
   void read_ahead(const BlockId& id);  // a hint, which waits
   void erase(const BlockId& id);
+  // Erases those of its pieces. Their files are rewritten if that frees much, and there is room for the rest.
+  void trim(const BlockId& id, const std::function<bool(Shape)>& goes);
 
   // Fails if the disk does. Forgets the pieces whose files have gone or shrunk, as if they were damaged.
   Status verify();
@@ -93,6 +95,7 @@ class LocalStore {
     Bytes size = 0;
     Index records = 0;      // not yet forgotten
     Bytes last_header = 0;  // where the record begins that this process appended last
+    Instant appended_at{};
     bool appending = false;
     bool has_hole = false;
     bool set_aside = false;
@@ -127,11 +130,13 @@ class LocalStore {
   Bytes reserve() const;
   bool has_room_for(const Label& label, Bytes leave_free);
   Appender& appender_for(Bucket& bucket, const Label& label) const;
+  Status enqueue(const LoadedPiece& loaded, Terms terms);
   void run(const std::string& bucket, Appender& appender);
   Status append(const std::string& bucket, Appender& appender,
                 const std::vector<std::shared_ptr<Write>>& group);
   void insert(const Record& record, const std::shared_ptr<Segment>& segment);
   Slots::iterator forget(Bucket& bucket, Slots::iterator slot);
+  void stop_appending(const std::shared_ptr<Segment>& segment);
   // Reads the pieces that lie past `size`, and so forgets those that are gone.
   void read_beyond(std::shared_ptr<Segment> segment, Bytes size);
   // Sets the segment aside, or takes it back. Throws Failure if the fault is not that file's.
@@ -143,6 +148,9 @@ class LocalStore {
   void mark_untidy(const std::shared_ptr<Segment>& segment);
   void tidy();
   void tidy(Segment& segment);
+  std::vector<Record> records_in(const Segment& segment) const;
+  // Returns false if it is worth another try.
+  bool compact(const std::shared_ptr<Segment>& segment);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -150,6 +158,7 @@ class LocalStore {
   std::map<std::string, Bucket> buckets_;
   std::map<SegmentName, std::shared_ptr<Segment>> segments_;  // that have records
   std::map<SegmentName, std::shared_ptr<Segment>> untidy_;
+  std::map<SegmentName, std::shared_ptr<Segment>> trimmed_;
   std::set<std::string> damaged_;
   std::uint64_t mark_ = runtime_.random();
   Index last_sequence_ = 0;
@@ -160,7 +169,7 @@ class LocalStore {
   Instant room_wanted_until_{};
   std::optional<SparePages> spare_pages_;
   Signal written_;
-  Signal became_untidy_;
+  Signal became_untidy_, was_trimmed_;
   Semaphore tidying_{1};
   Scope scope_;
 };

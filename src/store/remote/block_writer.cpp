@@ -35,6 +35,14 @@ constexpr Seconds kBetweenGroups{0.005};
 // In a wider code, so many neighbours would turn to one holder that it could not keep up.
 constexpr int kMostNeededForDetours = 16;
 
+// With over a third of the workers down, repair's codes are so fat that they fill whatever they are given.
+Bytes room_for_new_jobs(const ClusterMap& cluster_map) {
+  constexpr Index kDiskPerRoom = 8;
+  if (cluster_map.ring().empty() || 3 * cluster_map.live().size() >= 2 * cluster_map.workers().size())
+    return 0;
+  return std::ranges::min(cluster_map.ring(), {}, &Member::disk_total)->disk_total / kDiskPerRoom;
+}
+
 // One block's way out. It plans again whenever a worker drops out, building on what has arrived.
 class Delivery {
  public:
@@ -336,8 +344,10 @@ void BlockWriter::join_group() {
 }
 
 Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
-  const Bytes leave_free = block_write.precedence == Precedence::yields ? promised_room() : 0;
+  const bool yields = block_write.precedence == Precedence::yields;
+  Bytes leave_free = yields ? promised_room() : 0;
   const auto cluster_map = peers_.cluster_map();
+  if (yields && block_write.purpose == Purpose::repair) leave_free += room_for_new_jobs(*cluster_map);
   const Bytes size = block_write.bytes.size();
   const double expansion = std::max(kExpansion, parity_ratio(size, *cluster_map, block_write.purpose));
   const Bytes memory = !needs_parity(block_write.purpose)

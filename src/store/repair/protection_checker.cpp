@@ -4,6 +4,7 @@
 
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
+#include "store/repair/trimmer.hpp"
 
 namespace farsolve::store {
 namespace {
@@ -189,7 +190,10 @@ void ProtectionChecker::note(const std::string& bucket, const Inventory& found, 
                     {}};
   for (const auto& [id, health] : found.block_health) {
     if (!health.is_readable()) continue;
-    finding->readable.push_back({id.index, checksum(id.digest), std::max<Index>(0, health.tolerance()),
+    // What may be trimmed at any moment is not counted on.
+    const Index tolerance =
+        has_surplus(health, *found.cluster_map) ? finding->wanted_tolerance : health.tolerance();
+    finding->readable.push_back({id.index, checksum(id.digest), std::max<Index>(0, tolerance),
                                  health.is_protected(*found.cluster_map)});
   }
 }

@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "store/remote/bucket_shards.hpp"
 #include "store/remote/local_store_service.hpp"
+#include "store/repair/trimmer.hpp"
 
 namespace farsolve::store {
 namespace {
@@ -26,6 +27,10 @@ constexpr Seconds kRetryAfter{15};
 constexpr Seconds kTimeForCaches{5};
 constexpr Index kBucketsAtOnce = 4;
 constexpr std::size_t kRepairsPerWorker = 8;
+// After the workers have last changed, and between the passes over a bucket. The next listing brings more.
+constexpr Seconds kTrimAfter{10};
+constexpr Index kMostTrimPasses = 4;
+constexpr Bytes kTrimmedPerWorker = 8 * kMiB;  // in one inspection, for which repair may have to wait
 constexpr Seconds kRollCallTimeout{3};
 
 void call_roll(Peers& peers, const ClusterMap& cluster_map, pb::StoreAskProtection& ask) {
@@ -149,8 +154,10 @@ void RepairScanner::list_watched_buckets(const ClusterMap& cluster_map) {
                 [&](const auto& watched) { return !listing.buckets.contains(watched.first); });
   protection_checker_.forget_all_but(listing.buckets);
   for (const std::string& bucket : listing.buckets) {
-    watched_buckets_[bucket].due = now();
-    watched_buckets_[bucket].counts = true;
+    WatchedBucket& watched = watched_buckets_[bucket];
+    watched.due = now();
+    watched.counts = true;
+    watched.trim_due = changed_at_ + kTrimAfter, watched.trim_passes = 0;
   }
   const bool has_all = is_conclusive(std::ssize(listing.answered), cluster_map);
   all_listed_in_ = has_all ? std::optional(cluster_map.membership_hash()) : std::nullopt;
@@ -191,6 +198,7 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
     watched.due = now() + kRetryAfter;
   }
   std::vector<BlockId> overdue = review(found, wanting, watched, purpose);
+  if (retention && !only_copies && wanting.empty()) trim(found, watched);
   if (overdue.empty()) return;
   if (watched.is_cache && caches_must_wait()) return void(watched.due = now() + kTimeForCaches);
 
@@ -209,6 +217,29 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   }
   for (const BlockId& id : overdue) watched.wants.at(id).tried_at = now();
   watched.due = now() + kTick;
+}
+
+void RepairScanner::trim(const Inventory& found, WatchedBucket& watched) {
+  const auto has_more = [&](const auto& block) { return has_surplus(block.second, *found.cluster_map); };
+  if (!watched.trim_due || watched.trim_passes == kMostTrimPasses ||
+      std::ranges::none_of(found.block_health, has_more))
+    return watched.trim_due.reset();
+  if (*watched.trim_due > now())
+    return void(watched.due = std::min(watched.due.value_or(Instant::max()), *watched.trim_due));
+
+  std::vector<BlockId> blocks;
+  const Index workers = found.cluster_map->width();
+  auto next = found.block_health.upper_bound(watched.trimmed_to);
+  for (Bytes size = 0; next != found.block_health.end() && size < workers * kTrimmedPerWorker &&
+                       blocks.size() < workers * kRepairsPerWorker;
+       ++next) {
+    if (has_more(*next))
+      blocks.push_back(watched.trimmed_to = next->first), size += next->second.block_size();
+  }
+  if (!trim_all(peers_, blocks, found)) probe("store.trim_failed");
+  if (next == found.block_health.end())
+    watched.trimmed_to = {}, watched.trim_due = now() + kTrimAfter, ++watched.trim_passes;
+  watched.due = now();
 }
 
 bool RepairScanner::caches_must_wait() const {

@@ -28,6 +28,10 @@ class RepairScanner {
     bool counts = false;                   // it has been listed or inspected
     bool is_cache = false;
     std::string obstacle;  // why its blocks could last not be copied
+    // From each listing until nothing is left to trim: when to go on, and after which block.
+    std::optional<Instant> trim_due;
+    BlockId trimmed_to;
+    Index trim_passes = 0;
   };
 
   void on_alert(const pb::StoreAlert& alert);
@@ -39,6 +43,7 @@ class RepairScanner {
   // Returns those of `wanting` to repair now, and sets when the others will be due.
   static std::vector<BlockId> review(const Inventory& found, const std::vector<BlockId>& wanting,
                                      WatchedBucket& watched, Purpose purpose);
+  void trim(const Inventory& found, WatchedBucket& watched);
   bool caches_must_wait() const;
 
   Peers& peers_;

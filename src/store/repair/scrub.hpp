@@ -5,7 +5,8 @@
 
 namespace farsolve::store {
 
-// Reads every piece, slowly and for ever, so that damage is found while it can still be repaired.
-[[noreturn]] void scrub(LocalStore& local_store, const MaintenanceThrottle& pace);
+// Reads every piece, slowly and for ever, so that damage is found while it can still be repaired. After a
+// restart it goes on where it was.
+[[noreturn]] void scrub(LocalStore& local_store, Disk& disk, const MaintenanceThrottle& pace);
 
 }  // namespace farsolve::store

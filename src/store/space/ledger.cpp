@@ -84,7 +84,13 @@ Bytes Ledger::needed(const pb::Claim& own) const {
   for (pb::Claim& claim : all) {
     if (lacks_room_to_run(claim)) without_room.push_back(claim), claim.clear_matrix_size();
   }
-  const Bytes for_now = parity_to_come(own, line.keeps_reserve) + room_to_run(all, all.size() > 1);
+  // Invariant 8. An upload is no job yet, or two that pin would wait for each other.
+  std::vector<pb::Claim> long_jobs = line.committed;
+  std::erase_if(long_jobs, [&](const pb::Claim& claim) { return !own.pins() || !lacks_room_to_run(claim); });
+  const Bytes beside_pin =
+      long_jobs.empty() ? 0 : parity_to_come(own, false) + std::ranges::max(room_at_each_turn(long_jobs));
+  const Bytes for_now =
+      std::max(beside_pin, parity_to_come(own, line.keeps_reserve) + room_to_run(all, all.size() > 1));
   if (!line.keeps_reserve) return stored + for_now;
   // The jobs that have room to run end first, so the same room then serves the others.
   const Bytes reserve = reserve_for(std::move(without_room));

@@ -251,6 +251,15 @@ TEST(LowRankLadder, AnswersGrowthWithNarrowerTilesIfDenseIsForbidden) {
               ElementsAre("0.0003 256", "0.0003 64", "0.0003 16", "3e-05 16"));
 }
 
+TEST(LowRankLadder, TriesNarrowerTilesAfterAllDigitsOnlyIfElementsGrew) {
+  for (const auto& [growth, attempts] : {std::pair(2., 3), {100., 4}}) {
+    pb::Job job = only_low_rank(job_of(4000, 256));
+    while (auto next = scheduler::next_attempt(job))
+      next->set_outcome("inaccurate"), next->set_growth(growth), *job.add_attempts() = *next;
+    EXPECT_EQ(job.attempts_size(), attempts) << growth;
+  }
+}
+
 TEST(LowRankLadder, NeverNarrowsItsTilesToAFewColumns) {
   EXPECT_THAT(climb(only_low_rank(job_of(140, 20)), {"growth", "growth"}),
               ElementsAre("0.0003 20", "0.0003 8", "3e-05 8"));

@@ -72,6 +72,22 @@ TEST_F(Schedule, ALoneJobGetsOneWorkerOneSiteOrAllByItsSize) {
   }
 }
 
+TEST_F(Schedule, NoNumberOfBlockedJobsHidesASmallOneBehindThem) {
+  for (const bool share_a_matrix : {true, false}) {
+    queue.clear();
+    add("long", 60'000);
+    ASSERT_EQ(start_next(), "long");
+    for (int i = 0; i < 200; ++i) {
+      QueuePlace& place = add(std::to_string(i), 60'000);
+      if (share_a_matrix) place.outline.mutable_matrix()->set_bucket("long");
+      if (i > 0) place.free_since = QueuePlace::kNotYet;
+    }
+    add("small", 100).free_since = QueuePlace::kNotYet;
+    EXPECT_EQ(start_next(), "small");
+    EXPECT_EQ(start_next(), "none");
+  }
+}
+
 // Of models with points, on 256 workers.
 class ScheduleOfModels : public Schedule {
  protected:

@@ -116,10 +116,6 @@ std::string objection_of_uncounted(const std::vector<Member>& stopping, store::S
   return objection;
 }
 
-bool has_handed_over(const std::string& name, control::KeyValue& etcd) {
-  return !etcd.commit({.reads = {{control::KeyRange::only(handover_key(name))}}})->single(0).value.empty();
-}
-
 std::string objection_of_pieces(const std::vector<Member>& leaving, Rpc& rpc) {
   Names names;
   for (const Member& leaver : leaving) names.insert(leaver.name);
@@ -234,6 +230,10 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   if (objection.empty()) objection = objection_of_pieces(workers, worker.services().rpc);
   if (objection.empty()) objection = objection_of_uncounted(workers, worker.store(), worker.services().jobs);
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
+}
+
+bool has_handed_over(const std::string& name, control::KeyValue& etcd) {
+  return !etcd.commit({.reads = {{control::KeyRange::only(handover_key(name))}}})->single(0).value.empty();
 }
 
 Drains state_of_drains(Worker& worker, const store::Protection& protection) {

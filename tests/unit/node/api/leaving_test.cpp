@@ -1,7 +1,6 @@
 // `drain`, `may-stop` and `remove` say yes only once all that the worker holds is known to be elsewhere.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/unit/node/api/operated_cluster.hpp"
 
@@ -128,13 +127,12 @@ TEST_F(LeavingWithFlushedColumns, ByDisksThatFailOneAfterAnotherLosesNone) {
   });
 }
 
-// A known issue: pieces have no parity.
-TEST_F(LeavingWithFlushedColumns, ByAMinorityOfDisksAtOnceIsExpectedToFail) {
+TEST_F(LeavingWithFlushedColumns, ByAMinorityOfDisksAtOnceLosesNone) {
   run([&] {
     put_half(0);
     for (const char* name : {"b1", "c1"}) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
     replace_disk("d1");
-    EXPECT_NONFATAL_FAILURE(expect_the_other_half_to_suffice(), "are missing");
+    expect_the_other_half_to_suffice();
   });
 }
 
@@ -262,10 +260,12 @@ TEST_F(Leaving, ByRemovalOfADeadMinorityNeedsNoForce) {
   });
 }
 
-TEST_F(Leaving, ByRemovalWhileHalfAreDownIsInForceButInDoubt) {
+TEST_F(Leaving, ByRemovalWhileHalfAreDownTakesForce) {
   run([&] {
     take_down({"a2", "b2", "c2", "d2"});
-    EXPECT_TRUE(send("DELETE", "/v1/workers/a2").contains("doubt"));
+    EXPECT_THAT(refusal_of("DELETE", "/v1/workers/a2"), HasSubstr("--force"));
+    EXPECT_EQ(node_named("a2")["state"], "down");
+    send("DELETE", "/v1/workers/a2?force=true");
     EXPECT_TRUE(node_named("a2").empty());
   });
 }

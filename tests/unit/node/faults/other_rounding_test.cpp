@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstring>
@@ -117,6 +118,18 @@ TEST_F(OtherRounding, IsLeftOutWhileAFewWorkersCanKeepTheJobWithinTheBudget) {
     const pb::Recovery recovery = crash_and_finish(7);
     EXPECT_LE(recovery.lost_work_s(), cluster.settings.max_lost_work_s);
     EXPECT_EQ(job().progress().workers(), 2);
+  });
+}
+
+// A known issue: these workers are far slower than any job is judged by, so it is taken though its snapshots
+// are of no use to those that are left.
+TEST_F(OtherRounding, IsExpectedToFailToKeepTheBudgetWhenAllWorkersOfTheCommonestOfThreeKindsCrash) {
+  cluster.settings.max_lost_work_s = 30;
+  odd["a3"] = odd["b2"] = odd["c3"] = odd["d3"] = 2;
+  cluster.run([&] {
+    start();
+    const double lost_s = crash_and_finish(7).lost_work_s();
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost_s, cluster.settings.max_lost_work_s), "lost_s");
   });
 }
 

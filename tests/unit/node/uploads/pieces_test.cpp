@@ -104,6 +104,11 @@ class Pieces : public testing::TestWithParam<int> {
     ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
   }
 
+  void lose_both_holders_and_the_parity() {
+    for (world::Node& node : cluster.world.nodes()) node.drive().remove("stripes").value();
+    wipe_and_restart({"a1", "b1"});
+  }
+
   bool senders_stay = false;
   Cluster cluster{std::uint64_t(GetParam())};
   const System system = System("job", kOrder, 1).in_run("run");
@@ -206,7 +211,7 @@ TEST_P(Pieces, WorkersThatCrashDuringTheAssemblyCostOnlyTime) {
 TEST_P(Pieces, WhatIsLostWithBothItsHoldersIsNamedAndTakenAgain) {
   cluster.run([&] {
     put("a1", columns(0, 30)).value();
-    wipe_and_restart({"a1", "b1"});
+    lose_both_holders_and_the_parity();
     put("a1", columns(30, 70)).value();
     const auto early = commit("c1");
     ASSERT_FALSE(early);
@@ -270,7 +275,7 @@ TEST_P(Pieces, NothingOfAnotherRunPassesForThoseThatAreLostWithBothTheirHolders)
     put("a1", columns(0, 70, 1), "earlier").value();
     await_stored_parts();
     put("a1", columns(0, 30)).value();
-    wipe_and_restart({"a1", "b1"});
+    lose_both_holders_and_the_parity();
     put("a1", columns(0, 30, 1), "rival").value();
     cluster.upload("a1", System("job", kOrder, 2).in_run("later")).value();
     put("a1", columns(30, 70)).value();
@@ -295,7 +300,7 @@ TEST_P(Pieces, NorDoAnEarlierRunsThatWereOutOfReach) {
 TEST_P(Pieces, WhatIsLostMayComeAgainInOtherShapes) {
   cluster.run([&] {
     put("a1", columns(0, 30)).value();
-    wipe_and_restart({"a1", "b1"});
+    lose_both_holders_and_the_parity();
     put("a1", columns(0, 12)).value(), put("a1", columns(12, 70)).value();
     expect_the_whole_matrix("c1");
   });

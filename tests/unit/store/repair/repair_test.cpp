@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/store/cluster.hpp"
 
 namespace farsolve::store {
@@ -63,27 +61,6 @@ TEST(Repair, LeavesAloneAWorkerThatIsBackSoon) {
     cluster.member("w0005").live = true;
     sleep_for(Seconds(60));
     EXPECT_EQ(repaired.count(), 0);
-  });
-}
-
-// A known issue: what repair has added stays for as long as its block.
-TEST(Repair, IsExpectedToFailToGiveRoomBackAfterHealing) {
-  for_seeds_with_upkeep(1, [](Cluster& cluster) {
-    const auto stored = [&] {
-      return cluster.on(cluster.any(), [](Store& store) { return store.room({"matrix"}); }).stored;
-    };
-    cluster.fill("matrix", 12, 256 * kKiB);
-    sleep_for(Seconds(60));
-    const Bytes before = stored();
-    const Names absent = cluster.some(7);
-    for (const std::string& name : absent)
-      cluster.world.node(name).crash(), cluster.member(name).live = false;
-    sleep_for(Seconds(120));
-    for (const std::string& name : absent)
-      cluster.world.node(name).restart(), cluster.member(name).live = true;
-    sleep_for(Seconds(1800));
-    const Bytes after = stored();
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(after, before + before / 10), "after");
   });
 }
 

@@ -1,6 +1,5 @@
 #include "store/space/ledger.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -67,18 +66,17 @@ TEST(Ledger, GrantsAClaimOnlyWholeAndCountsWhatItHasStored) {
   EXPECT_FALSE(ledger.shortage(own, with_free(share - kGiB, kWorkers * kGiB)));
 }
 
-// A known issue: the last job goes ahead with the room that there is, and a pin gives none back.
-TEST(Ledger, IsExpectedToFailToKeepTheSnapshotsRoomFromALaterPin) {
+TEST(Ledger, KeepsTheSnapshotsRoomFromALaterPin) {
   const Settings settings{.max_lost_work_s = 0.01};
   const pb::Claim job = claim_of(kMatrix, true);
   pb::Claim pin = claim_of(kMatrix / 8, true);
-  pin.set_parity_granted(true);
+  pin.set_parity_granted(true), pin.set_pins(true);
   const Ledger ledger{ledger_with().disks, settings, {{job}}};
   ASSERT_TRUE(ledger.lacks_room_to_run(job));
   const Bytes left = ledger.needed(pin) - ledger.disks.on_all(pin.matrix_size());
   const Bytes parity = kWorkers * ledger.disks.parity_on_each(kMatrix),
               snapshots = ledger.disks.on_all(kMatrix);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(left, parity + snapshots), "snapshots");
+  EXPECT_GE(left, parity + snapshots);
 }
 
 TEST(Ledger, KeepsRoomForOneDeferredParityAmongAll) {

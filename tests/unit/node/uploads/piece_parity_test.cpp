@@ -1,0 +1,172 @@
+// Pieces that were confirmed outlive the covered faults, though their sender has left.
+
+#include "farsolve/stripes.pb.h"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using Names = std::vector<std::string>;
+
+// Large enough for a code in which every fragment counts.
+class FlushedColumns : public testing::Test {
+ protected:
+  static constexpr Index kOrder = 384, kHalf = kOrder / 2;
+
+  std::vector<PieceRecord> half_from(Index first) const {
+    std::vector<PieceRecord> records;
+    for (const Part& part : system.parts) {
+      const MatrixPiece piece{parts.first_row(part.index), parts.rows(part.index),
+                              StridedRange::consecutive(first, kHalf)};
+      std::string bytes(PieceRecord::kHeaderSize, '\0');
+      for (Index row = 0; row < piece.rows; ++row)
+        bytes += part.bytes.view().substr((row * kOrder + first) * kNumberBytes, kHalf * kNumberBytes);
+      records.push_back(PieceRecord::seal(piece, Buffer::copy_of(bytes)));
+    }
+    return records;
+  }
+
+  Status put_half(Index first) {
+    return cluster.at("a1", [&](Worker& worker) -> Status {
+      const auto plan = worker.uploads().create("job", {kOrder}, {}, {}, {}, {.run = system.submission.run});
+      if (!plan) return plan.error();
+      return worker.uploads().put_pieces({"job", parts, system.submission.run},
+                                         PieceRecord::join(half_from(first)));
+    });
+  }
+
+  void expect_the_other_half_to_suffice() {
+    put_half(kHalf).value();
+    const auto assemble = [&](Worker& worker) {
+      return worker.uploads().assemble("job", system.submission.run);
+    };
+    auto completion = cluster.at("a1", assemble);
+    while (completion && completion->parts_left > 0) completion = cluster.at("a1", assemble);
+    ASSERT_TRUE(completion) << completion.error().message;
+    EXPECT_EQ(completion->digests, system.submission.matrix_parts);
+  }
+
+  void replace_disks(const Names& names) {
+    for (const std::string& name : names) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+  }
+
+  Index fragments() {
+    Index files = 0;
+    for (world::Node& node : cluster.world.nodes()) files += std::ssize(node.drive().list("stripes").value());
+    return files;
+  }
+
+  Cluster cluster{1};
+  const MatrixParts parts{kOrder};
+  const System system = System("job", kOrder, 1).in_run("run");
+};
+
+TEST_F(FlushedColumns, OutliveAMinorityThatStaysAway) {
+  cluster.run([&] {
+    put_half(0).value();
+    for (const char* name : {"b1", "c1", "d1"}) cluster.world.node(name).wipe();
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, OutliveAMinorityOfTheDisksTogetherWithAPowerCut) {
+  cluster.run([&] {
+    put_half(0).value();
+    for (world::Node& node : cluster.world.nodes()) node.lose_power();
+    for (world::Node& node : cluster.world.nodes()) node.restart();
+    replace_disks({"a1", "b1", "d2"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, OutliveAMinorityOnDisksWithoutRoomForBackups) {
+  for (world::Node& node : cluster.world.nodes()) node.drive().set_capacity(kOrder * kOrder * kNumberBytes);
+  cluster.run([&] {
+    put_half(0).value();
+    replace_disks({"b1", "c1", "d1"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, OutliveOneMinorityAfterAnother) {
+  cluster.run([&] {
+    put_half(0).value();
+    for (const Names& names :
+         {Names{"a1", "b1", "c1"}, {"d1", "a2", "b2"}, {"b2", "c2", "d2"}, {"d2", "a1", "b1"}})
+      replace_disks(names), sleep_for(Seconds(30));
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, OutliveDamageToBothCopiesThatOnlyTheCommitFinds) {
+  cluster.run([&] {
+    put_half(0).value();
+    for (const char* name : {"b1", "c1", "d1"}) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      for (const std::string folder : {"pieces", "stripes"}) {
+        for (const Disk::Entry& file : drive.list(folder).value())
+          drive.flip_bit(folder + "/" + file.name, 8 * 1000);
+      }
+    }
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, GetTheirParityBesideAFullDiskAndADeadWorker) {
+  cluster.run([&] {
+    cluster
+        .at("a1",
+            [&](Worker& w) {
+              return w.uploads().create("job", {kOrder}, {}, {}, {}, {.run = system.submission.run});
+            })
+        .value();
+    world::Drive& full = cluster.world.node("b2").drive();
+    full.set_taken_by_others(full.space().total);
+    cluster.world.node("c2").crash();
+    put_half(0).value();
+    full.set_taken_by_others(0);
+    cluster.world.node("c2").restart();
+    replace_disks({"b1", "c1", "d1"});
+    expect_the_other_half_to_suffice();
+  });
+}
+
+TEST_F(FlushedColumns, AreAskedForAgainIfTheyGotNoParity) {
+  cluster.run([&] {
+    const std::uint64_t kind = message_kind<pb::StripeFragment>();
+    const auto is_of_fragment = [&](const Packet& packet) {
+      return packet.header.find(std::string_view{reinterpret_cast<const char*>(&kind), sizeof kind}) !=
+             std::string::npos;
+    };
+    cluster.world.links().set_filter(
+        [&](const Address&, const Address&, Packet& packet) { return !is_of_fragment(packet); });
+    std::ignore = race({[&] { EXPECT_FALSE(put_half(0)); }, [] { sleep_for(Seconds(10)); }});
+    const Buffer header = half_from(0).front().copy_of_header().bytes();
+    const auto ask = [&](Worker& w) {
+      return w.uploads().missing_pieces({"job", parts, system.submission.run}, header);
+    };
+    EXPECT_FALSE(cluster.world.node("a1").drive().list("pieces")->empty());
+    EXPECT_EQ(cluster.at("a1", ask)->size(), 1u);
+  });
+}
+
+TEST_F(FlushedColumns, LeaveNoParityBehindInTheirParts) {
+  cluster.run([&] {
+    put_half(0).value();
+    EXPECT_GT(fragments(), 0);
+    put_half(kHalf).value();
+    EXPECT_TRUE(world::eventually([&] { return fragments() == 0; }));
+  });
+}
+
+TEST_F(FlushedColumns, NorWhenTheJobIsCancelled) {
+  cluster.run([&] {
+    put_half(0).value();
+    cluster.at("b1", [](Worker& worker) { return worker.jobs().cancel("job"); }).value();
+    EXPECT_TRUE(world::eventually([&] { return fragments() == 0; }));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
