@@ -31,6 +31,11 @@ std::vector<std::string> jobs_with_pins(MatrixTable& matrices, double at_s) {
 
 }  // namespace
 
+void make_up_for_outage_so_far(pb::Job& job, std::optional<double> served_at_s) {
+  const double now_s = this_runtime().cluster_time_s();
+  if (now_s - served_at_s.value_or(now_s) > kLeastOutageS) make_up_for_outage(job, *served_at_s, now_s);
+}
+
 pb::Pin& pin_to_change(pb::Job& job) {
   constexpr double kLeastStepS = 1e-3;
   const double until_s = pins_matrix(job) ? pinned_until_s(job) : 0;

@@ -5,6 +5,9 @@
 // Changes to the pin of a job that has ended. See pb::Pin.
 namespace farsolve::control {
 
+// A pin is made longer only by the part of an outage that follows its latest change. So each change begins
+// with this, given MatrixTable::served_at().
+void make_up_for_outage_so_far(pb::Job& job, std::optional<double> served_at_s);
 // The job's pin, which is about to change.
 pb::Pin& pin_to_change(pb::Job& job);
 

@@ -100,12 +100,19 @@ SeenMatrix MatrixTable::peek(const std::string& id) {
 }
 
 std::map<std::string, SeenMatrix> MatrixTable::list() {
+  // It is read first, since the pins are made longer before it moves on.
+  const auto served_at_s = served_at();
   std::map<std::string, SeenMatrix> all;
   for (const Entry& entry : read_in_pages(etcd_, kMatrices.all(), kEntriesPerPage)) {
     const std::string path = kMatrices.name(entry);
     take(entry, all[from_hex(path.substr(0, path.find('/'))).value()]);
   }
+  for (auto& [id, matrix] : all) matrix.served_at_s = served_at_s;
   return all;
+}
+
+std::optional<double> MatrixTable::served_at() {
+  return served_at_in(etcd_.commit({.reads = {{KeyRange::only(kServedAtKey)}}})->single(0));
 }
 
 // A round fails only if another has lessened the record, which ends, or if a use has changed.
@@ -160,8 +167,8 @@ void MatrixTable::forget_spent_uses(const std::string& id, const Settings& setti
     const SeenMatrix seen = get(id);
     Transaction forget{.conditions = is_unchanged(id, seen)};
     for (const auto& [job, use] : seen.uses) {
-      const bool is_spent =
-          tenure_of({pb::Matrix(), {{job, use}}}, settings, time_for_expiry_s()).retention == Retention::drop;
+      const Matrix alone{.record = pb::Matrix(), .uses = {{job, use}}, .served_at_s = seen.served_at_s};
+      const bool is_spent = tenure_of(alone, settings, time_for_expiry_s()).retention == Retention::drop;
       if (is_spent && use.phase() == pb::MatrixUse::DONE && forget.erasures.size() < kErasuresAtOnce)
         forget.erasures.push_back(KeyRange::only(use_key(id, job)));
     }

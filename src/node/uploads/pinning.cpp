@@ -45,7 +45,12 @@ class Pinning : PinServices {
   }
 
   void update(const std::function<void(pb::Job&)>& change) {
-    const auto checked = [&](pb::Job& job) { return check_is_meant(job), change(job), Status(); };
+    const auto served_at_s = table.matrices().served_at();
+    const auto checked = [&](pb::Job& job) {
+      check_is_meant(job);
+      control::make_up_for_outage_so_far(job, served_at_s);
+      return change(job), Status();
+    };
     job_ = table.update(job_.id(), checked).value();
   }
 

@@ -370,6 +370,30 @@ TEST_F(Matrices, AnOutageRunsNoPinDown) {
   });
 }
 
+TEST_F(Matrices, NeitherARequestNorASweepDuringAnOutageMakesItCountAgainstAPin) {
+  cluster.run([&] {
+    const double until_s = solve("job", 300).timing().ended_at_s() + 300;
+    solve("swept", 300);
+    const std::span others(kWorkers.begin() + 1, kWorkers.end());
+    for (const char* name : others) cluster.world.node(name).crash();
+    sleep_for(Seconds(2000));
+    EXPECT_FALSE(pin({.held = false}));
+    const auto sweep = [&](Worker& w) {
+      return capture([&] {
+        EXPECT_TRUE(w.table().get("job")->has_pin());
+        w.table().matrices().forget_spent_uses("swept", cluster.settings);
+      });
+    };
+    cluster.at("a1", sweep).value();
+    for (const char* name : others) cluster.world.node(name).restart();
+    sleep_for(Seconds(150));
+    for (const char* id : {"job", "swept"}) {
+      EXPECT_TRUE(matrix(id).pinned) << id;
+      EXPECT_GT(matrix(id).kept_until_s.value_or(0), until_s + 1950) << id;
+    }
+  });
+}
+
 TEST_F(Matrices, OneFastClockLengthensNoPin) {
   cluster.run([&] {
     const double until_s = solve("job", 600).timing().ended_at_s() + 600;
