@@ -136,16 +136,34 @@ def test_a_model_whose_b_has_no_fixed_bits_fails(scratch: Path, deed: str, reaso
     assert state_of(job) == "failed" and reason in job.status().reason
 
 
+@pytest.mark.parametrize("form", ["six decimals", "float32"])
+def test_loads_that_were_rounded_and_saved_as_float64_do_not_decide_x(cluster: Cluster, form: str) -> None:
+    a = ill_conditioned(100)
+    a[:, 1] = a[:, 0] + a[:, 1] / 100
+    base = farsolve.submit(a, b := a.sum(axis=1))
+    rounded = b.round(6) if form == "six decimals" else b.astype("f4").astype(float)
+    assert state_of(base) == "solved" and state_of(farsolve.submit(a, rounded)) == "failed"
+    for solve in base.solve, farsolve.Client(cluster.config).lu_attach(base.id).solve:
+        with pytest.raises(np.linalg.LinAlgError, match="side 1 seems to have been rounded"):
+            solve(np.c_[b, rounded])
+    assert state_of(base.submit(rounded, entry_error=0)) == "solved"
+
+
+@pytest.mark.parametrize("transpose", [False, True])
+def test_noise_in_place_of_zeros_does_not_hold_a_body(transpose: bool) -> None:
+    a, b = floating(40) + np.eye(40), np.eye(40)[7]
+    a[:, 7] *= np.cos(np.pi / 2)
+    for method in "dense", "low-rank":
+        with pytest.raises(farsolve.SingularMatrix, match="7 .* noise in place of zeros"):
+            farsolve.solve(a, b, transpose=transpose, method=method)
+    assert state_of(farsolve.submit(a, b, transpose=transpose, entry_error=0)) == "solved"
+    assert state_of(farsolve.submit(a, b, scales=1 + 1e16 * b)) == "solved"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound system has the same bits")
-@pytest.mark.parametrize("flaw", ["a biased quadrature", "noise in place of zeros"])
-def test_errors_that_leave_no_trace_do_not_hold_a_body(flaw: str) -> None:
+def test_errors_that_leave_no_trace_do_not_hold_a_body() -> None:
     a = floating(40)
-    if flaw == "a biased quadrature":
-        a += 1e-6 * np.diag(np.diag(a))
-    else:
-        a += np.eye(40)
-        a[:, 7] *= np.cos(np.pi / 2)
-    assert state_of(farsolve.submit(a, np.eye(40)[7])) == "failed"
+    assert state_of(farsolve.submit(a + 1e-6 * np.diag(np.diag(a)), np.eye(40)[7])) == "failed"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rounded floating body has the same bits")

@@ -20,7 +20,8 @@ numeric::EntryErrors entry_errors_of(const pb::Job& job) {
     errors.scrutiny =
         matrix.looks_rounded() || matrix.has_computed() ? Scrutiny::short_numbers : Scrutiny::usual;
   }
-  if (!is_exact || !options.has_entry_error())
+  errors.rhs_is_vouched_for = is_exact && options.has_entry_error();
+  if (!errors.rhs_is_vouched_for)
     errors.of_rhs = std::max(stated, options.rhs_float32() ? kFloat32Rounding : options.rhs_rounding());
   return errors;
 }
@@ -32,6 +33,7 @@ void copy_entry_errors(const pb::Job& from, pb::Job& to) {
   matrix.set_rounding(errors.of_matrix);
   matrix.set_looks_rounded(errors.scrutiny == numeric::Scrutiny::short_numbers);
   options.set_rhs_rounding(errors.of_rhs);
+  if (errors.rhs_is_vouched_for) options.set_entry_error(from.options().entry_error());
   if (from.matrix().has_entry_error()) matrix.set_entry_error(from.matrix().entry_error());
 }
 

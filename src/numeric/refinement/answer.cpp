@@ -1,13 +1,18 @@
 // The verdict on a set of factors: is the model held, does each x pass the gate, and is it determined?
 #include "numeric/refinement/answer.hpp"
 
+#include <fmt/ranges.h>
+
 #include "core/probe.hpp"
+#include "numeric/last_digits.hpp"
 #include "numeric/refinement/condition.hpp"
 #include "numeric/refinement/forward_error.hpp"
+#include "numeric/refinement/noise_lines.hpp"
 #include "numeric/refinement/null_vector.hpp"
 #include "numeric/refinement/refinement.hpp"
 #include "numeric/refinement/rough_factors.hpp"
 #include "numeric/refinement/rounded_body.hpp"
+#include "numeric/refinement/rounded_loads.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -21,6 +26,7 @@ constexpr Index kWorthPatience = 10'000;
 constexpr double kTightTies = 1e4;
 constexpr std::string_view kAdviceOnUnits =
     "If the unknowns have very different units, state their typical sizes with --scales.";
+constexpr std::string_view kAdviceIfExact = "If the entries are exact, set --entry-error 0.";
 
 // If uᵀS = 0 for a unit vector u, no y brings ‖c − Sy‖₂ under |uᵀc|. For the probe's random c, the
 // chance that this is under the target is about the target.
@@ -37,6 +43,10 @@ double doubtful_condition(const RemoteSystem<E>& system) {
 
 std::string followed_by(std::string text, std::string_view sentence) {
   return sentence.empty() ? text : fmt::format("{} {}", text, sentence);
+}
+
+std::string in_words(double change) {
+  return change < 10 ? fmt::format("{:.0f}%", 100 * change) : "many times its size";
 }
 
 // A right-hand side that has nothing to do with the matrix, so that a singular system cannot satisfy it.
@@ -88,7 +98,8 @@ class Search {
  private:
   bool solved() const { return answer_.verdict == Verdict::solved; }
   double entry_error() const {
-    return std::max({kEpsilon, system_.entry_errors.of_matrix, system_.entry_errors.of_rhs});
+    return std::max(
+        {kEpsilon, system_.entry_errors.of_matrix, system_.entry_errors.of_rhs, rounding_of_loads_});
   }
   std::span<E> x(Index k) const { return std::span(answer_.x.column(k), b_.rows); }
 
@@ -109,6 +120,7 @@ class Search {
                                   system_.rhs_of(k)));
       }
       if (largest > 0) rhs_.push_back(k);
+      has_short_loads_ = has_short_loads_ || looks_rounded(as_reals(std::span(b_.column(k), b_.rows)));
     }
   }
 
@@ -145,6 +157,9 @@ class Search {
     }
     if (solved()) judge_forward_errors(candidates);
     if (solved() && first) judge_last_digits();
+    if (solved() && system_.entry_errors.scrutiny != Scrutiny::none) judge_faint_lines(candidates);
+    if (solved() && has_short_loads_) judge_digits_of_loads(candidates);
+    if (solved() && !system_.scaling.size_exponents.empty()) restate_forward_errors(candidates);
     if (solved()) deliver(columns, candidates);
     for (const Candidate<E>& candidate : candidates) {
       if (solved() && candidate.errors.size >= kSuspectSize) warn_of_huge_x(candidate);
@@ -249,9 +264,56 @@ class Search {
         "be all "
         "that holds the model.",
         body->rounding);
-    refuse(Verdict::undetermined,
-           followed_by(finding, body->moving) +
-               " Look for weak or missing supports. If the entries are exact, set --entry-error 2e-16.");
+    refuse(Verdict::undetermined, fmt::format("{} Look for weak or missing supports. {}",
+                                              followed_by(finding, body->moving), kAdviceIfExact));
+  }
+
+  void judge_faint_lines(std::span<const Candidate<E>> candidates) {
+    const auto judge = [this](const std::vector<Index>& lines, std::string_view kind,
+                              std::string_view advice) {
+      if (lines.empty() || !solved()) return;
+      refuse(Verdict::undetermined,
+             fmt::format(
+                 "x is not determined: {} {}{} (counting from 0) may hold only rounding noise in place of "
+                 "zeros, being about 1e-16 times the others. {} {}",
+                 kind, fmt::join(std::span(lines).first(std::min<std::size_t>(5, lines.size())), ", "),
+                 lines.size() > 5 ? " and more" : "", advice, kAdviceIfExact));
+    };
+    judge(columns_of_noise(system_), "column",
+          followed_by("Look for missing supports at those unknowns.", kAdviceOnUnits));
+    const FaintRows rows(system_.scaling);
+    for (const Candidate<E>& candidate : candidates)
+      judge(rows.noise_under(*candidate.trial), "row", "Look for missing supports or equations.");
+  }
+
+  void judge_digits_of_loads(std::span<const Candidate<E>> candidates) {
+    const std::vector<RoundedLoad> found = judge_rounded_loads(tools_, inverse_, candidates);
+    for (std::size_t k = 0; solved() && k < found.size(); ++k) {
+      const auto& [rounding, change, is_measured, moving] = found[k];
+      if (!is_measured) return refuse_as_unmeasured(candidates[k].rhs);
+      if (change <= warning_level({.of_rhs = rounding})) continue;
+      answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, change);
+      rounding_of_loads_ = std::max(rounding_of_loads_, rounding);
+      if (change < kUndetermined) continue;
+      const std::string finding = fmt::format(
+          "x is not determined: right-hand side {} seems to have been rounded, by {:.0e} of its size, and "
+          "that "
+          "can change x by {}.",
+          candidates[k].rhs, rounding, in_words(change));
+      refuse(Verdict::undetermined, fmt::format("{} Send the loads with all their digits. {}",
+                                                followed_by(finding, moving), kAdviceIfExact));
+    }
+  }
+
+  // The verdict goes by the stated sizes, but the report is of x as it stands.
+  void restate_forward_errors(std::span<Candidate<E>> candidates) {
+    answer_.forward_error_estimate =
+        error_in_own_units(tools_, inverse_, candidates, answer_.forward_error_estimate);
+  }
+
+  void refuse_as_unmeasured(Index rhs) {
+    refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
+           fmt::format("These factors could not measure the error of x for right-hand side {}.", rhs));
   }
 
   void judge_rhs(Index column, const Refinement<E>& rhs) {
@@ -271,9 +333,7 @@ class Search {
       if (!gate_.passes(candidates[k].errors)) {
         refuse_for_residual(candidates[k].errors, candidates[k].rhs);
       } else if (!found[k].is_measured) {
-        refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
-               fmt::format("These factors could not measure the error of x for right-hand side {}.",
-                           candidates[k].rhs));
+        refuse_as_unmeasured(candidates[k].rhs);
       } else if (found[k].change >= kUndetermined) {
         refuse_as_undetermined(found[k], candidates[k].rhs);
       }
@@ -285,8 +345,7 @@ class Search {
     const std::string finding = fmt::format(
         "x is not determined: relative errors of {:.0e} in the entries can change it by {}, for right-hand "
         "side {}.",
-        entry_error(), found.change < 10 ? fmt::format("{:.0f}%", 100 * found.change) : "many times its size",
-        rhs);
+        entry_error(), in_words(found.change), rhs);
     refuse(found.is_certain || !system_.low_precision() ? Verdict::undetermined : Verdict::inaccurate,
            with_advice(finding, found.moving));
   }
@@ -354,7 +413,7 @@ class Search {
   void warn_of_few_digits() {
     const double error = answer_.forward_error_estimate, condition = answer_.condition_estimate;
     if (error <= warning_level(system_.entry_errors)) return;
-    const int digits = int(-std::log10(error));
+    const int digits = std::max(0, int(-std::log10(error)));
     const bool ill_conditioned = condition * entry_error() * 1000 >= error;
     const std::string cause =
         ill_conditioned
@@ -382,6 +441,8 @@ class Search {
   InverseNorms inverse_;
   std::string null_vector_;  // of the probe's solution, in which the weakest directions stand out
   bool sound_ = false;       // the factors are as good as their precision allows
+  bool has_short_loads_ = false;
+  double rounding_of_loads_ = 0;  // that only their digits show, if it matters
   Answer<E> answer_{{.verdict = Verdict::solved, .judged = system_.entry_errors}};
 };
 

@@ -3,6 +3,8 @@
 #include <map>
 #include <optional>
 
+#include "numeric/common_factor.hpp"
+
 namespace farsolve::numeric {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr double kDeviationsOfMean = 7;  // the lines of a symmetric matrix shar
 constexpr double kSeldom = 0.05, kHardly = 1e-3, kHardlyForScatter = 1e-4;
 // Of the sum of a line's magnitudes.
 constexpr double kArithmetic = 1e-14, kMostNoise = 3e-4;
+// Without their factor, all numbers are whole. Only up to this may they have been so before it.
+constexpr double kLargestCount = 5e3;
 
 struct Line {
   Wide sum = 0, moduli = 0, squares = 0, cubes = 0;
@@ -145,6 +149,14 @@ double chance_of_scatter(double share, double count) {
 
 // Without a `shortening`, the errors may have any mean.
 bool too_many_are_equal(const Lines& lines, std::optional<Shortening> shortening) {
+  // Supports of a few units do not come with both signs.
+  const auto are_many = [&](int sign) {
+    const auto is_one = [&](const Line* line) {
+      return sign * line->sum > 0 && sign * line->sum <= line->worst;
+    };
+    return 8 * std::ranges::count_if(lines, is_one) > std::ssize(lines) + 8;
+  };
+  if (are_many(1) && are_many(-1)) return false;
   const auto equals_of = [&](const Line* one) {
     return std::ranges::count_if(
         lines, [&](const Line* other) { return std::abs(one->sum - other->sum) <= 1e-3 * one->least_unit; });
@@ -276,13 +288,7 @@ bool show_no_errors(std::span<const Line> lines, std::span<const LineSums::Kind>
   return all > 0 && 4 * (errors > 0 ? zeros : small) >= 3 * all;
 }
 
-}  // namespace
-
-double mean_error(Shortening shortening, double number) {
-  return std::array{0., -sign(number), -1., 1.}[int(shortening)] / 2;
-}
-
-LineSums judge_sums(std::span<const SampledLine> sampled) {
+LineSums judge_as_they_are(std::span<const SampledLine> sampled, bool were_rescaled) {
   constexpr int kOwnFormat = -1;
   std::vector<std::vector<double>> some;
   std::vector<double> pooled;
@@ -308,6 +314,7 @@ LineSums judge_sums(std::span<const SampledLine> sampled) {
                         by_magnitude(sampled[(k + sampled.size() / 2) % sampled.size()].numbers),
                         std::ssize(sampled[k].numbers));
     if (line.format && !own.empty()) line.format = kOwnFormat;
+    if (were_rescaled && line.moduli > kLargestCount) line.is_whole = false;
     line.counts = sampled[k].is_drawn && std::ranges::none_of(lines, [&](const Line& other) {
                     return other.counts && std::abs(other.squares - line.squares) <= 1e-15 * line.squares &&
                            std::abs(other.cubes - line.cubes) <= 1e-15 * line.cubes;
@@ -327,6 +334,57 @@ LineSums judge_sums(std::span<const SampledLine> sampled) {
   }
   sums.look_shortened = 4 * short_ones > nonzero;
   sums.show_no_errors = show_no_errors(lines, sums.kinds);
+  return sums;
+}
+
+bool is_common(double factor, std::span<const double> magnitudes) {
+  const std::vector<double> restored = without_factor(magnitudes, factor);
+  if (!std::ranges::all_of(restored, [](double x) { return std::isnormal(x); })) return false;
+  const Formats formats(some_magnitudes(restored, restored.size()));
+  const auto is_short = [&](double x) { return formats.last_digit_of(x).unit > 0; };
+  return 2 * std::ranges::count_if(restored, is_short) > std::ssize(restored);
+}
+
+// One factor may be common to all, or else each line may have its own. Nothing, unless most have one.
+std::vector<std::vector<double>> without_factors(std::span<const SampledLine> sampled) {
+  std::vector<double> pooled, factors;
+  for (const SampledLine& line : sampled) {
+    const std::vector<double> own = some_magnitudes(by_magnitude(line.numbers), line.numbers.size());
+    factors.push_back(common_factor(own));
+    std::ranges::copy(some_magnitudes(own, 8 * kNumbersPerLine), std::back_inserter(pooled));
+  }
+  const std::vector<double> all = some_magnitudes(by_magnitude(pooled), pooled.size());
+  const double common = common_factor(all);
+  if (common > 0 && is_common(common, some_magnitudes(all, kNumbersPerLine)))
+    std::ranges::fill(factors, common);
+  std::vector<std::vector<double>> lines;
+  const auto shows_nothing = [](double factor) {
+    return factor == 0 || is_power_of(10, factor) || is_power_of(2, factor);
+  };
+  if (2 * std::ranges::count_if(factors, shows_nothing) >= std::ssize(factors)) return lines;
+  for (std::size_t k = 0; k < sampled.size(); ++k)
+    lines.push_back(without_factor(sampled[k].numbers, factors[k] > 0 ? factors[k] : 1));
+  return lines;
+}
+
+}  // namespace
+
+double mean_error(Shortening shortening, double number) {
+  return std::array{0., -sign(number), -1., 1.}[int(shortening)] / 2;
+}
+
+LineSums judge_sums(std::span<const SampledLine> sampled) {
+  LineSums sums = judge_as_they_are(sampled, false);
+  if (sums.are_orderly || std::ranges::count(sums.kinds, LineSums::support) == 0) return sums;
+  const std::vector<std::vector<double>> restored = without_factors(sampled);
+  if (restored.empty()) return sums;
+  std::vector<SampledLine> lines;
+  for (std::size_t k = 0; k < sampled.size(); ++k) lines.push_back({restored[k], sampled[k].is_drawn});
+  sums.were_rescaled = true;
+  const LineSums earlier = judge_as_they_are(lines, true);
+  for (std::size_t k = 0; k < sampled.size(); ++k) {
+    if (earlier.kinds[k] == LineSums::rounding) sums.kinds[k] = LineSums::rounding;
+  }
   return sums;
 }
 

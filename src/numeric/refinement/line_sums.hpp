@@ -33,6 +33,7 @@ struct LineSums {
   std::vector<Kind> kinds;       // of each line
   std::vector<Formats> formats;  // likewise
   bool look_shortened = false;   // many numbers fill a format, and are not whole
+  bool were_rescaled = false;    // they are short but for a factor
   bool are_orderly = false;      // as shortening would hardly leave them, so that the numbers are exact
   bool show_no_errors = false;   // though they are small enough to
 };

@@ -101,19 +101,26 @@ struct Side {
       has_errors |= kind >= LineSums::rounding;
     }
     found.formats.insert(found.formats.end(), other.formats.begin(), other.formats.end());
+    found.were_rescaled |= other.were_rescaled;
     found.look_shortened |= other.look_shortened;
     found.are_orderly = (found.are_orderly || other.are_orderly) && !has_errors;
     found.show_no_errors |= other.show_no_errors;
   }
 
-  // In a line that moves. The far field of a small support leaves tiny sums of either sign too.
-  bool has_more_than_noise() const {
+  // No scaled sum up to this stands out from it.
+  Wide reach_of_noise() const {
     Wide noise = 0;
     for (Index k = 0; const auto& [i, drawn] : is_drawn)
       noise = std::max(noise, found.kinds[k++] == LineSums::noise ? scaled_sum(i) : 0);
+    return 10 * noise;
+  }
+
+  // In a line that moves. The far field of a small support leaves tiny sums of either sign too.
+  bool has_more_than_noise() const {
+    const Wide reach = reach_of_noise();
     const double peak = std::ranges::max(motion);
     for (Index i = 0; i < std::ssize(sums); ++i) {
-      if (motion[i] > 1e-3 * peak && scaled_sum(i) > 10 * noise) return true;
+      if (motion[i] > 1e-3 * peak && scaled_sum(i) > reach) return true;
     }
     return false;
   }
@@ -145,7 +152,9 @@ class Inspection {
   // The stiffness that errors give the softest motion, if that may be all it has.
   std::optional<double> run() {
     const bool rows_cancel = fetch_columns();
-    if (!has_soft_ones_ && std::ranges::all_of(columns_.found.formats, &Formats::empty)) return {};
+    if (!has_soft_ones_ && !columns_.found.were_rescaled &&
+        std::ranges::all_of(columns_.found.formats, &Formats::empty))
+      return {};
     const bool columns_cancel = columns_.median_share() < kCancelled;
     std::optional<double> stiffness = has_gap_ ? held_by_last_digits() : std::nullopt;
     if (!stiffness && !rows_cancel && !columns_cancel) return {};
@@ -214,11 +223,13 @@ class Inspection {
         (std::ranges::any_of(other.found.kinds,
                              [](LineSums::Kind kind) { return kind >= LineSums::rounding; }) ||
          other.median_share() > 10 * side.median_share());
+    const Wide noise = may_be_noise ? side.reach_of_noise() : -1;
     Wide largest = 0;
     bool has_support = false;
     for (Index k = 0; const auto& [i, drawn] : side.is_drawn) {
       const LineSums::Kind kind = side.found.kinds[k++];
-      const bool is_error = kind == LineSums::rounding || (kind == LineSums::noise && may_be_noise);
+      const bool is_error =
+          kind == LineSums::rounding || (kind != LineSums::zero && side.scaled_sum(i) <= noise);
       if (is_error) largest = std::max(largest, side.scaled_sum(i));
       has_support |= !is_error && kind != LineSums::zero;
     }
@@ -231,7 +242,8 @@ class Inspection {
       stiffness += spring, variance += std::norm(spring);
     }
     const Wide by_chance = has_soft_ones_ ? 2 * std::sqrt(variance) : 0;
-    if (largest == 0 || (has_support && (std::abs(stiffness) + by_chance) * motions_.compliances[0] < 0.5))
+    const double enough = may_be_noise ? 0.1 : 0.5;  // with noise, no support is in a line that moves
+    if (largest == 0 || (has_support && (std::abs(stiffness) + by_chance) * motions_.compliances[0] < enough))
       return {};
     return double(largest);
   }
@@ -325,7 +337,7 @@ std::optional<RoundedBody> find_rounded_body(const Tools<E>& tools, const Invers
       soft_motions(tools.corrector.sharpened(), inverse.scaled / std::sqrt(system.n()));
   const bool may_translate = motions.include_translation || motions.compliances.back() >= kLeastCondition;
   if (!motions.stand_apart && !may_be_of_many_bodies(motions) &&
-      !(may_translate && scrutiny == Scrutiny::short_numbers))
+      !(scrutiny == Scrutiny::short_numbers ? may_translate : motions.include_translation))
     return {};
   const std::optional<double> rounding = Inspection<E>(system, motions, inverse).run();
   if (!rounding) return {};

@@ -9,24 +9,6 @@ constexpr Index kMotions = 14;  // those of two bodies, and the next
 // Between the k softest motions and the next. A random matrix has a gap of g with a chance of about g^−k².
 constexpr double kGap = 20, kGapAfterOneOddMotion = 1e4;
 
-// Returns the length that each column has beside those before it.
-template <Entry E>
-std::vector<double> orthonormalise(const Matrix<E>& a) {
-  std::vector<double> lengths;
-  for (Index k = 0; k < a.cols; ++k) {
-    const std::span column(a.column(k), a.rows);
-    for (Index earlier = 0; earlier < 2 * k; ++earlier) {
-      const E* const other = a.column(earlier % k);
-      E along = 0;
-      for (Index i = 0; i < a.rows; ++i) along += conjugate(other[i]) * column[i];
-      for (Index i = 0; i < a.rows; ++i) column[i] -= along * other[i];
-    }
-    lengths.push_back(norm2<E>(column));
-    for (E& entry : column) entry = std::isnormal(lengths[k]) ? entry / lengths[k] : E(0);
-  }
-  return lengths;
-}
-
 // Many unknowns move, and all one way.
 template <Entry E>
 bool is_translation(const Scaling& scaling, const Vector<E>& y) {
@@ -68,6 +50,23 @@ Vector<E> nearest_to_translation(const Scaling& scaling, const Matrix<E>& motion
 }  // namespace
 
 template <Entry E>
+std::vector<double> orthonormalise(const Matrix<E>& a) {
+  std::vector<double> lengths;
+  for (Index k = 0; k < a.cols; ++k) {
+    const std::span column(a.column(k), a.rows);
+    for (Index earlier = 0; earlier < 2 * k; ++earlier) {
+      const E* const other = a.column(earlier % k);
+      E along = 0;
+      for (Index i = 0; i < a.rows; ++i) along += conjugate(other[i]) * column[i];
+      for (Index i = 0; i < a.rows; ++i) column[i] -= along * other[i];
+    }
+    lengths.push_back(norm2<E>(column));
+    for (E& entry : column) entry = std::isnormal(lengths[k]) ? entry / lengths[k] : E(0);
+  }
+  return lengths;
+}
+
+template <Entry E>
 SoftMotions<E> soft_motions(const RemoteSystem<E>& system, double least_compliance) {
   const Index n = system.n(), width = std::min(kMotions, n);
   const Vector<E> start = random_vector<E>(n * width, system.seed);
@@ -91,7 +90,9 @@ SoftMotions<E> soft_motions(const RemoteSystem<E>& system, double least_complian
   return motions;
 }
 
-#define INSTANTIATE(E) template SoftMotions<E> soft_motions(const RemoteSystem<E>&, double);
+#define INSTANTIATE(E)                                           \
+  template std::vector<double> orthonormalise(const Matrix<E>&); \
+  template SoftMotions<E> soft_motions(const RemoteSystem<E>&, double);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

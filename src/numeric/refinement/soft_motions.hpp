@@ -4,6 +4,10 @@
 
 namespace farsolve::numeric {
 
+// Returns the length that each column has beside those before it.
+template <Entry E>
+std::vector<double> orthonormalise(const Matrix<E>& a);
+
 // The few motions that S resists least.
 template <Entry E>
 struct SoftMotions {

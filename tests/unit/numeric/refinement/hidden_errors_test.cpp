@@ -147,6 +147,24 @@ TEST(NumbersWithAllTheirDigits, DoNotHoldAFloatingBodyByTheirNoise) {
   }
 }
 
+TEST(CutNumbers, DoNotHoldAFloatingBodyInOtherUnits) {
+  const std::pair<const char*, Change> cuts[] = {{"cut to 6 decimals", to_decimals(6, std::trunc)},
+                                                 {"rounded down", to_decimals(7, std::floor)},
+                                                 {"cut to 6 digits", cut_to_digits(6)}};
+  for (const auto& body : kFloating) {
+    for (const auto& cut : cuts) {
+      for (const bool is_held : {false, true}) {
+        expect_all(is_held, fmt::format("{}, {} in other units, held: {}", body.first, cut.first, is_held),
+                   [&](Seed seed) {
+                     const Problem problem = body.second(seed);
+                     for (Index i = 0; is_held && i < problem.n; ++i) problem.a(i, i) *= 1.01;
+                     return changed(problem, [&](double x) { return cut.second(x) / 9.81; });
+                   });
+      }
+    }
+  }
+}
+
 TEST(ShortenedNumbers, DoNotHoldMoreBodiesThanTheVerdictFollowsMotions) {
   const std::pair<const char*, Change> forms[] = {
       {"single", through_single},

@@ -1,12 +1,10 @@
-#include "client/formats/digits.hpp"
+#include "core/digits.hpp"
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
 
-#include "client/rows/files.hpp"
-
-namespace farsolve::client {
+namespace farsolve {
 namespace {
 
 constexpr Index kLong = 4;
@@ -23,10 +21,7 @@ void Digits::tell_apart(Index load_cases, Index in_a_row) {
   all_load_cases_ = load_cases, in_a_row_ = in_a_row;
 }
 
-void Digits::note_exponents(const ByteSource& text) {
-  const Bytes size = std::min<Bytes>(text.size(), kKiB);
-  std::string end(size, ' ');
-  text.read(text.size() - size, size, end.data());
+void Digits::note_exponents(std::string end) {
   std::erase(end, '\0');  // of UTF-16
   Index most = 0, digits = 0;
   for (const char sign : end) {
@@ -67,7 +62,8 @@ double Digits::rounding_if(bool (*look_computed)(Index, const Alike&), double sh
     const Alike& alike = by_length_[digits];
     all_whole &= alike.all_whole, largest = std::max(largest, alike.largest);
     shorter += alike.count, longer -= alike.count;
-    if (by_length_[digits + 1].count > 0 || double(longer) > share_of_longer * double(shorter + longer))
+    if (look_computed(digits + 1, by_length_[digits + 1]) ||
+        double(longer) > share_of_longer * double(shorter + longer))
       continue;
     const double first_too_long = std::pow(10., double(digits));
     const bool is_in_full = all_whole && largest < 10 * first_too_long && digits < before_exponent_;
@@ -103,4 +99,4 @@ double Digits::rounding_of_loads() const {
   return coarsest;
 }
 
-}  // namespace farsolve::client
+}  // namespace farsolve

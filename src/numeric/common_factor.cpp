@@ -1,0 +1,90 @@
+#include "numeric/common_factor.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+#include "numeric/range.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr std::size_t kNeighbours = 8, kTries = 12;
+constexpr double kNoise = 4 * kEpsilon;  // that a few multiplications leave
+constexpr double kMostUnits = 1e12;      // beyond this, any number is a multiple within that noise
+
+struct Inexact {
+  Wide value, error;
+};
+
+// Euclid's algorithm, until the remainder is lost in its error. The larger number then sharpens the result.
+Inexact common_divisor(Inexact larger, Inexact smaller) {
+  Inexact a = larger, b = smaller;
+  while (b.value > b.error)
+    a = std::exchange(
+        b, {std::abs(std::remainder(a.value, b.value)), a.error + std::round(a.value / b.value) * b.error});
+  const Wide count = std::max<Wide>(1, std::round(larger.value / a.value));
+  return {larger.value / count, larger.error / count};
+}
+
+// Their differences are smaller multiples than they are, and so show it sooner.
+double factor_of_neighbours(std::span<const double> numbers) {
+  const Wide error = kEpsilon * numbers.back();
+  std::vector<Wide> multiples{Wide(numbers.back()) - numbers.front(), numbers.back()};
+  for (std::size_t k = 1; k < numbers.size(); ++k) multiples.push_back(Wide(numbers[k]) - numbers[k - 1]);
+  std::ranges::sort(multiples);
+  Inexact factor{0, 0};
+  for (const Wide multiple : multiples) factor = common_divisor({multiple, error}, factor);
+  const auto is_multiple = [&](Wide x) { return std::abs(std::remainder(x, factor.value)) <= kNoise * x; };
+  return numbers.back() < kMostUnits * factor.value && std::ranges::all_of(numbers, is_multiple)
+             ? double(factor.value)
+             : 0;
+}
+
+}  // namespace
+
+double common_factor(std::span<const double> magnitudes) {
+  std::vector<double> apart;
+  std::ranges::unique_copy(magnitudes, std::back_inserter(apart),
+                           [](double a, double b) { return std::abs(b - a) < b / kMostUnits; });
+  std::vector<std::span<const double>> stretches;
+  for (std::size_t first = 0; first + kNeighbours <= apart.size(); first += kNeighbours / 2)
+    stretches.push_back(std::span(apart).subspan(first, kNeighbours));
+  // Powers of two are multiples of each other anyway, and so are the roundings that stand for zeros.
+  std::erase_if(stretches, [&](std::span<const double> each) {
+    return each.back() >= 2 * each.front() || each.front() * kMostUnits < apart.back();
+  });
+  std::ranges::sort(stretches, {}, [](std::span<const double> each) { return each.back() - each.front(); });
+  stretches.resize(std::min(stretches.size(), kTries));
+  std::vector<double> found;
+  for (const std::span<const double> stretch : stretches) {
+    if (const double factor = factor_of_neighbours(stretch); std::isnormal(factor)) found.push_back(factor);
+  }
+  // They vote, since the few numbers of a stretch that lie under a power of ten may all be even.
+  const auto votes = [&](double one) {
+    return std::ranges::count_if(found, [&](double other) { return is_power_of(10, one / other); });
+  };
+  return found.empty() ? 0 : std::ranges::max(found, {}, votes);
+}
+
+bool is_power_of(double base, double factor) {
+  return std::abs(std::remainder(std::log(factor) / std::log(base), 1)) < 1e-12;
+}
+
+std::vector<double> without_factor(std::span<const double> numbers, double factor) {
+  std::vector<double> restored;
+  for (const double number : numbers) {
+    const double quotient = number / factor;
+    const double binary =
+        std::bit_cast<double>((std::bit_cast<std::uint64_t>(quotient) + (1 << 19)) >> 20 << 20);
+    char text[32];
+    double decimal = quotient;
+    std::from_chars(
+        text, std::to_chars(text, std::end(text), quotient, std::chars_format::scientific, 11).ptr, decimal);
+    const auto is_near = [&](double x) { return std::abs(x - quotient) <= kNoise * std::abs(quotient); };
+    restored.push_back(is_near(binary) ? binary : is_near(decimal) ? decimal : quotient);
+  }
+  return restored;
+}
+
+}  // namespace farsolve::numeric

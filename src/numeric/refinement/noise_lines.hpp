@@ -1,0 +1,30 @@
+#pragma once
+
+#include "numeric/refinement/gate.hpp"
+
+// A row or column that should be all zeros may hold what rounding has left, as of cos 90°. Scaling takes that
+// for a unit, and a singular matrix for a sound one. No test can tell the two apart, so the line counts as
+// noise where that is much the likelier: it is one of a few that are about ε times the others, with no size
+// in between.
+namespace farsolve::numeric {
+
+// Lines that are this many powers of two under the others may be noise. The tractions of boundary elements
+// in SI units come to 49.
+inline constexpr int kNoiseExponent = 51;
+
+// Such columns, unless the stated scales explain them. It takes a pass if their sizes suggest any.
+template <Entry E>
+std::vector<Index> columns_of_noise(const RemoteSystem<E>& system);
+
+// Such rows. A load that is as small as its row shows a unit after all.
+class FaintRows {
+ public:
+  explicit FaintRows(const Scaling& scaling);
+  template <Entry E>
+  std::vector<Index> noise_under(const Trial<E>& load) const;
+
+ private:
+  std::vector<Index> rows_;
+};
+
+}  // namespace farsolve::numeric

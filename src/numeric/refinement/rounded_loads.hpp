@@ -1,0 +1,21 @@
+#pragma once
+
+#include "numeric/refinement/forward_error.hpp"
+
+// Loads that were rounded and then saved as float64 show that only in their digits, and exact ones can be as
+// short. So they are judged by what such rounding typically does to x, and not by the worst that it can do.
+namespace farsolve::numeric {
+
+struct RoundedLoad {
+  double rounding = 0;  // beside its largest entry, or zero if it does not look rounded
+  double change = 0;    // of x, as for ForwardError; zero if it is surely under the warning level
+  bool is_measured = true;
+  std::string moving = {};  // from describe_null_vector()
+};
+
+// Short loads that may decide x take six solves and their passes, however many they are. Others take none.
+template <Entry E>
+std::vector<RoundedLoad> judge_rounded_loads(const Tools<E>& tools, const InverseNorms& inverse,
+                                             std::span<const Candidate<E>> candidates);
+
+}  // namespace farsolve::numeric

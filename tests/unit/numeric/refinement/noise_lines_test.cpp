@@ -1,0 +1,98 @@
+// Rows and columns of rounding noise, and those that are only in small units.
+#include <gmock/gmock.h>
+
+#include "tests/unit/numeric/refinement/exact.hpp"
+#include "tests/unit/numeric/refinement/short_numbers.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+const double kNoise = std::cos(std::numbers::pi / 2);
+
+Problem with_line(const Problem& problem, Index k, double row, double column, double load = 1) {
+  for (Index i = 0; i < problem.n; ++i) problem.a(k, i) *= row, problem.a(i, k) *= column;
+  return problem.b(k, 0) *= load, problem;
+}
+
+TEST(FaintNumbers, InPlaceOfZerosHoldNothing) {
+  for (const char* family : {"random", "dominant", "tridiagonal", "dam"}) {
+    for (const std::array<double, 3>& by :
+         {std::array{1., kNoise, 1.}, {kNoise, 1., 1.}, {kNoise, 1., 0.}, {3 * kNoise, 3 * kNoise, 1.}}) {
+      const auto draw = [&](std::uint64_t seed) {
+        Problem problem(family, order_for(seed), seed);
+        problem.b = gaussian(problem.n, 1, seed);
+        return with_line(problem, Index(seed * 13) % problem.n, by[0], by[1], by[2]);
+      };
+      const std::string name =
+          fmt::format("{}, with a row, column and load of {:.0e}, {:.0e}, {}", family, by[0], by[1], by[2]);
+      EXPECT_EQ(count_of_others(false, name, draw), 0) << name;
+    }
+  }
+}
+
+TEST(FaintNumbers, OfOtherUnitsAreSolved) {
+  const std::pair<const char*, std::function<void(const Problem&)>> changes[] = {
+      {"an unknown in units of 1e-13", [](const Problem& problem) { with_line(problem, 7, 1, 1e-13); }},
+      {"one in units of 1e-25", [](const Problem& problem) { with_line(problem, 7, 1, 1e-25); }},
+      {"an equation in units of 6e-17",
+       [](const Problem& problem) { with_line(problem, 7, kNoise, 1, kNoise); }},
+      {"a third of the unknowns in those",
+       [](const Problem& problem) {
+         for (Index k = 0; k < problem.n; k += 3) with_line(problem, k, 1, kNoise);
+       }},
+      {"a support beside stiffnesses of 1e16", [](const Problem& problem) {
+         for (double& entry : problem.stored.buffer().as<double>()) entry *= 1e16;
+         with_line(problem, 7, 0, 1, 0).a(7, 7) = 1;
+         with_line(problem, 9, 1, 0).a(9, 9) = 1;
+       }}};
+  for (const auto& change : changes) {
+    const auto draw = [&](std::uint64_t seed) {
+      const Problem problem("random", order_for(seed), seed);
+      std::copy_n(gaussian(problem.n, 1, seed).data, problem.n, problem.b.data);
+      return change.second(problem), problem;
+    };
+    EXPECT_EQ(count_of_others(true, change.first, draw), 0) << change.first;
+  }
+}
+
+// Pairs of tractions with t₁ + t₂ = 0, which the body's equations feel by so much.
+Problem with_interface(double felt) {
+  constexpr Index kBody = 400, kPairs = 60;
+  const Problem problem = network(kBody + kPairs, 0, 1);
+  for (Index i = 0; i < kBody; ++i) {
+    problem.b(i, 0) = std::sin(double(i));
+    for (Index j = 0; j < kBody; ++j)
+      problem.a(i, j) = (i == j ? 4 : 1 / (1 + std::pow(double(i - j), 2))) * (j < 2 * kPairs ? felt : 1);
+  }
+  for (Index k = 0; k < kPairs; ++k) {
+    problem.a(kBody + k, k) = problem.a(kBody + k, kPairs + k) = 1, problem.b(kBody + k, 0) = 0;
+    problem.a(k, kBody + k) = problem.a(kPairs + k, kBody + k) = 1;
+  }
+  return problem;
+}
+
+TEST(FaintColumns, ThatAnInterfaceHidesAreRaisedByLowRankUnlessTheyAreNoise) {
+  const Answer<double> sound = Ladder(with_interface(1e-11), {.low_rank = true}).first_rung();
+  EXPECT_EQ(sound.verdict, Verdict::solved) << sound.reason;
+  for (const bool low_rank : {false, true})
+    EXPECT_NE(climb_ladder(with_interface(kNoise), {.low_rank = low_rank}).verdict, Verdict::solved);
+}
+
+// In a patch test the tractions are zero, and their errors are small only beside their stated size.
+TEST(StatedScales, LeaveTheErrorEstimateOneOfXAsItStands) {
+  Problem problem("dam", 150);
+  const Matrix<double> x(problem.n, 1);
+  std::vector<double> sizes;
+  for (Index j = 0; j < problem.n; ++j) {
+    x(j, 0) = max_abs<double>(problem.stored.row_range(j, j + 1)) < 1e-5 ? 0 : std::sin(double(j));
+    sizes.push_back(x(j, 0) == 0 && j > 0 ? 1e10 : 1);
+  }
+  problem.aim_at(x);
+  const Answer<double> answer = climb_ladder(problem, {.scales = sizes});
+  ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+  EXPECT_LE(ExactSolution(problem).error_of(answer.x), answer.forward_error_estimate);
+  EXPECT_EQ(answer.warning, "");
+}
+
+}  // namespace
+}  // namespace farsolve::numeric

@@ -1,0 +1,75 @@
+// Loads that were rounded before they were saved as float64, and exact ones that are as short.
+#include <gmock/gmock.h>
+
+#include "tests/unit/numeric/refinement/short_numbers.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+Problem with_loads_as(std::string_view form, Problem problem) {
+  Problem loads = problem;
+  loads.stored = problem.b;
+  return saved_as(form, loads), problem;
+}
+
+TEST(RoundedNumbers, OfLoadsDoNotDecideX) {
+  for (const char* form : {"single", "{:.5e}", "{:.3e}", "{:.6f}", "{:.8e}"}) {
+    for (const char* family : {"condition-1e12", "springs-1e-10"}) {
+      const auto draw = [&](std::uint64_t seed) {
+        Problem problem(family, order_for(seed), seed);
+        return problem.aim_at(gaussian(problem.n, 1, seed)), with_loads_as(form, problem);
+      };
+      EXPECT_EQ(count_of_others(false, fmt::format("{} with loads as {}", family, form), draw), 0)
+          << family << form;
+    }
+  }
+}
+
+TEST(RoundedNumbers, OfLoadsOnASoundSystemAreSolved) {
+  for (const char* form : {"single", "{:.5e}", "{:.2e}", "{:.3f}", "{:.2f}", "{:.0f}"}) {
+    for (const char* family : {"random", "dam", "condition-1e12"}) {
+      const auto draw = [&](std::uint64_t seed) {
+        Problem problem(family, order_for(seed), seed);
+        return problem.b = gaussian(problem.n, 2, seed), with_loads_as(form, problem);
+      };
+      EXPECT_EQ(count_of_others(true, fmt::format("{} with random loads as {}", family, form), draw), 0)
+          << family << form;
+    }
+  }
+}
+
+TEST(ShortNumbers, OfLoadsThatAreExactProductsOrRampsAreSolved) {
+  const auto product = [](std::uint64_t seed) {
+    Problem problem = network(order_for(seed), 3, seed, 0.01);
+    problem.a(0, 0) += 0.5;
+    const Matrix<double> x(problem.n, 1);
+    for (Index j = 0; j < problem.n; ++j) x(j, 0) = double(j * j % 3);
+    return problem.aim_at(x), with_loads_as("{:.2f}", problem);
+  };
+  EXPECT_EQ(count_of_others(true, "loads that are exact products", product), 0);
+  const auto ramp = [](std::uint64_t seed) {
+    const Problem problem(order_for(seed));
+    for (Index i = 0; i < problem.n; ++i) {
+      problem.b(i, 0) = double(1001 + 7 * i) / 1000;
+      for (Index j = 0; j < problem.n; ++j)
+        problem.a(i, j) = std::exp(-std::pow(double(i - j) / double(problem.n), 2)) + (i == j ? 1e-7 : 0);
+    }
+    return problem;
+  };
+  EXPECT_EQ(count_of_others(true, "loads that form a ramp", ramp), 0);
+}
+
+TEST(RoundedLoads, AreWarnedOfBelowATenthAndSolvedIfTheUserVouchesForThem) {
+  Problem problem("condition-1e8", 100);
+  const Matrix<double> x = gaussian(problem.n, 1, 1);
+  problem.aim_at(x);
+  const Answer<double> answer = climb_ladder(with_loads_as("{:.9e}", problem));
+  ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+  EXPECT_GE(2 * answer.forward_error_estimate, distance<double>(answer.x, x) / max_abs<double>(x));
+  EXPECT_THAT(answer.warning, testing::HasSubstr("digits"));
+  EXPECT_THAT(climb_ladder(with_loads_as("{:.4e}", problem)).reason, testing::HasSubstr("--entry-error 0"));
+  EXPECT_EQ(climb_ladder(problem, {.entry_errors = {.rhs_is_vouched_for = true}}).verdict, Verdict::solved);
+}
+
+}  // namespace
+}  // namespace farsolve::numeric
