@@ -1100,6 +1100,7 @@ components:
         entry_error: {type: number, minimum: 0, maximum: 1, exclusiveMaximum: true, description: "The relative error of A's and b's entries. The coarsest of this, their own rounding and what matrix_of has stated counts. 0 says that they are exact."}
         matrix_rounding: {type: number, description: "The relative error to which A was rounded. Without it, the largest that a sender has stated."}
         rhs_rounding: {type: number, default: 0, description: The same for b.}
+        determinant_sign: {type: boolean, default: false, description: "For the stand-ins' pivots: find it too, if A is real and there is no matrix_of."}
         transpose: {type: boolean, default: false, description: Solve A^T x = b.}
         conjugate: {type: boolean, default: false, description: "With transpose: solve A^H x = b."}
         label: {$ref: "#/components/schemas/Label"}
@@ -1135,7 +1136,7 @@ components:
           required: [stored, kept_until_s]
           properties:
             stored: {type: boolean, description: "Whether load cases can use it. False until the commit, and once it has been freed, evicted or lost."}
-            kept_until_s: {type: number, nullable: true, description: "Unix time. While a job needs the matrix, it stays beyond that."}
+            kept_until_s: {type: number, nullable: true, description: "Unix time: the end of the pin, or without one of the cache. While a job needs the matrix, it stays beyond that."}
             pinned: {type: boolean, description: "Whether `keep` holds it now. If not, it may be evicted sooner, once no job needs it."}
         transpose: {type: boolean}
         conjugate: {type: boolean}
@@ -1192,6 +1193,7 @@ components:
         componentwise_error: {$ref: "#/components/schemas/Measure"}
         forward_error_estimate: {$ref: "#/components/schemas/Measure"}
         condition_estimate: {$ref: "#/components/schemas/Measure"}
+        determinant_sign: {type: integer, nullable: true, description: "1 or -1, if the commit has asked for it."}
         growth: {$ref: "#/components/schemas/Measure"}
         max_multiplier: {$ref: "#/components/schemas/Measure"}
         refinement_steps: {type: integer}

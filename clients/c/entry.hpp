@@ -11,9 +11,9 @@ namespace farsolve::c_library {
 
 inline const PerThread<std::string> message;
 
-// In a library that dlopen has loaded, glibc allocates a thread's variables at their first use, and ends a
-// process that lacks the memory. So this comes before any such use, and before any exception. Returns whether
-// the call may go on.
+// If static_thread_storage.cpp has found no place, glibc allocates a thread's variables at their first use,
+// and ends a process that lacks the memory. So this comes before any such use, and before any exception.
+// Returns whether the call may go on.
 bool prepare_thread() noexcept;
 // Of this thread's latest call. Then there may be none for a message either.
 bool lacked_memory() noexcept;

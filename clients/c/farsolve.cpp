@@ -386,6 +386,14 @@ int farsolve_lu_factor(farsolve_job job, farsolve_array a) { return factor(job, 
 
 int farsolve_factor(farsolve_job job) { return factor(job, nullptr); }
 
+int farsolve_open_only_copy(const char* id, int64_t n, int type, int64_t* job) {
+  return as_code([&] {
+    handles().add(job, [&] {
+      return OpenJob::for_upload(id, {n, dtype_of(type)}, OpenJob::Caller::stand_in);
+    });
+  });
+}
+
 int farsolve_hold_only_copy(int64_t job, int pin_outlasts_handle) {
   return as_code([&] { handles()[job]->hold_only_copy(pin_outlasts_handle); });
 }

@@ -113,7 +113,7 @@ int farsolve_flush(farsolve_job job);
  *   precision    auto or fp64
  *   panel_width  columns per step; by default the service chooses
  *   transpose    N for A x = b, T for A^T x = b, or C for A^H x = b
- *   entry_error  the relative error of the entries of A and b, such as 6e-8 if they were floats
+ *   entry_error  the relative error of the entries of A and b, such as 1.2e-7 if they were floats
  *   keep         for how long after the job's end A stays stored, such as 7d, or none
  *   label        your own words for the job
  *   group        a name that it shares with other jobs

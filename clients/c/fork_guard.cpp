@@ -23,6 +23,7 @@ constexpr pthread_rwlock_t kOpenGate = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIA
 pthread_rwlock_t gate = kOpenGate;
 thread_local int depth = 0;  // of this thread's guards. Only a signal's handler can fork under one.
 std::atomic<int> lookups = 0;
+std::atomic<bool> is_halted = false;
 
 void before_fork() {
   if (depth++ > 0) return;
@@ -46,6 +47,7 @@ void in_child() {
 // Left to itself, OpenSSL would forget an ending thread later, under its locks and under no guard.
 struct OpenSslThread {
   ~OpenSslThread() {
+    if (is_halted) return;  // OpenSSL is gone, and the program may be waiting for this thread
     const ForkGuard guard;
     OPENSSL_thread_stop();
   }
@@ -65,7 +67,7 @@ void see_to_the_thread_s_end() {
 
 }  // namespace
 
-void c_library::halt_other_threads() { before_fork(); }
+void c_library::halt_other_threads() { is_halted = true, before_fork(); }
 
 ForkGuard::ForkGuard() {
   see_to_the_thread_s_end();

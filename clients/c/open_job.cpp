@@ -16,6 +16,7 @@
 #include "core/api/keep.hpp"
 #include "core/api/label.hpp"
 #include "core/api/run.hpp"
+#include "core/api/short_disks.hpp"
 
 namespace farsolve::c_library {
 namespace {
@@ -82,10 +83,19 @@ OpenJob::OpenJob(const std::string& id)
       cluster_(endpoints_.all, endpoints_.login, client::Failover::Reach::any_worker),
       submission_{.id = id_, .least_memory = kRhsMemory} {}
 
-std::shared_ptr<OpenJob> OpenJob::for_upload(const std::string& id, MatrixParts matrix) {
+std::shared_ptr<OpenJob> OpenJob::for_upload(const std::string& id, MatrixParts matrix, Caller caller) {
   const auto job = std::make_shared<OpenJob>(id);
+  if (caller == Caller::stand_in) {
+    job->submission_.wants_sign = true;
+    job->observer_.on_waiting = [&is_admitted = job->is_admitted_](const std::string& reason) {
+      if (!is_admitted || reason.find(kFilledByPins) != reason.npos)
+        throw Failure(error(Code::no_space, "{}: {}", kNoRoomYet, reason));
+    };
+  }
   job->blocks_.emplace(job->cluster_, job->id_,
-                       Json{{"n", matrix.n}, {"dtype", name_of(matrix.dtype)}, {"rereadable", true}});
+                       Json{{"n", matrix.n}, {"dtype", name_of(matrix.dtype)}, {"rereadable", true}},
+                       job->observer_);
+  job->is_admitted_ = true;
   job->fill_buffers_.emplace(kFillMemory / std::max(kFillSize, matrix.row_size()));
   job->takes_blocks_ = true;
   return job;
@@ -349,7 +359,7 @@ void OpenJob::try_to_commit(const std::optional<Numbers>& b, const client::RowSo
     const auto job = capture([&] {
       if (blocks_ && !a) blocks_->prepare(submission);
       return client::submit(cluster_, submission,
-                            is_factoring_ ? client::getting_ready(cluster_, {}) : client::UploadObserver())
+                            is_factoring_ ? client::getting_ready(cluster_, observer_) : observer_)
           .value();
     });
     if (job) {

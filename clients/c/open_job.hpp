@@ -36,9 +36,11 @@ struct Numbers {
 class OpenJob {
  public:
   enum class Lines { rows, cols };
+  enum class Caller { program, stand_in };  // see farsolve_calls.h
 
   // An empty id is made up.
-  static std::shared_ptr<OpenJob> for_upload(const std::string& id, MatrixParts matrix);
+  static std::shared_ptr<OpenJob> for_upload(const std::string& id, MatrixParts matrix,
+                                             Caller caller = Caller::program);
   static std::shared_ptr<OpenJob> on_matrix_of(const std::string& id, const std::string& owner);
   static std::shared_ptr<OpenJob> of_model(const std::string& id, client::ModelFile model, double parameter);
   static std::shared_ptr<OpenJob> existing(const std::string& id);
@@ -107,6 +109,8 @@ class OpenJob {
   const Endpoints endpoints_;
   std::string lender_;  // of the matrix, as the service spells its id
   client::Failover cluster_;
+  std::atomic<bool> is_admitted_ = false;
+  client::UploadObserver observer_;
   std::optional<client::ModelFile> model_;
   std::optional<client::BlockUpload> blocks_;
   std::optional<std::counting_semaphore<>> fill_buffers_;

@@ -8,10 +8,12 @@
 #include <limits>
 #include <vector>
 
+#include "clients/c/calls/farsolve_calls.h"
 #include "clients/lapack/real_lapack.hpp"
 #include "clients/stand_in/conventions.hpp"
 #include "clients/stand_in/driver.hpp"
 #include "clients/stand_in/factors.hpp"
+#include "clients/stand_in/room.hpp"
 
 namespace farsolve::lapack {
 namespace {
@@ -24,27 +26,35 @@ constexpr std::size_t kOneLetter = 1;  // Fortran passes a text's length after a
 
 int send_and_factor(const char* name, const farsolve_array& a, Marks marks, farsolve_job& job) {
   const bool is_real = a.type == FARSOLVE_REAL || a.type == FARSOLVE_REAL_SINGLE;
+  RoomWait room(name);
   for (int rounds = 0;; ::sleep(1)) {
-    int code =
-        job ? FARSOLVE_OK
-            : farsolve_open(marks.job_id().c_str(), a.rows, is_real ? FARSOLVE_REAL : FARSOLVE_COMPLEX, &job);
+    int code = job ? FARSOLVE_OK
+                   : farsolve_open_only_copy(marks.job_id().c_str(), a.rows,
+                                             is_real ? FARSOLVE_REAL : FARSOLVE_COMPLEX, &job);
     if (code == FARSOLVE_OK) code = farsolve_set(job, "label", name);
     if (code == FARSOLVE_OK) code = farsolve_set(job, "keep", Factors::kKeep);
     if (code == FARSOLVE_OK) code = farsolve_lu_factor(job, a);
+    if (code == FARSOLVE_OK) return code;
+    const RoomWait::Advice advice = room.after(code, marks);
+    if (advice == RoomWait::Advice::give_up) return code;
+    if (advice == RoomWait::Advice::try_again) continue;
     const bool waits = is_outage(code) && Factors::were_ever_held();
-    if (!waits && ((!is_outage(code) && !is_over_quota(code)) || ++rounds == kRounds)) return code;
+    if (!waits && ((!is_outage(code) && !is_over_quota(code)) || ++rounds == kRounds))
+      return say(name, farsolve_message()), code;
     say(name, (std::string("trying again: ") + farsolve_message()).c_str());
   }
 }
 
-// Returns INFO. A is the third argument. No LAPACK would give these pivots, and yet they are safe as indices.
+// Returns INFO. A is the third argument.
 int64_t factor(const RealRoutine& real, const farsolve_array& a, Out pivots) {
   Factors::release_superseded();
   for (int64_t i = 0; i < a.rows; ++i) real.integers.write(pivots, 1, i);
   const Marks marks = Marks::fresh();
   farsolve_job job = 0;
   int code = send_and_factor(real.name, a, marks, job);
-  if (code != FARSOLVE_OK) say(real.name, farsolve_message());
+  bool is_negative = false;
+  code = Factors::read_sign(real.name, job, code, is_negative);
+  if (code == FARSOLVE_OK) real.integers.write(pivots, first_pivot(a.rows, is_negative));
   code = Factors::secure(real.name, job, code);
   const bool is_to_blame = code == FARSOLVE_INVALID && !is_finite(a);
   Factors::conclude(code, marks, a, a.rows, job);
@@ -98,6 +108,7 @@ struct Routines {
     // LAPACK solves nearly all that we call singular, so a program that ignores INFO would take B for x.
     if (outcome != 0) fill_with_nans(loads);
     if (outcome == 0 && loads.cols > 0) outcome = solve(real.name, 'N', matrix, 3, loads);
+    if (outcome == 0 && loads.cols > 0) Factors::note_as_spent(Marks::read(matrix));
     // numpy has given us a copy of its A, and throws the factors away.
     if (real.is_for_numpy) Factors::discard(matrix);
     report(real, info, outcome);
@@ -109,9 +120,7 @@ struct Routines {
     // verdict may refuse as too rough, and would take their NaNs for convergence.
     if (!is_large(matrix) || real.is_for_numpy || real.is_for_mixed_precision)
       return real(m, n, a, lda, pivots, info);
-    const int64_t outcome = factor(real, matrix, pivots);
-    if (outcome == 0) warn_of_pivots(real.name);
-    report(real, info, outcome);
+    report(real, info, factor(real, matrix, pivots));
   }
 
   void getrs(const char* trans, In n, In nrhs, T* a, In lda, In pivots, T* b, In ldb, Out info) const {
@@ -159,7 +168,7 @@ struct Routines {
   static bool is_marked(const farsolve_array& a) { return is_legal(a) && Factors::stands_in(a); }
   static bool is_large(const farsolve_array& a) {
     return a.rows >= stated_from_n().value_or(kDefaultFromN) && a.rows == a.cols && is_legal(a) &&
-           a.cols >= Marks::fewest_columns(kType);
+           a.cols >= std::max(2, Marks::fewest_columns(kType));  // one row has no swap to give a sign
   }
 
   // By LAPACK's own estimator, which asks for some five solves. The job's condition is of the scaled matrix.

@@ -8,14 +8,16 @@
 #include <utility>
 #include <vector>
 
+#include "clients/c/calls/farsolve_calls.h"
 #include "clients/scalapack/distributed.hpp"
 #include "clients/stand_in/conventions.hpp"
 #include "clients/stand_in/factors.hpp"
+#include "clients/stand_in/room.hpp"
 
 namespace farsolve::scalapack {
 
 using c_library::kOutOfMemory;
-using stand_in::Factors, stand_in::is_finite, stand_in::kRounds, stand_in::Marks;
+using stand_in::Factors, stand_in::is_finite, stand_in::kRounds, stand_in::Marks, stand_in::RoomWait;
 
 // Every process makes every call, and gets the same code from it.
 class CollectiveSolve {
@@ -25,17 +27,21 @@ class CollectiveSolve {
 
   // These two return INFO. The first is p?gesv, or for a b without columns p?getrf.
   int factor_and_solve() {
+    if (b_.cols > 0) keep_ = read_keep();
     int code = grid_.largest(make_room_for_b() ? FARSOLVE_OK : FARSOLVE_FAILED);
     if (code == FARSOLVE_OK) exchange_b(Way::to_root), code = send();
     if (code == FARSOLVE_OK && b_.cols > 0) code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
-    const bool wants_only_x = stated_keep() == "none";
+    code = grid_.largest(grid_.is_root() ? Factors::read_sign(name_, job_, code, is_negative_) : FARSOLVE_OK);
+    is_negative_ = grid_.largest(is_negative_);
+    const bool wants_only_x = keep_ == "none";
     if (!wants_only_x)
-      code = grid_.largest(grid_.is_root() ? Factors::secure(name_, job_, code, !stated_keep().empty())
-                                           : FARSOLVE_OK);
+      code =
+          grid_.largest(grid_.is_root() ? Factors::secure(name_, job_, code, !keep_.empty()) : FARSOLVE_OK);
     if (code == FARSOLVE_OK) exchange_b(Way::from_root);
     const int info = info_for(code);
     if (!grid_.is_root() || (wants_only_x && code == FARSOLVE_OK)) farsolve_close(std::exchange(job_, 0));
-    Factors::conclude(code, marks_, a_.share(grid_), a_.rows, job_);
+    Factors::conclude(code, marks_, a_.marked_share(grid_), a_.rows, job_);
+    if (b_.cols > 0 && keep_.empty()) Factors::note_as_spent(marks_);
     return info;
   }
 
@@ -48,15 +54,20 @@ class CollectiveSolve {
     return info_for(code);
   }
 
+  // A's determinant, once it is factored.
+  bool is_negative() const { return is_negative_; }
+
  private:
   static constexpr int kLongestRun = 128;
   enum class Way { to_root, from_root };
-  enum class Trouble { none, outage, passing, lasting };
+  enum class Trouble { none, room, outage, passing, lasting };
 
-  // For p?gesv only. Without it, A is pinned for as long as the program may need it.
-  std::string stated_keep() const {
-    const char* const keep = b_.cols == 0 ? nullptr : std::getenv("FARSOLVE_KEEP");
-    return keep ? keep : "";
+  // The root's, since a launcher may not pass the variable on to every process.
+  std::string read_keep() const {
+    std::array<char, kLongestRun> keep{};
+    if (const char* const stated = std::getenv("FARSOLVE_KEEP"))
+      std::strncpy(keep.data(), stated, keep.size() - 1);
+    return broadcast(keep), keep.data();
   }
 
   int send() {
@@ -69,10 +80,10 @@ class CollectiveSolve {
       const int code = submit();
       const auto trouble = Trouble(grid_.largest(int(trouble_)));
       // An outage that is waited out uses up no round, since what it has lost must then be sent again.
-      const bool waits =
-          trouble == Trouble::outage && b_.cols == 0 && grid_.largest(Factors::were_ever_held());
+      const bool waits = trouble == Trouble::room || (trouble == Trouble::outage && b_.cols == 0 &&
+                                                      grid_.largest(Factors::were_ever_held()));
       if (code == FARSOLVE_OK || trouble == Trouble::lasting || (!waits && ++rounds == kRounds)) return code;
-      if (grid_.is_root()) say("trying again, and sending whatever is missing");
+      if (grid_.is_root() && trouble != Trouble::room) say("trying again, and sending whatever is missing");
       if (code != FARSOLVE_INCOMPLETE) ::sleep(1);
     }
   }
@@ -93,6 +104,10 @@ class CollectiveSolve {
   int agree(int code) {
     constexpr int kFinal = 100;
     if (code == FARSOLVE_OK) return grid_.largest(code) % kFinal;
+    if (const RoomWait::Advice advice = room_.after(code, marks_); advice != RoomWait::Advice::none) {
+      trouble_ = advice == RoomWait::Advice::try_again ? Trouble::room : Trouble::lasting;
+      return grid_.largest(code) % kFinal;
+    }
     say(farsolve_message());
     const bool passing =
         code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE || stand_in::is_over_quota(code);
@@ -155,14 +170,14 @@ class CollectiveSolve {
   int open() {
     std::array<char, kLongestRun> run{};
     const auto open_once = [&] {
-      int code = job_ ? FARSOLVE_OK : farsolve_open(marks_.job_id().c_str(), a_.rows, a_.type, &job_);
-      const std::string keep = stated_keep();
+      int code =
+          job_ ? FARSOLVE_OK : farsolve_open_only_copy(marks_.job_id().c_str(), a_.rows, a_.type, &job_);
       if (code == FARSOLVE_OK)
-        code = farsolve_set(job_, "keep", keep.empty() ? Factors::kKeep : keep.c_str());
+        code = farsolve_set(job_, "keep", keep_.empty() ? Factors::kKeep : keep_.c_str());
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "label", name_);
       if (code == FARSOLVE_OK) code = farsolve_set(job_, "stays", "yes");
       // Otherwise a p?getrs may follow, so A may be overwritten only once the cluster has saved it.
-      if (code == FARSOLVE_OK && keep == "none") code = farsolve_set(job_, "until", "ended");
+      if (code == FARSOLVE_OK && keep_ == "none") code = farsolve_set(job_, "until", "ended");
       if (code != FARSOLVE_OK) return code;
       return !grid_.is_root() ? farsolve_set(job_, "run", run.data())
                               : farsolve_get(job_, "run", run.data(), run.size());
@@ -200,7 +215,10 @@ class CollectiveSolve {
   const Submatrix &a_, &b_;
   const char* const name_;
   farsolve_job job_ = 0;
+  std::string keep_;  // for p?gesv only. Without it, A is pinned for as long as the program may need it
   Marks marks_;
+  RoomWait room_{name_};
+  bool is_negative_ = false;
   Trouble trouble_ = Trouble::none;  // that this process has met in this round
   std::vector<double> whole_b_;      // at the root, and later x; elsewhere one column
   int suspect_ = 0;                  // the argument that the library is being given

@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "clients/c/farsolve.h"
+#include "clients/stand_in/marks.hpp"
 
 extern "C" {
 void Cblacs_gridinfo(int context, int* rows, int* columns, int* row, int* column);
@@ -107,6 +107,12 @@ struct Submatrix {
     return farsolve_col_major(type, at(down.first_local(), across.first_local()),
                               down.end_local() - down.first_local(),
                               across.end_local() - across.first_local(), layout.leading);
+  }
+
+  stand_in::MarkedArray marked_share(const Grid& grid) const {
+    const farsolve_array second =
+        Submatrix{local, type, first_row + 1, first_col + 1, 1, 1, layout}.share(grid);
+    return {share(grid), rows, second.rows * second.cols > 0 ? second.data : nullptr};
   }
 
   // As -INFO names it, or 0. `position` is that of the matrix among the arguments.

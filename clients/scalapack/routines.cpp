@@ -39,13 +39,14 @@ int gesv(const char* name, const Submatrix& a, int* pivots, const Submatrix& b) 
   const Grid grid(a.layout.context);
   if (grid.row < 0) return -602;
   if (const int info = check_arguments(name, grid, a, b, 1); info != 0 || a.rows == 0) return info;
-  const int info = CollectiveSolve(grid, a, b, name).factor_and_solve();
+  CollectiveSolve solve(grid, a, b, name);
+  const int info = solve.factor_and_solve();
   // ScaLAPACK solves nearly all that we refuse, so a program that ignores INFO would take B for x.
   if (info != 0) fill_with_nans(b.share(grid));
-  // No ScaLAPACK would give these pivots, and yet they are safe as indices.
   const Share rows = a.row_share(grid);
   std::fill(pivots + rows.first_local(), pivots + rows.end_local(), a.first_row);
-  if (info == 0 && b.cols == 0 && grid.is_root()) warn_of_pivots(name);
+  if (info == 0 && rows.index_of(rows.first_local()) == 0)
+    pivots[rows.first_local()] += first_pivot(a.rows, solve.is_negative()) - 1;
   return info;
 }
 
@@ -67,7 +68,7 @@ std::optional<Marks> marks_in(const Grid& grid, const Submatrix& a) {
   const uint64_t own = Marks::read(a.share(grid)).key;
   const uint64_t high = grid.largest(int(own >> kHalf)), low = grid.largest(int(own % (1 << kHalf)));
   const Marks marks{high << kHalf | low};
-  return grid.largest(!marks.are_all_of(a.share(grid))) ? std::nullopt : std::optional(marks);
+  return grid.largest(!marks.are_all_of(a.marked_share(grid))) ? std::nullopt : std::optional(marks);
 }
 
 // Returns INFO, given the position of the argument.
@@ -92,10 +93,22 @@ int getrs(const char* name, char trans, const Submatrix& a, const Submatrix& b) 
   return info;
 }
 
-// Calls ScaLAPACK's routine of that name, which ours hides.
+// ScaLAPACK's routine of that name, which ours hides.
+void* hidden(const char* name) { return ::dlsym(RTLD_NEXT, (std::string(name) + '_').c_str()); }
+
+// The root decides, since a launcher may not pass FARSOLVE_FROM_N on to every process. One row has no swap to
+// give a sign.
+bool is_small(const char* name, int n, const int* descriptor, int64_t usual_from_n) {
+  const bool is_so_here = n < stated_from_n().value_or(usual_from_n) || (n == 1 && hidden(name));
+  const Descriptor& layout = *reinterpret_cast<const Descriptor*>(descriptor);
+  if (layout.has_wide_integers()) return is_so_here;
+  const Grid grid(layout.context);
+  return grid.row < 0 ? is_so_here : grid.largest(grid.is_root() && is_so_here);
+}
+
 template <class... Arguments>
 void pass_on(const char* name, Arguments... arguments) {
-  void* const theirs = ::dlsym(RTLD_NEXT, (std::string(name) + '_').c_str());
+  void* const theirs = hidden(name);
   if (!theirs) end_program(name, "ScaLAPACK's own routine is needed; link ScaLAPACK as a shared library");
   reinterpret_cast<void (*)(Arguments...)>(theirs)(arguments...);
 }
@@ -115,13 +128,13 @@ void drive(const char* name, int& info, auto... arguments) {
 #define FARSOLVE_ROUTINES(p)                                                                                 \
   void p##gesv_(In n, In nrhs, double* a, In ia, In ja, const int* desca, int* ipiv, double* b, In ib,       \
                 In jb, const int* descb, int& info) {                                                        \
-    if (n >= 0 && n < stated_from_n().value_or(0))                                                           \
+    if (n >= 0 && is_small(#p "gesv", n, desca, 0))                                                          \
       return pass_on(#p "gesv", &n, &nrhs, a, &ia, &ja, desca, ipiv, b, &ib, &jb, descb, &info);             \
     info = gesv(#p "gesv", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                      \
                 submatrix(#p, b, ib, jb, n, nrhs, descb));                                                   \
   }                                                                                                          \
   void p##getrf_(In m, In n, double* a, In ia, In ja, const int* desca, int* ipiv, int& info) {              \
-    if (m != n || n < stated_from_n().value_or(kDefaultFromN) || Driver::is_running())                       \
+    if (m != n || is_small(#p "getrf", n, desca, kDefaultFromN) || Driver::is_running())                     \
       return pass_on(#p "getrf", &m, &n, a, &ia, &ja, desca, ipiv, &info);                                   \
     info = gesv(#p "getrf", submatrix(#p, a, ia, ja, n, n, desca), ipiv,                                     \
                 submatrix(#p, a, ia, ja, n, 0, desca));                                                      \

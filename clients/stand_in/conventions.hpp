@@ -68,11 +68,8 @@ inline bool is_over_quota(int code) {
   return code == FARSOLVE_NOT_FOUND && std::strstr(farsolve_message(), "a quota of");
 }
 
-// No NaN comes of counting the swaps and the negative pivots.
-inline void warn_of_pivots(const char* routine) {
-  [[maybe_unused]] static const bool once =
-      (say(routine, "the factors are in the cluster; A and IPIV do not even give the determinant's sign"),
-       true);
-}
+// IPIV(1). All others are 1, which is safe as an index and makes n − 1 swaps. With this one, the count of
+// swaps gives the determinant's sign.
+inline int first_pivot(int64_t n, bool is_negative) { return (n % 2 == 0) == is_negative ? 1 : 2; }
 
 }  // namespace farsolve::stand_in

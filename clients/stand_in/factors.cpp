@@ -64,7 +64,16 @@ int Factors::secure(const char* routine, farsolve_job handle, int code, bool pin
   return held == FARSOLVE_OK ? code : held;
 }
 
-void Factors::conclude(int code, Marks marks, const farsolve_array& a, int64_t n, farsolve_job handle) {
+int Factors::read_sign(const char* routine, farsolve_job handle, int code, bool& is_negative) {
+  if (code != FARSOLVE_OK) return code;
+  char sign[8] = {};
+  code = through_any_outage(routine,
+                            [&] { return farsolve_get(handle, "determinant_sign", sign, sizeof sign); });
+  is_negative = sign[0] == '-';
+  return code;
+}
+
+void Factors::conclude(int code, Marks marks, const MarkedArray& a, int64_t n, farsolve_job handle) {
   if (code == FARSOLVE_OK) {
     has_held_any = true;
     marks.put_in(a);  // first, or another thread could find them gone
@@ -113,7 +122,7 @@ std::shared_ptr<Factors> Factors::find(const char* routine, Marks marks, const f
     factors = is_found ? enter(marks, a, n, handle) : (farsolve_close(handle), nullptr);
   }
   if (!factors || factors->n_ != n || factors->type_ != a.type) return say(routine, kUnknownFactors), nullptr;
-  factors->used_at_ = factorisations.load();
+  factors->used_at_ = factorisations.load(), factors->is_spent_ = false;
   return factors;
 }
 
@@ -132,6 +141,25 @@ void Factors::release_superseded() try {
   }
 } catch (const std::bad_alloc&) {  // they stay until the next time
 }
+
+void Factors::note_as_spent(Marks marks) {
+  if (const std::lock_guard lock(table_mutex); table.contains(marks.key))
+    table.at(marks.key)->is_spent_ = true;
+}
+
+bool Factors::unpin_a_spent_one(const char* routine) {
+  std::shared_ptr<Factors> oldest;  // its end waits for the cluster, and so comes after the lock's
+  const std::lock_guard lock(table_mutex);
+  for (const auto& [key, factors] : table) {
+    if (factors->is_spent_ && factors->process_ == ::getpid() &&
+        (!oldest || factors->used_at_ < oldest->used_at_))
+      oldest = factors;
+  }
+  if (oldest) say(routine, "to make room, the matrix of an earlier solve is no longer pinned");
+  return std::erase_if(table, [&](const auto& entry) { return entry.second == oldest; }) > 0;
+}
+
+bool Factors::are_any_pinned() { return std::lock_guard(table_mutex), !table.empty(); }
 
 void Factors::discard(const farsolve_array& a) {
   if (!Marks::begin(a)) return;

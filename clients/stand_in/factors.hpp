@@ -17,9 +17,8 @@ namespace farsolve::stand_in {
 // So:
 //  1. A is overwritten only by conclude(), and only once the cluster has saved it.
 //  2. A matrix whose marks the program has seen is never deleted. It is pinned while they are in this
-//  process's memory,
-//     or a child that was forked meanwhile lives. After that it stays while there is room, and a solve pins
-//     it again.
+//     process's memory, or a child that was forked meanwhile lives; but see RoomWait. After that it stays
+//     while there is room, and a solve pins it again.
 class Factors {
  public:
   static constexpr char kKeep[] = "12h";  // after a crash
@@ -27,15 +26,22 @@ class Factors {
   // For the process that has committed the job, and whose wait for it has given `code`. Returns that, or why
   // the matrix cannot be held.
   static int secure(const char* routine, farsolve_job handle, int code, bool pin_outlasts_program = false);
+  // Likewise. Sets whether the matrix is real, and has a negative determinant.
+  static int read_sign(const char* routine, farsolve_job handle, int code, bool& is_negative);
   // For every process, with the code of secure() and its share of A. Takes over `handle`, which is 0 in the
   // others.
-  static void conclude(int code, Marks marks, const farsolve_array& a, int64_t n, farsolve_job handle);
+  static void conclude(int code, Marks marks, const MarkedArray& a, int64_t n, farsolve_job handle);
   // Whether conclude() has left `a`, so that it has no factors.
   static bool stands_in(const farsolve_array& a);
   // For marks that are all of `a`. Says why, if they stand for no matrix of that order and type.
   static std::shared_ptr<Factors> find(const char* routine, Marks marks, const farsolve_array& a, int64_t n);
   // Unpins those whose marks have left the memory.
   static void release_superseded();
+  // After a ?gesv, the matrix is *spent* until it is used again: most programs want only that x.
+  static void note_as_spent(Marks marks);
+  // The oldest, and says so. Returns whether there was one.
+  static bool unpin_a_spent_one(const char* routine);
+  static bool are_any_pinned();
   // Deletes a matrix whose marks the program will never see.
   static void discard(const farsolve_array& a);
   // Then the program is set up rightly and well under way, and its factorisations wait through any outage.
@@ -58,7 +64,7 @@ class Factors {
   const farsolve_job handle_;
   const pid_t process_;  // whose handle it is
   std::atomic<int64_t> used_at_;
-  std::atomic<bool> has_warned_ = false;
+  std::atomic<bool> has_warned_ = false, is_spent_ = false;
 };
 
 }  // namespace farsolve::stand_in

@@ -91,6 +91,15 @@ void fill(const farsolve_array& a, const auto& bits_for_column) {
 
 }  // namespace
 
+MarkedArray::MarkedArray(const farsolve_array& share, int64_t n, void* second) : farsolve_array(share) {
+  if (n > 1 && n % 2 == 1 && entry_bytes(type) == format_of(type).bytes)
+    infinity = static_cast<char*>(second);
+}
+
+MarkedArray::MarkedArray(const farsolve_array& whole)
+    : MarkedArray(whole, whole.rows,
+                  whole.rows > 1 ? column_of(whole, 1) + entry_bytes(whole.type) : nullptr) {}
+
 Marks Marks::fresh() {
   std::random_device random;
   return {std::uniform_int_distribution<uint64_t>(1, kDouble.digit_mask())(random)};
@@ -113,15 +122,23 @@ bool Marks::begin(const farsolve_array& a) {
 
 int Marks::fewest_columns(int type) { return format_of(type).digits; }
 
-void Marks::put_in(const farsolve_array& a) const {
-  fill(a, [&](int64_t j) { return format_of(a.type).mark(key, j); });
+void Marks::put_in(const MarkedArray& a) const {
+  const Format& format = format_of(a.type);
+  fill(a, [&](int64_t j) { return format.mark(key, j); });
+  if (a.infinity) std::memcpy(a.infinity, &format.exponent, format.bytes);
 }
 
-bool Marks::are_all_of(const farsolve_array& a) const {
+bool Marks::are_all_of(const MarkedArray& a) const {
   const Format& format = format_of(a.type);
   return all_columns(a, [&](const char* column, int64_t j) {
-    return format.load(column) == format.mark(key, j) &&
-           std::memcmp(column, column + format.bytes, column_bytes(a) - format.bytes) == 0;
+    const auto are_marks = [&](const char* first, const char* end) {
+      return first == end || (format.load(first) == format.mark(key, j) &&
+                              std::memcmp(first, first + format.bytes, end - first - format.bytes) == 0);
+    };
+    const char* const end = column + column_bytes(a);
+    if (!a.infinity || a.infinity < column || a.infinity >= end) return are_marks(column, end);
+    return are_marks(column, a.infinity) && format.load(a.infinity) == format.exponent &&
+           are_marks(a.infinity + format.bytes, end);
   });
 }
 

@@ -13,6 +13,17 @@
 // NaN.
 namespace farsolve::stand_in {
 
+// A program that wants the determinant's sign may count the pivots that are negative, or those that are not
+// positive. A NaN is only the second. So the diagonal has an even number of them: of an odd order, its second
+// entry is +∞.
+struct MarkedArray : farsolve_array {
+  // `second` is where A(2, 2) lies, if this share of a matrix of order n has it.
+  MarkedArray(const farsolve_array& share, int64_t n, void* second);
+  MarkedArray(const farsolve_array& whole);
+
+  char* infinity = nullptr;
+};
+
 struct Marks {
   static constexpr int kKeyBits = 44;
 
@@ -26,8 +37,8 @@ struct Marks {
 
   // So they find their job from any process, and in a later run.
   std::string job_id() const;
-  void put_in(const farsolve_array& a) const;
-  bool are_all_of(const farsolve_array& a) const;
+  void put_in(const MarkedArray& a) const;
+  bool are_all_of(const MarkedArray& a) const;
   // Whether these eight bytes have one of them.
   bool include(int type, uint64_t bytes) const;
 

@@ -110,6 +110,15 @@ def test_a_handler_that_was_registered_first_still_solves_at_the_exit(scratch: P
     assert subprocess.check_output(f"cc p.c {flags} && ./a.out", shell=True, cwd=scratch) == b"3"
 
 
+def test_leaving_the_factors_of_a_named_model_leaves_its_x(scratch: Path) -> None:
+    subprocess.check_call([program(), "example", "dam", "100", scratch, "--model"])
+    model = farsolve.Model(program().parents[1] / "share/farsolve/models/dam", scratch / "mesh.bin")
+    x = farsolve.solve(model, id=(name := new_id()))
+    with farsolve.lu_factor(model, id=name):
+        pass
+    assert (farsolve.attach(name).result() == x).all()
+
+
 def test_a_first_call_without_memory_returns_a_code_after_dlopen_too(scratch: Path) -> None:
     (scratch / "p.c").write_text("""
         #include <dlfcn.h>
@@ -130,6 +139,50 @@ def test_a_first_call_without_memory_returns_a_code_after_dlopen_too(scratch: Pa
     said = subprocess.check_output(f"cc p.c && ./a.out {program().parents[1]}/lib/libfarsolve.so", shell=True,
                                    cwd=scratch, text=True)
     assert said.startswith(f"{c.UNAVAILABLE} ") and said.endswith("out of memory")
+
+
+def test_after_dlopen_a_thread_needs_no_memory_for_the_librarys_variables(scratch: Path) -> None:
+    (scratch / "p.c").write_text("""
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <pthread.h>
+        void *__libc_malloc(size_t size), *__tls_get_addr(size_t* module_and_offset);
+        volatile int exhausted;
+        void* malloc(size_t size) { return exhausted ? NULL : __libc_malloc(size); }
+        void* use(void* variable) { return exhausted = 1, __tls_get_addr(variable), exhausted = 0, NULL; }
+        int main(int count, char** words) {
+          for (pthread_t thread; *++words; pthread_join(thread, NULL)) {
+            static size_t variable[2];
+            dlinfo(dlopen(*words, RTLD_LAZY), RTLD_DI_TLS_MODID, variable);
+            pthread_create(&thread, NULL, use, variable);
+          }
+        }""")
+    subprocess.check_call(f"cc p.c && ./a.out {program().parents[1]}/lib/libfarsolve.so libstdc++.so.6",
+                          shell=True, cwd=scratch)
+
+
+def test_a_thread_that_has_used_the_library_can_end_after_openssls_cleanup(scratch: Path) -> None:
+    (scratch / "p.c").write_text("""
+        #include <dlfcn.h>
+        #include <openssl/sha.h>
+        #include <pthread.h>
+        #include <stdlib.h>
+        pthread_t thread;
+        pthread_barrier_t both;
+        void* work(void* attach) {
+          long job;
+          ((int (*)(const char*, long*))attach)("any", &job);
+          return pthread_barrier_wait(&both), pthread_barrier_wait(&both), NULL;
+        }
+        void join(void) { pthread_barrier_wait(&both), pthread_join(thread, NULL); }
+        int main(int count, char** words) {
+          unsigned char digest[32];
+          pthread_barrier_init(&both, NULL, 2), atexit(join), SHA256(digest, 0, digest);
+          pthread_create(&thread, NULL, work, dlsym(dlopen(words[1], RTLD_NOW), "farsolve_attach"));
+          pthread_barrier_wait(&both);
+        }""")
+    subprocess.check_call(f"cc p.c -lcrypto && timeout 100 ./a.out {program().parents[1]}/lib/libfarsolve.so",
+                          shell=True, cwd=scratch)
 
 
 EXITS_DURING_A_SOLVE = """

@@ -1,5 +1,6 @@
 """Factor now and solve later, on a healthy cluster, through each interface."""
 
+import os
 import pickle
 import subprocess
 import sys
@@ -93,7 +94,8 @@ if os.fork() == 0:
     sys.exit()
 os.wait()
 print(lu.id, flush=True)
-sys.stdin.read()
+for line in sys.stdin:
+    print(lu.solve(numpy.ones(50)).sum(), flush=True)
 """
 
 
@@ -105,11 +107,20 @@ def program_with_factors(keep: str) -> Iterator[tuple[subprocess.Popen[str], str
         yield program, program.stdout.readline().strip()
 
 
-def test_a_program_renews_its_pin_until_it_ends(cluster: Cluster) -> None:
-    with program_with_factors("1m") as (_, name):
-        first = cluster.status(name)["matrix"]["kept_until_s"]
-        cluster.watch(name, lambda job: job["matrix"]["kept_until_s"] > first, every_s=1)
-    assert cluster.run("status", name).code == NO_SUCH_JOB
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_matrix_is_kept_just_while_its_program_lives(cluster: Cluster, crashes: bool) -> None:
+    with program_with_factors("20s") as (program, name):
+        assert program.stdin and program.stdout
+        first = cluster.status(name)["matrix"]["kept_until_s"] or 0
+        cluster.watch(name, lambda job: (job["matrix"]["kept_until_s"] or 0) > first, every_s=0.5)
+        os.write(program.stdin.fileno(), b"\n")
+        assert float(program.stdout.readline()) == 50
+        if crashes:
+            program.kill()
+    if crashes:
+        wait_until(lambda: not cluster.status(name)["matrix"]["pinned"], "the pin to lapse", every_s=1)
+    else:
+        assert cluster.run("status", name).code == NO_SUCH_JOB
 
 
 def test_the_pin_of_a_crashed_program_lapses_and_leaves_a_cache(cluster: Cluster) -> None:

@@ -73,14 +73,13 @@ def test_a_second_process_takes_the_pin_over_when_the_first_ends(cluster: Cluste
     user.watch(job["id"], lambda job: not job["matrix"]["pinned"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for room that only it can make")
 def test_a_program_whose_own_pins_fill_the_disks_is_told_so(new_cluster: NewCluster, scratch: Path) -> None:
-    assert "pinned" in run_python(scratch, """
-        import signal
+    assert "this program's among them" in run_python(scratch, """
         kept = []
         while not kept or kept[-1][2] == 0:
-            signal.alarm(20)
-            kept.append(sl.lapack.dgetrf(random.standard_normal((900, 900))))
+            kept.append(sl.lapack.dgetrf(a := random.standard_normal((900, 900))))
+        assert kept[-1][2] == -1000 and (kept[-1][0] == a).all()
+        assert [job["matrix"]["pinned"] for job in jobs()] == (len(kept) - 1) * [True]
         """, new_cluster(workers=4, settings={"disk_mb": 30}).config)
 
 
@@ -154,7 +153,6 @@ def test_integers_of_either_width_are_served_rightly_or_stop_the_program(scratch
     assert run(scratch, "./a.out", FARSOLVE_FROM_N=99, FARSOLVE_LAPACK="liblapack64.so.3").stdout == SIGNS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cluster does not compute the sign")
 def test_the_pivots_give_the_sign_of_the_determinant(cluster: Cluster, scratch: Path) -> None:
     assert run(scratch, f"gfortran {CALLERS}/determinant.f90 -llapack; {PRELOADED} ./a.out",
                FARSOLVE_CONFIG=cluster.config).stdout == SIGNS

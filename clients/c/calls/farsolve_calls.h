@@ -35,6 +35,9 @@ void farsolve_call_stop(farsolve_call* call);
 /* Stops it too. */
 void farsolve_call_free(farsolve_call* call);
 
+/* farsolve_open() for the stand-ins. The job finds its determinant_sign too. While the disks are short, the
+ * call returns FARSOLVE_UNAVAILABLE and keeps its turn. So does a later one, if pins fill them. */
+int farsolve_open_only_copy(const char* id, int64_t n, int type, int64_t* job);
 /* For the stand-ins, whose program has no other copy of the matrix. `job` is a handle of farsolve.h, to a
  * solved job. The matrix is pinned while the handle is open, or a child lives that was forked meanwhile. If
  * the pin outlasts the handle, it then runs its time. After the pin, the matrix stays for as long as there is

@@ -271,7 +271,7 @@ def solve(a: Matrix | Model, b: Numbers | None = None, *,
         The relative error of the entries of a and b. By default it is that of their dtype.
     keep : str, optional
         For how long after the job's end its matrix stays stored, against your quota, such as "7d".
-        "none" frees it at once. By default it stays while there is room.
+        "none" frees it at once. By default it stays for a day, if there is room.
     label : str, optional
         Your own words for the job, shown wherever it is listed.
     timeout : float, optional

@@ -64,7 +64,7 @@ class Factors:
     def free(self) -> None:
         """Deletes the matrix and its factors, even if they have a name. So does the end of a `with`.
 
-        Neither deletes an attached job that has an x of its own."""
+        Neither deletes a named job that has an x of its own, as a model's has."""
         if self._has_result:
             raise InvalidInput(f"job {self.id} has a result, which would go too; job.delete() deletes both")
         if not self._session.call("end_lease", lease=self.id):
@@ -111,6 +111,7 @@ def factor(session: Session, id: str | None, sources: dict[str, Source], options
     except BaseException:
         _end_lease(session, lease)
         raise
-    factors._has_result = False  # nobody has asked for that of a model's own loads
+    if id is None:
+        factors._has_result = False  # nobody can have asked for that of a model's own loads
     weakref.finalize(factors, _end_lease, session, lease).atexit = False  # the library sees to that
     return factors

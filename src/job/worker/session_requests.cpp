@@ -145,6 +145,19 @@ class SessionRequests::Handlers {
         [](DenseSession& session, const auto& request, const Buffer& sums) {
           return Done{{}, session.bands().contribute(request, sums)};
         });
+    serve_in_session<wire::GetSign, wire::Sign, EpochSession>(
+        [](EpochSession& session, const auto& request, const Buffer&) {
+          wire::Sign sign;
+          sign.set_is_negative(is_negative(session, request));
+          return With{sign};
+        });
+  }
+
+  static bool is_negative(EpochSession& session, const wire::GetSign& request) {
+    auto* const holder = dynamic_cast<low_rank::Session*>(&session);
+    if (!holder) return dynamic_cast<DenseSession&>(session).bands().is_negative(request.number());
+    return request.of_shelf() ? holder->shelves().is_negative(request)
+                              : holder->member().is_negative(request);
   }
 
   void serve_low_rank() {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/api/job_id.hpp"
+#include "core/api/short_disks.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/promised_room.hpp"
 #include "node/uploads/completion.hpp"
@@ -88,7 +89,10 @@ Status RoomFinder::find(const pb::Job& job, const pb::Claim& claim, const store:
   const auto shortage = counted.shortage(claim, room);
   if (!shortage) return {};
   store_.make_room(*shortage);  // even behind others, so that all who fit get in together
-  return wait(counted.line);
+  room.free += store_.usage().evictable * ledger.disks.count();  // caches are spread evenly
+  if (!ledger.is_hopeless(claim, room) || std::ssize(room.free_by_worker) < ledger.disks.count())
+    return wait(counted.line);
+  return error(Code::no_space, "{} ({})", wait(counted.line).message, kFilledByPins);
 }
 
 Status RoomFinder::find_in_reserve(const pb::Job& job, store::Ledger ledger) {

@@ -26,6 +26,7 @@ class DenseRun final : public EpochRun {
   wire::Poll next_poll(WorkerId worker) const override { return tracker_.next_poll(worker); }
   void on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) override;
   void update_progress() override;
+  bool are_factors_negative() override { return system_.is_negative(tracker_.log()); }
   Status commit() override { return log_.commit(tracker_.log()); }
   void complete_checkpoint() override;
 

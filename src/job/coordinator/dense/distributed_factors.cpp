@@ -6,6 +6,7 @@
 #include "core/validation.hpp"
 #include "job/worker/dense/factors.hpp"
 #include "lu/dense/triangular/substitution.hpp"
+#include "numeric/refinement/determinant.hpp"
 
 namespace farsolve::job {
 
@@ -72,6 +73,21 @@ template numeric::RemoteSystem<double> DistributedFactors::as_remote(const numer
                                                                      const lu::PanelLog&);
 template numeric::RemoteSystem<numeric::Complex> DistributedFactors::as_remote(const numeric::Scaling&,
                                                                                const lu::PanelLog&);
+
+bool DistributedFactors::is_negative(const lu::PanelLog& log) {
+  validate(std::ssize(log.winners_since(0)) == layout_.n(), "a finished factorisation has all its winners");
+  bool negative = numeric::is_odd(log.winners_since(0)) != numeric::is_odd(columns_);
+  for_each_index(std::ssize(bands_.slabs), std::ssize(bands_.slabs), [&](Index number) {
+    const lu::Slab& slab = bands_.slabs[number];
+    if (!slab.serves(lu::Triangle::upper)) return;
+    wire::GetSign request;
+    request.set_epoch(epoch_);
+    request.set_number(number);
+    if (worker_group_.peers().call<wire::Sign>(slab.owner, request)->message.is_negative())
+      negative = !negative;
+  }).value();
+  return negative;
+}
 
 // P·S·Q = L·U, where P puts the winners in order and Q shuffles the columns.
 template <numeric::Scalar T, numeric::Entry E>

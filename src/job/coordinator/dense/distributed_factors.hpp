@@ -22,7 +22,8 @@ class DistributedFactors {
   // outlive it.
   template <numeric::Entry E>
   numeric::RemoteSystem<E> as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log);
-  Index solves() const { return solves_; }  // begun so far
+  bool is_negative(const lu::PanelLog& log);  // the determinant of real ones
+  Index solves() const { return solves_; }    // begun so far
 
  private:
   Buffer pass(wire::InputPass::Task task, Buffer payload, const std::vector<Index>& empty_tiles);

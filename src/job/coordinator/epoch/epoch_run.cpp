@@ -4,6 +4,7 @@
 
 #include "core/probe.hpp"
 #include "job/protocol/hold_points.hpp"
+#include "numeric/refinement/determinant.hpp"
 #include "scheduler/ladder.hpp"
 
 namespace farsolve::job {
@@ -191,6 +192,9 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
                        {remote, std::bind_front(&EpochRun::special_scales, this),
                         std::bind_front(&DistributedMatrix::multiply_adjoint<E>, &matrix_)}));
   }
+  // Only a job that brings its matrix: a load case may borrow factors, or ride on another's passes.
+  const auto for_sign =
+      job.options().wants_sign() && job.matrix_of().empty() ? std::optional(remote) : std::nullopt;
   const auto serve_passengers = passengers_.emplace(services_, job).share(remote);
   carried_.reply_cache.keep_to(job_journal_.attempt().factors(), history);
   carried_.reply_cache.assist(remote);
@@ -215,8 +219,24 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     passengers_->driver_is_done();
   };
   side_by_side(search, serve_passengers);
+  if constexpr (std::floating_point<E>) {
+    if (for_sign && findings.verdict == Verdict::solved) find_sign(*for_sign, findings);
+  }
   carried_.confirm_entries(job);
   return findings;
+}
+
+void EpochRun::find_sign(const numeric::RemoteSystem<double>& system, numeric::Findings& findings) {
+  const Index passes = job_journal_.attempt().passes();
+  // FP64 factors are as good as LAPACK's, and the verdict has seen plain refinement settle with them.
+  const auto differs = system.low_precision() ? numeric::differs_in_sign_from_factors(system) : false;
+  findings.passes += job_journal_.attempt().passes() - passes;
+  if (differs) {
+    const bool is_negative = are_factors_negative() != *differs;
+    return job_journal_.job().mutable_accuracy()->set_determinant_sign(is_negative ? -1 : 1);
+  }
+  findings.verdict = system.rough ? Verdict::too_rough : Verdict::inaccurate;
+  findings.reason = "These factors could not show the sign of the determinant.";
 }
 
 template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<double>, std::uint64_t, Helpers*);

@@ -85,6 +85,8 @@ class EpochRun {
   virtual void update_progress() = 0;
   // Saves the record, and moves the checkpoint on. Safe to repeat after a failure.
   virtual Status commit() = 0;
+  // Whether the finished, real factors have a negative determinant.
+  virtual bool are_factors_negative() = 0;
   // Once the job is solved.
   virtual void complete_checkpoint() {}
 
@@ -121,6 +123,8 @@ class EpochRun {
   template <numeric::Entry E>
   std::variant<numeric::RemoteSystem<E>, AttemptFailure> correct_for_patches(
       numeric::RemoteSystem<E> borrowed);
+  // Puts it into the record, or finds the factors wanting.
+  void find_sign(const numeric::RemoteSystem<double>& system, numeric::Findings& findings);
   void restore_right_hand_sides();
   void keep_record();
   void update_record();

@@ -28,6 +28,7 @@ class Run final : public EpochRun {
   void on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) override;
   bool carry_on(const Fault& fault) override;
   void update_progress() override;
+  bool are_factors_negative() override { return factors_->is_negative(); }
   Status commit() override { return checkpoint_.commit(); }
 
   void prepare(const std::vector<std::vector<wire::StoredBlock>>& parts);

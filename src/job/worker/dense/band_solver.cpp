@@ -167,6 +167,12 @@ class BandSolverOf final : public BandSolver {
     return numeric::gather_rows<T>(reduction->sums, as_span(request.needs()), origin).buffer();
   }
 
+  bool is_negative(Index number) override {
+    own_slab(number);
+    gathered_.wait([&] { return slabs_.contains(number); });
+    return slabs_.at(number).is_negative();
+  }
+
  private:
   using Gift = lu::Patch<T>;  // of partial sums
 

@@ -27,6 +27,7 @@ class BandSolver {
   // from the slabs of the second triangle, by contribute().
   virtual void substitute(const wire::Substitute& request, const Buffer& own_slabs) = 0;
   virtual Buffer contribute(const wire::Contribute& request, const Buffer& partial_sums) = 0;
+  virtual bool is_negative(Index slab) = 0;  // see GatheredSlab
 };
 
 }  // namespace farsolve::job

@@ -4,6 +4,7 @@
 
 #include "core/median.hpp"
 #include "core/probe.hpp"
+#include "numeric/low_rank/signs.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -28,6 +29,12 @@ constexpr Index kMostEntriesOnLoop = 1 << 19;
 
 void run_for_entries(Index entries, const std::function<void()>& work) {
   entries <= kMostEntriesOnLoop ? work() : offload(Lane::step, work);
+}
+
+std::vector<WorkerId> sweepers_of(const Slab& slab) {
+  std::vector<WorkerId> holders = slab.holders;
+  holders.insert(holders.end(), slab.deputies.begin(), slab.deputies.end());
+  return holders;
 }
 
 }  // namespace
@@ -118,6 +125,25 @@ void DistributedFactors::solve_level(Index level, Op op, View<T> y) {
   run_for_entries(y.rows * y.cols, [&] { merger.descend<T>(rounds_->level(level), next, y); });
   for (const Round& round : std::views::reverse(levels_[level]))
     sweep_round<T>(round, op, Sweep::backward, y);
+}
+
+bool DistributedFactors::is_negative() {
+  bool negative = false;
+  offload(Lane::step, [&] { negative = numeric::low_rank::is_negative(analysis_); });
+  const Index slabs = std::ssize(team_.slabs), all = slabs + (rounds_ ? std::ssize(team_.shelves) : 0);
+  for_each_index(all, all, [&](Index i) {
+    wire::GetSign request;
+    request.set_epoch(epoch_);
+    request.set_of_shelf(i >= slabs);
+    request.set_number(i < slabs ? i : i - slabs);
+    request.set_digest(i < slabs ? history_.digests()[team_.slabs[i].end - 1] : rounds_->digest());
+    const auto ask_one = [&](WorkerId holder) {
+      return Buffer::copy_of(peers_.call<wire::Sign>(holder, request)->message.is_negative() ? "-" : "+");
+    };
+    const auto holders = in_order(i < slabs ? sweepers_of(team_.slabs[i]) : team_.shelves[i - slabs], turn_);
+    if (peers_.ask_any(holders, patience_, ask_one)->view() == "-") negative = !negative;
+  }).value();
+  return negative;
 }
 
 // Every round waits for its slowest shelf.
@@ -231,10 +257,8 @@ void DistributedFactors::sweep_slab(wire::SweepSlab request, Index number, View<
   request.set_digest(history_.digests()[slab.end - 1]);
   const Positions positions = positions_for(rounds_ ? *rounds_->root() : analysis_.tiling, slab, request);
   const View<T> rows = y.row_range(positions.first, positions.end);
-  std::vector<WorkerId> holders = slab.holders;
-  holders.insert(holders.end(), slab.deputies.begin(), slab.deputies.end());
-  const Buffer swept =
-      ask(holders, turn_, request, Matrix<T>::copy_of(rows).buffer(), "low_rank.twin_slab_was_first");
+  const Buffer swept = ask(sweepers_of(slab), turn_, request, Matrix<T>::copy_of(rows).buffer(),
+                           "low_rank.twin_slab_was_first");
   numeric::copy<T>(Matrix<T>(swept, rows.rows, rows.cols), rows);
 }
 

@@ -22,6 +22,7 @@ class DistributedFactors {
   numeric::RemoteSystem<E> as_remote();
   template <numeric::Entry E>
   numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b);
+  bool is_negative();                       // the determinant of real ones
   Index solves() const { return solves_; }  // begun so far
 
  private:

@@ -1,6 +1,7 @@
 #include "job/worker/low_rank/shelf_holder.hpp"
 
 #include "core/probe.hpp"
+#include "numeric/low_rank/signs.hpp"
 
 namespace farsolve::job::low_rank {
 namespace {
@@ -106,6 +107,20 @@ Buffer ShelfHolder::sweep(const std::vector<const Group*>& groups, const wire::S
     });
   }).value();
   return back.buffer();
+}
+
+bool ShelfHolder::is_negative(const wire::GetSign& request) {
+  validate(factors_.attempt.dtype() == pb::FLOAT64, "only real factors have a sign");
+  wire::SweepGroups shelf;
+  shelf.set_shelf(request.number());
+  shelf.set_digest(request.digest());
+  await_groups(shelf);
+  bool negative = false;
+  for (const Index number : shelves_[request.number()]) {
+    const Group& group = groups_.at(number);
+    offload(Lane::compute, [&] { negative ^= numeric::low_rank::is_negative(group.factors); });
+  }
+  return negative;
 }
 
 void ShelfHolder::report(wire::PollReply& poll_reply) const {

@@ -16,6 +16,7 @@ class ShelfHolder {
   // Of the groups, joined.
   Buffer footprints(const wire::SweepGroups& request);
   Buffer sweep(const wire::SweepGroups& request, const Buffer& rows);
+  bool is_negative(const wire::GetSign& request);
   void report(wire::PollReply& poll_reply) const;
 
  private:

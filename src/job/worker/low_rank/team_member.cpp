@@ -1,6 +1,7 @@
 #include "job/worker/low_rank/team_member.hpp"
 
 #include "core/probe.hpp"
+#include "numeric/low_rank/signs.hpp"
 #include "numeric/low_rank/substitution.hpp"
 
 namespace farsolve::job::low_rank {
@@ -214,15 +215,12 @@ With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
   return reply;
 }
 
-Buffer TeamMember::sweep(const wire::SweepSlab& request, const Buffer& payload) {
-  validate(
-      is_below(request.slab(), std::ssize(team_.slabs)) && team_.slabs[request.slab()].is_with(peers_.self()),
-      "a sweep goes to the slab's holder");
-  validate(request.rhs_count() > 0, "a sweep has right-hand sides");
-  const Slab& slab = team_.slabs[request.slab()];
-  begin_filling(request.slab());
+const Slab& TeamMember::await_slab(Index number, PanelDigest expected) {
+  validate(is_below(number, std::ssize(team_.slabs)) && team_.slabs[number].is_with(peers_.self()),
+           "a sweep goes to the slab's holder");
+  const Slab& slab = team_.slabs[number];
+  begin_filling(number);
   // Each digest covers the one before it, so the last vouches for the whole slab.
-  PanelDigest expected = request.digest();
   for (Index step = slab.end - 1; step >= slab.first; --step) {
     changed_.wait([&] { return factors_.panels.contains(step); });
     const PanelId id = PanelId::of(factors_.panels.at(step).lower);
@@ -230,6 +228,23 @@ Buffer TeamMember::sweep(const wire::SweepSlab& request, const Buffer& payload) 
       throw Failure(
           error(Code::conflict, "{} has other pivots for step {}", peers_[peers_.self()].name(), step));
   }
+  return slab;
+}
+
+bool TeamMember::is_negative(const wire::GetSign& request) {
+  validate(factors_.attempt.dtype() == pb::FLOAT64, "only real factors have a sign");
+  const Slab& slab = await_slab(request.number(), request.digest());
+  bool negative = false;
+  for (Index step = slab.first; step < slab.end; ++step) {
+    const Panel panel = factors_.panels.at(step);
+    offload(Lane::compute, [&] { negative ^= numeric::low_rank::is_negative(panel); });
+  }
+  return negative;
+}
+
+Buffer TeamMember::sweep(const wire::SweepSlab& request, const Buffer& payload) {
+  validate(request.rhs_count() > 0, "a sweep has right-hand sides");
+  const Slab& slab = await_slab(request.slab(), request.digest());
   return with_entry(factors_.attempt.dtype(),
                     [&]<class E>(E) { return sweep<numeric::LowPrecision<E>>(slab, request, payload); });
 }

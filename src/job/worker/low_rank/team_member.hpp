@@ -23,6 +23,7 @@ class TeamMember {
   // From wherever it is, without keeping it.
   Panel get_panel(Index step);
   Buffer sweep(const wire::SweepSlab& request, const Buffer& payload);
+  bool is_negative(const wire::GetSign& request);
   void report(const wire::Poll& request, Seconds interval, wire::PollReply& poll_reply);
   // Drops all that later load cases do not need.
   void keep_only_slabs();
@@ -36,6 +37,7 @@ class TeamMember {
   void fetch_multipliers();
   void compute();
   void begin_filling(Index slab);
+  const Slab& await_slab(Index number, PanelDigest expected);
   void keep(Panel panel);
   Buffer fetch(Index step, bool whole, const std::vector<Source>& sources);
   std::optional<Buffer> restore(Index step);

@@ -89,6 +89,11 @@ void GatheredSlab<T>::solve(Triangle triangle, Op op, View<T> b) const {
 }
 
 template <Scalar T>
+bool GatheredSlab<T>::is_negative() const {
+  return std::ranges::count_if(pivots_, [](const auto& step) { return step.second.is_negative(); }) % 2 == 1;
+}
+
+template <Scalar T>
 Matrix<T> GatheredSlab<T>::partial_sums(const StepRange& rows, Op op, View<const T> x) const {
   const View<T> a = elements_.row_range(rows.first - rows_.first, rows.end - rows_.first);
   const auto sums = Matrix<T>::zeros(op == Op::plain ? a.rows : a.cols, x.cols);

@@ -42,6 +42,7 @@ class GatheredSlab {
 
   // With the square where the slab crosses the diagonal.
   void solve(Triangle triangle, numeric::Op op, numeric::View<T> b) const;
+  bool is_negative() const;  // its determinant in U
   // Minus op(the slab's `rows`) · x.
   numeric::Matrix<T> partial_sums(const StepRange& rows, numeric::Op op, numeric::View<const T> x) const;
 

@@ -228,6 +228,8 @@ Json job_document(const JobView& view) {
           {"componentwise_error", measured(accuracy.componentwise_error())},
           {"forward_error_estimate", measured(accuracy.forward_error_estimate())},
           {"condition_estimate", measured(accuracy.condition_estimate())},
+          {"determinant_sign",
+           solved && accuracy.determinant_sign() ? Json(accuracy.determinant_sign()) : Json()},
           {"growth", measured(accuracy.growth())},
           {"max_multiplier", measured(accuracy.max_multiplier())},
           {"refinement_steps", accuracy.refinement_steps()},

@@ -199,6 +199,7 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
     submission.options.set_keep_s(parse_keep(document.value("keep", "")).value());
   submission.options.set_transpose(document.value("transpose", false));
   submission.options.set_conjugate(document.value("conjugate", false));
+  submission.options.set_wants_sign(document.value("determinant_sign", false));
   submission.matrix_rounding = parse_rounding(document, "matrix_rounding");
   if (document.contains("entry_error"))
     submission.options.set_entry_error(document["entry_error"].get<double>());

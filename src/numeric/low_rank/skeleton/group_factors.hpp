@@ -35,6 +35,7 @@ class GroupFactors {
   // By ascending group. A neighbour that has no part in it is left out.
   const std::vector<Part>& halo() const { return halo_; }
   const Buffer& bytes() const { return bytes_; }
+  const PackedTiles& inverse() const { return inverse_; }
   Index entries() const { return tiles_.entries() + inverse_.entries(); }
 
   // Returns what must be added to the rows of each part of the halo.

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "clients/stand_in/marks.hpp"
+
+namespace farsolve::stand_in {
+
+// One factorisation's wait for room, on the disks or in the quota. The program's own pins may be what takes
+// it, and the program cannot end them while it waits. Then they give way, if they are of matrices that have
+// given their x and have not been used since. If none is left, the call fails.
+class RoomWait {
+ public:
+  enum class Advice { none, try_again, give_up };
+
+  explicit RoomWait(const char* routine) : routine_(routine) {}
+  // Given the code of this thread's latest call. Unless the advice is none, it has said what there is to say.
+  Advice after(int code, Marks marks);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  bool has_lasted(Clock::duration time);
+
+  const char* const routine_;
+  std::optional<Clock::time_point> stuck_since_;
+  bool has_spoken_ = false, has_unpinned_ = false;
+};
+
+}  // namespace farsolve::stand_in
